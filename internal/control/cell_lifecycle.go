@@ -30,7 +30,13 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 	isPlaceable := func(pending *cellindexv1.RoutingCell) bool {
 		return len(subtract(pending.Nodes, acceptingNodes)) == 0
 	}
-	if err := r.replanPendingCells(ctx, isPlaceable); err != nil {
+	// The map carries NextCellId, and an ID is used only once no recovered control cell can reuse it.
+	if r.mapQuorumErr != nil {
+		r.blockReasons[routing.CellID(r.state.PendingCells[0].Id).String()] = []string{r.mapQuorumErr.Error()}
+		return nil
+	}
+	storedNextID := r.state.NextCellId
+	if err := r.replanPendingCells(ctx, isPlaceable); err != nil || r.state.NextCellId != storedNextID {
 		return err
 	}
 	var created []routing.Cell
@@ -111,9 +117,12 @@ func (r *resizer) removeUnusedCells(ctx context.Context) error {
 }
 
 // deleteRemovedCells asks nodes to delete their replicas of cells that have left
-// the map. A node refuses unless its replica owns nothing. It is asked only once it
-// holds that map, or a recovered control cell could list a cell that has no replicas.
+// the map. A node refuses unless its replica owns nothing. It is asked only once it and
+// a quorum hold that map, or a recovered control cell could list a cell that has no replicas.
 func (r *resizer) deleteRemovedCells(ctx context.Context) error {
+	if r.mapQuorumErr != nil {
+		return nil //nolint:nilerr // The deletions wait for a later round.
+	}
 	requests := map[string]*peerpb.DeleteCellRequest{}
 	for name, report := range r.reports {
 		if routing.ParseVersion(report.RoutingMapVersion).Compare(r.routingMap.Version()) < 0 {

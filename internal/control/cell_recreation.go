@@ -22,15 +22,7 @@ func (c *Controller) RecreateCell(
 		if err != nil {
 			return nil, err
 		}
-		plan, spanEffects, err := recovery.Region{
-			Pool:  l.Pool,
-			Map:   l.routingMap,
-			Cells: l.cells,
-		}.PlanRecreation(
-			ctx,
-			lost.ID,
-			request,
-		)
+		plan, spanEffects, err := l.newRecoveryRegion().PlanRecreation(ctx, lost.ID, request)
 		if err != nil {
 			return nil, err
 		}
@@ -52,6 +44,14 @@ func (c *Controller) RecreateCell(
 	})
 }
 
+func (r *region) newRecoveryRegion() recovery.Region {
+	return recovery.Region{Pool: r.Pool, Fences: r.Fences, Map: r.routingMap, Cells: r.cells}
+}
+
+func (r *region) listReachableNodes() []routing.Node {
+	return slices.DeleteFunc(r.routingMap.Nodes(), func(node routing.Node) bool { return r.reports[node.Name] == nil })
+}
+
 // placeLostCell chooses the nodes of a cell as if it had no replicas.
 func (l *leader) placeLostCell(id routing.CellID) ([]string, error) {
 	otherCells := slices.DeleteFunc(
@@ -66,6 +66,10 @@ func (l *leader) placeLostCell(id routing.CellID) ([]string, error) {
 func (l *leader) startIncarnation(
 	ctx context.Context, cell routing.Cell, stagedStore *peerpb.RestorePoint, effects kv.Batch,
 ) (incarnation uint64, err error) {
+	incarnation = max(deriveIncarnation(l.routingMap.Version().Next()), l.Fences.GetIncarnation(cell.ID)+1)
+	if err := l.newRecoveryRegion().FenceCell(ctx, l.listReachableNodes(), cell.ID, incarnation); err != nil {
+		return 0, err
+	}
 	err = l.updateState(ctx, func(_ *peerpb.ControlState, change *routing.Change) {
 		change.SetCells = []routing.Cell{cell}
 	})
@@ -75,14 +79,13 @@ func (l *leader) startIncarnation(
 	if err := l.distributeMap(ctx); err != nil {
 		return 0, err
 	}
-	incarnation = deriveIncarnation(l.routingMap.Version())
 	l.Logger.Warn("an operator is restarting a cell that lost every replica",
 		"cell", cell.ID, "nodes", cell.Nodes, "incarnation", incarnation, "from_backup", stagedStore != nil)
 	return incarnation, l.createReplicasFrom(ctx, cell, incarnation, stagedStore, effects)
 }
 
 // deriveIncarnation returns an incarnation above all that a cell had before version.
-// Only its lost replicas knew the latest one, so this relies on the order of map
+// An incarnation from protocol version 3 can lack a fence, so this relies on the order of map
 // versions, and leaves room for 1,000 recoveries between two of them.
 func deriveIncarnation(version routing.Version) uint64 {
 	const incarnationsPerVersion, versionsPerEpoch = 1_000, 1_000_000_000

@@ -13,6 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
@@ -26,6 +27,7 @@ const leadershipPollInterval = 100 * time.Millisecond
 // Config holds the parts of a node that a Controller uses.
 type Config struct {
 	Maps   *mapstore.Store
+	Fences *fence.Store
 	Pool   *transport.Pool
 	Logger *slog.Logger
 }

@@ -28,6 +28,7 @@ import (
 	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
@@ -188,6 +189,7 @@ func (r *testRegion) replaceLeader() {
 	pool := transport.NewPool(transport.Dialer{Network: r.network.NewEndpoint("leader")})
 	controller, log := New(Config{
 		Maps:   mapstore.Open(mapstore.Config{}),
+		Fences: fence.Open(fence.Config{}),
 		Pool:   pool,
 		Logger: slog.New(slog.NewTextHandler(r.t.Output(), nil)),
 	}), r.log

@@ -10,6 +10,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 )
 
 // The pause between rounds grows with the region, which bounds the rate of
@@ -140,7 +141,7 @@ func (l *leader) runStep(ctx context.Context, run step) error {
 	if err := l.refreshObservation(ctx); err != nil {
 		return err
 	}
-	err := run(ctx)
+	err := run(fence.WithControlEpoch(ctx, l.controlEpoch()))
 	l.published.Store(&snapshot{l.state, l.describeOperations(), l.findBackupEnd()})
 	return cmp.Or(err, l.distributeMap(ctx))
 }

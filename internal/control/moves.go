@@ -65,6 +65,10 @@ func (m *mover) advanceMoves(ctx context.Context) error {
 		if !isMoveRunning(move) || m.isAnnouncing(move) {
 			continue
 		}
+		if move.State == cellindexv1.Move_ANNOUNCING && move.CancelReason == "" && m.mapQuorumErr != nil {
+			move.WaitReason = m.mapQuorumErr.Error()
+			continue
+		}
 		calls.Go(func() (err error) {
 			routes[i], err = m.reconcileMove(ctx, move)
 			return err

@@ -19,6 +19,8 @@ type observation struct {
 	// cells is sorted by ID, so the control cell is first.
 	cells          []*status.CellView
 	disputingCells map[routing.CellID]bool
+	// mapQuorumErr is the result of checkMapQuorum for the map at the time of the reports.
+	mapQuorumErr error
 }
 
 func newObservation(routingMap *routing.Map, reports status.Reports) observation {

@@ -3,13 +3,18 @@ package control
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
+
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 )
 
 // RecoverControl implements cellindexv1.AdminServiceServer. It derives a new
@@ -21,23 +26,25 @@ func (c *Controller) RecoverControl(
 	defer c.recoveryMutex.Unlock()
 	// The future leader has no log yet, so it only observes and plans.
 	r := newRegion(c.config, nil)
-	var err error
-	if r.routingMap, r.reports, err = status.CollectWithNewestMap(ctx, r.Pool, r.Maps); err != nil {
+	if err := r.observeWithNewestMap(ctx); err != nil {
 		return nil, err
 	}
-	r.cells = status.ObserveCells(r.routingMap, r.reports)
-	if err := r.checkRecovery(); err != nil {
+	epoch := r.chooseControlEpoch()
+	if err := r.checkRecovery(ctx); err != nil {
 		return nil, err
 	}
-	if r.state, err = r.recoverState(); err != nil {
-		return nil, err
+	recoveredMap, err := r.planRecovery(epoch)
+	if err == nil && !request.DryRun {
+		if err := r.fenceControlCell(ctx, epoch); err != nil {
+			return nil, err
+		}
+		recoveredMap, err = r.planRecovery(epoch)
 	}
-	recoveredMap, err := r.recoverMap()
 	if err != nil {
 		return nil, err
 	}
 	controlCell, _ := recoveredMap.Cell(routing.ControlCell)
-	response := r.describeRecovery(recoveredMap.Version().ControlEpoch, controlCell.Nodes)
+	response := r.describeRecovery(epoch, controlCell.Nodes)
 	if request.DryRun {
 		return response, nil
 	}
@@ -45,10 +52,77 @@ func (c *Controller) RecoverControl(
 	if err != nil {
 		return nil, err
 	}
-	if err := r.createReplicas(ctx, controlCell, response.ControlEpoch, effects); err != nil {
+	if err := r.createReplicas(fence.WithControlEpoch(ctx, epoch), controlCell, epoch, effects); err != nil {
 		return nil, err
 	}
 	return response, pushMap(ctx, c.config, recoveredMap, r.reports)
+}
+
+func (r *region) observeWithNewestMap(ctx context.Context) (err error) {
+	if r.routingMap, r.reports, err = status.CollectWithNewestMap(ctx, r.Pool, r.Maps); err != nil {
+		return err
+	}
+	r.reports.ApplyFences(ctx, r.Pool, r.routingMap, r.Fences)
+	r.cells = status.ObserveCells(r.routingMap, r.reports)
+	return nil
+}
+
+// chooseControlEpoch returns an epoch above all that the reachable nodes know.
+func (r *region) chooseControlEpoch() uint64 {
+	newest := max(r.controlEpoch(), r.Fences.GetIncarnation(routing.ControlCell),
+		r.findCell(routing.ControlCell).Status.Incarnation)
+	for _, cell := range r.cells {
+		newest = max(newest, cell.Descriptor.GetControlEpoch())
+	}
+	return newest + 1
+}
+
+// planRecovery sets the state of the new control cell, and returns its map.
+func (r *region) planRecovery(epoch uint64) (_ *routing.Map, err error) {
+	if r.state, err = r.recoverState(); err != nil {
+		return nil, err
+	}
+	return r.recoverMap(epoch)
+}
+
+// fenceControlCell reserves epoch for this recovery. Afterwards r has observed every
+// map for which an earlier control cell can have found a quorum.
+func (r *region) fenceControlCell(ctx context.Context, epoch uint64) error {
+	mapVersions := r.Fences.Raise(
+		ctx, r.Pool, r.routingMap.RegionID(), r.listReachableNodes(), routing.ControlCell, epoch,
+	)
+	if count, total := r.countRecoveryQuorum(slices.Collect(maps.Keys(mapVersions))); count <= total/2 {
+		return grpcstatus.Errorf(codes.Aborted, "%d of %d nodes have stored control epoch %d for this command, "+
+			"expected more than half: repeat it, unless another recovery has succeeded", count, total, epoch)
+	}
+	newest := slices.MaxFunc(slices.Collect(maps.Values(mapVersions)), routing.Version.Compare)
+	if newest.Compare(r.routingMap.Version()) <= 0 {
+		return nil
+	}
+	if err := r.observeWithNewestMap(ctx); err != nil {
+		return err
+	}
+	if actual := r.routingMap.Version(); actual.Compare(newest) < 0 || actual.ControlEpoch >= epoch {
+		return grpcstatus.Errorf(codes.Aborted,
+			"the newest routing map is %s, expected at least %s and an epoch below %d: repeat the command",
+			actual, newest, epoch)
+	}
+	return nil
+}
+
+// countRecoveryQuorum returns how many of names count toward a recovery of the control cell,
+// and how many nodes could. Its own nodes count only in a region that has no others.
+func (r *region) countRecoveryQuorum(names []string) (count, total int) {
+	controlCell, _ := r.routingMap.Cell(routing.ControlCell)
+	if total = r.routingMap.NodeCount() - len(controlCell.Nodes); total == 0 {
+		return len(names), r.routingMap.NodeCount()
+	}
+	for _, name := range names {
+		if !slices.Contains(controlCell.Nodes, name) {
+			count++
+		}
+	}
+	return count, total
 }
 
 func (r *region) describeRecovery(controlEpoch uint64, voters []string) *cellindexv1.ControlRecovery {
@@ -68,31 +142,47 @@ func (r *region) describeRecovery(controlEpoch uint64, voters []string) *cellind
 	return recovery
 }
 
-func (r *region) checkRecovery() error {
-	controlCell, intactCount := r.findCell(routing.ControlCell), 0
+func (r *region) checkRecovery(ctx context.Context) error {
+	controlCell := r.findCell(routing.ControlCell)
+	if err := r.checkMajorityLost(controlCell.Replicas); err != nil {
+		return err
+	}
+	// Two sides of a partition must not both create a control cell.
+	if count, total := r.countRecoveryQuorum(slices.Collect(maps.Keys(r.reports))); count <= total/2 {
+		return newRefusal(
+			fmt.Sprintf("%d of the %d other nodes are reachable, expected more than half", count, total), nil,
+		)
+	}
+	var missingNodes []*cellindexv1.RoutingNode
 	for _, name := range controlCell.Status.Voters {
-		if report := controlCell.Replicas[name]; report != nil && report.State <= peerpb.ReplicaReport_RUNNING &&
-			report.Incarnation >= r.controlEpoch() {
+		if node, found := r.routingMap.Node(name); found && r.reports[name] == nil {
+			missingNodes = append(missingNodes, &cellindexv1.RoutingNode{Name: name, Address: node.Address})
+		}
+	}
+	responses, err := r.newRecoveryRegion().QueryObservers(ctx, r.listReachableNodes(), missingNodes)
+	if err != nil {
+		return err
+	}
+	replicas := maps.Collect(maps.All(controlCell.Replicas))
+	for _, response := range responses {
+		maps.Copy(replicas, response.ControlReplicas)
+	}
+	return r.checkMajorityLost(replicas)
+}
+
+// checkMajorityLost takes the control cell's replicas by node name.
+func (r *region) checkMajorityLost(replicas map[string]*peerpb.ReplicaReport) error {
+	voters, intactCount := r.findCell(routing.ControlCell).Status.Voters, 0
+	for _, name := range voters {
+		if report := replicas[name]; report != nil && report.State <= peerpb.ReplicaReport_RUNNING &&
+			report.Incarnation >= max(r.controlEpoch(), r.Fences.GetIncarnation(routing.ControlCell)) {
 			intactCount++
 		}
 	}
-	if voterCount := len(controlCell.Status.Voters); intactCount > voterCount/2 {
+	if intactCount > len(voters)/2 {
 		return newRefusal(
 			fmt.Sprintf("%d of the control cell's %d voters are intact, so it recovers by itself",
-				intactCount, voterCount),
-			nil,
-		)
-	}
-	// Two sides of a partition must not both create a control cell.
-	otherCount, reachableCount := len(r.routingMap.Nodes())-len(controlCell.Status.Voters), 0
-	for name := range r.reports {
-		if !slices.Contains(controlCell.Status.Voters, name) {
-			reachableCount++
-		}
-	}
-	if otherCount > 0 && reachableCount <= otherCount/2 {
-		return newRefusal(
-			fmt.Sprintf("%d of the %d other nodes are reachable, expected more than half", reachableCount, otherCount),
+				intactCount, len(voters)),
 			nil,
 		)
 	}
@@ -137,7 +227,7 @@ func importPermits(state *peerpb.ControlState, permits []*peerpb.Permit) {
 }
 
 // recoverMap returns the first map of a new control epoch, with a new control cell.
-func (r *region) recoverMap() (*routing.Map, error) {
+func (r *region) recoverMap(epoch uint64) (*routing.Map, error) {
 	planner := r.newPlanner()
 	planner.controlCell = placement.CellPlacement{ID: routing.ControlCell}
 	for range r.state.ReplicaCount {
@@ -153,20 +243,14 @@ func (r *region) recoverMap() (*routing.Map, error) {
 	}
 	config := routing.MapConfig{
 		RegionID: routingMap.RegionID(),
-		Version: routing.Version{
-			ControlEpoch: max(r.controlEpoch(), r.findCell(routing.ControlCell).Status.Incarnation) + 1,
-			Sequence:     1,
-		},
-		Hasher: routingMap.Hasher(),
-		Nodes:  routingMap.Nodes(),
+		Version:  routing.Version{ControlEpoch: epoch, Sequence: 1},
+		Hasher:   routingMap.Hasher(),
+		Nodes:    routingMap.Nodes(),
 		Cells: append(
 			routingMap.DataCells(), routing.Cell{ID: routing.ControlCell, Nodes: planner.controlCell.Nodes},
 		),
 		Routes:        slices.Collect(routingMap.Routes()),
 		ControlBackup: routingMap.ControlBackup(),
-	}
-	for _, cell := range r.cells {
-		config.Version.ControlEpoch = max(config.Version.ControlEpoch, cell.Descriptor.GetControlEpoch()+1)
 	}
 	return routing.NewMap(config)
 }

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/capacity"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/peer"
@@ -31,11 +32,20 @@ func newRegion(config Config, log replicatedLog) *region {
 // show therefore predates every later leader, whose permits and moves this one
 // would otherwise undo as unknown.
 func (r *region) refreshObservation(ctx context.Context) error {
-	if newest := r.Maps.Current(); newest != nil && newest.Version().ControlEpoch > r.controlEpoch() {
-		return fmt.Errorf("%w: its epoch is %d, and the newest is %d",
-			errSuperseded, r.controlEpoch(), newest.Version().ControlEpoch)
+	reports := status.CollectReports(ctx, r.Pool, r.routingMap)
+	unknownNodes := reports.ApplyFences(ctx, r.Pool, r.routingMap, r.Fences)
+	newestEpoch := r.Fences.GetIncarnation(routing.ControlCell)
+	if newest := r.Maps.Current(); newest != nil {
+		newestEpoch = max(newestEpoch, newest.Version().ControlEpoch)
 	}
-	r.observation = newObservation(r.routingMap, status.CollectReports(ctx, r.Pool, r.routingMap))
+	for _, report := range reports {
+		newestEpoch = max(newestEpoch, report.RoutingMapVersion.GetControlEpoch())
+	}
+	if newestEpoch > r.controlEpoch() {
+		return fmt.Errorf("%w: its epoch is %d, and the newest is %d", errSuperseded, r.controlEpoch(), newestEpoch)
+	}
+	r.observation = newObservation(r.routingMap, reports)
+	r.mapQuorumErr = checkMapQuorum(r.routingMap, reports, unknownNodes)
 	r.failures.update(r.cells, r.reports, r.listReservations())
 	r.costs.Update(r.listDataCells(), r.reports, time.Now())
 	return r.confirmLeadership(ctx)

@@ -98,6 +98,8 @@ func pushMap(ctx context.Context, config Config, routingMap *routing.Map, report
 	getVersion := func(node routing.Node) routing.Version {
 		return routing.ParseVersion(reports[node.Name].RoutingMapVersion)
 	}
+	// A node repeats a failed write only while that matters, because a stalled disk delays the call.
+	needsWrites := checkMapQuorum(routingMap, reports, nil) != nil
 	var outdated []routing.Node
 	for name, report := range reports {
 		node, isListed := routingMap.Node(name)
@@ -105,7 +107,7 @@ func pushMap(ctx context.Context, config Config, routingMap *routing.Map, report
 			// This map tells a removed node that it is no longer ready.
 			node = routing.Node{Name: name, Address: report.Address}
 		}
-		if getVersion(node).Compare(routingMap.Version()) < 0 {
+		if getVersion(node).Compare(routingMap.Version()) < 0 || (report.RoutingMapUnsaved && needsWrites) {
 			outdated = append(outdated, node)
 		}
 	}

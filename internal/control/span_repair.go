@@ -35,6 +35,9 @@ func (l *leader) repairSpans(
 	if request.DryRun || len(subtract(plan.LossyOwners, request.LossyOwners)) > 0 {
 		return plan, nil
 	}
+	if l.mapQuorumErr != nil && len(repairs) > 0 {
+		return nil, newRefusal(l.mapQuorumErr.Error(), nil)
+	}
 	for _, repair := range repairs {
 		l.Logger.Warn(
 			"an operator is repairing a span",

@@ -17,10 +17,14 @@ func (n *Node) acceptRaftStream(stream *transport.Stream) (transport.Receiver, e
 	return n.host.AcceptRaftStream(stream)
 }
 
-// newDuplicateFilters does the same for gRPC calls. The interceptor signatures require the type any.
+// newDuplicateFilters does the same for gRPC calls, and refuses the orders of a fenced control cell.
+// The interceptor signatures require the type any.
 func (n *Node) newDuplicateFilters() []grpc.ServerOption {
 	unary := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
 		if err := n.gossip.CheckCaller(ctx, info.FullMethod); err != nil {
+			return nil, err
+		}
+		if err := n.fences.CheckControlEpoch(ctx); err != nil {
 			return nil, err
 		}
 		return handle(ctx, request)

@@ -31,6 +31,7 @@ import (
 	"github.com/vokara/cellindex/internal/node/gossip"
 	"github.com/vokara/cellindex/internal/node/replicahost"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/indexservice"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/peer"
@@ -56,6 +57,7 @@ type Node struct {
 	logWrites *directio.Queue
 	directory *datadir.Directory
 	maps      *mapstore.Store
+	fences    *fence.Store
 	dialer    transport.Dialer
 	pool      *transport.Pool
 	caller    *peer.Caller
@@ -177,6 +179,11 @@ func (n *Node) openDirectory() (err error) {
 	n.closeOnExit(n.directory)
 	mapFile := atomicfile.ChecksummedFile{FS: n.config.FS, Path: n.directory.Path("routing-map")}
 	n.maps = mapstore.Open(mapstore.Config{File: mapFile, Logger: n.config.Logger})
+	n.fences = fence.Open(fence.Config{
+		File:    atomicfile.ChecksummedFile{FS: n.config.FS, Path: n.directory.Path("fences")},
+		Logger:  n.config.Logger,
+		OnRaise: func() { n.host.StopFencedReplicas() },
+	})
 	if routingMap := n.maps.Current(); routingMap != nil {
 		return n.directory.BindRegion(n.ctx, routingMap.RegionID())
 	}
@@ -225,7 +232,7 @@ func (n *Node) openNetwork() error {
 	n.pool = transport.NewPool(n.dialer)
 	n.runOnExit(n.pool.Close)
 	n.caller = peer.NewCaller(n.pool)
-	n.control = control.New(control.Config{Maps: n.maps, Pool: n.pool, Logger: n.config.Logger})
+	n.control = control.New(control.Config{Maps: n.maps, Fences: n.fences, Pool: n.pool, Logger: n.config.Logger})
 	return nil
 }
 
@@ -298,6 +305,7 @@ func (n *Node) openHost() (err error) {
 		Directory:           n.directory,
 		Engine:              n.engine,
 		Maps:                n.maps,
+		Fences:              n.fences,
 		Peers:               peers,
 		Dialer:              n.dialer,
 		Pool:                n.pool,
@@ -320,6 +328,7 @@ func (n *Node) openHost() (err error) {
 		Directory:     n.directory,
 		Host:          n.host,
 		Maps:          n.maps,
+		Fences:        n.fences,
 		Pool:          n.pool,
 		Logger:        n.config.Logger,
 		Peers:         peers,

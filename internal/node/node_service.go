@@ -39,6 +39,8 @@ func (n *Node) Report() *peerpb.NodeReport {
 			PeakMemoryBytes: usage.PeakMemoryBytes,
 		},
 	}
+	report.RoutingMapUnsaved = !n.maps.IsSaved()
+	report.FenceDigest = n.fences.GetDigest()
 	for _, replicaReport := range report.Replicas {
 		dataCell := n.cells.Load(routing.CellID(replicaReport.CellId))
 		if dataCell != nil && replicaReport.Status != nil {
@@ -93,6 +95,20 @@ func (s *nodeService) applyMapUpdate(ctx context.Context, update *cellindexv1.Ro
 		return err
 	}
 	return s.node.maps.Set(routingMap)
+}
+
+func (s *nodeService) ExchangeFences(
+	ctx context.Context, request *peerpb.ExchangeFencesRequest,
+) (*peerpb.ExchangeFencesResponse, error) {
+	if request.Node != s.node.self.Name {
+		return nil, status.Errorf(codes.FailedPrecondition, "node is %q, expected %q", request.Node, s.node.self.Name)
+	}
+	if err := s.node.directory.BindRegion(ctx, request.RegionId); err != nil {
+		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	response := s.node.fences.Merge(ctx, request.Fences...)
+	response.RoutingMapVersion = s.node.getMapVersion()
+	return response, nil
 }
 
 func (s *nodeService) BootstrapReplica(
@@ -193,11 +209,20 @@ func (s *nodeService) DeleteCell(
 	}
 	cell := routing.CellID(request.CellId)
 	running := s.node.cells.Load(cell)
+	if running != nil {
+		if err := running.CheckEmpty(); err != nil {
+			return nil, status.Error(codes.FailedPrecondition, err.Error())
+		}
+	}
+	if routingMap := s.node.maps.Current(); routingMap == nil || routingMap.CellNodes(cell) != nil {
+		return nil, status.Errorf(codes.FailedPrecondition,
+			"%s holds no routing map without %s", s.node.self.Name, cell)
+	}
+	if err := s.node.host.ArchiveSuspectReplicas(cell); err != nil {
+		return nil, err
+	}
 	if running == nil {
 		return nil, status.Errorf(codes.FailedPrecondition, "%s has no running replica on %s", cell, s.node.self.Name)
-	}
-	if err := running.CheckEmpty(); err != nil {
-		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	return &peerpb.DeleteCellResponse{}, s.node.host.DeleteReplicas(cell)
 }

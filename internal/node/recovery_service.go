@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"encoding/hex"
+	"errors"
 	"time"
 
 	"google.golang.org/grpc"
@@ -35,6 +36,17 @@ func (s *recoveryService) RecoverCell(
 	ctx context.Context,
 	request *cellindexv1.RecoverCellRequest,
 ) (*cellindexv1.CellRecoveryPlan, error) {
+	plan, err := s.attemptRecovery(ctx, request)
+	if errors.Is(err, recovery.ErrRoutesChanged) {
+		return s.attemptRecovery(ctx, request) // The cell is fenced now, so no further move starts.
+	}
+	return plan, err
+}
+
+func (s *recoveryService) attemptRecovery(
+	ctx context.Context,
+	request *cellindexv1.RecoverCellRequest,
+) (*cellindexv1.CellRecoveryPlan, error) {
 	routingMap, reports, err := status.CollectWithNewestMap(ctx, s.node.pool, s.node.maps)
 	if err != nil {
 		return nil, err
@@ -49,7 +61,10 @@ func (s *recoveryService) RecoverCell(
 			"the control cell is rebuilt without data loss by cellindex control recover",
 		)
 	}
-	region := recovery.Region{Pool: s.node.pool, Map: routingMap, Cells: status.ObserveCells(routingMap, reports)}
+	reports.ApplyFences(ctx, s.node.pool, routingMap, s.node.fences)
+	region := recovery.Region{
+		Pool: s.node.pool, Fences: s.node.fences, Map: routingMap, Cells: status.ObserveCells(routingMap, reports),
+	}
 	return region.RecoverCell(ctx, cell, request)
 }
 

@@ -116,6 +116,7 @@ func (m *GossipState) CloneVT() *GossipState {
 	r.DiskFull = m.DiskFull
 	r.ProtocolVersion = m.ProtocolVersion
 	r.HasCopiedReplicas = m.HasCopiedReplicas
+	r.FenceDigest = m.FenceDigest
 	if rhs := m.RoutingMapVersion; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMapVersion }); ok {
 			r.RoutingMapVersion = vtpb.CloneVT()
@@ -319,6 +320,9 @@ func (this *GossipState) EqualVT(that *GossipState) bool {
 		return false
 	}
 	if this.HasCopiedReplicas != that.HasCopiedReplicas {
+		return false
+	}
+	if this.FenceDigest != that.FenceDigest {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -660,6 +664,14 @@ func (m *GossipState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FenceDigest != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FenceDigest))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.HasCopiedReplicas {
 		i--
 		if m.HasCopiedReplicas {
@@ -964,6 +976,9 @@ func (m *GossipState) SizeVT() (n int) {
 	}
 	if m.HasCopiedReplicas {
 		n += 3
+	}
+	if m.FenceDigest != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1855,6 +1870,16 @@ func (m *GossipState) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasCopiedReplicas = bool(v != 0)
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FenceDigest", wireType)
+			}
+			m.FenceDigest = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FenceDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

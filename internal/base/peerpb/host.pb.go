@@ -887,9 +887,11 @@ func (x *CheckStoppedRequest) GetNodes() []*v1.RoutingNode {
 type CheckStoppedResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Empty if every node seems stopped.
-	Objection     string `protobuf:"bytes,1,opt,name=objection,proto3" json:"objection,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Objection string `protobuf:"bytes,1,opt,name=objection,proto3" json:"objection,omitempty"`
+	// The control cell's replica on each of the nodes that answered, by node name.
+	ControlReplicas map[string]*ReplicaReport `protobuf:"bytes,2,rep,name=control_replicas,json=controlReplicas,proto3" json:"control_replicas,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CheckStoppedResponse) Reset() {
@@ -927,6 +929,13 @@ func (x *CheckStoppedResponse) GetObjection() string {
 		return x.Objection
 	}
 	return ""
+}
+
+func (x *CheckStoppedResponse) GetControlReplicas() map[string]*ReplicaReport {
+	if x != nil {
+		return x.ControlReplicas
+	}
+	return nil
 }
 
 type RecoverReplicaRequest struct {
@@ -1311,9 +1320,13 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\acontent\x18\b \x01(\v2\x1d.cellindex.v1.AffectedBucketsR\acontent\"\x19\n" +
 	"\x17ArchiveReplicasResponse\"F\n" +
 	"\x13CheckStoppedRequest\x12/\n" +
-	"\x05nodes\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingNodeR\x05nodes\"4\n" +
+	"\x05nodes\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingNodeR\x05nodes\"\x83\x02\n" +
 	"\x14CheckStoppedResponse\x12\x1c\n" +
-	"\tobjection\x18\x01 \x01(\tR\tobjection\"\xfd\x01\n" +
+	"\tobjection\x18\x01 \x01(\tR\tobjection\x12g\n" +
+	"\x10control_replicas\x18\x02 \x03(\v2<.cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntryR\x0fcontrolReplicas\x1ad\n" +
+	"\x14ControlReplicasEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x126\n" +
+	"\x05value\x18\x02 \x01(\v2 .cellindex.peer.v1.ReplicaReportR\x05value:\x028\x01\"\xfd\x01\n" +
 	"\x15RecoverReplicaRequest\x125\n" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x125\n" +
@@ -1360,7 +1373,7 @@ func file_internal_base_peerpb_host_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_host_proto_rawDescData
 }
 
-var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*HostTarget)(nil),               // 0: cellindex.peer.v1.HostTarget
 	(*ProbeReplicaResponse)(nil),     // 1: cellindex.peer.v1.ProbeReplicaResponse
@@ -1383,59 +1396,62 @@ var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*ReplicaManifest)(nil),          // 18: cellindex.peer.v1.ReplicaManifest
 	(*Suspicion)(nil),                // 19: cellindex.peer.v1.Suspicion
 	(*SnapshotFiles_File)(nil),       // 20: cellindex.peer.v1.SnapshotFiles.File
-	(*v1.Span)(nil),                  // 21: cellindex.v1.Span
-	(*ReplicaReport)(nil),            // 22: cellindex.peer.v1.ReplicaReport
-	(*CellDescriptor)(nil),           // 23: cellindex.peer.v1.CellDescriptor
-	(*SnapshotHeader)(nil),           // 24: cellindex.peer.v1.SnapshotHeader
-	(*v1.AffectedBuckets)(nil),       // 25: cellindex.v1.AffectedBuckets
-	(*v1.RoutingNode)(nil),           // 26: cellindex.v1.RoutingNode
+	nil,                              // 21: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	(*v1.Span)(nil),                  // 22: cellindex.v1.Span
+	(*ReplicaReport)(nil),            // 23: cellindex.peer.v1.ReplicaReport
+	(*CellDescriptor)(nil),           // 24: cellindex.peer.v1.CellDescriptor
+	(*SnapshotHeader)(nil),           // 25: cellindex.peer.v1.SnapshotHeader
+	(*v1.AffectedBuckets)(nil),       // 26: cellindex.v1.AffectedBuckets
+	(*v1.RoutingNode)(nil),           // 27: cellindex.v1.RoutingNode
 }
 var file_internal_base_peerpb_host_proto_depIdxs = []int32{
-	21, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
-	22, // 1: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
+	22, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
+	23, // 1: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
 	0,  // 2: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	23, // 3: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	24, // 3: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
 	0,  // 4: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
-	24, // 5: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	25, // 5: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
 	5,  // 6: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
 	20, // 7: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
 	0,  // 8: cellindex.peer.v1.DelegateSnapshotRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	24, // 9: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	25, // 9: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
 	0,  // 10: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
 	12, // 11: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
 	18, // 12: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
-	25, // 13: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
-	26, // 14: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	0,  // 15: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	23, // 16: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	23, // 17: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	19, // 18: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
-	0,  // 19: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
-	0,  // 20: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
-	2,  // 21: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
-	4,  // 22: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
-	6,  // 23: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
-	9,  // 24: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
-	0,  // 25: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 26: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 27: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
-	14, // 28: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
-	16, // 29: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 30: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	3,  // 31: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	8,  // 32: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
-	7,  // 33: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
-	10, // 34: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	11, // 35: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	11, // 36: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	13, // 37: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
-	15, // 38: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
-	17, // 39: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	30, // [30:40] is the sub-list for method output_type
-	20, // [20:30] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	26, // 13: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
+	27, // 14: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	21, // 15: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	0,  // 16: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	24, // 17: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	24, // 18: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	19, // 19: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
+	0,  // 20: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
+	23, // 21: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
+	0,  // 22: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
+	2,  // 23: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
+	4,  // 24: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
+	6,  // 25: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
+	9,  // 26: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
+	0,  // 27: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 28: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 29: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
+	14, // 30: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
+	16, // 31: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 32: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	3,  // 33: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	8,  // 34: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
+	7,  // 35: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
+	10, // 36: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	11, // 37: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	11, // 38: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	13, // 39: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
+	15, // 40: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
+	17, // 41: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	32, // [32:42] is the sub-list for method output_type
+	22, // [22:32] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_host_proto_init() }
@@ -1452,7 +1468,7 @@ func file_internal_base_peerpb_host_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_host_proto_rawDesc), len(file_internal_base_peerpb_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

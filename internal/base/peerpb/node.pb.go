@@ -154,6 +154,10 @@ type NodeReport struct {
 	Calls       *CallReport `protobuf:"bytes,41,opt,name=calls,proto3" json:"calls,omitempty"`
 	// Why the leader of the control cell last failed to add the routing map to the backup.
 	MapBackupFailure string `protobuf:"bytes,60,opt,name=map_backup_failure,json=mapBackupFailure,proto3" json:"map_backup_failure,omitempty"`
+	// The map of routing_map_version is only in memory.
+	RoutingMapUnsaved bool `protobuf:"varint,90,opt,name=routing_map_unsaved,json=routingMapUnsaved,proto3" json:"routing_map_unsaved,omitempty"`
+	// The digest of the node's fences, read after routing_map_version.
+	FenceDigest uint64 `protobuf:"fixed64,91,opt,name=fence_digest,json=fenceDigest,proto3" json:"fence_digest,omitempty"`
 	// What the node has stored of BootstrapReplicaRequest.initial_placement.
 	InitialPlacement *InitialPlacement `protobuf:"bytes,70,opt,name=initial_placement,json=initialPlacement,proto3" json:"initial_placement,omitempty"`
 	unknownFields    protoimpl.UnknownFields
@@ -286,6 +290,20 @@ func (x *NodeReport) GetMapBackupFailure() string {
 		return x.MapBackupFailure
 	}
 	return ""
+}
+
+func (x *NodeReport) GetRoutingMapUnsaved() bool {
+	if x != nil {
+		return x.RoutingMapUnsaved
+	}
+	return false
+}
+
+func (x *NodeReport) GetFenceDigest() uint64 {
+	if x != nil {
+		return x.FenceDigest
+	}
+	return 0
 }
 
 func (x *NodeReport) GetInitialPlacement() *InitialPlacement {
@@ -1001,6 +1019,237 @@ func (x *PushRoutingMapResponse) GetVersion() *v1.RoutingMapVersion {
 	return nil
 }
 
+// Fence ends the incarnations of a cell that are below its own.
+type Fence struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CellId      uint32                 `protobuf:"varint,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	// Distinguishes the recoveries that have proposed the same incarnation.
+	Nonce         uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Fence) Reset() {
+	*x = Fence{}
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Fence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Fence) ProtoMessage() {}
+
+func (x *Fence) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Fence.ProtoReflect.Descriptor instead.
+func (*Fence) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Fence) GetCellId() uint32 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
+func (x *Fence) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *Fence) GetNonce() uint64 {
+	if x != nil {
+		return x.Nonce
+	}
+	return 0
+}
+
+// FenceTable is the content of the file "fences" in a data directory.
+type FenceTable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Fences        []*Fence               `protobuf:"bytes,1,rep,name=fences,proto3" json:"fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FenceTable) Reset() {
+	*x = FenceTable{}
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FenceTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FenceTable) ProtoMessage() {}
+
+func (x *FenceTable) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FenceTable.ProtoReflect.Descriptor instead.
+func (*FenceTable) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *FenceTable) GetFences() []*Fence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+type ExchangeFencesRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Binds an unbound node to the region.
+	RegionId string `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	// Any other node refuses the call.
+	Node          string   `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Fences        []*Fence `protobuf:"bytes,3,rep,name=fences,proto3" json:"fences,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeFencesRequest) Reset() {
+	*x = ExchangeFencesRequest{}
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeFencesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeFencesRequest) ProtoMessage() {}
+
+func (x *ExchangeFencesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeFencesRequest.ProtoReflect.Descriptor instead.
+func (*ExchangeFencesRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ExchangeFencesRequest) GetRegionId() string {
+	if x != nil {
+		return x.RegionId
+	}
+	return ""
+}
+
+func (x *ExchangeFencesRequest) GetNode() string {
+	if x != nil {
+		return x.Node
+	}
+	return ""
+}
+
+func (x *ExchangeFencesRequest) GetFences() []*Fence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+type ExchangeFencesResponse struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Fences []*Fence               `protobuf:"bytes,1,rep,name=fences,proto3" json:"fences,omitempty"`
+	// The fences are synced to the node's disk.
+	IsDurable bool `protobuf:"varint,2,opt,name=is_durable,json=isDurable,proto3" json:"is_durable,omitempty"`
+	// Read after the fences took effect.
+	RoutingMapVersion *v1.RoutingMapVersion `protobuf:"bytes,3,opt,name=routing_map_version,json=routingMapVersion,proto3" json:"routing_map_version,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ExchangeFencesResponse) Reset() {
+	*x = ExchangeFencesResponse{}
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeFencesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeFencesResponse) ProtoMessage() {}
+
+func (x *ExchangeFencesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeFencesResponse.ProtoReflect.Descriptor instead.
+func (*ExchangeFencesResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *ExchangeFencesResponse) GetFences() []*Fence {
+	if x != nil {
+		return x.Fences
+	}
+	return nil
+}
+
+func (x *ExchangeFencesResponse) GetIsDurable() bool {
+	if x != nil {
+		return x.IsDurable
+	}
+	return false
+}
+
+func (x *ExchangeFencesResponse) GetRoutingMapVersion() *v1.RoutingMapVersion {
+	if x != nil {
+		return x.RoutingMapVersion
+	}
+	return nil
+}
+
 type BootstrapReplicaRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Binds an unbound node to the region.
@@ -1018,7 +1267,7 @@ type BootstrapReplicaRequest struct {
 
 func (x *BootstrapReplicaRequest) Reset() {
 	*x = BootstrapReplicaRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1279,7 @@ func (x *BootstrapReplicaRequest) String() string {
 func (*BootstrapReplicaRequest) ProtoMessage() {}
 
 func (x *BootstrapReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1292,7 @@ func (x *BootstrapReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReplicaRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BootstrapReplicaRequest) GetRegionId() string {
@@ -1089,7 +1338,7 @@ type BootstrapReplicaResponse struct {
 
 func (x *BootstrapReplicaResponse) Reset() {
 	*x = BootstrapReplicaResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1101,7 +1350,7 @@ func (x *BootstrapReplicaResponse) String() string {
 func (*BootstrapReplicaResponse) ProtoMessage() {}
 
 func (x *BootstrapReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1114,7 +1363,7 @@ func (x *BootstrapReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReplicaResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{17}
 }
 
 type ChangeCellRequest struct {
@@ -1137,7 +1386,7 @@ type ChangeCellRequest struct {
 
 func (x *ChangeCellRequest) Reset() {
 	*x = ChangeCellRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1398,7 @@ func (x *ChangeCellRequest) String() string {
 func (*ChangeCellRequest) ProtoMessage() {}
 
 func (x *ChangeCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1411,7 @@ func (x *ChangeCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ChangeCellRequest) GetRegionId() string {
@@ -1296,7 +1545,7 @@ type CompareReplicasRequest struct {
 
 func (x *CompareReplicasRequest) Reset() {
 	*x = CompareReplicasRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1308,7 +1557,7 @@ func (x *CompareReplicasRequest) String() string {
 func (*CompareReplicasRequest) ProtoMessage() {}
 
 func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1321,7 +1570,7 @@ func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *CompareReplicasRequest) GetCellId() uint32 {
@@ -1341,7 +1590,7 @@ type DeleteCellRequest struct {
 
 func (x *DeleteCellRequest) Reset() {
 	*x = DeleteCellRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1353,7 +1602,7 @@ func (x *DeleteCellRequest) String() string {
 func (*DeleteCellRequest) ProtoMessage() {}
 
 func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1366,7 +1615,7 @@ func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCellRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *DeleteCellRequest) GetRegionId() string {
@@ -1391,7 +1640,7 @@ type DeleteCellResponse struct {
 
 func (x *DeleteCellResponse) Reset() {
 	*x = DeleteCellResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1403,7 +1652,7 @@ func (x *DeleteCellResponse) String() string {
 func (*DeleteCellResponse) ProtoMessage() {}
 
 func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1416,7 +1665,7 @@ func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCellResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{21}
 }
 
 type ChangeCellRequest_ReplaceMember struct {
@@ -1431,7 +1680,7 @@ type ChangeCellRequest_ReplaceMember struct {
 
 func (x *ChangeCellRequest_ReplaceMember) Reset() {
 	*x = ChangeCellRequest_ReplaceMember{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1443,7 +1692,7 @@ func (x *ChangeCellRequest_ReplaceMember) String() string {
 func (*ChangeCellRequest_ReplaceMember) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1456,7 +1705,7 @@ func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest_ReplaceMember.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_ReplaceMember) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{18, 0}
 }
 
 func (x *ChangeCellRequest_ReplaceMember) GetOldReplicaId() uint64 {
@@ -1481,7 +1730,7 @@ type ChangeCellRequest_CancelReplacement struct {
 
 func (x *ChangeCellRequest_CancelReplacement) Reset() {
 	*x = ChangeCellRequest_CancelReplacement{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1493,7 +1742,7 @@ func (x *ChangeCellRequest_CancelReplacement) String() string {
 func (*ChangeCellRequest_CancelReplacement) ProtoMessage() {}
 
 func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1506,7 +1755,7 @@ func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ChangeCellRequest_CancelReplacement.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14, 1}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{18, 1}
 }
 
 type ChangeCellRequest_ReleasePermit struct {
@@ -1518,7 +1767,7 @@ type ChangeCellRequest_ReleasePermit struct {
 
 func (x *ChangeCellRequest_ReleasePermit) Reset() {
 	*x = ChangeCellRequest_ReleasePermit{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1779,7 @@ func (x *ChangeCellRequest_ReleasePermit) String() string {
 func (*ChangeCellRequest_ReleasePermit) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1792,7 @@ func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest_ReleasePermit.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_ReleasePermit) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14, 2}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{18, 2}
 }
 
 func (x *ChangeCellRequest_ReleasePermit) GetOperationId() string {
@@ -1561,7 +1810,7 @@ type ChangeCellRequest_FenceControlEpoch struct {
 
 func (x *ChangeCellRequest_FenceControlEpoch) Reset() {
 	*x = ChangeCellRequest_FenceControlEpoch{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1822,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) String() string {
 func (*ChangeCellRequest_FenceControlEpoch) ProtoMessage() {}
 
 func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1835,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ChangeCellRequest_FenceControlEpoch.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_FenceControlEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14, 3}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{18, 3}
 }
 
 type ChangeCellRequest_TransferLeadership struct {
@@ -1599,7 +1848,7 @@ type ChangeCellRequest_TransferLeadership struct {
 
 func (x *ChangeCellRequest_TransferLeadership) Reset() {
 	*x = ChangeCellRequest_TransferLeadership{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1611,7 +1860,7 @@ func (x *ChangeCellRequest_TransferLeadership) String() string {
 func (*ChangeCellRequest_TransferLeadership) ProtoMessage() {}
 
 func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1624,7 +1873,7 @@ func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use ChangeCellRequest_TransferLeadership.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_TransferLeadership) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14, 4}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{18, 4}
 }
 
 func (x *ChangeCellRequest_TransferLeadership) GetReplicaId() uint64 {
@@ -1641,7 +1890,7 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a!internal/base/peerpb/backup.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\"w\n" +
 	"\x14GetNodeReportRequest\x12#\n" +
 	"\rinclude_calls\x18\x01 \x01(\bR\fincludeCalls\x12:\n" +
-	"\x19include_initial_placement\x18\x14 \x01(\bR\x17includeInitialPlacement\"\xcb\x05\n" +
+	"\x19include_initial_placement\x18\x14 \x01(\bR\x17includeInitialPlacement\"\x9e\x06\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1658,7 +1907,9 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	" \x01(\rR\x0fprotocolVersion\x12!\n" +
 	"\fhttp_address\x18( \x01(\tR\vhttpAddress\x123\n" +
 	"\x05calls\x18) \x01(\v2\x1d.cellindex.peer.v1.CallReportR\x05calls\x12,\n" +
-	"\x12map_backup_failure\x18< \x01(\tR\x10mapBackupFailure\x12P\n" +
+	"\x12map_backup_failure\x18< \x01(\tR\x10mapBackupFailure\x12.\n" +
+	"\x13routing_map_unsaved\x18Z \x01(\bR\x11routingMapUnsaved\x12!\n" +
+	"\ffence_digest\x18[ \x01(\x06R\vfenceDigest\x12P\n" +
 	"\x11initial_placement\x18F \x01(\v2#.cellindex.peer.v1.InitialPlacementR\x10initialPlacement\"C\n" +
 	"\x10InitialPlacement\x12/\n" +
 	"\x05cells\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingCellR\x05cells\"\x8e\x03\n" +
@@ -1736,7 +1987,23 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"unresolved\x18\x03 \x01(\bR\n" +
 	"unresolved\"S\n" +
 	"\x16PushRoutingMapResponse\x129\n" +
-	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\xac\x02\n" +
+	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"X\n" +
+	"\x05Fence\x12\x17\n" +
+	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
+	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\">\n" +
+	"\n" +
+	"FenceTable\x120\n" +
+	"\x06fences\x18\x01 \x03(\v2\x18.cellindex.peer.v1.FenceR\x06fences\"z\n" +
+	"\x15ExchangeFencesRequest\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x12\n" +
+	"\x04node\x18\x02 \x01(\tR\x04node\x120\n" +
+	"\x06fences\x18\x03 \x03(\v2\x18.cellindex.peer.v1.FenceR\x06fences\"\xba\x01\n" +
+	"\x16ExchangeFencesResponse\x120\n" +
+	"\x06fences\x18\x01 \x03(\v2\x18.cellindex.peer.v1.FenceR\x06fences\x12\x1d\n" +
+	"\n" +
+	"is_durable\x18\x02 \x01(\bR\tisDurable\x12O\n" +
+	"\x13routing_map_version\x18\x03 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\x11routingMapVersion\"\xac\x02\n" +
 	"\x17BootstrapReplicaRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x125\n" +
 	"\x04cell\x18\x02 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12'\n" +
@@ -1770,10 +2037,11 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x11DeleteCellRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\"\x14\n" +
-	"\x12DeleteCellResponse2\xc1\x04\n" +
+	"\x12DeleteCellResponse2\xa8\x05\n" +
 	"\vNodeService\x12W\n" +
 	"\rGetNodeReport\x12'.cellindex.peer.v1.GetNodeReportRequest\x1a\x1d.cellindex.peer.v1.NodeReport\x12[\n" +
-	"\x0ePushRoutingMap\x12\x1e.cellindex.v1.RoutingMapUpdate\x1a).cellindex.peer.v1.PushRoutingMapResponse\x12k\n" +
+	"\x0ePushRoutingMap\x12\x1e.cellindex.v1.RoutingMapUpdate\x1a).cellindex.peer.v1.PushRoutingMapResponse\x12e\n" +
+	"\x0eExchangeFences\x12(.cellindex.peer.v1.ExchangeFencesRequest\x1a).cellindex.peer.v1.ExchangeFencesResponse\x12k\n" +
 	"\x10BootstrapReplica\x12*.cellindex.peer.v1.BootstrapReplicaRequest\x1a+.cellindex.peer.v1.BootstrapReplicaResponse\x12U\n" +
 	"\n" +
 	"ChangeCell\x12$.cellindex.peer.v1.ChangeCellRequest\x1a!.cellindex.peer.v1.CellDescriptor\x12]\n" +
@@ -1794,7 +2062,7 @@ func file_internal_base_peerpb_node_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
+var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 30)
 var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(ReplicaReport_State)(0),                     // 0: cellindex.peer.v1.ReplicaReport.State
 	(*GetNodeReportRequest)(nil),                 // 1: cellindex.peer.v1.GetNodeReportRequest
@@ -1809,77 +2077,87 @@ var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(*ReplicaReport)(nil),                        // 10: cellindex.peer.v1.ReplicaReport
 	(*ScrubReport)(nil),                          // 11: cellindex.peer.v1.ScrubReport
 	(*PushRoutingMapResponse)(nil),               // 12: cellindex.peer.v1.PushRoutingMapResponse
-	(*BootstrapReplicaRequest)(nil),              // 13: cellindex.peer.v1.BootstrapReplicaRequest
-	(*BootstrapReplicaResponse)(nil),             // 14: cellindex.peer.v1.BootstrapReplicaResponse
-	(*ChangeCellRequest)(nil),                    // 15: cellindex.peer.v1.ChangeCellRequest
-	(*CompareReplicasRequest)(nil),               // 16: cellindex.peer.v1.CompareReplicasRequest
-	(*DeleteCellRequest)(nil),                    // 17: cellindex.peer.v1.DeleteCellRequest
-	(*DeleteCellResponse)(nil),                   // 18: cellindex.peer.v1.DeleteCellResponse
-	nil,                                          // 19: cellindex.peer.v1.CallReport.ClientResultsEntry
-	nil,                                          // 20: cellindex.peer.v1.ClientResults.CountsEntry
-	nil,                                          // 21: cellindex.peer.v1.ClientResults.OverloadCountsEntry
-	(*ChangeCellRequest_ReplaceMember)(nil),      // 22: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	(*ChangeCellRequest_CancelReplacement)(nil),  // 23: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	(*ChangeCellRequest_ReleasePermit)(nil),      // 24: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 25: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	(*ChangeCellRequest_TransferLeadership)(nil), // 26: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	(*v1.RoutingMapVersion)(nil),                 // 27: cellindex.v1.RoutingMapVersion
-	(*v1.RoutingCell)(nil),                       // 28: cellindex.v1.RoutingCell
-	(*ReplicaStatus)(nil),                        // 29: cellindex.peer.v1.ReplicaStatus
-	(*CellReport)(nil),                           // 30: cellindex.peer.v1.CellReport
-	(*CellDescriptor)(nil),                       // 31: cellindex.peer.v1.CellDescriptor
-	(*RestorePoint)(nil),                         // 32: cellindex.peer.v1.RestorePoint
-	(*Permit)(nil),                               // 33: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 34: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 35: cellindex.v1.RoutingMapUpdate
-	(*DigestReport)(nil),                         // 36: cellindex.peer.v1.DigestReport
+	(*Fence)(nil),                                // 13: cellindex.peer.v1.Fence
+	(*FenceTable)(nil),                           // 14: cellindex.peer.v1.FenceTable
+	(*ExchangeFencesRequest)(nil),                // 15: cellindex.peer.v1.ExchangeFencesRequest
+	(*ExchangeFencesResponse)(nil),               // 16: cellindex.peer.v1.ExchangeFencesResponse
+	(*BootstrapReplicaRequest)(nil),              // 17: cellindex.peer.v1.BootstrapReplicaRequest
+	(*BootstrapReplicaResponse)(nil),             // 18: cellindex.peer.v1.BootstrapReplicaResponse
+	(*ChangeCellRequest)(nil),                    // 19: cellindex.peer.v1.ChangeCellRequest
+	(*CompareReplicasRequest)(nil),               // 20: cellindex.peer.v1.CompareReplicasRequest
+	(*DeleteCellRequest)(nil),                    // 21: cellindex.peer.v1.DeleteCellRequest
+	(*DeleteCellResponse)(nil),                   // 22: cellindex.peer.v1.DeleteCellResponse
+	nil,                                          // 23: cellindex.peer.v1.CallReport.ClientResultsEntry
+	nil,                                          // 24: cellindex.peer.v1.ClientResults.CountsEntry
+	nil,                                          // 25: cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	(*ChangeCellRequest_ReplaceMember)(nil),      // 26: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	(*ChangeCellRequest_CancelReplacement)(nil),  // 27: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	(*ChangeCellRequest_ReleasePermit)(nil),      // 28: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 29: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	(*ChangeCellRequest_TransferLeadership)(nil), // 30: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	(*v1.RoutingMapVersion)(nil),                 // 31: cellindex.v1.RoutingMapVersion
+	(*v1.RoutingCell)(nil),                       // 32: cellindex.v1.RoutingCell
+	(*ReplicaStatus)(nil),                        // 33: cellindex.peer.v1.ReplicaStatus
+	(*CellReport)(nil),                           // 34: cellindex.peer.v1.CellReport
+	(*CellDescriptor)(nil),                       // 35: cellindex.peer.v1.CellDescriptor
+	(*RestorePoint)(nil),                         // 36: cellindex.peer.v1.RestorePoint
+	(*Permit)(nil),                               // 37: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 38: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 39: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 40: cellindex.peer.v1.DigestReport
 }
 var file_internal_base_peerpb_node_proto_depIdxs = []int32{
-	27, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	31, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
 	7,  // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
 	10, // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
 	9,  // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
 	8,  // 4: cellindex.peer.v1.NodeReport.machine:type_name -> cellindex.peer.v1.MachineReport
 	4,  // 5: cellindex.peer.v1.NodeReport.calls:type_name -> cellindex.peer.v1.CallReport
 	3,  // 6: cellindex.peer.v1.NodeReport.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	28, // 7: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
-	19, // 8: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
+	32, // 7: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
+	23, // 8: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
 	5,  // 9: cellindex.peer.v1.CallReport.unreachable_nodes:type_name -> cellindex.peer.v1.UnreachableNode
-	20, // 10: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
-	21, // 11: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	24, // 10: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
+	25, // 11: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
 	0,  // 12: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
-	29, // 13: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
-	30, // 14: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
+	33, // 13: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
+	34, // 14: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
 	11, // 15: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
-	27, // 16: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
-	31, // 17: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	32, // 18: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
-	3,  // 19: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	22, // 20: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	23, // 21: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	33, // 22: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	24, // 23: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	25, // 24: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	26, // 25: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	6,  // 26: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
-	34, // 27: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 28: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	35, // 29: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	13, // 30: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	15, // 31: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	16, // 32: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	17, // 33: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
-	2,  // 34: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	12, // 35: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	14, // 36: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	31, // 37: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	36, // 38: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	18, // 39: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
-	34, // [34:40] is the sub-list for method output_type
-	28, // [28:34] is the sub-list for method input_type
-	28, // [28:28] is the sub-list for extension type_name
-	28, // [28:28] is the sub-list for extension extendee
-	0,  // [0:28] is the sub-list for field type_name
+	31, // 16: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
+	13, // 17: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
+	13, // 18: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
+	13, // 19: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
+	31, // 20: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	35, // 21: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	36, // 22: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
+	3,  // 23: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
+	26, // 24: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	27, // 25: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	37, // 26: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	28, // 27: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	29, // 28: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	30, // 29: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	6,  // 30: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
+	38, // 31: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 32: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	39, // 33: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	15, // 34: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
+	17, // 35: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	19, // 36: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	20, // 37: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	21, // 38: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
+	2,  // 39: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	12, // 40: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	16, // 41: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
+	18, // 42: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	35, // 43: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	40, // 44: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	22, // 45: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
+	39, // [39:46] is the sub-list for method output_type
+	32, // [32:39] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_node_proto_init() }
@@ -1890,7 +2168,7 @@ func file_internal_base_peerpb_node_proto_init() {
 	file_internal_base_peerpb_backup_proto_init()
 	file_internal_base_peerpb_cell_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
-	file_internal_base_peerpb_node_proto_msgTypes[14].OneofWrappers = []any{
+	file_internal_base_peerpb_node_proto_msgTypes[18].OneofWrappers = []any{
 		(*ChangeCellRequest_ReplaceMember_)(nil),
 		(*ChangeCellRequest_CancelReplacement_)(nil),
 		(*ChangeCellRequest_GrantPermit)(nil),
@@ -1904,7 +2182,7 @@ func file_internal_base_peerpb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_node_proto_rawDesc), len(file_internal_base_peerpb_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   26,
+			NumMessages:   30,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -22,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	NodeService_GetNodeReport_FullMethodName    = "/cellindex.peer.v1.NodeService/GetNodeReport"
 	NodeService_PushRoutingMap_FullMethodName   = "/cellindex.peer.v1.NodeService/PushRoutingMap"
+	NodeService_ExchangeFences_FullMethodName   = "/cellindex.peer.v1.NodeService/ExchangeFences"
 	NodeService_BootstrapReplica_FullMethodName = "/cellindex.peer.v1.NodeService/BootstrapReplica"
 	NodeService_ChangeCell_FullMethodName       = "/cellindex.peer.v1.NodeService/ChangeCell"
 	NodeService_CompareReplicas_FullMethodName  = "/cellindex.peer.v1.NodeService/CompareReplicas"
@@ -38,6 +39,8 @@ type NodeServiceClient interface {
 	GetNodeReport(ctx context.Context, in *GetNodeReportRequest, opts ...grpc.CallOption) (*NodeReport, error)
 	// PushRoutingMap offers a map. The first one binds the node to its region.
 	PushRoutingMap(ctx context.Context, in *v1.RoutingMapUpdate, opts ...grpc.CallOption) (*PushRoutingMapResponse, error)
+	// ExchangeFences raises the node's fences, and returns all of them. See package fence.
+	ExchangeFences(ctx context.Context, in *ExchangeFencesRequest, opts ...grpc.CallOption) (*ExchangeFencesResponse, error)
 	// BootstrapReplica creates the node's voter of a new cell, unless the node
 	// has a replica of that cell. It must not be sent once the cell serves
 	// clients: a node that has lost its disk would vote under its former ID.
@@ -50,7 +53,7 @@ type NodeServiceClient interface {
 	// CompareReplicas scrubs a cell. Only the leader accepts it.
 	CompareReplicas(ctx context.Context, in *CompareReplicasRequest, opts ...grpc.CallOption) (*DigestReport, error)
 	// DeleteCell deletes the node's replica of a removed cell. It is refused unless
-	// the replica runs, owns no span and takes part in no move.
+	// the replica runs, owns no span and takes part in no move. A suspect replica is archived.
 	DeleteCell(ctx context.Context, in *DeleteCellRequest, opts ...grpc.CallOption) (*DeleteCellResponse, error)
 }
 
@@ -76,6 +79,16 @@ func (c *nodeServiceClient) PushRoutingMap(ctx context.Context, in *v1.RoutingMa
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PushRoutingMapResponse)
 	err := c.cc.Invoke(ctx, NodeService_PushRoutingMap_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *nodeServiceClient) ExchangeFences(ctx context.Context, in *ExchangeFencesRequest, opts ...grpc.CallOption) (*ExchangeFencesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExchangeFencesResponse)
+	err := c.cc.Invoke(ctx, NodeService_ExchangeFences_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -132,6 +145,8 @@ type NodeServiceServer interface {
 	GetNodeReport(context.Context, *GetNodeReportRequest) (*NodeReport, error)
 	// PushRoutingMap offers a map. The first one binds the node to its region.
 	PushRoutingMap(context.Context, *v1.RoutingMapUpdate) (*PushRoutingMapResponse, error)
+	// ExchangeFences raises the node's fences, and returns all of them. See package fence.
+	ExchangeFences(context.Context, *ExchangeFencesRequest) (*ExchangeFencesResponse, error)
 	// BootstrapReplica creates the node's voter of a new cell, unless the node
 	// has a replica of that cell. It must not be sent once the cell serves
 	// clients: a node that has lost its disk would vote under its former ID.
@@ -144,7 +159,7 @@ type NodeServiceServer interface {
 	// CompareReplicas scrubs a cell. Only the leader accepts it.
 	CompareReplicas(context.Context, *CompareReplicasRequest) (*DigestReport, error)
 	// DeleteCell deletes the node's replica of a removed cell. It is refused unless
-	// the replica runs, owns no span and takes part in no move.
+	// the replica runs, owns no span and takes part in no move. A suspect replica is archived.
 	DeleteCell(context.Context, *DeleteCellRequest) (*DeleteCellResponse, error)
 	mustEmbedUnimplementedNodeServiceServer()
 }
@@ -161,6 +176,9 @@ func (UnimplementedNodeServiceServer) GetNodeReport(context.Context, *GetNodeRep
 }
 func (UnimplementedNodeServiceServer) PushRoutingMap(context.Context, *v1.RoutingMapUpdate) (*PushRoutingMapResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PushRoutingMap not implemented")
+}
+func (UnimplementedNodeServiceServer) ExchangeFences(context.Context, *ExchangeFencesRequest) (*ExchangeFencesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeFences not implemented")
 }
 func (UnimplementedNodeServiceServer) BootstrapReplica(context.Context, *BootstrapReplicaRequest) (*BootstrapReplicaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BootstrapReplica not implemented")
@@ -227,6 +245,24 @@ func _NodeService_PushRoutingMap_Handler(srv interface{}, ctx context.Context, d
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(NodeServiceServer).PushRoutingMap(ctx, req.(*v1.RoutingMapUpdate))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _NodeService_ExchangeFences_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExchangeFencesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).ExchangeFences(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_ExchangeFences_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).ExchangeFences(ctx, req.(*ExchangeFencesRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -317,6 +353,10 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PushRoutingMap",
 			Handler:    _NodeService_PushRoutingMap_Handler,
+		},
+		{
+			MethodName: "ExchangeFences",
+			Handler:    _NodeService_ExchangeFences_Handler,
 		},
 		{
 			MethodName: "BootstrapReplica",

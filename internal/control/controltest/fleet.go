@@ -16,6 +16,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -63,6 +64,7 @@ func (f *Fleet) AddNode(name, rack string) {
 		fleet:  f,
 		self:   routing.Node{Name: name, Rack: rack},
 		cells:  map[routing.CellID]*simulatedCell{},
+		fences: fence.Open(fence.Config{}),
 		random: newRandom(len(f.nodes)),
 	}
 }

@@ -13,12 +13,14 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// node implements peerpb.NodeServiceServer.
+// node implements peerpb.NodeServiceServer, and CheckStopped of peerpb.HostServiceServer.
 type node struct {
 	peerpb.UnimplementedNodeServiceServer
+	peerpb.UnimplementedHostServiceServer
 
 	fleet *Fleet
 	self  routing.Node
@@ -27,6 +29,7 @@ type node struct {
 	server     *transport.Server
 	startTime  time.Time
 	mapVersion routing.Version
+	fences     *fence.Store
 	machine    Machine
 	random     *rand.Rand
 }
@@ -41,6 +44,7 @@ func (n *node) startLocked() error {
 	}
 	n.server, n.self.Address, n.startTime = server, server.Address(), time.Now()
 	peerpb.RegisterNodeServiceServer(server.GRPC(), n)
+	peerpb.RegisterHostServiceServer(server.GRPC(), n)
 	server.Serve()
 	return nil
 }
@@ -54,6 +58,7 @@ func (n *node) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*pe
 		Rack:              n.self.Rack,
 		Address:           n.self.Address,
 		RoutingMapVersion: n.encodeMapVersionLocked(),
+		FenceDigest:       n.fences.GetDigest(),
 		Disk: &peerpb.DiskReport{
 			TotalBytes:     config.DiskBytes,
 			AvailableBytes: config.DiskBytes - min(config.DiskBytes, uint64(len(n.cells))*config.ReplicaBytes),
@@ -102,6 +107,21 @@ func (n *node) PushRoutingMap(
 		}
 	}
 	return &peerpb.PushRoutingMapResponse{Version: n.encodeMapVersionLocked()}, nil
+}
+
+func (n *node) ExchangeFences(
+	ctx context.Context, request *peerpb.ExchangeFencesRequest,
+) (*peerpb.ExchangeFencesResponse, error) {
+	n.fleet.mutex.Lock()
+	defer n.fleet.mutex.Unlock()
+	response := n.fences.Merge(ctx, request.Fences...)
+	response.RoutingMapVersion = n.encodeMapVersionLocked()
+	return response, nil
+}
+
+// CheckStopped finds nothing, because simulated nodes do not call each other.
+func (n *node) CheckStopped(context.Context, *peerpb.CheckStoppedRequest) (*peerpb.CheckStoppedResponse, error) {
+	return &peerpb.CheckStoppedResponse{}, nil
 }
 
 func (n *node) BootstrapReplica(

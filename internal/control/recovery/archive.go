@@ -34,6 +34,10 @@ func (r Region) recoverArchive(
 	if err := checkDiscardedNodes(recovery.summary, request.DiscardedNodes); err != nil {
 		return nil, err
 	}
+	incarnation := recovery.descriptor.Incarnation
+	if err := r.FenceCell(ctx, recovery.reachableNodes, id, incarnation); err != nil {
+		return nil, err
+	}
 	// A replica that misses this call is archived when it learns of the new incarnation.
 	peer.CallAll(ctx, r.Pool, r.Map.Nodes(), inspectionTimeout, func(
 		ctx context.Context, node routing.Node, connection *grpc.ClientConn,
@@ -46,11 +50,13 @@ func (r Region) recoverArchive(
 		return nil, fmt.Errorf("the replicas of %s are archived, so recover it from one of them: %s",
 			id, grpcstatus.Convert(err).Message())
 	}
+	recovery.descriptor.Incarnation, recovery.summary.Incarnation = incarnation, incarnation
 	return r.startIncarnation(ctx, recovery)
 }
 
 func (r Region) planArchiveRecovery(ctx context.Context, id routing.CellID, node, archive string) (plan, error) {
 	s := r.inspectRegion(ctx, id)
+	s.fence = r.Fences.GetIncarnation(id)
 	archives := r.inspectDirectories(ctx, id, r.Map.Nodes(), peerpb.HostServiceClient.InspectArchives)
 	s.copies = slices.Concat(s.copies, archives.copies)
 	archives.copies = slices.DeleteFunc(archives.copies, func(c replicaCopy) bool {

@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -30,6 +31,12 @@ type cellInventory struct {
 	reachableNodes map[string]routing.Node
 	// copies is sorted by node and sequence.
 	copies []replicaCopy
+	// fence is the latest incarnation that a recovery has proposed. copies can lack it.
+	fence uint64
+}
+
+func (s cellInventory) listReachableNodes() []routing.Node {
+	return slices.Collect(maps.Values(s.reachableNodes))
 }
 
 // replicaCopy is one replica directory on a reachable node.

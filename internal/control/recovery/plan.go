@@ -72,7 +72,8 @@ type plan struct {
 	source     replicaCopy
 	descriptor *peerpb.CellDescriptor
 	// effects correct the ownership of source.
-	effects kv.Batch
+	effects        kv.Batch
+	reachableNodes []routing.Node
 }
 
 // planRecovery chooses the source, from sourceNode unless that is empty.
@@ -110,7 +111,7 @@ func (s cellInventory) newPlan(source replicaCopy) plan {
 		}
 	}
 	summary.DiscardedNodes = sortAndCompact(summary.DiscardedNodes)
-	return plan{summary: summary, source: source, descriptor: descriptor}
+	return plan{summary: summary, source: source, descriptor: descriptor, reachableNodes: s.listReachableNodes()}
 }
 
 // planRecreation discards the replicas on the mapped nodes. It refuses while any replica is readable,
@@ -187,7 +188,7 @@ func (s cellInventory) listIntactVoters(current *peerpb.CellDescriptor) (nodes [
 func (s cellInventory) newIncarnation(current *peerpb.CellDescriptor, source replicaCopy) *peerpb.CellDescriptor {
 	descriptor := &peerpb.CellDescriptor{
 		CellId:          current.CellId,
-		Incarnation:     current.Incarnation + 1,
+		Incarnation:     max(current.Incarnation, s.fence) + 1,
 		Version:         current.Version + 1,
 		NextReplicaId:   max(current.NextReplicaId, source.Manifest.ReplicaId+1),
 		ControlEpoch:    current.ControlEpoch,

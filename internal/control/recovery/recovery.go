@@ -15,12 +15,15 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 // Region is a recent observation of a region, and the means to call its nodes.
 type Region struct {
 	Pool *transport.Pool
+	// Fences includes those of the reachable nodes.
+	Fences *fence.Store
 	// Map is the newest that a reachable node holds.
 	Map   *routing.Map
 	Cells []*status.CellView
@@ -36,11 +39,15 @@ func (r Region) RecoverCell(
 		return r.recoverArchive(ctx, id, request)
 	}
 	s := r.inspectRegion(ctx, id)
+	s.fence = r.Fences.GetIncarnation(id)
 	recovery, err := s.planRecovery(request.SourceNode)
 	if err != nil {
 		return nil, newRefusal("%v", err)
 	}
 	if err := r.checkLoss(ctx, s, recovery.summary); err != nil {
+		return nil, err
+	}
+	if err := r.checkLeaderless(ctx, s); err != nil {
 		return nil, err
 	}
 	survivor, err := recovery.source.parseState(id)
@@ -52,6 +59,9 @@ func (r Region) RecoverCell(
 		return recovery.summary, err
 	}
 	if err := checkDiscardedNodes(recovery.summary, request.DiscardedNodes); err != nil {
+		return nil, err
+	}
+	if err := r.FenceCell(ctx, recovery.reachableNodes, id, recovery.descriptor.Incarnation); err != nil {
 		return nil, err
 	}
 	return r.startIncarnation(ctx, recovery)

@@ -2,14 +2,14 @@ package recovery
 
 import (
 	"context"
-	"maps"
-	"slices"
+	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/peer"
@@ -32,17 +32,57 @@ func (r Region) checkLoss(ctx context.Context, s cellInventory, plan *cellindexv
 	if len(plan.UnreachableNodes) == 0 {
 		return nil
 	}
-	request := &peerpb.CheckStoppedRequest{Nodes: plan.UnreachableNodes}
-	responses := peer.CallAll(ctx, r.Pool, slices.Collect(maps.Values(s.reachableNodes)), inspectionTimeout,
-		func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.CheckStoppedResponse, error) {
-			return peerpb.NewHostServiceClient(connection).CheckStopped(ctx, request)
-		})
+	responses, err := r.QueryObservers(ctx, s.listReachableNodes(), plan.UnreachableNodes)
 	for observer, response := range responses {
 		if response.Objection != "" {
 			return newRefusal("%s reports that %s: restore the node, or stop it", observer, response.Objection)
 		}
 	}
+	return err
+}
+
+// QueryObservers has each of observers look for missingNodes. It fails unless most of them answer.
+func (r Region) QueryObservers(
+	ctx context.Context, observers []routing.Node, missingNodes []*cellindexv1.RoutingNode,
+) (map[string]*peerpb.CheckStoppedResponse, error) {
+	request := &peerpb.CheckStoppedRequest{Nodes: missingNodes}
+	responses := peer.CallAll(ctx, r.Pool, observers, inspectionTimeout,
+		func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.CheckStoppedResponse, error) {
+			return peerpb.NewHostServiceClient(connection).CheckStopped(ctx, request)
+		})
+	if ctx.Err() == nil && 2*len(responses) <= len(observers) {
+		return responses, newRefusal("%d of %d reachable nodes have looked for the missing ones, "+
+			"expected more than half: repeat the command", len(responses), len(observers))
+	}
+	return responses, ctx.Err()
+}
+
+// leaderExpiryTimeout is several times the election timeout, after which a replica drops a silent leader.
+const leaderExpiryTimeout = 5 * time.Second
+
+// checkLeaderless refuses while a reachable replica has a leader. That shows a running
+// majority, even one that accepts no connection at any known address.
+func (r Region) checkLeaderless(ctx context.Context, s cellInventory) error {
+	deadline := time.Now().Add(leaderExpiryTimeout)
+	for _, c := range s.copies {
+		for leader := r.fetchLeader(ctx, c.node, s.cell); leader != nil; leader = r.fetchLeader(ctx, c.node, s.cell) {
+			if time.Now().After(deadline) {
+				return newRefusal("%s needs no recovery: its replica on %s has a leader on %s",
+					s.cell, c.node.Name, leader.Node)
+			}
+			concurrent.Sleep(ctx, startPollInterval)
+		}
+	}
 	return ctx.Err()
+}
+
+// fetchLeader returns the leader that the replica of cell on node reports, or nil.
+func (r Region) fetchLeader(ctx context.Context, node routing.Node, cell routing.CellID) *peerpb.Member {
+	status := peer.CallAll(ctx, r.Pool, []routing.Node{node}, inspectionTimeout,
+		func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.ProbeReplicaResponse, error) {
+			return peerpb.NewHostServiceClient(connection).ProbeReplica(ctx, r.newTarget(node, cell))
+		})[node.Name].GetReplica().GetStatus()
+	return status.GetCell().FindMember(status.GetLeaderReplicaId())
 }
 
 func newRefusal(format string, arguments ...any) error {

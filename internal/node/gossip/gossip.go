@@ -1,6 +1,6 @@
 // Package gossip exchanges, between nodes that share a cell, the state that must
 // spread while the control cell is down: generation claims (see package
-// witness), routing map versions, addresses, and whether a disk is full.
+// witness), routing map versions, fences, addresses, and whether a disk is full.
 //
 // A node calls about peersPerRound witnesses and one control node per second,
 // whatever the size of the region.
@@ -19,6 +19,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/node/witness"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
@@ -52,6 +53,7 @@ type Config struct {
 	Directory *datadir.Directory
 	Host      Host
 	Maps      *mapstore.Store
+	Fences    *fence.Store
 	Pool      *transport.Pool
 	Logger    *slog.Logger
 	// Peers receives what the Agent learns.
@@ -209,7 +211,20 @@ func (a *Agent) exchangeWith(ctx context.Context, node routing.Node) error {
 	if response.RefutingGeneration != 0 {
 		return &rollbackError{node.Name, a.ledger.Claim().Generation, response.RefutingGeneration}
 	}
-	return nil
+	return a.synchronizeFences(ctx, node, response.Recipient.GetFenceDigest())
+}
+
+// synchronizeFences is part of each exchange, so a starting node has the fences of its
+// witnesses before it admits a replica.
+func (a *Agent) synchronizeFences(ctx context.Context, node routing.Node, digest uint64) error {
+	if digest == a.config.Fences.GetDigest() {
+		return nil
+	}
+	connection, err := a.config.Pool.Get(node.Address)
+	if err != nil {
+		return err
+	}
+	return a.config.Fences.Synchronize(ctx, connection, a.config.Directory.RegionID(), node.Name)
 }
 
 // callExchange completes request and sends it.
@@ -246,6 +261,7 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 		Address:         a.config.Self.Address,
 		DiskFull:        a.config.Host.IsDiskFull(),
 		ProtocolVersion: peerpb.CurrentProtocol,
+		FenceDigest:     a.config.Fences.GetDigest(),
 	}
 	if routingMap := a.config.Maps.Current(); routingMap != nil {
 		state.RoutingMapVersion = routingMap.Version().Proto()

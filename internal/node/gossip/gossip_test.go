@@ -19,6 +19,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/node/witness"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
@@ -83,7 +84,7 @@ func (r testRegion) startNode(fs vfs.FS, name string, peerNames ...string) *test
 	pool, maps := transport.NewPool(transport.Dialer{Network: r.network}), mapstore.Open(mapstore.Config{})
 	node.Agent, err = Open(Config{
 		Self: routing.Node{Name: name, Address: name}, Directory: directory, Host: node, Maps: maps, Pool: pool,
-		Logger: slog.New(slog.DiscardHandler), Peers: NewPeerTable(),
+		Logger: slog.New(slog.DiscardHandler), Peers: NewPeerTable(), Fences: fence.Open(fence.Config{}),
 	})
 	require.NoError(r.t, err)
 	if isNew {

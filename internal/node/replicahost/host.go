@@ -33,6 +33,7 @@ import (
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/node/gossip"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/storage"
@@ -67,6 +68,7 @@ type Config struct {
 	Directory      *datadir.Directory
 	Engine         *storage.Engine
 	Maps           *mapstore.Store
+	Fences         *fence.Store
 	Peers          *gossip.PeerTable
 	Dialer         transport.Dialer
 	Pool           *transport.Pool
@@ -153,6 +155,7 @@ func Open(config Config) (*Host, error) {
 
 // Start begins to replay the stored replicas in the background.
 func (h *Host) Start() {
+	h.StopFencedReplicas()
 	stored := h.listReplicas()
 	h.goroutines.Go(func() { h.disk.run(h.ctx) })
 	h.goroutines.Go(func() { h.config.Engine.MaintainBlockReserve(h.ctx) })

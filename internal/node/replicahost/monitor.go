@@ -61,6 +61,7 @@ func (r *hostedReplica) requestInspection() {
 }
 
 func (r *hostedReplica) inspectCell() disposition {
+	r.suspectIfFenced()
 	r.mutex.Lock()
 	running, failure := r.instance, r.failure
 	r.mutex.Unlock()
@@ -83,6 +84,7 @@ func (i *instance) inspectCell() disposition {
 	i.inspectDisks(status)
 	switch {
 	case status.Serving:
+		i.recordFence(status.Cell)
 		i.raiseProtocol()
 		return i.repairMembers(status)
 	case status.LeaderReplicaId != 0:
@@ -139,6 +141,19 @@ func (r *hostedReplica) mayBeMemberOf(descriptor *peerpb.CellDescriptor) bool {
 				return sibling.getManifest().ReplicaId == member.ReplicaId
 			})
 	})
+}
+
+// ArchiveSuspectReplicas is for a removed cell, which has no replica left that could replace them.
+func (h *Host) ArchiveSuspectReplicas(cell routing.CellID) error {
+	for _, r := range h.listCellReplicas(cell) {
+		if !r.isSuspect() {
+			continue
+		}
+		if err := r.retire(archiveDirectory); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // DeleteReplicas deletes the node's replicas of a cell that holds no data.

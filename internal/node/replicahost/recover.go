@@ -14,7 +14,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/replica"
-	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -60,6 +59,7 @@ func (h *Host) withDirectories(ctx context.Context, target *peerpb.HostTarget, t
 func (r *hostedReplica) inspectReplica(
 	ctx context.Context, span routing.Span, inspection *peerpb.ReplicaInspection,
 ) error {
+	r.suspectIfFenced()
 	if r.isSuspect() {
 		if err := r.stop(ctx); err != nil {
 			return err
@@ -108,17 +108,6 @@ func (h *Host) inspectFiles(files *replicaFiles, span routing.Span, inspection *
 		h.config.Logger.Warn("failed to list the buckets of a replica", "error", err)
 	}
 	return nil
-}
-
-// CheckStopped implements peerpb.HostServiceServer.
-func (h *Host) CheckStopped(
-	ctx context.Context, request *peerpb.CheckStoppedRequest,
-) (*peerpb.CheckStoppedResponse, error) {
-	response := &peerpb.CheckStoppedResponse{}
-	if checkErr := peer.CheckStopped(ctx, h.config.Pool, request.Nodes); checkErr != nil {
-		response.Objection = checkErr.Error()
-	}
-	return response, nil
 }
 
 // RecoverReplica implements peerpb.HostServiceServer. If it is interrupted, the

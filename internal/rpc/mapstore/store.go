@@ -51,10 +51,15 @@ type state struct {
 	// encodeMap returns routingMap.Proto(), computed once for all callers.
 	encodeMap func() *cellindexv1.RoutingMap
 	replaced  chan struct{}
+	// isUnsaved is true until the file holds routingMap.
+	isUnsaved atomic.Bool
 }
 
 func newState(routingMap *routing.Map, deltas []*cellindexv1.RoutingMapDelta) *state {
-	return &state{routingMap, deltas, sync.OnceValue(routingMap.Proto), make(chan struct{})}
+	return &state{
+		routingMap: routingMap, deltas: deltas,
+		encodeMap: sync.OnceValue(routingMap.Proto), replaced: make(chan struct{}),
+	}
 }
 
 // Open returns a Store with the persisted map. The map is a hint that any node
@@ -77,6 +82,9 @@ func (s *Store) Current() *routing.Map { return s.current.Load().routingMap }
 
 // CurrentProto returns the encoding of Current, which must not be nil. The caller must not modify it.
 func (s *Store) CurrentProto() *cellindexv1.RoutingMap { return s.current.Load().encodeMap() }
+
+// IsSaved is false while Current is only in memory. An Apply of no change repeats a failed write.
+func (s *Store) IsSaved() bool { return !s.current.Load().isUnsaved.Load() }
 
 // Watch returns Current and a channel that is closed when a newer map replaces it.
 func (s *Store) Watch() (*routing.Map, <-chan struct{}) {
@@ -135,6 +143,8 @@ func (s *Store) applyDeltas(deltas []*cellindexv1.RoutingMapDelta) (err error) {
 	}
 	if len(applied) > 0 {
 		s.publishLocked(next, applied)
+	} else if !s.IsSaved() {
+		_ = s.saveLocked() // publishLocked has logged the first failure.
 	}
 	return nil
 }
@@ -142,11 +152,20 @@ func (s *Store) applyDeltas(deltas []*cellindexv1.RoutingMapDelta) (err error) {
 func (s *Store) publishLocked(next *routing.Map, newDeltas []*cellindexv1.RoutingMapDelta) {
 	previous := s.current.Load()
 	deltas := append(previous.deltas, newDeltas...)
-	s.current.Store(newState(next, deltas[max(0, len(deltas)-maxDeltaCount):]))
+	published := newState(next, deltas[max(0, len(deltas)-maxDeltaCount):])
+	published.isUnsaved.Store(true)
+	s.current.Store(published)
 	close(previous.replaced)
-	if err := s.writeFile(next); err != nil {
+	if err := s.saveLocked(); err != nil {
 		s.config.Logger.Error("failed to persist routing map", "version", next.Version(), "error", err)
 	}
+}
+
+func (s *Store) saveLocked() error {
+	current := s.current.Load()
+	err := s.writeFile(current.routingMap)
+	current.isUnsaved.Store(err != nil)
+	return err
 }
 
 func (s *Store) readFile() (*routing.Map, error) {

@@ -80,3 +80,14 @@ func TestUpdateForSendsDeltasToRecentVersions(t *testing.T) {
 		}
 	}
 }
+
+func TestStoreReportsAndRepeatsAFailedWrite(t *testing.T) {
+	fs := vfs.NewMem()
+	store := Open(Config{File: atomicfile.ChecksummedFile{FS: fs, Path: "missing/map"}})
+	require.NoError(t, store.Set(newMap(t, "east", 1, 1)))
+	require.False(t, store.IsSaved())
+
+	require.NoError(t, fs.MkdirAll("missing", 0o750))
+	require.NoError(t, store.Apply(&cellindexv1.RoutingMapUpdate{}))
+	require.True(t, store.IsSaved())
+}

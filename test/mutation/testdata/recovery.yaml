@@ -57,3 +57,29 @@ VoteIsNotWitnessed:
   replacement: ''
   test_package: internal/node
   tests: TestCopyFromJustBeforeAVoteIsSuspectWhileTheNewLeaderIsUnreachable
+
+RecoveryIgnoresFence:
+  package: internal/control/recovery
+  original: max(current.Incarnation, s.fence)
+  replacement: current.Incarnation
+  test_package: internal/node
+  tests: TestRecoveryFromAReplicaThatMissedARecoveryGetsALaterIncarnation
+
+FencedControlCellGivesOrders:
+  package: internal/rpc/fence
+  original: epoch < minEpoch
+  replacement: epoch < 1
+  test_package: internal/node
+  tests: TestNodeRefusesTheOrdersOfAFencedControlCellAfterARestart
+
+ChangeNeedsNoMapQuorum:
+  package: internal/control
+  original: canRecoverCell || canRecoverControl
+  replacement: canRecoverCell && canRecoverControl
+  tests: TestMapQuorumIntersectsEveryRecovery
+
+FencedControlCellLeads:
+  package: internal/control
+  original: newestEpoch > r.controlEpoch()
+  replacement: 'false'
+  tests: TestLeaderStopsWhenAnyNodeHasALaterControlEpoch

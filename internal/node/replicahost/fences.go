@@ -1,0 +1,39 @@
+package replicahost
+
+import (
+	"fmt"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// StopFencedReplicas stops each replica whose incarnation is below its cell's fence. It performs no I/O.
+func (h *Host) StopFencedReplicas() {
+	for _, r := range h.listReplicas() {
+		if r.isFenced() {
+			r.stopRunning()
+			r.requestInspection()
+		}
+	}
+}
+
+func (r *hostedReplica) isFenced() bool {
+	return r.getManifest().Cell.GetIncarnation() < r.host.config.Fences.GetIncarnation(r.name.Cell)
+}
+
+// suspectIfFenced leaves the files in place, because the recovery that has raised the fence
+// can start from them. They are archived once a replica of the later incarnation runs.
+func (r *hostedReplica) suspectIfFenced() {
+	if r.isFenced() && !r.isSuspect() {
+		reason := fmt.Sprintf("a recovery has replaced its incarnation %d by %d",
+			r.getManifest().Cell.GetIncarnation(), r.host.config.Fences.GetIncarnation(r.name.Cell))
+		r.markSuspectOrLog(&peerpb.Suspicion{Reason: reason, Conflicting: true})
+	}
+}
+
+// recordFence runs on a serving leader. It supplies the fence of an incarnation that was
+// started by a node of protocol version 3.
+func (i *instance) recordFence(descriptor *peerpb.CellDescriptor) {
+	if fences := i.host.config.Fences; descriptor.Incarnation > max(fences.GetIncarnation(i.name.Cell), 1) {
+		fences.Merge(i.ctx, &peerpb.Fence{CellId: descriptor.CellId, Incarnation: descriptor.Incarnation})
+	}
+}

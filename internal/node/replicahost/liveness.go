@@ -1,0 +1,50 @@
+package replicahost
+
+import (
+	"context"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+)
+
+// CheckStopped implements peerpb.HostServiceServer.
+func (h *Host) CheckStopped(
+	ctx context.Context, request *peerpb.CheckStoppedRequest,
+) (*peerpb.CheckStoppedResponse, error) {
+	response := &peerpb.CheckStoppedResponse{ControlReplicas: map[string]*peerpb.ReplicaReport{}}
+	reports, objection := peer.FindRunningNodes(ctx, h.config.Pool, h.addKnownAddresses(request.Nodes))
+	if objection != nil {
+		response.Objection = objection.Error()
+	}
+	for _, report := range reports {
+		for _, hosted := range report.Replicas {
+			if routing.CellID(hosted.CellId) == routing.ControlCell &&
+				report.RegionId == h.config.Directory.RegionID() {
+				response.ControlReplicas[report.Name] = hosted
+			}
+		}
+	}
+	return response, nil
+}
+
+// addKnownAddresses lists each of nodes once for each address at which it may be. The
+// routing map lacks a new address until the control cell has accepted it.
+func (h *Host) addKnownAddresses(nodes []*cellindexv1.RoutingNode) (located []*cellindexv1.RoutingNode) {
+	peers := h.ListPeers()
+	for _, node := range nodes {
+		candidates := append([]routing.Node{
+			{Name: node.Name, Address: node.Address},
+			{Name: node.Name, Address: h.config.Peers.Address(node.Name)},
+		}, peers...)
+		isListed := map[string]bool{"": true}
+		for _, candidate := range candidates {
+			if candidate.Name == node.Name && !isListed[candidate.Address] {
+				isListed[candidate.Address] = true
+				located = append(located, &cellindexv1.RoutingNode{Name: node.Name, Address: candidate.Address})
+			}
+		}
+	}
+	return located
+}

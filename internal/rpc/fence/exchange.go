@@ -1,0 +1,66 @@
+package fence
+
+import (
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+)
+
+// raiseTimeout allows for the syncs of a busy disk.
+const raiseTimeout = 10 * time.Second
+
+// Synchronize gives s and the node at connection the fences of both.
+func (s *Store) Synchronize(ctx context.Context, connection *grpc.ClientConn, regionID, node string) error {
+	request := &peerpb.ExchangeFencesRequest{RegionId: regionID, Node: node, Fences: s.current.Load().listFences()}
+	_, err := s.exchangeFences(ctx, connection, request)
+	return err
+}
+
+// Raise proposes incarnation as the fence of cell to nodes. It returns those that have
+// stored it for this call and no other, each with the version of its routing map at that
+// time. The caller may start the incarnation only if they are a quorum. Whatever the
+// result, the earlier incarnations may stop.
+func (s *Store) Raise(
+	ctx context.Context, pool *transport.Pool, regionID string, nodes []routing.Node,
+	cell routing.CellID, incarnation uint64,
+) map[string]routing.Version {
+	proposed := &peerpb.Fence{CellId: uint32(cell), Incarnation: incarnation, Nonce: rand.Uint64()}
+	responses := peer.CallAll(ctx, pool, nodes, raiseTimeout, func(
+		ctx context.Context, node routing.Node, connection *grpc.ClientConn,
+	) (*peerpb.ExchangeFencesResponse, error) {
+		request := &peerpb.ExchangeFencesRequest{RegionId: regionID, Node: node.Name, Fences: []*peerpb.Fence{proposed}}
+		return s.exchangeFences(ctx, connection, request)
+	})
+	mapVersions := map[string]routing.Version{}
+	for node, response := range responses {
+		if response.IsDurable && slices.ContainsFunc(response.Fences, proposed.EqualVT) {
+			mapVersions[node] = routing.ParseVersion(response.RoutingMapVersion)
+		}
+	}
+	return mapVersions
+}
+
+func (s *Store) exchangeFences(
+	ctx context.Context, connection *grpc.ClientConn, request *peerpb.ExchangeFencesRequest,
+) (*peerpb.ExchangeFencesResponse, error) {
+	response, err := peerpb.NewNodeServiceClient(connection).ExchangeFences(ctx, request)
+	if status.Code(err) == codes.Unimplemented {
+		// A node of protocol version 3 gets the fences when it is upgraded. It counts, because
+		// the guard does not let an upgrade continue before a lost cell is recovered.
+		return &peerpb.ExchangeFencesResponse{Fences: request.Fences, IsDurable: true}, nil
+	}
+	if err == nil {
+		s.Merge(ctx, response.Fences...)
+	}
+	return response, err
+}

@@ -1,0 +1,34 @@
+# Recoveries missed changes from the small side of a partition
+
+Found by independent testers of the control plane and of the operator's tools, on real processes.
+
+| On the small side | Then on the large side | Result |
+|---|---|---|
+| `cell add` | `control recover` | The new cell left the map, and half of the buckets were unreachable |
+| `cell add` | `control recover`, `cell add` | Two cells had one ID, and the replicas with the data were deleted |
+| `bucket move` | `cell recover` of the source | Two owners |
+| `bucket move` | `cell recover` of the destination | The bucket was lost, and the plan did not name it |
+
+## Cause
+
+A recovery reads the newest map of most nodes, and relies on it for every cell and move. The control cell sent a map only to the nodes
+that it reached, however few.
+
+## Fix
+
+A move, the creation or deletion of a cell's replicas, and `cell repair-spans` proceed only if the nodes that lack the current map are
+too few for either kind of recovery. A node counts only if the map is on its disk, and the leader has its fences. A recovery gets each
+node's map version with the answer to its [fence](unfenced-incarnations.md), and plans again if it has missed a change. So either the
+recovery sees the announcement, or the control cell sees the fence.
+
+Refusing `cell recover` while any other cell is unreachable was rejected: cells that share nodes are lost together.
+
+## Cost
+
+These changes wait while most nodes, or most nodes outside the control cell, are unreachable. Repairs, drains and data calls do not.
+The quorum is over the nodes in the map, so removing nodes that still run behind a partition weakens it.
+
+## Tests
+
+`TestCellIsCreatedOnlyAfterAQuorumHasStoredItsID`, `TestMoveStartsOnlyAfterAQuorumHasStoredItsAnnouncement`,
+`TestMapQuorumIntersectsEveryRecovery`, `TestStoreReportsAndRepeatsAFailedWrite`.
