@@ -183,6 +183,18 @@ func TestMissingFiles(t *testing.T) {
 	require.ErrorIs(t, err, os.ErrExist)
 }
 
+func TestMissingLastSegmentIsCorruption(t *testing.T) {
+	log, fs := createLogWithEntries(t, 40)
+	last := log.segments[len(log.segments)-1]
+	for name, disk := range map[string]vfs.FS{"after a power loss": fs.LosePower(), "after a kill": fs} {
+		require.NoError(t, disk.Remove(log.getSegmentPath(last.sequence)))
+		for range 2 { // A failed Open must leave the evidence.
+			_, err := Open(disk, testDirectory)
+			require.ErrorIs(t, err, kv.ErrCorruption, name)
+		}
+	}
+}
+
 func TestRecycledSegmentsBoundDiskUsageAndHideOldRecords(t *testing.T) {
 	fs := vfs.NewMem()
 	log, err := Create(fs, testDirectory)

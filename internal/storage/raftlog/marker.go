@@ -11,40 +11,67 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
-const markerName = "synced"
+const (
+	// MarkerName is the one file that a log rewrites in place at every sync, and never replaces.
+	MarkerName       = "synced"
+	markerRecordSize = recordHeaderSize + 8
+	// sequenceSalt is constant, so that a segment's sequence is readable without that segment.
+	sequenceSalt = 1
+)
 
-// syncMarker is a file with one record, which has the salt of a segment and, as
-// its payload, the size up to which that segment is synced. It is written after
-// each sync and never synced itself, so it can be old, torn or empty, but never
-// claims too much.
+// syncMarker is a file with two records. The first has the salt of a segment and, as its
+// payload, the size up to which that segment is synced. The second has the segment's sequence.
+// The file is written after each sync, and is itself synced only before a segment takes
+// records. It can be old, torn or empty, but never claims too much.
 type syncMarker struct {
-	file   vfs.File
-	record [recordHeaderSize + 8]byte
+	file    vfs.File
+	content [2 * markerRecordSize]byte
 }
 
 func (l *Log) openMarker() (err error) {
-	l.marker.file, err = l.fs.OpenReadWrite(l.fs.PathJoin(l.directory, markerName), vfs.WriteCategoryUnspecified)
+	l.marker.file, err = l.fs.OpenReadWrite(l.fs.PathJoin(l.directory, MarkerName), vfs.WriteCategoryUnspecified)
 	return err
 }
 
 func (m *syncMarker) recordSize(synced *segment) error {
-	binary.LittleEndian.PutUint64(m.record[recordHeaderSize:], uint64(synced.size))
-	finishRecord(m.record[:], synced.header.Salt)
-	_, err := m.file.WriteAt(m.record[:], 0)
+	encodeMarkerRecord(m.content[:markerRecordSize], synced.header.Salt, uint64(synced.size))
+	encodeMarkerRecord(m.content[markerRecordSize:], sequenceSalt, synced.sequence)
+	_, err := m.file.WriteAt(m.content[:], 0)
 	return err
 }
 
-// verifySize fails if the valid records of loaded, which end at size, end before the synced ones.
-func (m *syncMarker) verifySize(loaded *segment, size int64) error {
-	count, err := m.file.ReadAt(m.record[:], 0)
-	if err != nil && !errors.Is(err, io.EOF) {
+// recordSegment durably records that added exists. Its directory entry must be synced.
+func (m *syncMarker) recordSegment(added *segment) error {
+	if err := m.recordSize(added); err != nil {
 		return err
 	}
-	if payload, valid := decodeRecord(m.record[:count], loaded.header.Salt); valid && len(payload) == 8 {
-		if expected := binary.LittleEndian.Uint64(payload); uint64(size) < expected {
-			return fmt.Errorf("%w: segment %d has %d valid bytes, expected at least %d",
-				kv.ErrCorruption, loaded.sequence, size, expected)
-		}
+	return m.file.SyncData()
+}
+
+// verifySize fails if the log, whose valid records end at size in last, ends before the synced ones.
+func (m *syncMarker) verifySize(last *segment, size int64) error {
+	if _, err := m.file.ReadAt(m.content[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	if expected := decodeMarkerRecord(m.content[markerRecordSize:], sequenceSalt); last.sequence < expected {
+		return fmt.Errorf("%w: the last segment is %d, expected at least %d", kv.ErrCorruption, last.sequence, expected)
+	}
+	if expected := decodeMarkerRecord(m.content[:], last.header.Salt); uint64(size) < expected {
+		return fmt.Errorf("%w: segment %d has %d valid bytes, expected at least %d",
+			kv.ErrCorruption, last.sequence, size, expected)
 	}
 	return nil
+}
+
+func encodeMarkerRecord(record []byte, salt, value uint64) {
+	binary.LittleEndian.PutUint64(record[recordHeaderSize:], value)
+	finishRecord(record, salt)
+}
+
+// decodeMarkerRecord returns 0 unless content starts with a valid record that has salt.
+func decodeMarkerRecord(content []byte, salt uint64) uint64 {
+	if payload, valid := decodeRecord(content, salt); valid && len(payload) == 8 {
+		return binary.LittleEndian.Uint64(payload)
+	}
+	return 0
 }

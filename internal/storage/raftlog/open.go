@@ -92,11 +92,8 @@ func (l *Log) continueInNewSegment() error {
 	if err := l.marker.verifySize(last, validSize); err != nil {
 		return err
 	}
-	added, err := l.addSegment(last.sequence+1, last.size, syncContent)
-	if err != nil {
-		return err
-	}
-	return l.marker.recordSize(added)
+	_, err := l.addSegment(last.sequence+1, last.size, syncContent)
+	return err
 }
 
 // loadSegment applies the records of a segment, except for the last, which it leaves in l.record.

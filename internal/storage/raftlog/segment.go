@@ -204,7 +204,10 @@ func (l *Log) addSegment(sequence uint64, previousSize int64, syncContent func(*
 	if err := l.fs.Rename(sparePath, l.getSegmentPath(sequence)); err != nil {
 		return nil, err
 	}
-	return added, atomicfile.SyncDirectory(l.fs, l.directory)
+	if err := atomicfile.SyncDirectory(l.fs, l.directory); err != nil {
+		return nil, err
+	}
+	return added, l.marker.recordSegment(added)
 }
 
 // openSegment appends the file at path to the segments, without any records.

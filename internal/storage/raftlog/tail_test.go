@@ -37,7 +37,7 @@ type cachedFile struct {
 
 func (fs *cachingFS) OpenReadWrite(name string, kind vfs.DiskWriteCategory, _ ...vfs.OpenOption) (vfs.File, error) {
 	file, err := fs.FS.OpenReadWrite(name, kind)
-	if fs.PathBase(name) == markerName {
+	if fs.PathBase(name) == MarkerName {
 		return file, err
 	}
 	return cachedFile{file, name, fs}, err
@@ -72,7 +72,7 @@ func (fs *cachingFS) losePower(t *testing.T, damage func(previousContent []byte)
 		_, err := write.file.File.WriteAt(write.previousContent, write.offset)
 		require.NoError(t, err)
 	}
-	require.NoError(t, fs.Remove(fs.PathJoin(testDirectory, markerName)))
+	require.NoError(t, fs.Remove(fs.PathJoin(testDirectory, MarkerName)))
 }
 
 // failSyncAfter returns a closed log with syncedCount entries, whose next sync has failed.
@@ -116,7 +116,7 @@ func TestOpenAfterAFailedSyncPresentsOnlyDurableEntries(t *testing.T) {
 
 func TestDamageToBothSlotsIsCorruptionWithoutTheMarker(t *testing.T) {
 	log, fs := createLogWithEntries(t, 3)
-	require.NoError(t, fs.Remove(fs.PathJoin(testDirectory, markerName)))
+	require.NoError(t, fs.Remove(fs.PathJoin(testDirectory, MarkerName)))
 	for slot := range slotCount {
 		require.NoError(t, faultfs.FlipByte(log.segments[0].file, getSlotOffset(slot)))
 	}

@@ -20,8 +20,8 @@ BufferedWriteIsNotSynced:
 
 SegmentNameIsNotSynced:
   package: internal/storage/raftlog
-  original: return added, atomicfile.SyncDirectory(l.fs, l.directory)
-  replacement: return added, nil
+  original: err := atomicfile.SyncDirectory(l.fs, l.directory);
+  replacement: err := error(nil);
   tests: TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState
 
 ResponsePrecedesSync:
