@@ -14,7 +14,9 @@ const testDiskBytes = 100 << 30
 // testDisk is an in-memory disk with adjustable usage and per-path faults.
 type testDisk struct {
 	vfs.FS
-	content   *vfs.MemFS
+	content *vfs.MemFS
+	// copyCount is the inode number of every file.
+	copyCount uint64
 	usedBytes atomic.Uint64
 	fault     atomic.Pointer[writeFault]
 	// The next ReadAt of a path that starts with unreadablePrefix fails with EIO.
@@ -55,7 +57,31 @@ func newTestDisk(content *vfs.MemFS) *testDisk {
 
 // copySyncedData returns what a power loss would leave.
 func (d *testDisk) copySyncedData() *testDisk {
-	return newTestDisk(d.content.CrashClone(vfs.CrashCloneCfg{}))
+	copied := newTestDisk(d.content.CrashClone(vfs.CrashCloneCfg{}))
+	copied.copyCount = d.copyCount
+	return copied
+}
+
+// copyFiles is copySyncedData with new inode numbers, as cp gives them.
+func (d *testDisk) copyFiles() *testDisk {
+	copied := d.copySyncedData()
+	copied.copyCount++
+	return copied
+}
+
+type fileInfoWithInode struct {
+	vfs.FileInfo
+	inode uint64
+}
+
+func (i fileInfoWithInode) Sys() any { return &syscall.Stat_t{Ino: i.inode} }
+
+func (d *testDisk) Stat(path string) (vfs.FileInfo, error) {
+	info, err := d.FS.Stat(path)
+	if err != nil {
+		return nil, err
+	}
+	return fileInfoWithInode{info, d.copyCount}, nil
 }
 
 func (d *testDisk) GetDiskUsage(string) (vfs.DiskUsage, error) {

@@ -3,10 +3,8 @@ package node
 import (
 	"syscall"
 	"testing"
-	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -61,16 +59,7 @@ func TestRecentCopyDoesNotConfirmADeposedLeader(t *testing.T) {
 }
 
 func runInLargeRegion(t *testing.T, test func(*testing.T, *testRegion)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		r := newTestRegion(t)
-		for _, name := range []string{"a2", "a3", "b2", "b3", "c2", "c3"} {
-			r.spares = append(r.spares, r.newMachine(name))
-		}
-		r.startAll()
-		r.initialize(1)
-		test(t, r)
-	})
+	runWithSpares(t, []string{"a2", "a3", "b2", "b3", "c2", "c3"}, test)
 }
 
 func (r *testRegion) restartOnly(names ...string) {
@@ -106,9 +95,7 @@ func TestOldCopyOfOneReplicaDoesNotElectALaggingOne(t *testing.T) {
 		require.NoError(t, r.putObject(testCell, "key"))
 		time.Sleep(3 * time.Second)
 		r.writeOnlyToAAndB("later-key")
-		require.NoError(t, r.b.disk.RemoveAll(testReplicaPath))
-		_, err := vfs.Clone(oldCopy, r.b.disk, testReplicaPath, testReplicaPath)
-		require.NoError(t, err)
+		r.b.restoreReplica(oldCopy)
 		r.b.start()
 		r.requireNoLeaderFor(20 * time.Second)
 

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -37,6 +38,20 @@ func (r *Replica) ReplaceMember(
 			ErrRefused, target.GetNode(), target.GetAddress())
 	}
 	return r.descriptors.commitEdit(ctx, controlEpoch, newReplacementEdit(oldReplicaID, target))
+}
+
+// BindMember commits directoryID for the member replicaID unless it has one, and returns that member's.
+func (r *Replica) BindMember(ctx context.Context, replicaID, directoryID uint64) (boundID uint64, _ error) {
+	bindMember := func(_ *leadership, descriptor *peerpb.CellDescriptor) error {
+		member := descriptor.FindMember(replicaID)
+		if member == nil {
+			return fmt.Errorf("%w: replica %d is not a member", ErrRefused, replicaID)
+		}
+		member.DirectoryId = cmp.Or(member.DirectoryId, directoryID)
+		return nil
+	}
+	descriptor, err := r.descriptors.commitEdit(ctx, NoControlEpoch, bindMember)
+	return descriptor.FindMember(replicaID).GetDirectoryId(), err
 }
 
 // CancelReplacement removes the learner of the replacement in progress, if any.

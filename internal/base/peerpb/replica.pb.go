@@ -403,12 +403,15 @@ func (x *CellDescriptor) GetProtocolVersion() uint32 {
 // Member is one replica of a cell. While a replica is rebuilt in place, two
 // members have the same node.
 type Member struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	ReplicaId     uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
-	Node          string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	Rack          string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
-	Address       string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	Role          Member_Role            `protobuf:"varint,5,opt,name=role,proto3,enum=cellindex.peer.v1.Member_Role" json:"role,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	Node      string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
+	Rack      string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
+	Address   string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	Role      Member_Role            `protobuf:"varint,5,opt,name=role,proto3,enum=cellindex.peer.v1.Member_Role" json:"role,omitempty"`
+	// The only data directory in which a leader may create this learner. It is 0 before the
+	// first attempt, and for the first voters of an incarnation.
+	DirectoryId   uint64 `protobuf:"fixed64,6,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -476,6 +479,13 @@ func (x *Member) GetRole() Member_Role {
 		return x.Role
 	}
 	return Member_VOTER
+}
+
+func (x *Member) GetDirectoryId() uint64 {
+	if x != nil {
+		return x.DirectoryId
+	}
+	return 0
 }
 
 // Replacement exchanges one voter for a new replica. Any leader resumes it.
@@ -1592,14 +1602,15 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\apermits\x18\x06 \x03(\v2\x19.cellindex.peer.v1.PermitR\apermits\x12#\n" +
 	"\rcontrol_epoch\x18\a \x01(\x04R\fcontrolEpoch\x12@\n" +
 	"\vreplacement\x18\b \x01(\v2\x1e.cellindex.peer.v1.ReplacementR\vreplacement\x12)\n" +
-	"\x10protocol_version\x18\t \x01(\rR\x0fprotocolVersion\"\xe5\x01\n" +
+	"\x10protocol_version\x18\t \x01(\rR\x0fprotocolVersion\"\x88\x02\n" +
 	"\x06Member\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x01 \x01(\x04R\treplicaId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x12\n" +
 	"\x04rack\x18\x03 \x01(\tR\x04rack\x12\x18\n" +
 	"\aaddress\x18\x04 \x01(\tR\aaddress\x122\n" +
-	"\x04role\x18\x05 \x01(\x0e2\x1e.cellindex.peer.v1.Member.RoleR\x04role\"F\n" +
+	"\x04role\x18\x05 \x01(\x0e2\x1e.cellindex.peer.v1.Member.RoleR\x04role\x12!\n" +
+	"\fdirectory_id\x18\x06 \x01(\x06R\vdirectoryId\"F\n" +
 	"\x04Role\x12\t\n" +
 	"\x05VOTER\x10\x00\x12\v\n" +
 	"\aLEARNER\x10\x01\x12\x12\n" +

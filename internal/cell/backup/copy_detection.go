@@ -2,12 +2,10 @@ package backup
 
 import (
 	"errors"
-	"syscall"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/storage/fileid"
 )
 
 // The store cannot tell a clone from its original while the original is stopped. A copy of the
@@ -23,19 +21,7 @@ func isForeign(err error) bool { return errors.Is(err, errDiverged) || errors.Is
 // of its disks, or 0 if it is unknown.
 func (s *Service) findDirectoryID(running *replica.Replica) uint64 {
 	_, store := running.Files()
-	info, err := s.FS.Stat(s.FS.PathDir(store.Tables().Directory()))
-	if err != nil {
-		return 0
-	}
-	status, isOnDisk := info.Sys().(*syscall.Stat_t)
-	if !isOnDisk {
-		return 0
-	}
-	id := status.Ino
-	for _, serial := range listDiskSerials(getSysfsPath(status.Dev)) {
-		id ^= xxhash.Sum64String(serial)
-	}
-	return id
+	return fileid.ComputeInodeID(s.FS, s.FS.PathDir(store.Tables().Directory()))
 }
 
 // listDirectoryIDs returns the known directory IDs of members, by replica ID.

@@ -39,9 +39,9 @@ type Host interface {
 	AdmitCells(cells []routing.CellID)
 	// AdmitReplicas lets replicas that are not suspect vote and answer.
 	AdmitReplicas()
-	// ExpectLogMarks makes stored replicas that do not reach their marks suspect.
-	ExpectLogMarks(marks []witness.LogMark)
-	UpdateLogMarks() []witness.LogMark
+	// ExpectLogMarks makes stored replicas that do not reach a mark in ledger suspect.
+	ExpectLogMarks(ledger *witness.Ledger)
+	UpdateLogMarks()
 	// Voted has a value if a replica has voted since the last value was received.
 	Voted() <-chan struct{}
 	IsDiskFull() bool
@@ -78,7 +78,7 @@ func Open(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Host.ExpectLogMarks(ledger.LogMarks())
+	config.Host.ExpectLogMarks(ledger)
 	agent := &Agent{config: config, ledger: ledger, newerMapAnnounced: make(chan struct{}, 1)}
 	if !found {
 		err := agent.abandonDirectoryID("the generation files of the data directory are missing or corrupt")

@@ -40,11 +40,11 @@ func (n *testNode) HasStoredReplicas() bool   { return !n.isSuspect.Load() }
 func (n *testNode) AdmitReplicas()            { n.isAdmitted.Store(true) }
 func (n *testNode) IsDiskFull() bool          { return n.isFull.Load() }
 
-func (n *testNode) ExpectLogMarks([]witness.LogMark) {}
-func (n *testNode) Voted() <-chan struct{}           { return nil }
+func (n *testNode) ExpectLogMarks(*witness.Ledger) {}
+func (n *testNode) Voted() <-chan struct{}         { return nil }
 
-func (n *testNode) UpdateLogMarks() []witness.LogMark { return nil }
-func (n *testNode) AdmitCells([]routing.CellID)       {}
+func (n *testNode) UpdateLogMarks()             {}
+func (n *testNode) AdmitCells([]routing.CellID) {}
 
 func (n *testNode) FindCellsByPeers(func([]routing.Node) bool) []routing.CellID { return nil }
 

@@ -35,7 +35,7 @@ func (a *Agent) runRounds(ctx context.Context) {
 		if ctx.Err() != nil {
 			return
 		}
-		a.ledger.SetLogMarks(a.config.Host.UpdateLogMarks())
+		a.config.Host.UpdateLogMarks()
 		writeLedger := a.ledger.Sync
 		if isWitnessed {
 			writeLedger = a.ledger.Advance

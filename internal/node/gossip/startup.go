@@ -79,7 +79,7 @@ func (v *verification) attemptAdmission(ctx context.Context) error {
 // publishNextGeneration also fetches a newer routing map that a witness has announced. A replica
 // probes its cell's nodes in the map before it votes, and so finds a later incarnation.
 func (v *verification) publishNextGeneration(ctx context.Context) error {
-	v.ledger.SetLogMarks(v.config.Host.UpdateLogMarks())
+	v.config.Host.UpdateLogMarks()
 	if err := v.ledger.Advance(); err != nil {
 		return err
 	}
@@ -107,8 +107,8 @@ func (v *verification) consultWitnesses(ctx context.Context) error {
 	defer cancel()
 
 	peers := v.config.Host.ListPeers()
-	v.controlNodes = v.listControlNodes()
-	v.witnesses = mergeNodes(v.listWitnesses(), v.controlNodes)
+	v.isControlOnly = findNodeRoles(v.config.Maps.Current()).isControlOnly
+	v.witnesses = mergeNodes(v.listWitnesses(), v.listControlNodes())
 	answers := make(chan witnessAnswer, len(v.witnesses))
 	for _, node := range v.witnesses {
 		callers.Go(func() { v.queryWitnessWithRetry(ctx, node, answers) })

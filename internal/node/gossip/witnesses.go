@@ -1,6 +1,7 @@
 package gossip
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -26,12 +27,12 @@ func (a *Agent) listWitnesses() []routing.Node {
 // addWitnesses prefers the nodes that follow self by name, which spreads the load.
 func addWitnesses(self routing.Node, witnesses []routing.Node, routingMap *routing.Map) []routing.Node {
 	isExcluded, countByRack := map[string]bool{self.Name: true}, map[string]int{}
+	roles := findNodeRoles(routingMap)
+	maps.Copy(isExcluded, roles.isControlOnly)
+	maps.Copy(isExcluded, roles.isDrained)
 	for _, node := range witnesses {
 		isExcluded[node.Name] = true
 		countByRack[routing.NormalizeRack(node.Rack)]++
-	}
-	for _, node := range routingMap.CellNodes(routing.ControlCell) {
-		isExcluded[node.Name] = true
 	}
 	nodes := routingMap.Nodes()
 	start := max(0, slices.IndexFunc(nodes, func(node routing.Node) bool { return node.Name > self.Name }))
@@ -48,8 +49,9 @@ func addWitnesses(self routing.Node, witnesses []routing.Node, routingMap *routi
 
 // witnessPoll records which witnesses have accepted the claim of this process.
 type witnessPoll struct {
-	self                    routing.Node
-	witnesses, controlNodes []routing.Node
+	self          routing.Node
+	witnesses     []routing.Node
+	isControlOnly map[string]bool
 	// accepted has the address at which each witness answered, by name.
 	accepted map[string]routing.Node
 }
@@ -65,11 +67,11 @@ func (p *witnessPoll) haveAllAccepted(nodes []routing.Node) bool {
 
 // hasQuorum reports whether, in most racks, at least half of the witnesses have accepted.
 // Such a set includes one that knows of every report that reached most witnesses of most
-// racks. Silent control nodes are not counted, because no cell may depend on them.
+// racks. Silent control-only nodes are not counted, because no cell may depend on them.
 func (p *witnessPoll) hasQuorum() bool {
 	isSkipped := map[string]bool{}
-	for _, node := range p.controlNodes {
-		isSkipped[node.Name] = !p.hasAccepted(node)
+	for _, node := range p.witnesses {
+		isSkipped[node.Name] = p.isControlOnly[node.Name] && !p.hasAccepted(node)
 	}
 	// A rack's margin is its accepting witnesses minus its silent ones.
 	marginByRack := map[string]int{routing.NormalizeRack(p.self.Rack): 0}

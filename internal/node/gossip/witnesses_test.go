@@ -37,10 +37,10 @@ func TestWitnessQuorum(t *testing.T) {
 		"a witness has two addresses":     {"a1 c1 c1 c2 c3", "c1", false},
 	} {
 		poll := witnessPoll{
-			self:         parseNodes("b1")[0],
-			witnesses:    parseNodes(test.witnesses + " a0 b0 c0"),
-			controlNodes: parseNodes("a0 b0 c0"),
-			accepted:     map[string]routing.Node{},
+			self:          parseNodes("b1")[0],
+			witnesses:     parseNodes(test.witnesses + " a0 b0 c0"),
+			isControlOnly: map[string]bool{"a0": true, "b0": true, "c0": true},
+			accepted:      map[string]routing.Node{},
 		}
 		for _, node := range parseNodes(test.accepted) {
 			poll.accepted[node.Name] = node

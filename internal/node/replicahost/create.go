@@ -126,7 +126,7 @@ func (h *Host) createReplica(
 		if err := errors.Join(initialize(files), files.close()); err != nil {
 			return err
 		}
-		return writeManifest(directory.FS(), path, manifest)
+		return h.registerReplica(path, manifest)
 	})
 	if err != nil {
 		return fmt.Errorf("create replica %d of %s: %w", replicaID, name.Cell, err)

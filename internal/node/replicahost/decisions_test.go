@@ -151,3 +151,23 @@ func TestFindDivergentMembers(t *testing.T) {
 		require.Equal(t, test.isUnresolved, isUnresolved, name)
 	}
 }
+
+func TestCopyOfOneOfFiveVotersNeedsThreeIntactPeersOrAllAnswers(t *testing.T) {
+	descriptor := &peerpb.CellDescriptor{}
+	for i, node := range []string{"a", "b", "c", "d", "e"} {
+		descriptor.Members = append(descriptor.Members, &peerpb.Member{ReplicaId: uint64(i + 1), Node: node})
+	}
+	for name, test := range map[string]struct {
+		intact   []uint64
+		settled  []string
+		expected bool
+	}{
+		"one is silent":                    {[]uint64{2, 3, 4}, []string{"b", "c", "d"}, true},
+		"two are silent":                   {[]uint64{2, 3}, []string{"b", "c"}, false},
+		"one is silent, another is a copy": {[]uint64{2, 3}, []string{"b", "c", "d"}, false},
+		"all are copies":                   {nil, []string{"b", "c", "d", "e"}, true},
+	} {
+		probed := peerProbeResult{intactReplicas: test.intact, settledNodes: test.settled}
+		require.Equal(t, test.expected, probed.coversForgottenState(descriptor, 1), name)
+	}
+}

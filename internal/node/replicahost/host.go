@@ -32,6 +32,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/node/gossip"
+	"github.com/vokara/cellindex/internal/node/witness"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
@@ -98,6 +99,7 @@ type Host struct {
 	disk      *diskMonitor
 	snapshots *snapshotLimits
 	scrubs    *scrubLimits
+	ledger    *witness.Ledger
 
 	// ctx ends at Close, which then waits for goroutines.
 	ctx        context.Context
@@ -148,6 +150,7 @@ func Open(config Config) (*Host, error) {
 		}
 		stored := h.newHostedReplica(name, manifest)
 		stored.isStored = true
+		stored.compareStorageID()
 		h.addReplica(stored)
 	}
 	return h, nil

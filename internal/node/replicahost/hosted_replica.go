@@ -17,7 +17,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/node/datadir"
-	"github.com/vokara/cellindex/internal/node/witness"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -57,7 +56,8 @@ type hostedReplica struct {
 	admitted context.Context
 	admit    context.CancelFunc
 	gate     restartGate
-	logMark  atomic.Pointer[witness.LogMark]
+	// isUnverifiedCopy is true until a replica on copied files has caught up. See copied_files.go.
+	isUnverifiedCopy atomic.Bool
 	// fullDiskStatus is the latest status if a voter had a full disk then, and otherwise nil.
 	fullDiskStatus atomic.Pointer[peerpb.ReplicaStatus]
 	diskBytes      atomic.Uint64

@@ -60,6 +60,15 @@ func writeManifest(fs vfs.FS, replicaPath string, manifest *peerpb.ReplicaManife
 	return atomicfile.WriteChecksummed(fs, fs.PathJoin(replicaPath, manifestName), content)
 }
 
+// registerReplica lets the complete files at replicaPath run as the replica of manifest, whose StorageId it sets.
+func (h *Host) registerReplica(replicaPath string, manifest *peerpb.ReplicaManifest) error {
+	manifest.StorageId = new(h.computeStorageID(replicaPath))
+	if err := writeManifest(h.config.Directory.FS(), replicaPath, manifest); err != nil {
+		return err
+	}
+	return h.ledger.AddLogMark(newLogMark(manifest.Cell, manifest.ReplicaId, 0))
+}
+
 func (r *hostedReplica) getManifest() *peerpb.ReplicaManifest {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
@@ -100,6 +109,7 @@ func (r *hostedReplica) rewriteManifest() {
 // keeps an earlier suspicion.
 func (r *hostedReplica) markSuspect(suspicion *peerpb.Suspicion) error {
 	r.stopRunning()
+	r.deleteLogMark()
 	if !r.isSuspect() {
 		r.logger.Error("replica is suspect and no longer votes or answers", "reason", suspicion.Reason)
 	}

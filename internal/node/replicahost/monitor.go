@@ -207,6 +207,7 @@ func (r *hostedReplica) removeDirectory(outcome disposition) error {
 		}
 		r.logger.Info("deleted a removed replica")
 	}
+	r.deleteLogMark()
 	r.host.forgetReplica(r)
 	return nil
 }

@@ -179,8 +179,7 @@ func (r *hostedReplica) rewriteFiles(manifest *peerpb.ReplicaManifest, request *
 	if err := errors.Join(files.startIncarnation(request), files.close()); err != nil {
 		return err
 	}
-	directory := r.host.config.Directory
-	return writeManifest(directory.FS(), directory.ReplicaPath(r.name), manifest)
+	return r.host.registerReplica(r.host.config.Directory.ReplicaPath(r.name), manifest)
 }
 
 // startIncarnation refuses effects that were computed for another end of the log.

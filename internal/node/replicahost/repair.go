@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/node/gossip"
 	"github.com/vokara/cellindex/internal/replica"
 )
 
@@ -104,18 +105,23 @@ func (i *instance) repairMember(
 	case createLearner:
 		return i.createLearnerOn(ctx, peer, progress.ReplicaId)
 	case rebuildReplica:
-		target := &peerpb.Member{Node: peer.node.Name, Rack: peer.node.Rack, Address: peer.node.Address}
-		if _, err := i.replica.ReplaceMember(ctx, replica.NoControlEpoch, progress.ReplicaId, target); err != nil {
-			return err
-		}
-		i.logger.Warn(
-			"rebuilding a lost replica in place",
-			"peer", peer.node.Name,
-			"lost_replica", progress.ReplicaId,
-			"detail", peer.report.GetDetail(),
-		)
-		i.requestInspection()
+		return i.rebuildMember(ctx, peer, progress.ReplicaId)
 	}
+	return nil
+}
+
+func (i *instance) rebuildMember(ctx context.Context, peer probeResult, replicaID uint64) error {
+	target := &peerpb.Member{Node: peer.node.Name, Rack: peer.node.Rack, Address: peer.node.Address}
+	if _, err := i.replica.ReplaceMember(ctx, replica.NoControlEpoch, replicaID, target); err != nil {
+		return err
+	}
+	i.logger.Warn(
+		"rebuilding a lost replica in place",
+		"peer", peer.node.Name,
+		"lost_replica", replicaID,
+		"detail", peer.report.GetDetail(),
+	)
+	i.requestInspection()
 	return nil
 }
 
@@ -123,6 +129,9 @@ func (i *instance) repairMember(
 // lost its disk. It therefore checks, with a majority and after the probe, that
 // the replica is still a learner without entries, and the request is valid only
 // for the process that answered the probe.
+//
+// A node can start on several data directories in turn. The cell therefore commits the
+// directory of a learner before its creation, and another directory gets a new replica ID.
 func (i *instance) createLearnerOn(ctx context.Context, peer probeResult, replicaID uint64) error {
 	if err := i.replica.ConfirmLeadership(ctx); err != nil {
 		return err
@@ -147,7 +156,18 @@ func (i *instance) createLearnerOn(ctx context.Context, peer probeResult, replic
 		// although the cell's majority may now depend on it.
 		return i.replica.CancelReplacement(ctx, replica.NoControlEpoch)
 	}
-	_, err := peer.client.CreateLearner(ctx, &peerpb.CreateLearnerRequest{
+	directoryID, err := gossip.FetchDirectoryID(ctx, i.host.config.Pool, i.host.config.Directory.RegionID(), peer.node)
+	if err != nil {
+		return err
+	}
+	boundID, err := i.replica.BindMember(ctx, replicaID, directoryID)
+	if err != nil {
+		return err
+	}
+	if boundID != directoryID {
+		return i.rebuildMember(ctx, peer, replicaID)
+	}
+	_, err = peer.client.CreateLearner(ctx, &peerpb.CreateLearnerRequest{
 		Target:    i.newTarget(peer.node.Name),
 		BootId:    peer.bootID,
 		Cell:      status.Cell,

@@ -71,6 +71,8 @@ func (r *hostedReplica) describe() *peerpb.ReplicaReport {
 		ReplicaId:    manifest.ReplicaId,
 		FailureCount: r.failureCount,
 		Scrub:        r.scrubReport,
+
+		IsUnverifiedCopy: r.isUnverifiedCopy.Load(),
 	}
 	r.mutex.Unlock()
 
@@ -81,6 +83,9 @@ func (r *hostedReplica) describe() *peerpb.ReplicaReport {
 		report.State, report.Status = peerpb.ReplicaReport_RUNNING, running.replica.Status()
 		report.DiskBytes, report.UnflushedBytes = r.diskBytes.Load(), running.store.UnflushedSize()
 		report.Status.Counters.SnapshotsInstalled = r.replacementCount.Load()
+		if report.IsUnverifiedCopy {
+			report.Detail = unverifiedCopyDetail
+		}
 	case failure != nil && !errors.Is(failure, storage.ErrReplaced):
 		report.State, report.Detail = peerpb.ReplicaReport_QUARANTINED, failure.Error()
 	default:

@@ -54,6 +54,8 @@ type voteFloor struct {
 	commitIndex uint64
 	// position is the highest among the peers that can campaign now.
 	position logPosition
+	// isStrict is set for copied files. position then includes stalled voters, and the replica must reach it.
+	isStrict bool
 }
 
 func (g *restartGate) allowsMessage(message *peerpb.RaftMessage) bool {
@@ -76,7 +78,8 @@ func (f voteFloor) withPeers(peers []*peerpb.ReplicaStatus) *voteFloor {
 	for _, peer := range peers {
 		f.commitIndex = max(f.commitIndex, peer.CommitIndex)
 		position := logPosition{peer.LastTerm, peer.LastIndex}
-		if !peer.Stalled && peer.Cell.FindMember(peer.ReplicaId).IsVoter() && f.position.isBefore(position) {
+		isCounted := (f.isStrict || !peer.Stalled) && peer.Cell.FindMember(peer.ReplicaId).IsVoter()
+		if isCounted && f.position.isBefore(position) {
 			f.position = position
 		}
 	}
@@ -89,7 +92,11 @@ func (g *restartGate) clearFloorIfCurrent(getStatus func() *peerpb.ReplicaStatus
 	if floor == nil {
 		return
 	}
-	if own := getStatus(); own.LeaderReplicaId != 0 && own.LastTerm == own.Term && own.LastIndex >= floor.commitIndex {
+	own := getStatus()
+	if floor.isStrict && (logPosition{own.LastTerm, own.LastIndex}).isBefore(floor.position) {
+		return
+	}
+	if own.LeaderReplicaId != 0 && own.LastTerm == own.Term && own.LastIndex >= floor.commitIndex {
 		g.floor.Store(nil)
 	}
 }
@@ -97,20 +104,33 @@ func (g *restartGate) clearFloorIfCurrent(getStatus func() *peerpb.ReplicaStatus
 // peerProbeResult is the result of probing every other node of a cell.
 type peerProbeResult struct {
 	running []*peerpb.ReplicaStatus
+	// intactReplicas lists the IDs of those that do not run on an unverified copy.
+	intactReplicas []uint64
+	// settledNodes lists the nodes that have no further log to report: their replica runs, is suspect or is missing.
+	settledNodes []string
 	// timeout is how long the replica waits for the state of the other peers.
 	timeout time.Duration
 }
 
 func (i *instance) probePeers() (probed peerProbeResult) {
 	nodes, hasAnswered := i.listPeers(), map[string]bool{}
+	// Any other member on this node is a superseded replica.
+	probed.settledNodes = []string{i.host.config.Self.Name}
 	for _, peer := range i.probeNodes(nodes) {
 		hasAnswered[peer.node.Name] = true
 		switch incarnation := i.replica.Descriptor().Incarnation; {
 		case peer.report.GetIncarnation() < incarnation:
+			probed.settledNodes = append(probed.settledNodes, peer.node.Name)
 		case peer.report.Incarnation > incarnation, peer.report.State == peerpb.ReplicaReport_STARTING:
 			probed.timeout = startingPeerTimeout // The monitor archives an earlier incarnation meanwhile.
 		case peer.report.Status != nil:
 			probed.running = append(probed.running, peer.report.Status)
+			if !peer.report.IsUnverifiedCopy {
+				probed.intactReplicas = append(probed.intactReplicas, peer.report.ReplicaId)
+			}
+			fallthrough
+		case peer.report.State == peerpb.ReplicaReport_SUSPECT:
+			probed.settledNodes = append(probed.settledNodes, peer.node.Name)
 		}
 	}
 	if slices.ContainsFunc(nodes, func(node routing.Node) bool { return !hasAnswered[node.Name] }) {
@@ -124,6 +144,9 @@ func (i *instance) probePeers() (probed peerProbeResult) {
 func (i *instance) waitForPeers() []*peerpb.ReplicaStatus {
 	if voters := i.replica.Descriptor().ListVoters(); len(voters) == 1 && voters[0].Node == i.host.config.Self.Name {
 		return nil
+	}
+	if i.isUnverifiedCopy.Load() {
+		return i.waitForCoveringPeers()
 	}
 	for contactTime := time.Now(); i.ctx.Err() == nil; concurrent.Sleep(i.ctx, getDelayUntilTick(peerPollInterval)) {
 		probed := i.probePeers()
@@ -145,7 +168,7 @@ func (i *instance) openGate() bool {
 	if i.ctx.Err() != nil {
 		return false
 	}
-	var floor voteFloor
+	floor := voteFloor{isStrict: i.isUnverifiedCopy.Load()}
 	for _, peer := range peers {
 		floor.term = max(floor.term, peer.Term)
 	}
@@ -158,6 +181,10 @@ func (i *instance) openGate() bool {
 
 // maintainVoteFloor follows the peers until the floor is lifted or its position expires.
 func (i *instance) maintainVoteFloor() {
+	if i.isUnverifiedCopy.Load() {
+		i.verifyCopy()
+		return
+	}
 	deadline := time.Now().Add(voteFloorTimeout)
 	for isExpired := false; !isExpired && concurrent.Sleep(i.ctx, getDelayUntilTick(peerPollInterval)); {
 		i.gate.clearFloorIfCurrent(i.replica.Status)

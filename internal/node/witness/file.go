@@ -31,9 +31,18 @@ type ledgerHeader struct {
 
 type ledgerContent struct {
 	ledgerHeader
-	records  []record
-	boots    []Boot
+	records []record
+	boots   []Boot
+	// logMarks is nil if the second checksum is absent or invalid.
 	logMarks []LogMark
+}
+
+// isPreferredTo prefers content with log marks. A later one without them is torn or damaged after its first checksum.
+func (c ledgerContent) isPreferredTo(other *ledgerContent) bool {
+	if hasMarks := c.logMarks != nil; hasMarks != (other.logMarks != nil) {
+		return hasMarks
+	}
+	return c.Sequence > other.Sequence
 }
 
 // openLedgerFile returns the newest valid content, or nil if there is none.
@@ -57,7 +66,7 @@ func openLedgerFile(fs vfs.FS, directory string) (_ *ledgerFile, newest *ledgerC
 		if err != nil {
 			return nil, nil, err
 		}
-		if content := decodeLedger(encoded); content != nil && (newest == nil || content.Sequence > newest.Sequence) {
+		if content := decodeLedger(encoded); content != nil && (newest == nil || content.isPreferredTo(newest)) {
 			newest, file.nextSlot = content, 1-i
 		}
 	}
@@ -147,7 +156,7 @@ func decodeLedger(encoded []byte) *ledgerContent {
 	logMarks := readValues[LogMark](d, readValue[uint64](d))
 	isVersion2 := d.readChecksum()
 	if isVersion2 {
-		content.boots, content.logMarks = boots, logMarks
+		content.boots, content.logMarks = boots, append([]LogMark{}, logMarks...)
 	}
 	return content
 }

@@ -98,7 +98,9 @@ type Ledger struct {
 	mutex    sync.Mutex
 	claim    Claim
 	records  map[uint64]record
-	logMarks []LogMark
+	logMarks map[uint64]LogMark
+	// mayLackLogMarks is true if Open found a ledger without completenessMark.
+	mayLackLogMarks bool
 	// sequence counts the writes that have started. A record is durable if its
 	// UpdateSequence is below syncedSequence.
 	sequence, syncedSequence uint64
@@ -117,6 +119,7 @@ func Open(fs vfs.FS, directory string) (ledger *Ledger, found bool, err error) {
 		file:      file,
 		claim:     Claim{DirectoryID: newRandomID(), BootID: newRandomID()},
 		records:   map[uint64]record{},
+		logMarks:  map[uint64]LogMark{},
 	}
 	if stored == nil {
 		return ledger, false, nil
@@ -124,7 +127,7 @@ func Open(fs vfs.FS, directory string) (ledger *Ledger, found bool, err error) {
 	ledger.claim.DirectoryID, ledger.claim.EarlierBoots = stored.DirectoryID, stored.boots
 	ledger.claim.StartGeneration, ledger.claim.Generation = stored.Generation, stored.Generation
 	ledger.sequence, ledger.syncedSequence = stored.Sequence, stored.Sequence
-	ledger.logMarks = stored.logMarks
+	ledger.loadLogMarks(stored.logMarks)
 	for _, witnessed := range stored.records {
 		ledger.records[witnessed.DirectoryID] = witnessed
 	}
@@ -154,8 +157,12 @@ func (l *Ledger) Sync() error {
 
 // Renew gives the directory a new ID after a rollback. Witnesses keep their
 // record of the old ID, so they also refute the next restore of the same copy.
+// It deletes the log marks, which are as old as that copy.
 func (l *Ledger) Renew() error {
 	defer l.acquireWriteSlot()()
+	l.mutex.Lock()
+	clear(l.logMarks)
+	l.mutex.Unlock()
 	return l.write(Claim{DirectoryID: newRandomID(), BootID: l.Claim().BootID})
 }
 
@@ -207,15 +214,15 @@ func (l *Ledger) acquireWriteSlot() (release func()) {
 	return func() { <-l.writeSlot }
 }
 
-// write syncs next and then publishes it. The caller holds writeSlot.
-func (l *Ledger) write(next Claim) error {
+// write syncs next and addedMarks, and then publishes them. The caller holds writeSlot.
+func (l *Ledger) write(next Claim, addedMarks ...LogMark) error {
 	l.mutex.Lock()
 	l.sequence++
 	content := ledgerContent{
 		ledgerHeader: ledgerHeader{l.sequence, next.DirectoryID, next.Generation},
 		records:      l.trimRecordsLocked(),
 		boots:        next.listBoots(),
-		logMarks:     l.logMarks,
+		logMarks:     l.listLogMarksLocked(addedMarks),
 	}
 	l.mutex.Unlock()
 
@@ -225,6 +232,9 @@ func (l *Ledger) write(next Claim) error {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	l.claim, l.syncedSequence = next, content.Sequence
+	for _, mark := range addedMarks {
+		l.logMarks[mark.Cell] = mark
+	}
 	return nil
 }
 

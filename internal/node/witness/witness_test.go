@@ -169,3 +169,17 @@ func TestCopyThatHasCountedPastTheOriginalIsRefuted(t *testing.T) {
 		require.Zero(t, witness.Check(runProcess(original, generationCount)))
 	}
 }
+
+func TestWriteThatIsTornInItsLogMarksLeavesThePreviousMarks(t *testing.T) {
+	disk, expected := vfs.NewMem(), LogMark{Cell: 1, Incarnation: 1, ReplicaID: 2, Index: 7}
+	subject := openLedger(t, disk)
+	require.NoError(t, subject.AddLogMark(expected))
+	require.NoError(t, subject.Advance())
+	info, err := subject.file.slots[1].Stat()
+	require.NoError(t, err)
+	_, err = subject.file.slots[1].WriteAt(make([]byte, 8), info.Size()-8)
+	require.NoError(t, err)
+
+	actual, _ := openLedger(t, disk).GetLogMark(expected.Cell)
+	require.Equal(t, expected, actual)
+}

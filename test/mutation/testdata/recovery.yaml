@@ -33,7 +33,7 @@ ArchiveTakesBackMovedSpan:
 
 OldCopyOfOneReplicaRuns:
   package: internal/node/replicahost
-  original: actual.Compare(*expected) < 0
+  original: actual.Compare(expected) < 0
   replacement: 'false'
   test_package: internal/node
   tests: TestOldCopyOfOneReplicaDoesNotElectALaggingOne

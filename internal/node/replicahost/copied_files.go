@@ -1,0 +1,102 @@
+package replicahost
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica/membership"
+	"github.com/vokara/cellindex/internal/storage/fileid"
+	"github.com/vokara/cellindex/internal/storage/raftlog"
+)
+
+// A copy of a replica's files can be too recent for any witness or log mark. It differs from a
+// replica that has only lost power in its inode numbers, creation times or disk serials.
+// The restartGate of such a copy has no timeout. It opens once the replica has heard from
+// enough peers to know of every entry and vote that it may have forgotten, and its voteFloor
+// stays until a leader has caught it up.
+
+const unverifiedCopyDetail = "its files are a copy, or were last used by an earlier release, so it waits for the " +
+	"other replicas of its cell; start their nodes, with an empty data directory if theirs is destroyed"
+
+func (h *Host) computeStorageID(replicaPath string) uint64 {
+	fs := h.config.Directory.FS()
+	return fileid.ComputeID(fs, fs.PathJoin(replicaPath, logName, raftlog.MarkerName))
+}
+
+// compareStorageID sets isUnverifiedCopy unless the manifest identifies the replica's present files.
+func (r *hostedReplica) compareStorageID() {
+	expected, path := r.getManifest().StorageId, r.host.config.Directory.ReplicaPath(r.name)
+	r.isUnverifiedCopy.Store(expected == nil || *expected != r.host.computeStorageID(path))
+}
+
+// coversForgottenState reports whether the peers know all that the replica self may have forgotten.
+// That holds if the voters that are silent or may have forgotten it too form no majority. If no
+// voter is silent, there is nobody to wait for.
+func (p peerProbeResult) coversForgottenState(descriptor *peerpb.CellDescriptor, self uint64) bool {
+	for _, peer := range p.running {
+		if peer.Cell.IsNewerThan(descriptor) {
+			descriptor = peer.Cell
+		}
+	}
+	for _, voters := range membership.NewQuorum(descriptor) {
+		intactCount, silentCount := 0, 0
+		for id := range voters {
+			switch {
+			case id == self:
+			case slices.Contains(p.intactReplicas, id):
+				intactCount++
+			case !slices.Contains(p.settledNodes, descriptor.FindMember(id).Node):
+				silentCount++
+			}
+		}
+		if silentCount > 0 && 2*intactCount < len(voters) {
+			return false
+		}
+	}
+	return true
+}
+
+// probeCoveringPeers returns the running peers, and the result of coversForgottenState.
+func (i *instance) probeCoveringPeers() (peers []*peerpb.ReplicaStatus, isCovered bool) {
+	probed := i.probePeers()
+	return probed.running, probed.coversForgottenState(i.replica.Descriptor(), i.getManifest().ReplicaId)
+}
+
+// waitForCoveringPeers is waitForPeers for a copy.
+func (i *instance) waitForCoveringPeers() []*peerpb.ReplicaStatus {
+	warning := time.AfterFunc(startingPeerTimeout, func() {
+		i.logger.Warn("replica does not vote yet", "reason", unverifiedCopyDetail)
+	})
+	defer warning.Stop()
+	for ; i.ctx.Err() == nil; concurrent.Sleep(i.ctx, getDelayUntilTick(peerPollInterval)) {
+		if peers, isCovered := i.probeCoveringPeers(); isCovered {
+			return peers
+		}
+	}
+	return nil
+}
+
+// verifyCopy is maintainVoteFloor for a copy. It then records that the replica's files are current.
+func (i *instance) verifyCopy() {
+	for concurrent.Sleep(i.ctx, getDelayUntilTick(peerPollInterval)) {
+		i.gate.clearFloorIfCurrent(i.replica.Status)
+		floor := i.gate.floor.Load()
+		if floor == nil {
+			i.recordStorageID()
+			return
+		}
+		if peers, isCovered := i.probeCoveringPeers(); isCovered {
+			i.gate.floor.CompareAndSwap(floor, floor.withPeers(peers))
+		}
+	}
+}
+
+func (r *hostedReplica) recordStorageID() {
+	storageID := r.host.computeStorageID(r.host.config.Directory.ReplicaPath(r.name))
+	if err := r.updateManifest(func(manifest *peerpb.ReplicaManifest) { manifest.StorageId = &storageID }); err != nil {
+		r.logger.Error("failed to record that the replica's files are current", "error", err)
+	}
+	r.isUnverifiedCopy.Store(false)
+}

@@ -1,0 +1,23 @@
+package fileid
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func TestIDSurvivesAWriteAndARenameButNotACopy(t *testing.T) {
+	directory := t.TempDir()
+	first, second := filepath.Join(directory, "first"), filepath.Join(directory, "second")
+	require.NoError(t, os.WriteFile(first, nil, 0o600))
+	expected := ComputeID(vfs.Default, first)
+	require.NoError(t, os.WriteFile(first, []byte("content"), 0o600))
+	require.NoError(t, os.Rename(first, second))
+	require.Equal(t, expected, ComputeID(vfs.Default, second))
+
+	require.NoError(t, vfs.Copy(vfs.Default, second, first))
+	require.NotEqual(t, expected, ComputeID(vfs.Default, first))
+}

@@ -1,0 +1,42 @@
+# A copy from the last second lost acknowledged writes
+
+An independent check of the promises found this, and [old-disks.md](old-disks.md) accepted it. An independent tester of histories then
+reproduced it: copy a follower's directory, acknowledge a PUT that the third replica lacks, kill all three, and start the third
+replica and the copy. The PUT was lost.
+
+## Cause
+
+No witness had seen a later generation, and the restart gate waits only 0.5 s for a silent peer, because a cell must restart with one rack down.
+
+## Fix
+
+The content of the copy equals that of a disk after a power loss, but its inode number, creation time or disk serial does not. The manifest
+records a hash of those for `log/synced`, the one file that every sync changes and nothing replaces. With another hash, or none, the gate has no
+timeout. It opens once the silent voters and the copies together form no majority, or once no voter is silent. The vote floor then lasts
+until a leader has caught the replica up; the ordinary floor would fall when the peer with the write stops again.
+
+Making every copy suspect was rejected, because a region that is migrated by copying its disks would have no replica left.
+
+## Cost
+
+Of three voters, a copied one serves only after both others have answered. The same holds once for each replica after the upgrade,
+and at every start on a file system without stable inode numbers.
+
+## What no design can fix
+
+A snapshot that is reverted in place keeps all three properties. Take voters A, B and C, of which C and every other node are cut off from A and B.
+
+1. Power fails at time t. B and C restart, and A stays down. The cell must serve, because a minority never stops a cell.
+2. B's disk is snapshotted at t. A and B acknowledge a write, as they must for the same reason. Power fails, B is reverted, B and C
+   restart, and A stays down.
+
+Every running node has the same state in both runs, so the cell serves in the second, without the write. A witness that records each
+write which C lacks would tell them apart only if the acknowledgement waited for it, and then A and B could not serve alone.
+
+A snapshot with memory is the same: a process that was reverted to t equals one that was paused since t, and the paused one must confirm
+reads with C. Only a third node in every read could tell them apart. A reachable witness still ends either state at the next report.
+
+## Tests
+
+`TestCopyOfTheSameGenerationWaitsForASilentReplica` and `TestCopyKeepsItsVoteFloorWhenTheReplicaWithTheWriteStopsAgain`.
+`TestRollbackInPlaceWhileTheOtherReplicaWithTheWriteIsDown` is the expected failure for the second run above.
