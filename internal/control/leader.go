@@ -87,6 +87,7 @@ func (l *leader) runRound(ctx context.Context) error {
 		l.fenceCells,
 		l.guard.reconcilePermits,
 		l.recordMemberships,
+		l.recordNodeRoles,
 		l.replacer.replaceReplicas,
 		l.nodeOperator.finishNodeOperations,
 		l.leaders.evacuateLeaders,
