@@ -47,7 +47,8 @@ func (i *Importer) NewBatch() (*ImportBatch, error) {
 	return &ImportBatch{importer: i, rows: importedRows{store: i.config.Store}}, nil
 }
 
-func (i *Importer) prepareImport(ctx context.Context, key routing.Key, segment *cellindexv1.ImportSegment) error {
+func (i *Importer) prepareImport(ctx context.Context, bucket *index.BucketImport) error {
+	key := bucket.RoutingKey()
 	return waitForImportStep(ctx, i.log.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		if err := i.checkImportable(e.state, key); err != nil {
 			return err
@@ -55,7 +56,7 @@ func (i *Importer) prepareImport(ctx context.Context, key routing.Key, segment *
 		scope := i.newScope(key)
 		scope.Offers, scope.Revision = &e.offers, index.Revision(e.sequence)
 		e.buckets.RecordChange(scope.Revision, key)
-		return e.evaluator.PrepareImport(transaction, scope, segment)
+		return e.evaluator.PrepareImport(transaction, scope, bucket)
 	}))
 }
 
@@ -70,6 +71,7 @@ func (i *Importer) CancelImport(
 		if err := i.checkImportable(e.state, key); err != nil {
 			return err
 		}
+		e.buckets.RecordChange(index.Revision(e.sequence), key)
 		isCanceled, err = e.evaluator.CancelImport(transaction, key, request)
 		return err
 	}))

@@ -27,7 +27,7 @@ type ImportBatch struct {
 // AddSegment adds a segment that has passed index.ValidateSegment. key is its routing key.
 func (b *ImportBatch) AddSegment(ctx context.Context, key routing.Key, segment *cellindexv1.ImportSegment) error {
 	if b.currentKey == nil || key != *b.currentKey {
-		if err := b.beginBucket(ctx, key, segment); err != nil {
+		if err := b.beginBucket(key, segment); err != nil {
 			return err
 		}
 	}
@@ -39,7 +39,7 @@ func (b *ImportBatch) AddSegment(ctx context.Context, key routing.Key, segment *
 	return b.current.AddSegment(ctx, view.NewPacedReader(bulkUrgency), segment)
 }
 
-func (b *ImportBatch) beginBucket(ctx context.Context, key routing.Key, segment *cellindexv1.ImportSegment) error {
+func (b *ImportBatch) beginBucket(key routing.Key, segment *cellindexv1.ImportSegment) error {
 	if b.currentKey != nil && key.Compare(*b.currentKey) < 0 {
 		return cellindexv1.Errorf(cellindexv1.Error_INVALID_ARGUMENT,
 			"bucket %q has routing key %v, expected one above the preceding %v", segment.Bucket, key, b.currentKey)
@@ -50,12 +50,6 @@ func (b *ImportBatch) beginBucket(ctx context.Context, key routing.Key, segment 
 		return err
 	}
 	err := b.openImport(key, segment)
-	for errors.Is(err, index.ErrImportUnprepared) {
-		if err := b.importer.prepareImport(ctx, key, segment); err != nil {
-			return err
-		}
-		err = b.openImport(key, segment)
-	}
 	if rejection, isRejected := errors.AsType[*cellindexv1.Error](err); isRejected {
 		result := &cellindexv1.ImportResult{Account: segment.Account, Bucket: segment.Bucket, Error: rejection}
 		b.results = append(b.results, result)
@@ -64,9 +58,17 @@ func (b *ImportBatch) beginBucket(ctx context.Context, key routing.Key, segment 
 	return err
 }
 
-func (b *ImportBatch) openImport(key routing.Key, segment *cellindexv1.ImportSegment) (err error) {
+func (b *ImportBatch) openImport(key routing.Key, segment *cellindexv1.ImportSegment) error {
 	view := b.importer.config.Store.NewView()
 	defer view.Close()
+	repeated, err := index.FindRepeatedImport(view, key, segment)
+	if err != nil {
+		return err
+	}
+	if repeated != nil {
+		b.results = append(b.results, repeated)
+		return nil
+	}
 	b.current, err = index.OpenImport(view, b.importer.newScope(key), segment, &b.rows)
 	return err
 }
@@ -81,6 +83,13 @@ func (b *ImportBatch) finishBucket() {
 // Commit returns once the batch is as durable as a write.
 func (b *ImportBatch) Commit(ctx context.Context) ([]*cellindexv1.ImportResult, error) {
 	b.finishBucket()
+	for _, bucket := range b.imports {
+		if bucket.NeedsPreparation() {
+			if err := b.importer.prepareImport(ctx, bucket); err != nil {
+				return nil, err
+			}
+		}
+	}
 	if slices.ContainsFunc(b.imports, (*index.BucketImport).IsIncomplete) {
 		// Only an ingestion tells an index.Reader that versions may lack their bucket.
 		b.rows.useTablesOnly()

@@ -70,34 +70,47 @@ func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.Imp
 		Versioning: file.Versioning, Versions: file.Versions,
 	}
 	var addedCount int64
+	var isCompletedByCommand bool
 	err = c.bulk.Import(ctx, slices.Values([]bulk.Source{source}), func(result *cellindexv1.ImportResult) error {
 		if result.Error != nil {
 			return result.Error
 		}
 		addedCount += result.AddedVersionCount
+		isCompletedByCommand = result.CompletedByRequest
 		c.reportProgress("imported %s of %s versions", result.VersionCount, file.VersionCount)
 		return nil
 	})
-	if err == nil && addedCount == 0 && file.VersionCount > 0 {
+	if err == nil && addedCount == 0 && !isCompletedByCommand {
 		return c.confirmEarlierImport(ctx, file.VersionCount)
 	}
-	switch {
-	case errors.Is(err, cellindexv1.Error_LOCATION_COLLECTED), errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT):
-		err = c.cancelRefusedImport(ctx, err)
-	case errors.Is(err, cellindexv1.Error_NOT_IMPLEMENTED):
-		// A node of the second release, which lacks the checks, refuses line_number.
-		err = fmt.Errorf("%w. Upgrade the nodes of its cell, and run the same command again", err)
-	case err != nil && addedCount > 0:
-		err = fmt.Errorf("%w. Run the same command to continue, or 'bucket cancel-import'", err)
-	}
 	if err != nil {
-		return fmt.Errorf("import %s: %w", c.formatBucket(), err)
+		cancelOwnImport := func() error {
+			_, err := c.bulk.CancelImport(ctx, c.account, c.bucket, source.ID)
+			return err
+		}
+		return fmt.Errorf("import %s: %w", c.formatBucket(), handleImportError(err, addedCount, cancelOwnImport))
 	}
 	return c.printSummary("Imported", file.VersionCount)
 }
 
-func (c *bulkCommand) cancelRefusedImport(ctx context.Context, refusal error) error {
-	if _, err := c.bulk.CancelImport(ctx, c.account, c.bucket); err != nil {
+// handleImportError cancels an import that the cell has refused, and adds the remedy to err.
+func handleImportError(err error, addedCount int64, cancelImport func() error) error {
+	switch {
+	case errors.Is(err, cellindexv1.Error_LOCATION_COLLECTED), errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT):
+		return cancelRefusedImport(err, cancelImport)
+	case errors.Is(err, cellindexv1.Error_NOT_IMPLEMENTED):
+		// A node of the second release, which lacks the checks, refuses line_number.
+		return fmt.Errorf("%w. Upgrade the nodes of its cell, and run the same command again",
+			cancelRefusedImport(err, cancelImport))
+	case addedCount > 0:
+		return fmt.Errorf("%w. Run the same command to continue, or 'bucket cancel-import'", err)
+	default:
+		return err
+	}
+}
+
+func cancelRefusedImport(refusal error, cancelImport func() error) error {
+	if err := cancelImport(); err != nil {
 		return fmt.Errorf("%w. Run 'bucket cancel-import', which has failed: %w", refusal, err)
 	}
 	return fmt.Errorf("%w. Nothing was imported", refusal)
@@ -137,7 +150,7 @@ func (c *bulkCommand) confirmEarlierImport(ctx context.Context, expectedCount in
 }
 
 func (c *bulkCommand) cancelImport(ctx context.Context) error {
-	isCanceled, err := c.bulk.CancelImport(ctx, c.account, c.bucket)
+	isCanceled, err := c.bulk.CancelImport(ctx, c.account, c.bucket, "")
 	if err != nil {
 		return err
 	}

@@ -352,7 +352,10 @@ type ImportSegment struct {
 	// Only the first segment of a batch needs it.
 	Cell uint32 `protobuf:"varint,8,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Each segment of an import has the same.
-	Options       *ImportOptions `protobuf:"bytes,9,opt,name=options,proto3" json:"options,omitempty"`
+	Options *ImportOptions `protobuf:"bytes,9,opt,name=options,proto3" json:"options,omitempty"`
+	// Up to 128 bytes that are the same in all segments and retries of one attempt to import the input. Once that
+	// has completed the import, they change nothing. Without it, a retry fills a bucket that was emptied meanwhile.
+	RequestId     string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -448,6 +451,13 @@ func (x *ImportSegment) GetOptions() *ImportOptions {
 		return x.Options
 	}
 	return nil
+}
+
+func (x *ImportSegment) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 // ImportOptions accept input that can lose objects or their bytes.
@@ -578,9 +588,11 @@ type ImportResult struct {
 	VersionCount      int64 `protobuf:"varint,3,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
 	AddedVersionCount int64 `protobuf:"varint,4,opt,name=added_version_count,json=addedVersionCount,proto3" json:"added_version_count,omitempty"`
 	// Set if the bucket has data or another import. Its segments were then ignored.
-	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// Set if this batch, or an earlier one with its request_id, has completed the import.
+	CompletedByRequest bool `protobuf:"varint,6,opt,name=completed_by_request,json=completedByRequest,proto3" json:"completed_by_request,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ImportResult) Reset() {
@@ -648,11 +660,20 @@ func (x *ImportResult) GetError() *Error {
 	return nil
 }
 
+func (x *ImportResult) GetCompletedByRequest() bool {
+	if x != nil {
+		return x.CompletedByRequest
+	}
+	return false
+}
+
 type CancelImportRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Bucket        string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Cell          uint32                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Cell    uint32                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	// If set, an import with another ID is not canceled.
+	ImportId      string `protobuf:"bytes,4,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -706,6 +727,13 @@ func (x *CancelImportRequest) GetCell() uint32 {
 		return x.Cell
 	}
 	return 0
+}
+
+func (x *CancelImportRequest) GetImportId() string {
+	if x != nil {
+		return x.ImportId
+	}
+	return ""
 }
 
 type CancelImportResponse struct {
@@ -795,7 +823,7 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\x13total_version_count\x18\x02 \x01(\x03R\x11totalVersionCount\x12?\n" +
 	"\n" +
 	"versioning\x18\x03 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
-	"versioning\"\xd4\x02\n" +
+	"versioning\"\xf3\x02\n" +
 	"\rImportSegment\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1b\n" +
@@ -807,7 +835,10 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\bversions\x18\x06 \x03(\v2\x1b.cellindex.v1.ObjectVersionR\bversions\x12\x17\n" +
 	"\ais_last\x18\a \x01(\bR\x06isLast\x12\x12\n" +
 	"\x04cell\x18\b \x01(\rR\x04cell\x125\n" +
-	"\aoptions\x18\t \x01(\v2\x1b.cellindex.v1.ImportOptionsR\aoptions\"\x86\x02\n" +
+	"\aoptions\x18\t \x01(\v2\x1b.cellindex.v1.ImportOptionsR\aoptions\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\n" +
+	" \x01(\tR\trequestId\"\x86\x02\n" +
 	"\rImportOptions\x12;\n" +
 	"\x17confirmed_version_count\x18\x01 \x01(\x03H\x00R\x15confirmedVersionCount\x88\x01\x01\x124\n" +
 	"\x16allow_shared_locations\x18\x02 \x01(\bR\x14allowSharedLocations\x126\n" +
@@ -815,17 +846,19 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\x13confirm_bytes_exist\x18\x04 \x01(\bR\x11confirmBytesExistB\x1a\n" +
 	"\x18_confirmed_version_count\"K\n" +
 	"\x13ImportBatchResponse\x124\n" +
-	"\aresults\x18\x01 \x03(\v2\x1a.cellindex.v1.ImportResultR\aresults\"\xc0\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x1a.cellindex.v1.ImportResultR\aresults\"\xf2\x01\n" +
 	"\fImportResult\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12#\n" +
 	"\rversion_count\x18\x03 \x01(\x03R\fversionCount\x12.\n" +
 	"\x13added_version_count\x18\x04 \x01(\x03R\x11addedVersionCount\x12)\n" +
-	"\x05error\x18\x05 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\"[\n" +
+	"\x05error\x18\x05 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\x120\n" +
+	"\x14completed_by_request\x18\x06 \x01(\bR\x12completedByRequest\"x\n" +
 	"\x13CancelImportRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
-	"\x04cell\x18\x03 \x01(\rR\x04cell\"2\n" +
+	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x1b\n" +
+	"\timport_id\x18\x04 \x01(\tR\bimportId\"2\n" +
 	"\x14CancelImportResponse\x12\x1a\n" +
 	"\bcanceled\x18\x01 \x01(\bR\bcanceled2\x8e\x02\n" +
 	"\vBulkService\x12W\n" +

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,6 +38,21 @@ type region struct {
 	t          *testing.T
 	routingMap *routing.Map
 	client     *Client
+	// beforeLostResponse, if set, runs after the next successful stream, whose caller then gets an error.
+	beforeLostResponse atomic.Pointer[func()]
+}
+
+func (r *region) interceptStream(
+	server any, stream grpc.ServerStream, _ *grpc.StreamServerInfo, handler grpc.StreamHandler,
+) error {
+	if err := handler(server, stream); err != nil {
+		return err
+	}
+	if run := r.beforeLostResponse.Swap(nil); run != nil {
+		(*run)()
+		return cellindexv1.NewError(cellindexv1.Error_OUTCOME_UNKNOWN, "the response is lost")
+	}
+	return nil
 }
 
 func runInRegion(t *testing.T, test func(*testing.T, *region)) {
@@ -49,7 +65,7 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 		r.routingMap = celltest.NewRoutingMap(t)
 		network := transporttest.NewNetwork()
 		for _, node := range r.Nodes() {
-			server := grpc.NewServer()
+			server := grpc.NewServer(grpc.StreamInterceptor(r.interceptStream))
 			cellindexv1.RegisterBulkServiceServer(
 				server,
 				NewService(func() *routing.Map { return r.routingMap }, func(routing.CellID) *cell.Cell {
@@ -203,7 +219,7 @@ func TestCanceledImportLeavesNothing(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		_, err := r.importBucket(versionCount, interruptImport)
 		require.ErrorIs(t, err, errInterrupted)
-		isCanceled, err := r.client.CancelImport(t.Context(), account, bucket)
+		isCanceled, err := r.client.CancelImport(t.Context(), account, bucket, "")
 		require.NoError(t, err)
 		require.True(t, isCanceled)
 		_, err = r.importBucket(2, continueImport)

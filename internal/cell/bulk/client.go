@@ -120,9 +120,12 @@ func (c *Client) Export(
 }
 
 // CancelImport deletes the incomplete import of a bucket, and reports whether there was one.
-func (c *Client) CancelImport(ctx context.Context, account, bucket string) (isCanceled bool, _ error) {
+// An empty importID selects any import.
+func (c *Client) CancelImport(ctx context.Context, account, bucket, importID string) (isCanceled bool, _ error) {
 	call := func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error {
-		request := &cellindexv1.CancelImportRequest{Cell: uint32(cell), Account: account, Bucket: bucket}
+		request := &cellindexv1.CancelImportRequest{
+			Cell: uint32(cell), Account: account, Bucket: bucket, ImportId: importID,
+		}
 		response, err := service.CancelImport(ctx, request)
 		isCanceled = response.GetCanceled()
 		return err

@@ -3,6 +3,7 @@ package bulk
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"errors"
 	"io"
 	"iter"
@@ -40,7 +41,7 @@ func (c *Client) Import(
 ) error {
 	tasks, ctx := errgroup.WithContext(ctx)
 	batches := make(chan []*cellindexv1.ImportSegment)
-	builder := &batchBuilder{batchSize: c.BatchSize, output: batches}
+	builder := &batchBuilder{requestID: rand.Text(), batchSize: c.BatchSize, output: batches}
 	tasks.Go(func() error {
 		defer close(batches)
 		for source := range sources {
@@ -105,6 +106,7 @@ func sendBatch(
 
 // batchBuilder encodes the next batch while the previous one is in flight.
 type batchBuilder struct {
+	requestID string
 	batchSize int
 	output    chan<- []*cellindexv1.ImportSegment
 	// lastResult tells how many versions a resumed import can skip.
@@ -168,6 +170,7 @@ func (b *batchBuilder) addSegment(source Source) *cellindexv1.ImportSegment {
 		Account:    source.Account,
 		Bucket:     source.Bucket,
 		ImportId:   source.ID,
+		RequestId:  b.requestID,
 		Versioning: source.Versioning,
 		Offset:     b.offset,
 		Options:    source.Options,

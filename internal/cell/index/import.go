@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -9,9 +10,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
-
-// ErrImportUnprepared reports that Evaluator.PrepareImport must be applied first.
-var ErrImportUnprepared = errors.New("the routing key has held a bucket or has garbage")
 
 // BucketImport is one bucket's share of a batch of imported versions. It turns them into
 // rows outside the log; an Evaluator then commits its progress together with those rows.
@@ -24,6 +22,16 @@ type BucketImport struct {
 	encoder importEncoder
 	tally   importTally
 	claims  claimSet
+	receipt importReceipt
+	// preparation is set until PrepareImport has written stored.
+	preparation *importPreparation
+}
+
+// importPreparation describes the first batch of an import at a routing key that has held a bucket or has garbage.
+type importPreparation struct {
+	firstSegment *cellindexv1.ImportSegment
+	// checkedBucket is the encoded bucketRecord against which the batch is checked.
+	checkedBucket []byte
 }
 
 // OpenImport begins or continues the import of segment, whose rows go to output.
@@ -41,8 +49,9 @@ func OpenImport(
 	if err != nil {
 		return nil, err
 	}
+	var preparation *importPreparation
 	if next != stored && bucket.needsImportPreparation() {
-		return nil, ErrImportUnprepared
+		stored, preparation = next, &importPreparation{segment, bucket.encode(nil)}
 	}
 	encoder := importEncoder{
 		importRecord: next,
@@ -53,7 +62,11 @@ func OpenImport(
 	}
 	tally, err := bucket.readImportTally(next)
 	claims := claimSet{garbage: deliveryChecker{bucket: bucket}, storedCount: tally.claimCount}
-	return &BucketImport{scope.Key, segment.Account, segment.Bucket, stored, encoder, tally, claims}, err
+	return &BucketImport{
+		routingKey: scope.Key, account: segment.Account, name: segment.Bucket,
+		stored: stored, encoder: encoder, tally: tally, claims: claims,
+		receipt: newImportReceipt(scope.Key, segment), preparation: preparation,
+	}, err
 }
 
 func (b *bucketReader) needsImportPreparation() bool {
@@ -165,10 +178,11 @@ func (i *BucketImport) Close() *cellindexv1.ImportResult {
 	i.claims.added = nil
 	count := i.encoder.usage.countVersions()
 	return &cellindexv1.ImportResult{
-		Account:           i.account,
-		Bucket:            i.name,
-		VersionCount:      count,
-		AddedVersionCount: count - i.stored.usage.countVersions(),
+		Account:            i.account,
+		Bucket:             i.name,
+		VersionCount:       count,
+		AddedVersionCount:  count - i.stored.usage.countVersions(),
+		CompletedByRequest: i.encoder.isComplete && !i.stored.isComplete,
 	}
 }
 
@@ -178,16 +192,34 @@ func (i *BucketImport) IsIncomplete() bool { return i.encoder.isIncomplete() }
 // RoutingKey returns that of the bucket.
 func (i *BucketImport) RoutingKey() routing.Key { return i.routingKey }
 
-// PrepareImport begins the import of segment at a routing key that has held a bucket or has garbage.
-// It hides an empty bucket, and clears the tombstones and aliases of earlier versions.
-func (e *Evaluator) PrepareImport(transaction kv.Transaction, scope Scope, segment *cellindexv1.ImportSegment) error {
+// NeedsPreparation reports whether Evaluator.PrepareImport must be applied before the batch commits.
+func (i *BucketImport) NeedsPreparation() bool { return i.preparation != nil }
+
+func (i *BucketImport) newChangedBucketError() error {
+	return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "bucket %q changed during a batch of its import", i.name)
+}
+
+// PrepareImport begins an import whose first batch has passed its checks. It hides an empty bucket, and
+// clears the tombstones and aliases of earlier versions. If the bucket has changed since the checks, it
+// does so too, so that the repeated batch meets no further change, but CheckImport rejects i.
+func (e *Evaluator) PrepareImport(transaction kv.Transaction, scope Scope, i *BucketImport) error {
 	bucket, err := e.loadBucket(transaction, scope.Key)
 	if err != nil {
 		return err
 	}
-	stored, next, err := bucket.selectImport(scope, segment)
-	if err != nil || next == stored {
+	repeated, err := FindRepeatedImport(transaction, scope.Key, i.preparation.firstSegment)
+	if err != nil {
 		return err
+	}
+	stored, next, err := bucket.selectImport(scope, i.preparation.firstSegment)
+	if _, isRejected := errors.AsType[*cellindexv1.Error](err); err != nil && !isRejected {
+		return err
+	}
+	if err != nil || next == stored || repeated != nil {
+		return i.newChangedBucketError()
+	}
+	if bytes.Equal(bucket.encode(nil), i.preparation.checkedBucket) {
+		next, i.preparation = i.stored, nil
 	}
 	if bucket.usage.garbage.count > 0 {
 		scope.Offers.Invalidate(scope.Revision)
@@ -211,12 +243,9 @@ func (e *Evaluator) CheckImport(transaction kv.Transaction, i *BucketImport) err
 		return err
 	}
 	stored, err := bucket.readImport()
-	if err == nil && (stored != i.stored || (stored.id == "" && bucket.needsImportPreparation())) {
-		return cellindexv1.Errorf(
-			cellindexv1.Error_UNAVAILABLE,
-			"bucket %q changed during a batch of its import",
-			i.name,
-		)
+	isUnprepared := i.NeedsPreparation() || (stored.id == "" && bucket.needsImportPreparation())
+	if err == nil && (isUnprepared || stored != i.stored) {
+		return i.newChangedBucketError()
 	}
 	return err
 }
@@ -239,6 +268,7 @@ func (e *Evaluator) CommitImport(scope Scope, i *BucketImport) {
 		bucket.usage.current, bucket.usage.noncurrent = next.usage.current, next.usage.noncurrent
 		bucket.usage.deleteMarkerCount = next.usage.deleteMarkerCount
 		next.cursorKey = ""
+		i.receipt.writeVersionCount(bucket.writer, next.usage.countVersions())
 	}
 	switch {
 	case !next.isComplete:
@@ -259,7 +289,7 @@ func (e *Evaluator) CancelImport(
 		return false, err
 	}
 	stored, err := bucket.readImport()
-	if err != nil || !stored.isIncomplete() {
+	if err != nil || !stored.isIncomplete() || (request.ImportId != "" && request.ImportId != stored.id) {
 		return false, err
 	}
 	if err := bucket.checkNames(request.Account, request.Bucket); err != nil {

@@ -93,3 +93,10 @@ func TestImportedLocationsAreCheckedAgainstGarbage(t *testing.T) {
 		}
 	}
 }
+
+func TestImportRechecksGarbageThatWasDeliveredDuringItsFirstBatch(t *testing.T) {
+	h := buildHistory(t, "put:A delete")
+	segment := newLastSegment(0, &pb.ObjectVersion{Key: "k", Location: []byte("A")})
+	require.ErrorIs(t, h.importSegment(segment, func() { h.fetchGarbage(0) }), pb.Error_UNAVAILABLE)
+	require.ErrorIs(t, h.importSegment(segment), pb.Error_LOCATION_COLLECTED)
+}

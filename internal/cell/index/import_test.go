@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"testing"
 
@@ -47,10 +46,6 @@ func (f *fixture) importSegment(segment *pb.ImportSegment, beforeCommit ...func(
 	defer f.evaluator.Flush(f.store)
 	scope, rows := f.getBucketScope(), &sortedRows{t: f.t}
 	opened, err := OpenImport(f.store, scope, segment, rows)
-	if errors.Is(err, ErrImportUnprepared) {
-		require.NoError(f.t, f.evaluator.PrepareImport(f.store, scope, segment))
-		return f.importSegment(segment, beforeCommit...)
-	}
 	if err != nil {
 		return err
 	}
@@ -60,6 +55,11 @@ func (f *fixture) importSegment(segment *pb.ImportSegment, beforeCommit ...func(
 	opened.Close()
 	for _, run := range beforeCommit {
 		run()
+	}
+	if opened.NeedsPreparation() {
+		if err := f.evaluator.PrepareImport(f.store, scope, opened); err != nil {
+			return err
+		}
 	}
 	if err := f.evaluator.CheckImport(f.store, opened); err != nil {
 		return err

@@ -32,6 +32,7 @@ func ValidateSegment(segment *cellindexv1.ImportSegment) error {
 		ValidateBucketName(segment.Account, segment.Bucket),
 		checkSize("import_id", len(segment.ImportId), 1, maxIdentifierSize),
 		checkText("import_id", segment.ImportId, maxIdentifierSize),
+		checkSize("request_id", len(segment.RequestId), 0, maxIdentifierSize),
 		checkRange("versioning", int64(segment.Versioning), 0, int64(cellindexv1.Bucket_SUSPENDED)),
 		checkNotNegative("offset", segment.Offset))
 }

@@ -21,6 +21,7 @@ import (
 //	garbage     sequence                        garbageChunk
 //	release     see release.go                  none
 //	release     one byte                        see restore_record.go
+//	release     8 zeros, "i", two IDs           version count; see import_receipt.go
 //	import      none                            importRecord
 //	import      0x00                            importTally
 //	import      shifted key, 0x00, version ID   alias: a sequence
