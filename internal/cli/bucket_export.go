@@ -51,14 +51,19 @@ func (c *bulkCommand) writeFile(scanPages bucketfile.PageScanner) error {
 	return c.printSummary("Exported", versionCount)
 }
 
-// replaceFile is atomic unless path is a link, a pipe or a device.
+// replaceFile is atomic unless path is a pipe or a device. It replaces the target of a link.
 func replaceFile(path string, write func(io.Writer) error) error {
-	if info, err := os.Lstat(path); err == nil && !info.Mode().IsRegular() {
+	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
 		file, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
 		if err != nil {
 			return err
 		}
 		return errors.Join(write(file), file.Close())
+	}
+	if _, err := os.Lstat(path); err == nil {
+		if path, err = filepath.EvalSymlinks(path); err != nil {
+			return err
+		}
 	}
 	file, err := renameio.NewPendingFile(
 		path,

@@ -12,6 +12,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/node/replicahost"
 )
@@ -58,6 +59,9 @@ func scanArchivedPages(
 	}
 	export, err := index.OpenExport(reader, routingKey, address.account, address.bucket)
 	if err != nil {
+		return err
+	}
+	if err := cell.CheckCompleteCopy(reader, routingKey); err != nil {
 		return err
 	}
 	err = export.ScanVersions(func(version *cellindexv1.ObjectVersion) error {

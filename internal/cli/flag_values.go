@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"encoding/csv"
 	"errors"
 	"fmt"
 	"math"
@@ -68,4 +69,38 @@ func (s *nonEmptyString) Set(text string) error {
 	}
 	*s = nonEmptyString(text)
 	return nil
+}
+
+// pairsValue is a repeatable flag for NAME=VALUE,... Unlike pflag's, it drops no quotation mark or line.
+type pairsValue map[string]string
+
+func (*pairsValue) Type() string   { return "NAME=VALUE,..." }
+func (*pairsValue) String() string { return "" }
+
+func (v *pairsValue) Set(text string) error {
+	pairs, err := splitPairs(text)
+	if *v == nil {
+		*v = pairsValue{}
+	}
+	for _, pair := range pairs {
+		name, value, isPair := strings.Cut(pair, "=")
+		if !isPair {
+			return fmt.Errorf("an element is %q, expected NAME=VALUE", pair)
+		}
+		(*v)[name] = value
+	}
+	return err
+}
+
+func splitPairs(text string) ([]string, error) {
+	switch startsWithQuote := strings.HasPrefix(text, `"`); {
+	case !startsWithQuote && strings.Count(text, "=") == 1:
+		return []string{text}, nil
+	case !startsWithQuote && !strings.Contains(text, `,"`):
+		return strings.Split(text, ","), nil
+	case strings.ContainsAny(text, "\r\n"): // encoding/csv drops some of them.
+		return nil, errors.New("a list with quoted pairs has a line break; pass that pair unquoted, in its own flag")
+	default:
+		return csv.NewReader(strings.NewReader(text)).Read()
+	}
 }

@@ -33,7 +33,8 @@ func newObjectPutCommand(env *environment) *cobra.Command {
 		Use:   "put " + string(objectAddress),
 		Short: "Write the metadata of an object",
 		Long: `Write a version of a key. The index stores no object bytes: --location refers to
-them in the data plane. A failed condition changes nothing and exits with 1.`,
+them in the data plane. A failed condition changes nothing and exits with 1.
+In a list of metadata or tags, quote a pair that has a comma as in CSV: '"a=1,2",b=3'.`,
 		Example: "  cellindex object put acme/photos/2026/a.jpg --size 52311 --etag 9b2cf535 --location volume-7/91",
 		Args:    cobra.ExactArgs(1),
 		RunE:    newDataRunner(env, objectAddress, runCommand),
@@ -43,8 +44,8 @@ them in the data plane. A failed condition changes nothing and exits with 1.`,
 	flags.StringVar(&request.Etag, "etag", "", "`ETAG` of the object")
 	flags.Var((*locationValue)(&request.Location), "location", "`LOCATION` of the bytes, as text or as base64:DATA")
 	flags.StringVar(&request.ContentType, "content-type", "", "Media `TYPE` of the object")
-	flags.StringToStringVar(&request.UserMetadata, "metadata", nil, "User metadata as `NAME=VALUE,...`")
-	flags.StringToStringVar(&tags, "tags", nil, "Tags as `KEY=VALUE,...`")
+	flags.Var((*pairsValue)(&request.UserMetadata), "metadata", "User metadata as `NAME=VALUE,...`")
+	flags.Var((*pairsValue)(&tags), "tags", "Tags as `KEY=VALUE,...`")
 	flags.Var((*nonEmptyString)(&request.IfMatch), "if-match",
 		"Write only if the current version has `ETAG`, or exists for *")
 	flags.Var((*nonEmptyString)(&request.IfNoneMatch), "if-none-match",

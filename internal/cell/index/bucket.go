@@ -47,7 +47,10 @@ func (b *bucketWriter) deleteBucket() (*cellindexv1.Response, error) {
 			maxUploadsAbortedByDeletion,
 		)
 	}
-	err := cmp.Or(b.abortAllUploads(), b.clearKeyspace(completionKeyspace, b.usage.completionCount), b.forgetImport())
+	if err := b.abortAllUploads(); err != nil {
+		return nil, err
+	}
+	err := cmp.Or(b.clearKeyspace(completionKeyspace, b.usage.completionCount), b.forgetImport())
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package index
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -157,4 +158,18 @@ func TestListBucketsCoversOnlyTheOwnedSpan(t *testing.T) {
 	f.scope.Span = routing.Span{Last: testHasher.Key(testAccount, testBucket).Previous()}
 	actual := f.executeRequest(&pb.ListBucketsRequest{Span: routing.FullSpan.Proto()}).GetListBuckets()
 	requireEqualMessages(t, &pb.ListBucketsResponse{Span: f.scope.Span.Proto()}, actual)
+}
+
+func TestRejectedDeletionKeepsCompletionsAndAliases(t *testing.T) {
+	f, locations := newEmptyFixture(t), map[int32]string{1: "A"}
+	require.NoError(t, f.importSegment(newLastSegment(0, &pb.ObjectVersion{Key: "a", VersionId: "foreign"})))
+	f.deleteObject("a", "foreign")
+	completion := newCompletion(f.uploadParts(locations), locations)
+	f.deleteObject("k", f.executeRequest(completion).GetCompleteMultipartUpload().VersionId)
+	for range maxAbortedKeysSize/maxKeySize + 1 {
+		f.createUpload(strings.Repeat("k", maxKeySize))
+	}
+	f.requireRejection(pb.Error_BUCKET_NOT_EMPTY, &pb.DeleteBucketRequest{})
+	f.executeRequest(completion)
+	f.executeRequest(&pb.ListObjectVersionsRequest{KeyMarker: "a", VersionIdMarker: "foreign"})
 }

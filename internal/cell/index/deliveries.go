@@ -176,6 +176,12 @@ func (c *deliveryCache) checkOffer(bucket *bucketReader, offered offer) error {
 	states := locationStates{}
 	state := states.trackLocation(offered.location)
 	state.addRelease(keylessRecord)
+	if records == nil {
+		err := bucket.findReleasesWithoutKey(bucket.delivered.firstChunk, bucket.delivered.last.chunk+1, states)
+		if err != nil {
+			return err
+		}
+	}
 	if err := bucket.findReleases(offered.key, states); err != nil || !bucket.delivered.contains(state.lastRelease) {
 		return err
 	}

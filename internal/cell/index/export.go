@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"errors"
+	"fmt"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -78,8 +79,13 @@ func (e *BucketExport) describeVersion(key string, source *version) (*cellindexv
 	if err != nil || source.partCount == 0 {
 		return exported, err
 	}
-	return exported, e.bucket.openParts(source.upload).scanParts(1, func(part *partRecord) error {
+	err = e.bucket.openParts(source.upload).scanParts(1, func(part *partRecord) error {
 		exported.Parts = append(exported.Parts, part.describe())
 		return nil
 	})
+	if err == nil && int64(len(exported.Parts)) != source.partCount {
+		err = fmt.Errorf("version %q of key %s has %d parts, expected %d",
+			exported.VersionId, quoteValue(key), len(exported.Parts), source.partCount)
+	}
+	return exported, err
 }

@@ -34,6 +34,8 @@ func ValidateSegment(segment *cellindexv1.ImportSegment) error {
 		checkText("import_id", segment.ImportId, maxIdentifierSize),
 		checkSize("request_id", len(segment.RequestId), 0, maxIdentifierSize),
 		checkRange("versioning", int64(segment.Versioning), 0, int64(cellindexv1.Bucket_SUSPENDED)),
+		checkNoUnknownFields(segment.ProtoReflect().GetUnknown()),
+		checkNestedFields("options", segment.Options),
 		checkNotNegative("offset", segment.Offset))
 }
 
@@ -49,12 +51,16 @@ func ValidateVersion(imported *cellindexv1.ObjectVersion) error {
 	if imported.DeleteMarker {
 		return cmp.Or(err, checkMarkerHasNoContent(imported))
 	}
+	counted := getAttributes(imported)
+	if len(imported.Parts) > 0 {
+		counted.system = omitCompletionChecksum(counted.system)
+	}
 	return cmp.Or(
 		err,
 		checkRange("size", imported.Size, 0, maxObjectSize),
 		checkText("etag", imported.Etag, maxETagSize),
 		checkSize("location", len(imported.Location), 0, maxLocationSize),
-		checkAttributes(getAttributes(imported)),
+		checkAttributes(counted),
 		checkImportedParts(imported))
 }
 
@@ -101,6 +107,7 @@ func checkImportedParts(imported *cellindexv1.ObjectVersion) error {
 			checkContent(part.GetSize(), part.GetEtag()),
 			checkSize("location", len(part.GetLocation()), 1, maxLocationSize),
 			checkText("checksum", part.GetChecksum(), maxChecksumSize),
+			checkNoUnknownFields(part.ProtoReflect().GetUnknown()),
 			checkImportedTime(part.GetLastModifiedMs()))
 		if err != nil {
 			return qualifyField("parts", i, err)

@@ -97,3 +97,17 @@ func TestKeylessSearchScansABucketOnceForManyPages(t *testing.T) {
 	}
 	require.Equal(t, []int{0, 0, 1, 1, 1}, pageSizes)
 }
+
+func TestNewLeaderRefusesALocationAmongManyDeliveredKeylessRecords(t *testing.T) {
+	f := newFixture(t)
+	f.setFormatVersion1(true)
+	for i := range maxLoadedDeliveryCount + maxPageSize {
+		f.putObject("k", fmt.Sprint("location-", i))
+	}
+	f.setFormatVersion1(false)
+	f.fetchGarbage(0)
+	f.evaluator.InvalidateDeliveries()
+	f.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("k", "location-0"))
+	f.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("k", "location-4998"))
+	f.putObject("k", "new")
+}

@@ -91,17 +91,20 @@ func (b *bucketReader) visitUploadLocations(encodedUpload []byte, visit location
 	return b.visitLocations(nil, upload.sequence, visit)
 }
 
+func (b *bucketReader) encodeChunkRange(start, end sequence) kv.Range {
+	return kv.Range{
+		Start: encodeSequenceKey(garbageKeyspace, b.routingKey, start),
+		End:   encodeSequenceKey(garbageKeyspace, b.routingKey, end),
+	}
+}
+
 // scanGarbage visits the records of the chunks in [start, end). It calls beginChunk
 // before each chunk, and treats its error like kv.Scan.
 func (b *bucketReader) scanGarbage(
 	start, end sequence, visit func(key, location []byte, record recordPosition), beginChunk func(sequence) error,
 ) error {
-	bounds := kv.Range{
-		Start: encodeSequenceKey(garbageKeyspace, b.routingKey, start),
-		End:   encodeSequenceKey(garbageKeyspace, b.routingKey, end),
-	}
 	var chunk garbageChunk
-	return kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {
+	return kv.Scan(b.reader, b.encodeChunkRange(start, end), func(storageKey, value []byte) error {
 		_, number, err := decodeSequenceKey(storageKey)
 		err = cmp.Or(err, chunk.decode(value), beginChunk(number))
 		for i := 0; err == nil && i < len(chunk.items); i++ {

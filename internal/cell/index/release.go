@@ -114,10 +114,10 @@ func (b *bucketReader) findReleases(key string, states locationStates) error {
 
 // findReleasesWithoutKey is findReleases for the items of format version 1, which
 // have no index. They precede all other items, and are gone once they are collected.
-func (b *bucketReader) findReleasesWithoutKey(states locationStates) error {
+// It reads the chunks in [start, end).
+func (b *bucketReader) findReleasesWithoutKey(start, end sequence, states locationStates) error {
 	var chunk garbageChunk
-	bounds := encodeSpanRange(garbageKeyspace, routing.SingleKeySpan(b.routingKey))
-	return kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {
+	return kv.Scan(b.reader, b.encodeChunkRange(start, end), func(storageKey, value []byte) error {
 		_, number, err := decodeSequenceKey(storageKey)
 		d := decoder{remaining: value}
 		chunk.readHeader(&d)

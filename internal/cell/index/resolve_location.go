@@ -54,5 +54,5 @@ func (b *bucketReader) findLocationState(key string, location []byte) (*location
 	if err := b.findReleases(key, states); err != nil || state.isReleased() {
 		return state, err
 	}
-	return state, b.findReleasesWithoutKey(states)
+	return state, b.findReleasesWithoutKey(0, endOfChunks, states)
 }

@@ -15,7 +15,7 @@ func (b *bucketWriter) updateObjectLocation(
 	if err != nil {
 		return nil, err
 	}
-	target.attributes, err = replaceStorageClass(target.attributes, request.StorageClass)
+	target.attributes, err = replaceStorageClass(&target.version, request.StorageClass)
 	if err != nil {
 		return nil, err
 	}
@@ -70,12 +70,16 @@ func (s partSet) findByLocation(location []byte, number int32) (found *partRecor
 	return found, err
 }
 
-func replaceStorageClass(encodedAttributes []byte, storageClass string) ([]byte, error) {
+func replaceStorageClass(target *version, storageClass string) ([]byte, error) {
 	if storageClass == "" {
-		return encodedAttributes, nil
+		return target.attributes, nil
 	}
-	decoded, err := decodeAttributes(encodedAttributes)
+	decoded, err := decodeAttributes(target.attributes)
 	decoded.system = cmp.Or(decoded.system, &cellindexv1.SystemMetadata{})
 	decoded.system.StorageClass = storageClass
-	return decoded.encode(nil), cmp.Or(err, checkSystemMetadata(decoded.contentType, decoded.system))
+	counted := decoded.system
+	if target.partCount > 0 {
+		counted = omitCompletionChecksum(counted)
+	}
+	return decoded.encode(nil), cmp.Or(err, checkSystemMetadata(decoded.contentType, counted))
 }

@@ -6,6 +6,7 @@ import (
 	"math"
 
 	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -63,6 +64,17 @@ func checkNoUnknownFields(encoded []byte) error {
 		"field %d is set, but this version does not support it",
 		number,
 	)
+}
+
+// checkNestedFields is checkNoUnknownFields for the message in field, which may be nil.
+func checkNestedFields(field string, message proto.Message) error {
+	err := checkNoUnknownFields(message.ProtoReflect().GetUnknown())
+	if err == nil {
+		return nil
+	}
+	rejection := cellindexv1.AsError(err)
+	rejection.Message = field + "." + rejection.Message
+	return rejection
 }
 
 func checkBucketRequest(request *cellindexv1.Request) error {
@@ -189,6 +201,7 @@ func checkCompletedParts(parts []*cellindexv1.CompletedPart) error {
 		err := cmp.Or(
 			checkRange("part_number", int64(part.GetPartNumber()), 1, maxPartNumber),
 			checkCondition("etag", part.GetEtag()),
+			checkNoUnknownFields(part.ProtoReflect().GetUnknown()),
 		)
 		if err != nil {
 			return qualifyField("parts", i, err)

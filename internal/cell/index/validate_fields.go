@@ -189,9 +189,20 @@ func checkMetadataSize(fields string, size int) error {
 	return nil
 }
 
+// omitCompletionChecksum returns the system metadata of a multipart object that counts toward
+// maxMetadataSize. The checksum of a completion has its own limit.
+func omitCompletionChecksum(system *cellindexv1.SystemMetadata) *cellindexv1.SystemMetadata {
+	if checksum := system.GetChecksum(); checksum != "" && checkText("checksum", checksum, maxChecksumSize) == nil {
+		system = system.CloneVT()
+		system.Checksum = ""
+	}
+	return system
+}
+
 func checkSystemMetadata(contentType string, system *cellindexv1.SystemMetadata) error {
 	size, err := len(contentType), checkText("content_type", contentType, maxMetadataSize)
 	if system != nil {
+		err = cmp.Or(err, checkNestedFields("system_metadata", system))
 		for _, field := range systemFields {
 			value := *field.access(system)
 			size, err = size+len(value), cmp.Or(err, checkText(field.name, value, maxMetadataSize))
@@ -234,6 +245,9 @@ func checkTags(tags []*cellindexv1.Tag) error {
 		)
 	}
 	for i, tag := range tags {
+		if err := checkNoUnknownFields(tag.ProtoReflect().GetUnknown()); err != nil {
+			return qualifyField("tags", i, err)
+		}
 		if violation := findTagViolation(tag, tags[:i]); violation != "" {
 			return cellindexv1.Errorf(
 				cellindexv1.Error_INVALID_TAG,

@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -183,4 +184,27 @@ func TestInvalidRequestsNameFieldValueAndLimit(t *testing.T) {
 		}
 	}
 	require.ErrorIs(t, Validate(&pb.Request{}), pb.Error_INVALID_ARGUMENT)
+}
+
+func addUnknownField[M proto.Message](message M) M {
+	message.ProtoReflect().SetUnknown([]byte{0xf8, 0x07, 1}) // This is field 127.
+	return message
+}
+
+func TestUnknownFieldsOfNestedMessagesAreRejected(t *testing.T) {
+	system, tags := addUnknownField(&pb.SystemMetadata{}), []*pb.Tag{addUnknownField(&pb.Tag{Key: "a"})}
+	completedParts := []*pb.CompletedPart{addUnknownField(&pb.CompletedPart{PartNumber: 1})}
+	parts := []*pb.Part{addUnknownField(&pb.Part{PartNumber: 1, Location: []byte("A")})}
+	segment := newSegment(0)
+	segment.Options = addUnknownField(&pb.ImportOptions{})
+	for i, err := range []error{
+		Validate(addressRequest(&pb.PutObjectRequest{Key: "k", SystemMetadata: system})),
+		Validate(addressRequest(&pb.PutObjectTaggingRequest{Key: "k", Tags: tags})),
+		Validate(addressRequest(&pb.CompleteMultipartUploadRequest{Key: "k", UploadId: "u", Parts: completedParts})),
+		ValidateVersion(&pb.ObjectVersion{Key: "k", Parts: parts}),
+		ValidateSegment(segment),
+		ValidateSegment(addUnknownField(newSegment(0))),
+	} {
+		require.ErrorIs(t, err, pb.Error_NOT_IMPLEMENTED, "case %d", i)
+	}
 }

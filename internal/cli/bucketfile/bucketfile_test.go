@@ -149,3 +149,15 @@ func TestMissingLinesNeedTheExactCount(t *testing.T) {
 		require.NoError(t, err)
 	}
 }
+
+func TestLongestExportedLineCanBeRead(t *testing.T) {
+	version := &cellindexv1.ObjectVersion{Key: "a"}
+	for number := int32(1); number <= 10_000; number++ {
+		version.Size += 5 << 30
+		version.Parts = append(version.Parts, &cellindexv1.Part{
+			PartNumber: number, Size: 5 << 30, Location: make([]byte, 1024), LastModifiedMs: 2e12,
+			Etag: strings.Repeat("\x01", 128), Checksum: strings.Repeat("\x01", 256),
+		})
+	}
+	require.Equal(t, []string{"a"}, listVersions(t, writeText(t, version)))
+}

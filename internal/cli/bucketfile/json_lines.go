@@ -19,8 +19,8 @@ import (
 )
 
 const (
-	// maxLineSize exceeds a version with 10,000 parts of the largest size.
-	maxLineSize = 32 << 20
+	// maxLineSize exceeds a version with 10,000 parts of the largest size, whose texts need 6-byte JSON escapes.
+	maxLineSize = 48 << 20
 	// Each parser sorts runSize bytes or maxRunLineCount lines of input in memory.
 	runSize         = 16 << 20
 	maxRunLineCount = 1 << 16

@@ -1,0 +1,23 @@
+package cell
+
+import (
+	"fmt"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// CheckCompleteCopy fails if the store behind reader was still receiving the data of key from another cell.
+func CheckCompleteCopy(reader kv.Reader, key routing.Key) error {
+	state, err := readOwnership(reader)
+	if err != nil {
+		return err
+	}
+	for _, move := range state.Incoming {
+		if move.Span.Contains(key) {
+			return fmt.Errorf("%v has only the unfinished copy of a move; use %v or one of its archives",
+				state.Cell, move.Source)
+		}
+	}
+	return nil
+}
