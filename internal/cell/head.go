@@ -67,6 +67,16 @@ func ReadEntryTime(reader kv.Reader) (EntryTime, error) {
 	return EntryTime{latest.time, latest.wallTime}, err
 }
 
+// ParseLastEntryTime is ReadEntryTime for writes that reproduce the OwnershipKeyspaces of a replica and its log.
+func ParseLastEntryTime(writes kv.Batch) (EntryTime, error) {
+	values := valueMap{}
+	if err := writes.ApplyTo(values); err != nil {
+		return EntryTime{}, err
+	}
+	latest, err := readHead(values)
+	return EntryTime{latest.time, latest.wallTime}, err
+}
+
 // ParseEntryTime returns the time of a log entry, or zero if it has no effects.
 func ParseEntryTime(effects kv.Batch) (EntryTime, error) {
 	for operation, err := range effects.All() {

@@ -151,17 +151,18 @@ func (r *Retention) Settings() *cellindexv1.RetentionSettings {
 	return r.settings.Load().Retention
 }
 
-// UpdateSettings commits settings, unless the cell has the same revision or a later one. term
+// UpdateSettings commits each of settings of which the cell has an earlier revision. term
 // must end only with the leadership, or the leader could miss that they have committed.
 func (r *Retention) UpdateSettings(
 	term context.Context, settings *cellindexv1.RetentionSettings, baseRevision uint64,
 ) error {
 	r.updateMutex.Lock()
 	defer r.updateMutex.Unlock()
-	switch revision := r.Settings().GetRevision(); {
-	case revision > baseRevision && revision != settings.GetRevision():
+	current := r.Settings()
+	if current.GetRevision() > baseRevision && current.GetRevision() != settings.GetRevision() {
 		return ErrRetentionChanged
-	case revision >= settings.GetRevision():
+	}
+	if settings = MergeRetention(current, settings); settings == current {
 		return nil
 	}
 	write := func(transaction kv.Transaction, _ *entry) error { return WriteRetention(transaction, settings) }

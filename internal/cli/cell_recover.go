@@ -42,6 +42,7 @@ cell's replicas, even if they serve. They are archived in turn.`,
 		},
 	}
 	options.addFlags(command)
+	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	command.Flags().StringVar(
 		&request.SourceNode,
 		"from",

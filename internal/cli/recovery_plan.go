@@ -92,6 +92,12 @@ func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) err
 			{"gets the span instead if it is a later owner or has a newer copy."},
 		})
 	}
+	if plan.FreedLocationRisk != "" {
+		sections = append(sections, table{
+			{"The replica can reference freed locations: " + plan.FreedLocationRisk + "."},
+			{"If the cell has a later backup, 'cellindex cell restore' avoids that."},
+		})
+	}
 	if plan.BackupTime != nil {
 		return printSections(output, append(sections, summarizeRestoration(plan)))
 	}
@@ -156,6 +162,9 @@ func summarizeRecovery(plan *cellindexv1.CellRecoveryPlan) table {
 	flags := "--from " + source.Node
 	if source.Archive != "" {
 		flags += " --from-archive=" + source.Archive
+	}
+	if plan.FreedLocationRisk != "" {
+		flags += " --accept-freed-locations"
 	}
 	flags += " --discard=" + strings.Join(plan.DiscardedNodes, ",")
 	return table{

@@ -28,7 +28,7 @@ func addAbandonStoreFlag(command *cobra.Command, request *cellindexv1.UpdateRete
 
 func addFreedLocationsFlag(command *cobra.Command, isAccepted *bool) {
 	command.Flags().BoolVar(isAccepted, "accept-freed-locations", false,
-		"Restore a retired backup, whose objects can reference bytes that were freed or reused")
+		"Return to a state whose objects can reference bytes that were freed or reused")
 }
 
 // updateRetention prints the plan of an update that lacks its confirmation.

@@ -17,7 +17,7 @@ import (
 
 const maxConcurrentCellCalls = 128
 
-// findRetention returns the settings with the highest revision, or nil if they were never
+// findRetention returns the newest value of each setting, or nil if they were never
 // changed. Commands write them to the data cells, so that they work without the control cell.
 func (r *region) findRetention() *cellindexv1.RetentionSettings {
 	return status.FindNewestRetention(r.state.Retention, r.cells)
@@ -31,7 +31,7 @@ func (r *region) spreadRetention(ctx context.Context) error {
 	}
 	outdated := slices.DeleteFunc(slices.Clone(r.cells), func(observed *status.CellView) bool {
 		report := observed.Leader.GetCell()
-		return !report.GetIsLeader() || report.Retention.GetRevision() == newest.Revision
+		return !report.GetIsLeader() || report.Retention.EqualVT(newest)
 	})
 	pushContext, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()

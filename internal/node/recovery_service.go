@@ -64,6 +64,7 @@ func (s *recoveryService) attemptRecovery(
 	reports.ApplyFences(ctx, s.node.pool, routingMap, s.node.fences)
 	region := recovery.Region{
 		Pool: s.node.pool, Fences: s.node.fences, Map: routingMap, Cells: status.ObserveCells(routingMap, reports),
+		WallClock: s.node.config.WallClock,
 	}
 	return region.RecoverCell(ctx, cell, request)
 }

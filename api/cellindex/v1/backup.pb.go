@@ -26,7 +26,7 @@ const (
 // RetentionSettings decide how long a region keeps earlier states and their locations.
 type RetentionSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The highest revision prevails. 0 if the settings were never changed.
+	// Grows with each change. 0 if the settings were never changed.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	// Empty if backup is disabled.
 	BackupUrl     string               `protobuf:"bytes,2,opt,name=backup_url,json=backupUrl,proto3" json:"backup_url,omitempty"`
@@ -46,7 +46,8 @@ type RetentionSettings struct {
 	// How often a cell uploads its log. Absent for the default of 1 s.
 	UploadInterval *durationpb.Duration `protobuf:"bytes,40,opt,name=upload_interval,json=uploadInterval,proto3" json:"upload_interval,omitempty"`
 	// The last revision that confirmed backup_url, and so let copied data directories continue that backup.
-	ConfirmedRevision uint64 `protobuf:"varint,41,opt,name=confirmed_revision,json=confirmedRevision,proto3" json:"confirmed_revision,omitempty"`
+	ConfirmedRevision uint64            `protobuf:"varint,41,opt,name=confirmed_revision,json=confirmedRevision,proto3" json:"confirmed_revision,omitempty"`
+	SettingRevisions  *SettingRevisions `protobuf:"bytes,60,opt,name=setting_revisions,json=settingRevisions,proto3" json:"setting_revisions,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -165,6 +166,91 @@ func (x *RetentionSettings) GetConfirmedRevision() uint64 {
 	return 0
 }
 
+func (x *RetentionSettings) GetSettingRevisions() *SettingRevisions {
+	if x != nil {
+		return x.SettingRevisions
+	}
+	return nil
+}
+
+// SettingRevisions has, for each field of RetentionSettings, the revision of the last update that named it.
+// For each setting the highest one prevails, so an update never undoes another that it has missed.
+type SettingRevisions struct {
+	state              protoimpl.MessageState `protogen:"open.v1"`
+	BackupUrl          uint64                 `protobuf:"varint,1,opt,name=backup_url,json=backupUrl,proto3" json:"backup_url,omitempty"`
+	RestoreWindow      uint64                 `protobuf:"varint,2,opt,name=restore_window,json=restoreWindow,proto3" json:"restore_window,omitempty"`
+	GarbageGracePeriod uint64                 `protobuf:"varint,3,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
+	GarbagePaused      uint64                 `protobuf:"varint,4,opt,name=garbage_paused,json=garbagePaused,proto3" json:"garbage_paused,omitempty"`
+	UploadInterval     uint64                 `protobuf:"varint,5,opt,name=upload_interval,json=uploadInterval,proto3" json:"upload_interval,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *SettingRevisions) Reset() {
+	*x = SettingRevisions{}
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SettingRevisions) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SettingRevisions) ProtoMessage() {}
+
+func (x *SettingRevisions) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SettingRevisions.ProtoReflect.Descriptor instead.
+func (*SettingRevisions) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *SettingRevisions) GetBackupUrl() uint64 {
+	if x != nil {
+		return x.BackupUrl
+	}
+	return 0
+}
+
+func (x *SettingRevisions) GetRestoreWindow() uint64 {
+	if x != nil {
+		return x.RestoreWindow
+	}
+	return 0
+}
+
+func (x *SettingRevisions) GetGarbageGracePeriod() uint64 {
+	if x != nil {
+		return x.GarbageGracePeriod
+	}
+	return 0
+}
+
+func (x *SettingRevisions) GetGarbagePaused() uint64 {
+	if x != nil {
+		return x.GarbagePaused
+	}
+	return 0
+}
+
+func (x *SettingRevisions) GetUploadInterval() uint64 {
+	if x != nil {
+		return x.UploadInterval
+	}
+	return 0
+}
+
 // SourceBackup is a backup from which a region was restored.
 type SourceBackup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -176,7 +262,7 @@ type SourceBackup struct {
 
 func (x *SourceBackup) Reset() {
 	*x = SourceBackup{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -188,7 +274,7 @@ func (x *SourceBackup) String() string {
 func (*SourceBackup) ProtoMessage() {}
 
 func (x *SourceBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -201,7 +287,7 @@ func (x *SourceBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceBackup.ProtoReflect.Descriptor instead.
 func (*SourceBackup) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{1}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SourceBackup) GetRegionId() string {
@@ -238,7 +324,7 @@ type UpdateRetentionRequest struct {
 
 func (x *UpdateRetentionRequest) Reset() {
 	*x = UpdateRetentionRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -250,7 +336,7 @@ func (x *UpdateRetentionRequest) String() string {
 func (*UpdateRetentionRequest) ProtoMessage() {}
 
 func (x *UpdateRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -263,7 +349,7 @@ func (x *UpdateRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *UpdateRetentionRequest) GetBackupUrl() string {
@@ -335,7 +421,7 @@ type RetentionPlan struct {
 
 func (x *RetentionPlan) Reset() {
 	*x = RetentionPlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -347,7 +433,7 @@ func (x *RetentionPlan) String() string {
 func (*RetentionPlan) ProtoMessage() {}
 
 func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -360,7 +446,7 @@ func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionPlan.ProtoReflect.Descriptor instead.
 func (*RetentionPlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RetentionPlan) GetCurrent() *RetentionSettings {
@@ -395,7 +481,7 @@ type UpdateRetentionResponse struct {
 
 func (x *UpdateRetentionResponse) Reset() {
 	*x = UpdateRetentionResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -407,7 +493,7 @@ func (x *UpdateRetentionResponse) String() string {
 func (*UpdateRetentionResponse) ProtoMessage() {}
 
 func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -420,7 +506,7 @@ func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionResponse.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UpdateRetentionResponse) GetSettings() *RetentionSettings {
@@ -445,7 +531,7 @@ type GetBackupStatusRequest struct {
 
 func (x *GetBackupStatusRequest) Reset() {
 	*x = GetBackupStatusRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +543,7 @@ func (x *GetBackupStatusRequest) String() string {
 func (*GetBackupStatusRequest) ProtoMessage() {}
 
 func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +556,7 @@ func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 type BackupStatus struct {
@@ -487,7 +573,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -499,7 +585,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -512,7 +598,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *BackupStatus) GetRegionId() string {
@@ -565,7 +651,7 @@ type CellBackupStatus struct {
 
 func (x *CellBackupStatus) Reset() {
 	*x = CellBackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -577,7 +663,7 @@ func (x *CellBackupStatus) String() string {
 func (*CellBackupStatus) ProtoMessage() {}
 
 func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -590,7 +676,7 @@ func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellBackupStatus.ProtoReflect.Descriptor instead.
 func (*CellBackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CellBackupStatus) GetCell() string {
@@ -666,7 +752,7 @@ type RestoreCellRequest struct {
 
 func (x *RestoreCellRequest) Reset() {
 	*x = RestoreCellRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +764,7 @@ func (x *RestoreCellRequest) String() string {
 func (*RestoreCellRequest) ProtoMessage() {}
 
 func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +777,7 @@ func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *RestoreCellRequest) GetCell() string {
@@ -739,7 +825,7 @@ type AllocateRestoreIDRequest struct {
 
 func (x *AllocateRestoreIDRequest) Reset() {
 	*x = AllocateRestoreIDRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -751,7 +837,7 @@ func (x *AllocateRestoreIDRequest) String() string {
 func (*AllocateRestoreIDRequest) ProtoMessage() {}
 
 func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -764,7 +850,7 @@ func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRestoreIDRequest.ProtoReflect.Descriptor instead.
 func (*AllocateRestoreIDRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *AllocateRestoreIDRequest) GetAccount() string {
@@ -790,7 +876,7 @@ type AllocateRestoreIDResponse struct {
 
 func (x *AllocateRestoreIDResponse) Reset() {
 	*x = AllocateRestoreIDResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -802,7 +888,7 @@ func (x *AllocateRestoreIDResponse) String() string {
 func (*AllocateRestoreIDResponse) ProtoMessage() {}
 
 func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -815,7 +901,7 @@ func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRestoreIDResponse.ProtoReflect.Descriptor instead.
 func (*AllocateRestoreIDResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AllocateRestoreIDResponse) GetRestoreId() int64 {
@@ -842,7 +928,7 @@ type RestoreBucketRequest struct {
 
 func (x *RestoreBucketRequest) Reset() {
 	*x = RestoreBucketRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -854,7 +940,7 @@ func (x *RestoreBucketRequest) String() string {
 func (*RestoreBucketRequest) ProtoMessage() {}
 
 func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -867,7 +953,7 @@ func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreBucketRequest) GetAccount() string {
@@ -924,7 +1010,7 @@ type BucketRestorePlan struct {
 
 func (x *BucketRestorePlan) Reset() {
 	*x = BucketRestorePlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -936,7 +1022,7 @@ func (x *BucketRestorePlan) String() string {
 func (*BucketRestorePlan) ProtoMessage() {}
 
 func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -949,7 +1035,7 @@ func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketRestorePlan.ProtoReflect.Descriptor instead.
 func (*BucketRestorePlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BucketRestorePlan) GetRestoredVersionCount() int64 {
@@ -977,7 +1063,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xac\x05\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf9\x05\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -991,7 +1077,15 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x0fearlier_sources\x18\x16 \x03(\v2\x1a.cellindex.v1.SourceBackupR\x0eearlierSources\x12H\n" +
 	"\x12backup_enable_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x10backupEnableTime\x12B\n" +
 	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x12-\n" +
-	"\x12confirmed_revision\x18) \x01(\x04R\x11confirmedRevision\"=\n" +
+	"\x12confirmed_revision\x18) \x01(\x04R\x11confirmedRevision\x12K\n" +
+	"\x11setting_revisions\x18< \x01(\v2\x1e.cellindex.v1.SettingRevisionsR\x10settingRevisions\"\xda\x01\n" +
+	"\x10SettingRevisions\x12\x1d\n" +
+	"\n" +
+	"backup_url\x18\x01 \x01(\x04R\tbackupUrl\x12%\n" +
+	"\x0erestore_window\x18\x02 \x01(\x04R\rrestoreWindow\x120\n" +
+	"\x14garbage_grace_period\x18\x03 \x01(\x04R\x12garbageGracePeriod\x12%\n" +
+	"\x0egarbage_paused\x18\x04 \x01(\x04R\rgarbagePaused\x12'\n" +
+	"\x0fupload_interval\x18\x05 \x01(\x04R\x0euploadInterval\"=\n" +
 	"\fSourceBackup\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\"\xd4\x03\n" +
@@ -1072,61 +1166,63 @@ func file_api_cellindex_v1_backup_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_backup_proto_rawDescData
 }
 
-var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_cellindex_v1_backup_proto_goTypes = []any{
 	(*RetentionSettings)(nil),         // 0: cellindex.v1.RetentionSettings
-	(*SourceBackup)(nil),              // 1: cellindex.v1.SourceBackup
-	(*UpdateRetentionRequest)(nil),    // 2: cellindex.v1.UpdateRetentionRequest
-	(*RetentionPlan)(nil),             // 3: cellindex.v1.RetentionPlan
-	(*UpdateRetentionResponse)(nil),   // 4: cellindex.v1.UpdateRetentionResponse
-	(*GetBackupStatusRequest)(nil),    // 5: cellindex.v1.GetBackupStatusRequest
-	(*BackupStatus)(nil),              // 6: cellindex.v1.BackupStatus
-	(*CellBackupStatus)(nil),          // 7: cellindex.v1.CellBackupStatus
-	(*RestoreCellRequest)(nil),        // 8: cellindex.v1.RestoreCellRequest
-	(*AllocateRestoreIDRequest)(nil),  // 9: cellindex.v1.AllocateRestoreIDRequest
-	(*AllocateRestoreIDResponse)(nil), // 10: cellindex.v1.AllocateRestoreIDResponse
-	(*RestoreBucketRequest)(nil),      // 11: cellindex.v1.RestoreBucketRequest
-	(*BucketRestorePlan)(nil),         // 12: cellindex.v1.BucketRestorePlan
-	(*durationpb.Duration)(nil),       // 13: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 14: google.protobuf.Timestamp
-	(*CellRecoveryPlan)(nil),          // 15: cellindex.v1.CellRecoveryPlan
+	(*SettingRevisions)(nil),          // 1: cellindex.v1.SettingRevisions
+	(*SourceBackup)(nil),              // 2: cellindex.v1.SourceBackup
+	(*UpdateRetentionRequest)(nil),    // 3: cellindex.v1.UpdateRetentionRequest
+	(*RetentionPlan)(nil),             // 4: cellindex.v1.RetentionPlan
+	(*UpdateRetentionResponse)(nil),   // 5: cellindex.v1.UpdateRetentionResponse
+	(*GetBackupStatusRequest)(nil),    // 6: cellindex.v1.GetBackupStatusRequest
+	(*BackupStatus)(nil),              // 7: cellindex.v1.BackupStatus
+	(*CellBackupStatus)(nil),          // 8: cellindex.v1.CellBackupStatus
+	(*RestoreCellRequest)(nil),        // 9: cellindex.v1.RestoreCellRequest
+	(*AllocateRestoreIDRequest)(nil),  // 10: cellindex.v1.AllocateRestoreIDRequest
+	(*AllocateRestoreIDResponse)(nil), // 11: cellindex.v1.AllocateRestoreIDResponse
+	(*RestoreBucketRequest)(nil),      // 12: cellindex.v1.RestoreBucketRequest
+	(*BucketRestorePlan)(nil),         // 13: cellindex.v1.BucketRestorePlan
+	(*durationpb.Duration)(nil),       // 14: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 15: google.protobuf.Timestamp
+	(*CellRecoveryPlan)(nil),          // 16: cellindex.v1.CellRecoveryPlan
 }
 var file_api_cellindex_v1_backup_proto_depIdxs = []int32{
-	13, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
-	14, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
-	13, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
-	1,  // 3: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
-	14, // 4: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
-	13, // 5: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
-	13, // 6: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
-	13, // 7: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
-	13, // 8: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
-	0,  // 9: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
-	0,  // 10: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
-	0,  // 11: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
-	0,  // 12: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
-	7,  // 13: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
-	14, // 14: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
-	14, // 15: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
-	13, // 16: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
-	13, // 17: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
-	14, // 18: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
-	14, // 19: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
-	5,  // 20: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
-	2,  // 21: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	8,  // 22: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
-	9,  // 23: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
-	11, // 24: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
-	6,  // 25: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
-	4,  // 26: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	15, // 27: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
-	10, // 28: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	12, // 29: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	25, // [25:30] is the sub-list for method output_type
-	20, // [20:25] is the sub-list for method input_type
-	20, // [20:20] is the sub-list for extension type_name
-	20, // [20:20] is the sub-list for extension extendee
-	0,  // [0:20] is the sub-list for field type_name
+	14, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
+	15, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
+	14, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
+	2,  // 3: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
+	15, // 4: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
+	14, // 5: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
+	1,  // 6: cellindex.v1.RetentionSettings.setting_revisions:type_name -> cellindex.v1.SettingRevisions
+	14, // 7: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
+	14, // 8: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
+	14, // 9: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
+	0,  // 10: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
+	0,  // 11: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
+	0,  // 12: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
+	0,  // 13: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
+	8,  // 14: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
+	15, // 15: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
+	15, // 16: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
+	14, // 17: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
+	14, // 18: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
+	15, // 19: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
+	15, // 20: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
+	6,  // 21: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
+	3,  // 22: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	9,  // 23: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
+	10, // 24: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
+	12, // 25: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
+	7,  // 26: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
+	5,  // 27: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	16, // 28: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
+	11, // 29: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	13, // 30: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	26, // [26:31] is the sub-list for method output_type
+	21, // [21:26] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_backup_proto_init() }
@@ -1135,14 +1231,14 @@ func file_api_cellindex_v1_backup_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_recovery_proto_init()
-	file_api_cellindex_v1_backup_proto_msgTypes[2].OneofWrappers = []any{}
+	file_api_cellindex_v1_backup_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_backup_proto_rawDesc), len(file_api_cellindex_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -39,6 +39,7 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 	r.BackupEnableTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.BackupEnableTime).CloneVT())
 	r.UploadInterval = (*durationpb.Duration)((*durationpb1.Duration)(m.UploadInterval).CloneVT())
 	r.ConfirmedRevision = m.ConfirmedRevision
+	r.SettingRevisions = m.SettingRevisions.CloneVT()
 	if rhs := m.EarlierSources; rhs != nil {
 		tmpContainer := make([]*SourceBackup, len(rhs))
 		for k, v := range rhs {
@@ -54,6 +55,27 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 }
 
 func (m *RetentionSettings) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *SettingRevisions) CloneVT() *SettingRevisions {
+	if m == nil {
+		return (*SettingRevisions)(nil)
+	}
+	r := new(SettingRevisions)
+	r.BackupUrl = m.BackupUrl
+	r.RestoreWindow = m.RestoreWindow
+	r.GarbageGracePeriod = m.GarbageGracePeriod
+	r.GarbagePaused = m.GarbagePaused
+	r.UploadInterval = m.UploadInterval
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *SettingRevisions) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -373,11 +395,45 @@ func (this *RetentionSettings) EqualVT(that *RetentionSettings) bool {
 	if this.ConfirmedRevision != that.ConfirmedRevision {
 		return false
 	}
+	if !this.SettingRevisions.EqualVT(that.SettingRevisions) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *RetentionSettings) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RetentionSettings)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *SettingRevisions) EqualVT(that *SettingRevisions) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if this.BackupUrl != that.BackupUrl {
+		return false
+	}
+	if this.RestoreWindow != that.RestoreWindow {
+		return false
+	}
+	if this.GarbageGracePeriod != that.GarbageGracePeriod {
+		return false
+	}
+	if this.GarbagePaused != that.GarbagePaused {
+		return false
+	}
+	if this.UploadInterval != that.UploadInterval {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *SettingRevisions) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*SettingRevisions)
 	if !ok {
 		return false
 	}
@@ -769,6 +825,18 @@ func (m *RetentionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SettingRevisions != nil {
+		size, err := m.SettingRevisions.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
+	}
 	if m.ConfirmedRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedRevision))
 		i--
@@ -879,6 +947,64 @@ func (m *RetentionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *SettingRevisions) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *SettingRevisions) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *SettingRevisions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UploadInterval != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadInterval))
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.GarbagePaused != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbagePaused))
+		i--
+		dAtA[i] = 0x20
+	}
+	if m.GarbageGracePeriod != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.GarbageGracePeriod))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.RestoreWindow != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreWindow))
+		i--
+		dAtA[i] = 0x10
+	}
+	if m.BackupUrl != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BackupUrl))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1734,6 +1860,35 @@ func (m *RetentionSettings) SizeVT() (n int) {
 	if m.ConfirmedRevision != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ConfirmedRevision))
 	}
+	if m.SettingRevisions != nil {
+		l = m.SettingRevisions.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *SettingRevisions) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.BackupUrl != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.BackupUrl))
+	}
+	if m.RestoreWindow != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreWindow))
+	}
+	if m.GarbageGracePeriod != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GarbageGracePeriod))
+	}
+	if m.GarbagePaused != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.GarbagePaused))
+	}
+	if m.UploadInterval != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UploadInterval))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2421,6 +2576,188 @@ func (m *RetentionSettings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ConfirmedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SettingRevisions", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SettingRevisions == nil {
+				m.SettingRevisions = &SettingRevisions{}
+			}
+			if err := m.SettingRevisions.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *SettingRevisions) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: SettingRevisions: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: SettingRevisions: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BackupUrl", wireType)
+			}
+			m.BackupUrl = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BackupUrl |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreWindow", wireType)
+			}
+			m.RestoreWindow = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreWindow |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbageGracePeriod", wireType)
+			}
+			m.GarbageGracePeriod = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbageGracePeriod |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GarbagePaused", wireType)
+			}
+			m.GarbagePaused = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.GarbagePaused |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UploadInterval", wireType)
+			}
+			m.UploadInterval = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UploadInterval |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -202,9 +202,11 @@ type RecoverCellRequest struct {
 	SourceNode string `protobuf:"bytes,4,opt,name=source_node,json=sourceNode,proto3" json:"source_node,omitempty"`
 	// Replace the cell's replicas, even if they serve, by the archived one with this
 	// name. "newest" selects the most complete one.
-	Archive       string `protobuf:"bytes,5,opt,name=archive,proto3" json:"archive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Archive string `protobuf:"bytes,5,opt,name=archive,proto3" json:"archive,omitempty"`
+	// Required if the plan has a freed_location_risk, unless dry_run is set.
+	AcceptFreedLocations bool `protobuf:"varint,60,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RecoverCellRequest) Reset() {
@@ -272,6 +274,13 @@ func (x *RecoverCellRequest) GetArchive() string {
 	return ""
 }
 
+func (x *RecoverCellRequest) GetAcceptFreedLocations() bool {
+	if x != nil {
+		return x.AcceptFreedLocations
+	}
+	return false
+}
+
 type CellRecoveryPlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
@@ -292,9 +301,11 @@ type CellRecoveryPlan struct {
 	// The nodes of the first voters of the new incarnation.
 	Voters []string `protobuf:"bytes,8,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Present if the cell is restored. The backup has every write that was acknowledged before it.
-	BackupTime    *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BackupTime *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
+	// Why source can reference locations that were delivered as garbage. Empty if it cannot.
+	FreedLocationRisk string `protobuf:"bytes,60,opt,name=freed_location_risk,json=freedLocationRisk,proto3" json:"freed_location_risk,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CellRecoveryPlan) Reset() {
@@ -402,6 +413,13 @@ func (x *CellRecoveryPlan) GetBackupTime() *timestamppb.Timestamp {
 		return x.BackupTime
 	}
 	return nil
+}
+
+func (x *CellRecoveryPlan) GetFreedLocationRisk() string {
+	if x != nil {
+		return x.FreedLocationRisk
+	}
+	return ""
 }
 
 // AffectedBuckets lists the buckets in the data from which a cell would restart, and those that
@@ -903,14 +921,15 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x18\n" +
-	"\ajoining\x18\x04 \x01(\bR\ajoining\"\xa5\x01\n" +
+	"\ajoining\x18\x04 \x01(\bR\ajoining\"\xdb\x01\n" +
 	"\x12RecoverCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
 	"\x0fdiscarded_nodes\x18\x03 \x03(\tR\x0ediscardedNodes\x12\x1f\n" +
 	"\vsource_node\x18\x04 \x01(\tR\n" +
 	"sourceNode\x12\x18\n" +
-	"\aarchive\x18\x05 \x01(\tR\aarchive\"\xe4\x05\n" +
+	"\aarchive\x18\x05 \x01(\tR\aarchive\x124\n" +
+	"\x16accept_freed_locations\x18< \x01(\bR\x14acceptFreedLocations\"\x94\x06\n" +
 	"\x10CellRecoveryPlan\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12>\n" +
@@ -924,7 +943,8 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\x05spans\x18\a \x03(\v2\x1a.cellindex.v1.SpanRecoveryR\x05spans\x12\x16\n" +
 	"\x06voters\x18\b \x03(\tR\x06voters\x12;\n" +
 	"\vbackup_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
-	"backupTime\x1a\xb9\x01\n" +
+	"backupTime\x12.\n" +
+	"\x13freed_location_risk\x18< \x01(\tR\x11freedLocationRisk\x1a\xb9\x01\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1c\n" +

@@ -92,6 +92,7 @@ func (m *RecoverCellRequest) CloneVT() *RecoverCellRequest {
 	r.DryRun = m.DryRun
 	r.SourceNode = m.SourceNode
 	r.Archive = m.Archive
+	r.AcceptFreedLocations = m.AcceptFreedLocations
 	if rhs := m.DiscardedNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -142,6 +143,7 @@ func (m *CellRecoveryPlan) CloneVT() *CellRecoveryPlan {
 	r.AffectedBuckets = m.AffectedBuckets.CloneVT()
 	r.Applied = m.Applied
 	r.BackupTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.BackupTime).CloneVT())
+	r.FreedLocationRisk = m.FreedLocationRisk
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*CellRecoveryPlan_Replica, len(rhs))
 		for k, v := range rhs {
@@ -413,6 +415,9 @@ func (this *RecoverCellRequest) EqualVT(that *RecoverCellRequest) bool {
 	if this.Archive != that.Archive {
 		return false
 	}
+	if this.AcceptFreedLocations != that.AcceptFreedLocations {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -551,6 +556,9 @@ func (this *CellRecoveryPlan) EqualVT(that *CellRecoveryPlan) bool {
 		return false
 	}
 	if !(*timestamppb1.Timestamp)(this.BackupTime).EqualVT((*timestamppb1.Timestamp)(that.BackupTime)) {
+		return false
+	}
+	if this.FreedLocationRisk != that.FreedLocationRisk {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -923,6 +931,18 @@ func (m *RecoverCellRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptFreedLocations {
+		i--
+		if m.AcceptFreedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if len(m.Archive) > 0 {
 		i -= len(m.Archive)
 		copy(dAtA[i:], m.Archive)
@@ -1071,6 +1091,15 @@ func (m *CellRecoveryPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.FreedLocationRisk) > 0 {
+		i -= len(m.FreedLocationRisk)
+		copy(dAtA[i:], m.FreedLocationRisk)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FreedLocationRisk)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe2
 	}
 	if m.BackupTime != nil {
 		size, err := (*timestamppb1.Timestamp)(m.BackupTime).MarshalToSizedBufferVT(dAtA[:i])
@@ -1568,6 +1597,9 @@ func (m *RecoverCellRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.AcceptFreedLocations {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1663,6 +1695,10 @@ func (m *CellRecoveryPlan) SizeVT() (n int) {
 	}
 	if m.BackupTime != nil {
 		l = (*timestamppb1.Timestamp)(m.BackupTime).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FreedLocationRisk)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2323,6 +2359,26 @@ func (m *RecoverCellRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Archive = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptFreedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptFreedLocations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2954,6 +3010,38 @@ func (m *CellRecoveryPlan) UnmarshalVT(dAtA []byte) error {
 			if err := (*timestamppb1.Timestamp)(m.BackupTime).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 60:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FreedLocationRisk", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FreedLocationRisk = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

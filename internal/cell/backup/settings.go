@@ -47,6 +47,7 @@ func UpdateSettings(
 	next := previous.CloneVT()
 	// The clock lets an update prevail over one that only unreachable cells have.
 	next.Revision = max(previous.Revision+1, uint64(now.UnixMicro()))
+	next.SettingRevisions = stampSettings(next, request)
 	next.GarbageGracePeriod = cmp.Or(request.GarbageGracePeriod, previous.GarbageGracePeriod)
 	next.UploadInterval = cmp.Or(request.UploadInterval, previous.UploadInterval)
 	next.RestoreWindow = cmp.Or(request.RestoreWindow, previous.RestoreWindow, durationpb.New(defaultRestoreWindow))
@@ -77,6 +78,26 @@ func UpdateSettings(
 		next.SourceRegionId, next.SourceBackupUrl, next.EarlierSources = "", "", nil
 	}
 	return next, nil
+}
+
+// stampSettings gives the revision of settings to each setting that request names.
+func stampSettings(
+	settings *cellindexv1.RetentionSettings, request *cellindexv1.UpdateRetentionRequest,
+) *cellindexv1.SettingRevisions {
+	chooseRevision := func(isNamed bool, previous uint64) uint64 {
+		if isNamed {
+			return settings.Revision
+		}
+		return previous
+	}
+	previous := settings.SettingRevisions
+	return &cellindexv1.SettingRevisions{
+		BackupUrl:          chooseRevision(request.BackupUrl != nil, previous.GetBackupUrl()),
+		RestoreWindow:      chooseRevision(request.RestoreWindow != nil, previous.GetRestoreWindow()),
+		GarbageGracePeriod: chooseRevision(request.GarbageGracePeriod != nil, previous.GetGarbageGracePeriod()),
+		GarbagePaused:      chooseRevision(request.GarbagePaused != nil, previous.GetGarbagePaused()),
+		UploadInterval:     chooseRevision(request.UploadInterval != nil, previous.GetUploadInterval()),
+	}
 }
 
 // GetEnableTime returns the earliest time at which a cell's backup may end to be restorable.

@@ -30,9 +30,7 @@ func newRestoredRetention(
 		if err != nil {
 			return nil, err
 		}
-		if settings.Retention.GetRevision() > newest.Revision {
-			newest = settings.Retention
-		}
+		newest = cell.MergeRetention(newest, settings.Retention)
 		gracePeriod = max(gracePeriod, time.Duration(settings.GarbageGracePeriod))
 	}
 	newest.Revision++

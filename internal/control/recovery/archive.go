@@ -27,7 +27,7 @@ const NewestArchive = "newest"
 func (r Region) recoverArchive(
 	ctx context.Context, id routing.CellID, request *cellindexv1.RecoverCellRequest,
 ) (*cellindexv1.CellRecoveryPlan, error) {
-	recovery, err := r.planArchiveRecovery(ctx, id, request.SourceNode, request.Archive)
+	recovery, err := r.planArchiveRecovery(ctx, id, request)
 	if err != nil || request.DryRun {
 		return recovery.summary, err
 	}
@@ -45,7 +45,9 @@ func (r Region) recoverArchive(
 		return peerpb.NewHostServiceClient(connection).ArchiveReplicas(ctx, r.newTarget(node, id))
 	})
 	// The cell can have changed its spans until now.
-	recovery, err = r.planArchiveRecovery(ctx, id, recovery.source.node.Name, recovery.source.Archive)
+	request = request.CloneVT()
+	request.SourceNode, request.Archive = recovery.source.node.Name, recovery.source.Archive
+	recovery, err = r.planArchiveRecovery(ctx, id, request)
 	if err != nil {
 		return nil, fmt.Errorf("the replicas of %s are archived, so recover it from one of them: %s",
 			id, grpcstatus.Convert(err).Message())
@@ -54,7 +56,10 @@ func (r Region) recoverArchive(
 	return r.startIncarnation(ctx, recovery)
 }
 
-func (r Region) planArchiveRecovery(ctx context.Context, id routing.CellID, node, archive string) (plan, error) {
+func (r Region) planArchiveRecovery(
+	ctx context.Context, id routing.CellID, request *cellindexv1.RecoverCellRequest,
+) (plan, error) {
+	node, archive := request.SourceNode, request.Archive
 	s := r.inspectRegion(ctx, id)
 	s.fence = r.Fences.GetIncarnation(id)
 	archives := r.inspectDirectories(ctx, id, r.Map.Nodes(), peerpb.HostServiceClient.InspectArchives)
@@ -81,6 +86,9 @@ func (r Region) planArchiveRecovery(ctx context.Context, id routing.CellID, node
 		recovery.effects, err = r.correctOwnership(ctx, archived, recovery.summary)
 	default:
 		recovery.effects, err = revertOwnership(current.State, archived.State)
+	}
+	if err == nil {
+		err = r.protectLocations(ctx, s, &recovery, request)
 	}
 	return recovery, err
 }

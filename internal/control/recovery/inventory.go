@@ -33,6 +33,8 @@ type cellInventory struct {
 	copies []replicaCopy
 	// fence is the latest incarnation that a recovery has proposed. copies can lack it.
 	fence uint64
+	// backupEnd is set if the cell is to be restored from its backup.
+	backupEnd *peerpb.RestorePoint
 }
 
 func (s cellInventory) listReachableNodes() []routing.Node {

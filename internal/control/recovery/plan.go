@@ -114,10 +114,10 @@ func (s cellInventory) newPlan(source replicaCopy) plan {
 	return plan{summary: summary, source: source, descriptor: descriptor, reachableNodes: s.listReachableNodes()}
 }
 
-// planRecreation discards the replicas on the mapped nodes. It refuses while any replica is readable,
-// or may be once it has started.
+// planRecreation discards the replicas on the mapped nodes. It refuses while a replica that the
+// backup does not supersede is readable, or may be once it has started.
 func (s cellInventory) planRecreation() (*cellindexv1.CellRecoveryPlan, error) {
-	if source, found := s.findMostCompleteCopy(""); found {
+	if source, found := s.findMostCompleteCopy(""); found && !s.isSupersededByBackup() {
 		return nil, fmt.Errorf(
 			"%s has a readable replica on %s, which 'cellindex cell recover' can keep",
 			s.cell,

@@ -9,6 +9,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -27,6 +28,8 @@ type Region struct {
 	// Map is the newest that a reachable node holds.
 	Map   *routing.Map
 	Cells []*status.CellView
+	// WallClock is required by RecoverCell.
+	WallClock func() time.Time
 }
 
 // RecoverCell implements the method of cellindexv1.RecoveryServiceServer.
@@ -55,7 +58,10 @@ func (r Region) RecoverCell(
 		return nil, err
 	}
 	recovery.effects, err = r.correctOwnership(ctx, survivor, recovery.summary)
-	if err != nil || request.DryRun {
+	if err != nil {
+		return nil, err
+	}
+	if err := r.protectLocations(ctx, s, &recovery, request); err != nil || request.DryRun {
 		return recovery.summary, err
 	}
 	if err := checkDiscardedNodes(recovery.summary, request.DiscardedNodes); err != nil {
@@ -96,7 +102,7 @@ func (r Region) PlanRecreation(
 	id routing.CellID,
 	request *cellindexv1.RecreateCellRequest,
 ) (*cellindexv1.CellRecoveryPlan, kv.Batch, error) {
-	summary, err := r.planWithoutReplicas(ctx, id)
+	summary, err := r.planWithoutReplicas(ctx, id, nil)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -107,9 +113,13 @@ func (r Region) PlanRecreation(
 	return summary, effects, err
 }
 
-// planWithoutReplicas refuses unless the cell has lost every replica.
-func (r Region) planWithoutReplicas(ctx context.Context, id routing.CellID) (*cellindexv1.CellRecoveryPlan, error) {
+// planWithoutReplicas refuses unless the cell has lost its majority, and every replica that reaches backupEnd.
+// backupEnd is nil for a cell that restarts empty.
+func (r Region) planWithoutReplicas(
+	ctx context.Context, id routing.CellID, backupEnd *peerpb.RestorePoint,
+) (*cellindexv1.CellRecoveryPlan, error) {
 	s := r.inspectRegion(ctx, id)
+	s.backupEnd = backupEnd
 	summary, err := s.planRecreation()
 	if err != nil {
 		return nil, newRefusal("%v", err)

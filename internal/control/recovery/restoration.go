@@ -1,7 +1,9 @@
 package recovery
 
 import (
+	"cmp"
 	"context"
+	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -16,11 +18,23 @@ import (
 func (r Region) PlanRestoration(
 	ctx context.Context, source *backup.PastState,
 ) (*cellindexv1.CellRecoveryPlan, kv.Batch, error) {
-	summary, err := r.planWithoutReplicas(ctx, source.Ownership.Cell)
+	summary, err := r.planWithoutReplicas(ctx, source.Ownership.Cell, source.Point)
 	if err != nil {
 		return nil, nil, err
 	}
 	summary.BackupTime, summary.AffectedBuckets = timestamppb.New(source.Time), source.Buckets
 	effects, err := r.correctOwnership(ctx, source.Ownership, summary)
 	return summary, effects, err
+}
+
+// isSupersededByBackup reports whether the cell has lost its majority, and the backup ends after every
+// copy. s has at least one copy.
+func (s cellInventory) isSupersededByBackup() bool {
+	current := s.findNewestDescriptor()
+	return s.backupEnd != nil && len(s.listIntactVoters(current)) <= len(current.ListVoters())/2 &&
+		!slices.ContainsFunc(s.copies, func(c replicaCopy) bool {
+			return c.LastIndex > 0 && cmp.Or(
+				cmp.Compare(c.Manifest.Cell.Incarnation, s.backupEnd.Incarnation),
+				cmp.Compare(c.LastIndex, s.backupEnd.LastIndex)) >= 0
+		})
 }

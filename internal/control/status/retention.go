@@ -7,16 +7,15 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell"
 )
 
-// FindNewestRetention returns the settings with the highest revision among recorded and
-// those that the leaders of cells report, or nil if the settings were never changed.
+// FindNewestRetention merges recorded with the settings that the leaders of cells report.
+// It returns nil if the settings were never changed.
 func FindNewestRetention(recorded *cellindexv1.RetentionSettings, cells []*CellView) *cellindexv1.RetentionSettings {
 	newest := recorded
-	for _, cell := range cells {
-		if reported := cell.Leader.GetCell().GetRetention(); reported.GetRevision() > newest.GetRevision() {
-			newest = reported
-		}
+	for _, observed := range cells {
+		newest = cell.MergeRetention(newest, observed.Leader.GetCell().GetRetention())
 	}
 	return newest
 }

@@ -68,7 +68,9 @@ func (f *fault) confirmRecoveryPlan(ctx context.Context, cell string) error {
 		return err
 	}
 	f.Logger.Info("recovering cell", "cell", cell, "discarded_nodes", plan.DiscardedNodes)
-	_, err := f.Region.RunCommand(ctx, "cell", "recover", cell, "--discard", strings.Join(plan.DiscardedNodes, ","))
+	// The region's grace period is shorter than any recovery.
+	_, err := f.Region.RunCommand(ctx, "cell", "recover", cell,
+		"--accept-freed-locations", "--discard", strings.Join(plan.DiscardedNodes, ","))
 	return err
 }
 

@@ -1,0 +1,102 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+)
+
+// markListingTimeout keeps a store that does not answer from blocking a recovery.
+const markListingTimeout = 5 * time.Second
+
+// EarlierState is the state of a replica that may lack later entries of its cell.
+type EarlierState struct {
+	RegionID    string
+	Cell        routing.CellID
+	Incarnation uint64
+	// Writes reproduce the cell.OwnershipKeyspaces of the replica.
+	Writes kv.Batch
+}
+
+// CheckLocations returns nil only if it can show that the cell has delivered no garbage of an entry
+// after s. newest are the last known settings of the region, or nil if they were never changed.
+func (s EarlierState) CheckLocations(ctx context.Context, newest *cellindexv1.RetentionSettings, now time.Time) error {
+	lastEntry, timeErr := cell.ParseLastEntryTime(s.Writes)
+	settings, settingsErr := cell.ParseSettings(s.Writes)
+	if err := errors.Join(timeErr, settingsErr); err != nil {
+		return err
+	}
+	if isPausedThroughout(settings.Retention, newest) {
+		return nil
+	}
+	delay, hasBackup := getMinGarbageDelay(settings, newest)
+	if now.Before(lastEntry.Wall.Add(delay)) {
+		return nil
+	}
+	if hasBackup {
+		return s.checkMarks(ctx, settings.Retention.BackupUrl, lastEntry)
+	}
+	return fmt.Errorf("its last entry is from %s, and the garbage of later entries is known to be withheld only for %v",
+		formatTime(lastEntry.Wall), delay)
+}
+
+func isPausedThroughout(earlier, newest *cellindexv1.RetentionSettings) bool {
+	return earlier.GetGarbagePaused() && newest.GetGarbagePaused() &&
+		earlier.SettingRevisions.GetGarbagePaused() == newest.SettingRevisions.GetGarbagePaused()
+}
+
+// getMinGarbageDelay returns how long all settings from earlier to newest withhold garbage, and whether they
+// all have one backup. A setting with a later revision can have had any value in between, so it adds nothing.
+func getMinGarbageDelay(
+	earlier *peerpb.CellSettings, newest *cellindexv1.RetentionSettings,
+) (delay time.Duration, hasBackup bool) {
+	if newest == nil {
+		return time.Duration(earlier.GarbageGracePeriod), false
+	}
+	before, after := earlier.Retention.GetSettingRevisions(), newest.SettingRevisions
+	if before.GetGarbageGracePeriod() == after.GetGarbageGracePeriod() {
+		delay = min(time.Duration(earlier.GarbageGracePeriod), newest.GarbageGracePeriod.AsDuration())
+	}
+	hasBackup = newest.BackupUrl != "" && earlier.Retention.GetBackupUrl() == newest.BackupUrl &&
+		GetEnableTime(earlier.Retention).AsTime().Equal(GetEnableTime(newest).AsTime())
+	if hasBackup && before.GetRestoreWindow() == after.GetRestoreWindow() {
+		delay += min(earlier.Retention.RestoreWindow.AsDuration(), newest.RestoreWindow.AsDuration())
+	}
+	return delay, hasBackup
+}
+
+// checkMarks fails unless the marks of the backup show that no garbage after lastEntry was released.
+func (s EarlierState) checkMarks(ctx context.Context, url string, lastEntry cell.EntryTime) error {
+	stored, err := OpenRegion(url, s.RegionID)
+	if err != nil {
+		return err
+	}
+	defer stored.Close()
+	ctx, cancel := context.WithTimeout(ctx, markListingTimeout)
+	defer cancel()
+	marks, err := stored.openCell(s.Cell).listMarks(ctx)
+	if err != nil {
+		return fmt.Errorf("the backup, which records the released garbage, is unreadable: %w", err)
+	}
+	marks = slices.DeleteFunc(marks, func(m mark) bool { return m.incarnation < s.Incarnation })
+	if len(marks) == 0 {
+		return errors.New("the backup has no record of the released garbage")
+	}
+	for _, m := range marks {
+		// The cell times of two incarnations are not comparable.
+		if (m.incarnation == s.Incarnation && m.releasedCellTime > lastEntry.Cell) ||
+			(m.incarnation > s.Incarnation && m.releasedTime > newWallTime(lastEntry.Wall)) {
+			return fmt.Errorf("its last entry is from %s, and %v has released its garbage until %s",
+				formatTime(lastEntry.Wall), s.Cell, formatTime(m.releasedTime.toTime()))
+		}
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package backup_test
+
+import (
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+)
+
+// killFollower returns the killed follower of lostCell, which has the writes so far, and the other voters.
+func (f fixture) killFollower() (follower *devcluster.Process, otherVoters []string) {
+	f.RequireCLI("cell", "scrub", lostCell.String())
+	observed := f.WaitForCell(lostCell)
+	index := slices.IndexFunc(observed.Voters, func(name string) bool { return name != observed.Leader })
+	follower = f.FindNode(observed.Voters[index])
+	follower.Kill()
+	return follower, slices.Delete(observed.Voters, index, index+1)
+}
+
+// loseMajority destroys lostVoters before survivor starts, and returns the command that recovers the cell.
+func (f fixture) loseMajority(survivor *devcluster.Process, lostVoters []string) []string {
+	for _, name := range lostVoters {
+		f.FindNode(name).Kill()
+	}
+	require.NoError(f.t, survivor.Start())
+	f.destroyDisks(lostVoters...)
+	f.waitUntil(func() bool { return f.RunCLI("cell", "recover", lostCell.String(), "--dry-run").ExitCode == 0 })
+	return []string{"cell", "recover", lostCell.String(), "--discard", strings.Join(lostVoters, ",")}
+}
+
+func TestRecoveredCellKeepsAPauseThatItsSurvivorMissed(t *testing.T) {
+	t.Parallel()
+	f := startSeparateCells(t)
+	bucket := f.createBucketIn(lostCell, "photos")
+	survivor, lostVoters := f.killFollower()
+	f.RequireCLI("garbage", "pause")
+	command := f.loseMajority(survivor, lostVoters)
+	devcluster.KillAll(f.Nodes[6:]...) // The control cell would repeat the pause.
+	f.RequireCLI(append(command, "--accept-freed-locations")...)
+	f.WaitForCell(lostCell)
+
+	for _, location := range []string{"first", "second", "third"} {
+		f.putObject(bucket, "key", location)
+	}
+	require.Empty(t, f.fetchGarbage())
+}
+
+func TestBackupReplacesASurvivorThatReferencesFreedLocations(t *testing.T) {
+	t.Parallel()
+	store, f := newDirectoryStore(t), startSeparateCells(t)
+	bucket := f.createBucketIn(lostCell, "photos")
+	f.RequireCLI("backup", "enable", store.url, "--restore-window", "2s")
+	f.putObject(bucket, "key", "freed")
+	survivor, lostVoters := f.killFollower()
+	f.putObject(bucket, "key", "current")
+	f.waitUntil(func() bool {
+		f.putObject(bucket, "tick", "") // The end of the backup follows the last entry.
+		return slices.Contains(f.fetchGarbage(), "freed")
+	})
+
+	f.requireFailure(3, "has released its garbage until", f.loseMajority(survivor, lostVoters)...)
+	f.restoreCell(lostCell)
+	request := &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: "key"}
+	response, err := f.client.GetObject(t.Context(), request)
+	require.NoError(t, err)
+	require.Equal(t, "current", string(response.Object.Location))
+}
