@@ -11,6 +11,7 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/protostring"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/control/status"
@@ -96,7 +97,8 @@ func (s BackupService) GetBackupStatus(
 			return nil
 		})
 	}
-	return response, reads.Wait()
+	err = reads.Wait()
+	return protostring.ReplaceInvalidUTF8(response), err
 }
 
 // UpdateRetention implements cellindexv1.BackupServiceServer.

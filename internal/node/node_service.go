@@ -11,6 +11,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/protostring"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/replica"
@@ -47,7 +48,8 @@ func (n *Node) Report() *peerpb.NodeReport {
 			replicaReport.Cell = dataCell.Report()
 		}
 	}
-	return report
+	// An error text from a disk or the backup store must not make the whole report undeliverable.
+	return protostring.ReplaceInvalidUTF8(report)
 }
 
 func (n *Node) getMapVersion() *cellindexv1.RoutingMapVersion {
@@ -68,7 +70,7 @@ func (s *nodeService) GetNodeReport(
 ) (*peerpb.NodeReport, error) {
 	report := s.node.Report()
 	if request.IncludeCalls {
-		report.Calls = s.node.callStats.Report()
+		report.Calls = protostring.ReplaceInvalidUTF8(s.node.callStats.Report())
 	}
 	return report, nil
 }
