@@ -13,15 +13,21 @@ const rateLimitPause = 100 * time.Millisecond
 // rateLimitCache is the part of a session that repeats the cell's RATE_LIMITED answers
 // for up to rateLimitPause. A refusal by the node costs it almost as much as a read.
 type rateLimitCache struct {
-	refusals   map[routing.Key]*cellindexv1.Error
+	refusals   map[refusalKey]*cellindexv1.Error
 	expiryTime time.Duration
+}
+
+// refusalKey includes the account, because a span-scoped request can choose another account's routing key.
+type refusalKey struct {
+	account string
+	key     routing.Key
 }
 
 func (r *rateLimitCache) addRefusal(c *call, now time.Duration) {
 	if r.refusals == nil || now >= r.expiryTime {
-		*r = rateLimitCache{make(map[routing.Key]*cellindexv1.Error), now + rateLimitPause}
+		*r = rateLimitCache{make(map[refusalKey]*cellindexv1.Error), now + rateLimitPause}
 	}
-	r.refusals[c.key] = c.failure
+	r.refusals[refusalKey{c.account, c.key}] = c.failure
 }
 
 // findRefusal returns nil if the cell must decide.
@@ -29,5 +35,5 @@ func (r *rateLimitCache) findRefusal(c *call, now time.Duration) *cellindexv1.Er
 	if now >= r.expiryTime {
 		r.refusals = nil
 	}
-	return r.refusals[c.key]
+	return r.refusals[refusalKey{c.account, c.key}]
 }

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -58,8 +59,11 @@ Roles:
 		Example: `  cellindex cert issue certs/node-1 --ca-dir ca --role node --name node-1 --hosts node-1.example.com
   cellindex cert issue certs/uploader --ca-dir ca --role frontend --name uploader --accounts acme`,
 		Args: cobra.ExactArgs(1),
-		RunE: func(_ *cobra.Command, arguments []string) error {
+		RunE: func(command *cobra.Command, arguments []string) error {
 			directory := arguments[0]
+			if command.Flags().Changed("accounts") && len(request.Identity.Accounts) == 0 {
+				return withExitCode(exitUsage, errors.New("--accounts is empty; omit it to permit every account"))
+			}
 			if err := request.Validate(); err != nil {
 				return withExitCode(exitUsage, err)
 			}

@@ -48,6 +48,7 @@ func TestCertificatesCanBeIssuedBeforeTheirDirectoryExists(t *testing.T) {
 		{"status", exitFailure},
 		{"version", exitSuccess},
 		{"cert create-ca ca", exitSuccess},
+		{"cert issue certs --ca-dir ca --role frontend --name uploader --accounts=", exitUsage},
 		{"cert issue certs --ca-dir ca --role operator --name alice", exitSuccess},
 	} {
 		actual := Run(t.Context(), strings.Fields(step.commandLine), io.Discard, t.Output())

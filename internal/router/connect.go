@@ -15,6 +15,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/router/apijson"
 	"github.com/vokara/cellindex/internal/rpc/requestlimit"
+	"github.com/vokara/cellindex/internal/rpc/security"
 )
 
 const (
@@ -100,6 +101,10 @@ func (m connectMux) serveCall(
 	if mediaType := getMediaType(request); mediaType != jsonMediaType && mediaType != binaryMediaType {
 		rejectRequest(statusOverride{writer, http.StatusUnsupportedMediaType}, request,
 			newInvalidArgument("Content-Type is %q, expected %s or %s", mediaType, jsonMediaType, binaryMediaType))
+		return
+	}
+	if err := security.IdentifyConnection(request.TLS).Authorize(security.AccessData); err != nil {
+		rejectRequest(writer, request, cellindexv1.Errorf(cellindexv1.Error_PERMISSION_DENIED, "%v", err))
 		return
 	}
 	reservation := m.budget.NewReservation()

@@ -62,7 +62,7 @@ type router struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	r := newRouter(listener.Addr(), config)
 	if config.Credentials != nil {
-		listener = tls.NewListener(listener, config.Credentials.ServerConfig("http/1.1", "h2"))
+		listener = tls.NewListener(listener, config.Credentials.HTTPServerConfig("h2"))
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return ignoreError(r.grpc.ServeAdopted(), grpc.ErrServerStopped) })

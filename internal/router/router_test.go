@@ -8,6 +8,7 @@ import (
 	"io"
 	"log/slog"
 	"maps"
+	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -18,6 +19,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/credentials/insecure"
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 	reflectionpb "google.golang.org/grpc/reflection/grpc_reflection_v1"
 
@@ -76,10 +79,14 @@ type caller struct {
 }
 
 func newCaller(t testing.TB, address string, identity *security.Credentials) *caller {
-	pool := transport.NewPool(transport.Dialer{TLS: identity.ClientConfig})
-	t.Cleanup(pool.Close)
-	conn, err := pool.Get(address)
+	handshake := insecure.NewCredentials()
+	if identity != nil {
+		handshake = credentials.NewTLS(identity.ClientConfig())
+	}
+	conn, err := grpc.NewClient(address,
+		grpc.WithTransportCredentials(handshake), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
 	require.NoError(t, err)
+	t.Cleanup(func() { _ = conn.Close() })
 	c := &caller{
 		t,
 		conn,
@@ -224,6 +231,33 @@ func TestCertificateRoleAndAccountsAreEnforced(t *testing.T) {
 		cellindexv1.AsError(newCaller(t, address, nil).getObject("acme", "k")),
 		cellindexv1.Error_UNAVAILABLE,
 	)
+
+	anonymous := newCaller(t, address, issueCredentials(security.RoleFrontend, nil, nil))
+	anonymous.http.Transport.(*http.Transport).TLSClientConfig.GetClientCertificate = nil
+	status, _ = anonymous.postJSON("GetObject", `{"account": "acme", "key": "k"}`, nil)
+	assert.Equal(t, http.StatusForbidden, status)
+	health, err := anonymous.http.Get(anonymous.url + "/healthz")
+	require.NoError(t, err)
+	defer health.Body.Close()
+	assert.Equal(t, http.StatusOK, health.StatusCode)
+
+	status, _ = viewer.postJSON("GetObject", "malformed", nil)
+	assert.Equal(t, http.StatusForbidden, status, "the body of a refused call must not be decoded")
+	ctx, cancel := context.WithTimeout(t.Context(), 20*time.Second)
+	defer cancel()
+	description := &grpc.StreamDesc{ClientStreams: true}
+	stream, err := viewer.conn.NewStream(ctx, description, cellindexv1.IndexService_GetObject_FullMethodName)
+	require.NoError(t, err)
+	denial := stream.RecvMsg(&cellindexv1.GetObjectResponse{})
+	assert.Equal(t, cellindexv1.Error_PERMISSION_DENIED, cellindexv1.AsError(denial).Reason,
+		"a call must be refused before its request arrives")
+
+	pool := transport.NewPool(transport.Dialer{TLS: issueCredentials(security.RoleOperator, nil, nil).ClientConfig})
+	defer pool.Close()
+	connection, err := pool.Get(address)
+	require.NoError(t, err)
+	_, err = cellindexv1.NewIndexServiceClient(connection).GetObject(t.Context(), &cellindexv1.GetObjectRequest{})
+	require.ErrorContains(t, err, `has role \"frontend\", expected \"node\"`)
 }
 
 func TestShutdownCompletesCallsInProgress(t *testing.T) {

@@ -19,8 +19,9 @@ func URL(location string) string {
 	decoded := delimiterDecoder.Replace(location)
 	masked := userInfoPattern.ReplaceAllString(decoded, "${1}REDACTED@")
 	masked = parameterPattern.ReplaceAllStringFunc(masked, func(parameter string) string {
-		prefix, _, _ := strings.Cut(parameter, "=")
-		if name := prefix[1:]; name == "endpoint" || name == "region" {
+		prefix, value, _ := strings.Cut(parameter, "=")
+		hasUserInfo := strings.Contains(strings.Replace(value, "://REDACTED@", "", 1), "@")
+		if name := prefix[1:]; (name == "endpoint" || name == "region") && !hasUserInfo {
 			return parameter
 		}
 		return prefix + "=REDACTED"

@@ -45,7 +45,7 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 				received.fail(failure)
 			}
 		case callpb.Call_PROBE:
-			c.answerProbe(received)
+			c.answerProbe(received, len(message))
 		case callpb.Call_PING:
 			c.server.config.Statistics.RecordUnreachableNodes(c.stream.SourceHost(), received.message.UnreachableNodes)
 			received.reply.SpareProxyRate = uint32(c.server.getSpareProxyRate(now))

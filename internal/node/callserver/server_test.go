@@ -157,6 +157,11 @@ func TestServer_HoldsProbeUntilItKnowsAnotherLeader(t *testing.T) {
 		time.AfterFunc(7*time.Millisecond, func() { follower.beginTerm(3, "second") })
 		require.Equal(t, "second", requireReplyAfter(7*time.Millisecond).Replica.LeaderAddress)
 
+		oversized := probe.CloneVT()
+		oversized.HandoffProof = make([]byte, maxProbeSize)
+		require.NoError(t, stream.Send(oversized))
+		require.Equal(t, cellindexv1.Error_INVALID_ARGUMENT, (<-replies).Error.GetReason())
+
 		require.NoError(t, stream.Send(probe), "a held probe must not outlast the server")
 		synctest.Wait()
 	})

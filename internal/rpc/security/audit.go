@@ -6,7 +6,10 @@ import (
 	"io"
 	"log/slog"
 	"strings"
+	"sync/atomic"
+	"time"
 
+	"golang.org/x/time/rate"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/encoding/protojson"
@@ -16,19 +19,40 @@ import (
 	"github.com/vokara/cellindex/internal/base/redact"
 )
 
-// maxAuditedRequestBytes bounds what one call, even an unauthorized one, adds
-// to the audit log. It fits a request that names 1,000 nodes.
-const maxAuditedRequestBytes = 32 << 10
+// These bound what callers without permission add to the audit log, which shares the data disk.
+const (
+	maxDenialBurst     = 1000
+	denialInterval     = time.Minute
+	maxMethodNameBytes = 128
+)
 
 // AuditLog records administrative calls as JSON lines: one when a call arrives,
 // so that a crash cannot hide it, and one with its result.
 type AuditLog struct {
-	logger *slog.Logger
+	logger  *slog.Logger
+	denials *rate.Limiter
+	// omittedDenialCount counts the denials since the last recorded one.
+	omittedDenialCount atomic.Uint64
 }
 
 // NewAuditLog returns an AuditLog that makes one Write call to output per line.
 func NewAuditLog(output io.Writer) *AuditLog {
-	return &AuditLog{logger: slog.New(slog.NewJSONHandler(output, nil))}
+	return &AuditLog{
+		logger:  slog.New(slog.NewJSONHandler(output, nil)),
+		denials: rate.NewLimiter(rate.Every(denialInterval), maxDenialBurst),
+	}
+}
+
+// recordDenial records a call whose caller lacks the permission. Its request is never read.
+func (a *AuditLog) recordDenial(ctx context.Context, caller Identity, fullMethod string, denial error) {
+	if !a.denials.Allow() {
+		a.omittedDenialCount.Add(1)
+		return
+	}
+	if count := a.omittedDenialCount.Swap(0); count > 0 {
+		a.logger.Info("omitted denials", "count", count)
+	}
+	a.recordRequest(ctx, caller, fullMethod[:min(len(fullMethod), maxMethodNameBytes)], nil)(denial)
 }
 
 func (a *AuditLog) recordRequest(
@@ -41,8 +65,8 @@ func (a *AuditLog) recordRequest(
 	if remote, found := peer.FromContext(ctx); found {
 		logger = logger.With("address", remote.Addr.String())
 	}
-	if size := proto.Size(request); size > maxAuditedRequestBytes {
-		logger.Info("request", "request_bytes", size)
+	if request == nil {
+		logger.Info("request")
 	} else {
 		logger.Info("request", "request", protojson.MarshalOptions{}.Format(redactURLs(request)))
 	}
@@ -55,9 +79,6 @@ func (a *AuditLog) recordRequest(
 // redactURLs returns a copy of request without credentials in the fields whose names end in _url.
 // A request is recorded before its validation, which would reject them.
 func redactURLs(request proto.Message) proto.Message {
-	if request == nil {
-		return nil
-	}
 	redacted := proto.Clone(request)
 	request.ProtoReflect().Range(func(field protoreflect.FieldDescriptor, value protoreflect.Value) bool {
 		if text, isText := value.Interface().(string); isText && strings.HasSuffix(string(field.Name()), "_url") {

@@ -134,15 +134,39 @@ func createKeyPair(template *x509.Certificate, validity time.Duration, issuer *t
 	}, err
 }
 
-// identifyCertificate returns the identity in a verified certificate. It has
-// no role if the identity URI is missing or malformed.
+// identifyCertificate returns the identity in a verified certificate. It has no role unless the
+// certificate has exactly one identity URI, all of whose parameters name an account: a misspelled
+// limit must not grant every account.
 func identifyCertificate(certificate *x509.Certificate) Identity {
 	identity := Identity{Name: certificate.Subject.CommonName}
-	for _, uri := range certificate.URIs {
-		if parameters, err := url.ParseQuery(uri.RawQuery); uri.Scheme == identityScheme && err == nil {
-			identity.Role, identity.Accounts = Role(uri.Opaque), parameters[accountParameter]
-			break
-		}
+	isIdentityURI := func(uri *url.URL) bool { return uri.Scheme == identityScheme }
+	index := slices.IndexFunc(certificate.URIs, isIdentityURI)
+	if index < 0 || slices.ContainsFunc(certificate.URIs[index+1:], isIdentityURI) {
+		return identity
+	}
+	uri := certificate.URIs[index]
+	parameters, err := url.ParseQuery(uri.RawQuery)
+	role, accounts := Role(uri.Opaque), parameters[accountParameter]
+	delete(parameters, accountParameter)
+	hasValidLimit := (role == RoleFrontend && len(accounts) > 0 && !slices.Contains(accounts, "")) ||
+		(uri.RawQuery == "" && !uri.ForceQuery)
+	if err == nil && len(parameters) == 0 && uri.Fragment == "" && hasValidLimit {
+		identity.Role, identity.Accounts = role, accounts
 	}
 	return identity
+}
+
+// RequireNodeServer makes config refuse a server whose certificate is not a node's.
+// A router's certificate has the same authority, and can have the same host.
+func RequireNodeServer(config *tls.Config) {
+	verifyConnection := config.VerifyConnection
+	config.VerifyConnection = func(state tls.ConnectionState) error {
+		if server := identifyCertificate(state.PeerCertificates[0]); server.Role != RoleNode {
+			return fmt.Errorf("the server's certificate %q has role %q, expected %q", server.Name, server.Role, RoleNode)
+		}
+		if verifyConnection == nil {
+			return nil
+		}
+		return verifyConnection(state)
+	}
 }

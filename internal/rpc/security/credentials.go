@@ -98,9 +98,9 @@ func (c *Credentials) ServerConfig(protocols ...string) *tls.Config {
 }
 
 // HTTPServerConfig is like ServerConfig, but also admits callers without a
-// certificate, such as health probes. They get the zero Identity.
-func (c *Credentials) HTTPServerConfig() *tls.Config {
-	return c.newServerConfig(tls.VerifyClientCertIfGiven, []string{"http/1.1"})
+// certificate, such as health probes. They get the zero Identity. It prefers HTTP/1.1 to otherProtocols.
+func (c *Credentials) HTTPServerConfig(otherProtocols ...string) *tls.Config {
+	return c.newServerConfig(tls.VerifyClientCertIfGiven, append([]string{"http/1.1"}, otherProtocols...))
 }
 
 func (c *Credentials) newServerConfig(clientAuth tls.ClientAuthType, protocols []string) *tls.Config {

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/grpc/tap"
 	"google.golang.org/protobuf/proto"
 )
 
@@ -43,9 +44,6 @@ func ServerOptions(audit *AuditLog) []grpc.ServerOption {
 			recordResult := audit.recordRequest(ctx, caller, fullMethod, request)
 			defer func() { recordResult(err) }()
 		}
-		if err := caller.AuthorizeMethod(fullMethod); err != nil {
-			return status.Error(codes.PermissionDenied, err.Error())
-		}
 		return handle()
 	}
 	// gRPC's interceptor signatures require the type any.
@@ -70,5 +68,23 @@ func ServerOptions(audit *AuditLog) []grpc.ServerOption {
 	) error {
 		return intercept(stream.Context(), info.FullMethod, nil, func() error { return handler(server, stream) })
 	}
-	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(unary), grpc.ChainStreamInterceptor(stream)}
+	return []grpc.ServerOption{
+		grpc.InTapHandle(newHeaderCheck(audit)), grpc.ChainUnaryInterceptor(unary), grpc.ChainStreamInterceptor(stream),
+	}
+}
+
+// newHeaderCheck authorizes a call by its headers, so that a refused one reserves no memory.
+func newHeaderCheck(audit *AuditLog) tap.ServerInHandle {
+	return func(ctx context.Context, info *tap.Info) (context.Context, error) {
+		caller := IdentifyCaller(ctx)
+		err := caller.AuthorizeMethod(info.FullMethodName)
+		if err == nil {
+			return ctx, nil
+		}
+		denial := status.Error(codes.PermissionDenied, err.Error())
+		if audit != nil && isAudited(caller, info.FullMethodName) {
+			audit.recordDenial(ctx, caller, info.FullMethodName, denial)
+		}
+		return ctx, denial
+	}
 }

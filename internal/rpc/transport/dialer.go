@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
+	"github.com/vokara/cellindex/internal/rpc/security"
 )
 
 const (
@@ -92,8 +93,15 @@ func (d Dialer) connect(stream *Stream) (*socket, error) {
 
 func (d Dialer) usesTLS() bool { return d.TLS != nil && d.TLS() != nil }
 
-func (d Dialer) configureTLS(address string) *tls.Config {
+// newTLSConfig returns a configuration that accepts only nodes as servers.
+func (d Dialer) newTLSConfig() *tls.Config {
 	config := d.TLS().Clone()
+	security.RequireNodeServer(config)
+	return config
+}
+
+func (d Dialer) configureTLS(address string) *tls.Config {
+	config := d.newTLSConfig()
 	config.DynamicRecordSizingDisabled = true
 	if config.ServerName == "" {
 		// A malformed address leaves the name empty, which the handshake rejects.

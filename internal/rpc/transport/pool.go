@@ -118,7 +118,7 @@ func newDialCredentials(dialer Dialer) credentials.TransportCredentials {
 	if !dialer.usesTLS() {
 		return insecure.NewCredentials()
 	}
-	return dialCredentials{credentials.NewTLS(dialer.TLS()), dialer.TLS}
+	return dialCredentials{credentials.NewTLS(dialer.TLS()), dialer.newTLSConfig}
 }
 
 func (c dialCredentials) ClientHandshake(

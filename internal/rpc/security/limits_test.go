@@ -1,0 +1,57 @@
+package security
+
+import (
+	"bytes"
+	"crypto/x509"
+	"net/url"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/time/rate"
+	"google.golang.org/grpc/tap"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/types/known/wrapperspb"
+)
+
+func TestMalformedAccountLimitGrantsNothing(t *testing.T) {
+	for _, names := range []string{
+		"frontend?accounts=a", "frontend?Account=a", "frontend?account%3Da", "frontend?account=", "frontend?",
+		"frontend?&", "frontend#account=a", "frontend?account=a&b", "operator?account=a", "frontend frontend?account=a",
+	} {
+		certificate := &x509.Certificate{}
+		for name := range strings.FieldsSeq(names) {
+			uri, err := url.Parse("cellindex:" + name)
+			require.NoError(t, err)
+			certificate.URIs = append(certificate.URIs, uri)
+		}
+		assert.Empty(t, identifyCertificate(certificate).Role, names)
+	}
+}
+
+func TestDeniedCallsAddBoundedBytesToTheAuditLog(t *testing.T) {
+	var output bytes.Buffer
+	audit := NewAuditLog(&output)
+	sendCall := func() {
+		info := &tap.Info{FullMethodName: "/cellindex.v1.AdminService/" + strings.Repeat("x", 10_000)}
+		_, err := newHeaderCheck(audit)(t.Context(), info)
+		require.Error(t, err)
+	}
+	for range 10 * maxDenialBurst {
+		sendCall()
+	}
+	require.Less(t, output.Len(), 1<<20)
+	audit.denials.SetLimit(rate.Inf)
+	output.Reset()
+	sendCall()
+	require.Contains(t, output.String(), `"count":9000`)
+}
+
+func TestUnknownFieldDoesNotHideARequestFromTheAuditLog(t *testing.T) {
+	var output bytes.Buffer
+	request, tag := wrapperspb.String("node-1"), protowire.AppendTag(nil, 99, protowire.BytesType)
+	request.ProtoReflect().SetUnknown(protowire.AppendBytes(tag, make([]byte, 64<<10)))
+	NewAuditLog(&output).recordRequest(t.Context(), Identity{}, "/Admin/Drain", request)
+	require.Contains(t, output.String(), "node-1")
+}
