@@ -69,10 +69,10 @@ func TestOnlyUnchangedSettingsProtectAnEarlierState(t *testing.T) {
 		updates       []*retentionUpdate
 		expectedDelay time.Duration
 	}{
-		"no change":             {nil, 25 * time.Hour},
-		"shorter grace period":  {[]*retentionUpdate{{GarbageGracePeriod: durationpb.New(0)}, setGracePeriod}, 24 * time.Hour},
-		"shorter window":        {[]*retentionUpdate{{RestoreWindow: durationpb.New(time.Second)}}, time.Hour},
-		"disabled for a period": {[]*retentionUpdate{{BackupUrl: new("")}, enable}, time.Hour},
+		"no change":    {nil, 25 * time.Hour},
+		"grace period": {[]*retentionUpdate{{GarbageGracePeriod: durationpb.New(0)}, setGracePeriod}, 24 * time.Hour},
+		"window":       {[]*retentionUpdate{{RestoreWindow: durationpb.New(time.Second)}}, time.Hour},
+		"backup URL":   {[]*retentionUpdate{{BackupUrl: new("")}, enable}, time.Hour},
 	} {
 		delay, _ := getMinGarbageDelay(stored, applyUpdates(earlier, test.updates...))
 		assert.Equal(t, test.expectedDelay, delay, name)

@@ -162,7 +162,7 @@ func RequireNodeServer(config *tls.Config) {
 	verifyConnection := config.VerifyConnection
 	config.VerifyConnection = func(state tls.ConnectionState) error {
 		if server := identifyCertificate(state.PeerCertificates[0]); server.Role != RoleNode {
-			return fmt.Errorf("the server's certificate %q has role %q, expected %q", server.Name, server.Role, RoleNode)
+			return fmt.Errorf("server certificate %q has role %q, expected %q", server.Name, server.Role, RoleNode)
 		}
 		if verifyConnection == nil {
 			return nil

@@ -9,7 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
+	"github.com/google/renameio/v2/maybe"
 )
 
 // The files of a certificate directory and of an authority directory.
@@ -59,7 +59,7 @@ func addTrustedAuthority(path string, certificate []byte) error {
 	if bytes.Contains(trusted, certificate) {
 		return nil
 	}
-	return renameio.WriteFile(path, slices.Concat(certificate, trusted), 0o644)
+	return maybe.WriteFile(path, slices.Concat(certificate, trusted), 0o644)
 }
 
 func saveKeyPair(directory, certificateName, keyName string, pair KeyPair) error {
@@ -67,8 +67,8 @@ func saveKeyPair(directory, certificateName, keyName string, pair KeyPair) error
 		return err
 	}
 	return errors.Join(
-		renameio.WriteFile(filepath.Join(directory, keyName), pair.PrivateKey, 0o600),
-		renameio.WriteFile(filepath.Join(directory, certificateName), pair.Certificate, 0o644))
+		maybe.WriteFile(filepath.Join(directory, keyName), pair.PrivateKey, 0o600),
+		maybe.WriteFile(filepath.Join(directory, certificateName), pair.Certificate, 0o644))
 }
 
 func loadKeyPair(directory, certificateName, keyName string) (KeyPair, error) {
