@@ -170,3 +170,20 @@ func testContentEncoding(t *testing.T, h *harness) {
 		require.Equal(t, expected, aws.ToString(head.ContentEncoding), sent)
 	}
 }
+
+func testConditionOnDeleteMarker(t *testing.T, h *harness) {
+	h.enableVersioning()
+	marker := requireResult(h.deleteObject("k", s3.DeleteObjectInput{}))(t)
+	require.Equal(t, "NotImplemented", getErrorCode(h.deleteObject("k", s3.DeleteObjectInput{
+		VersionId: marker.VersionId, IfMatchLastModifiedTime: new(time.Now()),
+	})))
+}
+
+func testQuotedETag(t *testing.T, h *harness) {
+	const etag = `"d41d8cd98f00b204e9800998ecf8427e"`
+	h.runCLI("object", "put", testAccount+"/"+*testBucket+"/k", "--etag", etag)
+	head := requireResult(h.s3.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: testBucket, Key: new("k")}))(t)
+	require.Equal(t, etag, *head.ETag)
+	require.Equal(t, "NotModified", getErrorCode(h.readObject("k", s3.GetObjectInput{IfNoneMatch: head.ETag})))
+	requireResult(h.deleteObject("k", s3.DeleteObjectInput{IfMatch: head.ETag}))(t)
+}

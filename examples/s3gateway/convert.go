@@ -9,6 +9,7 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/versity/versitygw/backend"
+	"github.com/versity/versitygw/s3api/utils"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -76,4 +77,5 @@ func parseTaggingHeader(header *string) ([]*cellindexv1.Tag, error) {
 	return convertTags(tags), err
 }
 
-func quoteETag(etag string) *string { return new(`"` + etag + `"`) }
+// quoteETag keeps the quotes of an ETag that was stored with them.
+func quoteETag(etag string) *string { return new(`"` + utils.TrimQuotes(etag) + `"`) }

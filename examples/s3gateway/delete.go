@@ -57,8 +57,12 @@ func (g *gateway) deleteObjects(
 	response, err := g.index.DeleteObjects(ctx, request)
 	for i, result := range response.GetResults() {
 		reason := result.Error.GetReason()
-		if reason == cellindexv1.Error_NO_SUCH_VERSION ||
-			(reason == cellindexv1.Error_NO_SUCH_KEY && objects[i].ETag == nil) {
+		isAbsent := reason == cellindexv1.Error_NO_SUCH_KEY && objects[i].ETag == nil
+		switch {
+		case isAbsent && result.VersionId != "" && result.Error.DeleteMarker:
+			result.Error = cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED,
+				"version %q is a delete marker; delete it without a condition", result.VersionId)
+		case isAbsent || reason == cellindexv1.Error_NO_SUCH_VERSION:
 			result.Error = nil
 		}
 	}

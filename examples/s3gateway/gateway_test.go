@@ -28,6 +28,8 @@ func TestOperations(t *testing.T) {
 		"RefusedRequests": testRefusedRequests, "PresignedHeaders": testPresignedHeaders,
 		"ReadConditions": testReadConditions, "CopiedDeleteMarker": testCopiedDeleteMarker,
 		"MultipartChecksums": testMultipartChecksums, "FormUploads": testFormUploads,
+		"ConcurrentSelfCopy": testConcurrentSelfCopy, "SelfCopyConditions": testSelfCopyConditions,
+		"ConditionOnDeleteMarker": testConditionOnDeleteMarker, "QuotedETag": testQuotedETag,
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := *shared

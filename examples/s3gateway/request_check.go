@@ -9,6 +9,7 @@ import (
 	"io"
 	"net/url"
 	"slices"
+	"strconv"
 	"strings"
 	"unicode"
 
@@ -142,6 +143,9 @@ func (o operation) checkHeader(name, value string) error {
 }
 
 func checkValue(name, value string) error {
+	if _, err := strconv.ParseInt(value, 10, 32); err != nil && name == "partNumber" { // versitygw would truncate it.
+		return s3err.GetInvalidArgumentErr(s3err.InvalidArgPartNumber, value)
+	}
 	if supported, isRestricted := supportedValues[name]; isRestricted && !slices.Contains(supported, value) {
 		return newNotImplemented("%s is %q, expected one of %q", name, value, supported)
 	}

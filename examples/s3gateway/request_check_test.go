@@ -23,6 +23,8 @@ func testRefusedRequests(t *testing.T, h *harness) {
 		expectedStatus               int
 	}{
 		{"PUT", "photos/k?encryption", "", "<ObjectEncryption/>", 501},
+		{"PUT", "photos/k?partNumber=4294967297&uploadId=1", "", "new", 400},
+		{"GET", "photos/k?partNumber=4294967297", "", "", 400},
 		{"PUT", "photos/k?versionId=null", "", "new", 501},
 		{"PUT", "photos/k", "x-amz-write-offset-bytes: 8", "new", 501},
 		{"PUT", "photos/k", "Content-Range: bytes 8-10/11", "new", 501},
