@@ -120,7 +120,7 @@ func (s *session) buildMessageLocked(c *call, isForLeader bool) *callpb.Call {
 	if !isForLeader {
 		return message
 	}
-	c.updateDeadline(s.client.routes, s.now)
+	message.AttemptDeadline, message.ClockId = c.updateDeadline(s.client.routes, s.now)
 	message.RequestId, message.CommitDeadline, message.HandoffProof = c.generatedID, c.commitDeadline, c.handoffProof
 	message.ReportSpan = c.owner == nil || c.owner.cell != s.cell || c.attemptCount > 1
 	message.Forward = s.search.leader.state.Forwarded

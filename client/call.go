@@ -201,17 +201,24 @@ func (c *call) isBackingOff() bool { return !c.isQueued && !c.isInFlight() }
 
 func (c *call) canChangeDeadline() bool { return c.commitDeadline != 0 && !c.mayCommit }
 
-// updateDeadline sets the commit deadline of the next attempt to the end of the call.
-func (c *call) updateDeadline(routes *routeTable, now time.Duration) {
-	if !c.canChangeDeadline() {
-		return
+// updateDeadline returns the end of the call in span time, and the clock for which that holds. Both are 0
+// unless the client chooses the commit deadline, which it sets to the same time if it can still change.
+func (c *call) updateDeadline(routes *routeTable, now time.Duration) (attemptDeadline int64, clockID uint64) {
+	if c.commitDeadline == 0 {
+		return 0, 0
 	}
 	if c.owner == nil {
 		_, c.owner = routes.lookupOwner(c.key)
 	}
-	if c.owner != nil {
-		c.commitDeadline = c.owner.estimateTime(min(c.expiryTime, now+MaxCommitTimeout))
+	if c.owner == nil {
+		return 0, 0
 	}
+	clock := c.owner.clock.Load()
+	attemptDeadline = clock.convertTime(min(c.expiryTime, now+MaxCommitTimeout))
+	if c.canChangeDeadline() {
+		c.commitDeadline = attemptDeadline
+	}
+	return attemptDeadline, clock.id
 }
 
 // recordUnknownOutcome notes that the latest attempt may have been executed.
@@ -221,7 +228,7 @@ func (c *call) recordUnknownOutcome() {
 
 // summarizeFailure turns the error of the last attempt into that of the call.
 func (c *call) summarizeFailure(last *cellindexv1.Error) *cellindexv1.Error {
-	if last.Outcome == cellindexv1.Error_REJECTED {
+	if last.Outcome == cellindexv1.Error_REJECTED && !c.mayCommit {
 		return last
 	}
 	operation := c.method

@@ -336,8 +336,12 @@ func (n *fakeNode) executeCall(received *callpb.Call, reply *callpb.Reply) (*cel
 		}
 	}
 	reply.SpanTime = int64(time.Since(r.spanTimeOrigin))
+	reply.ClockId = uint64(r.spanTimeOrigin.UnixNano())
 	if received.ReportSpan {
 		reply.Span = span.Proto()
+	}
+	if received.Request.GetPutObject().GetIfMatch() != "" {
+		return nil, cellindexv1.NewError(cellindexv1.Error_PRECONDITION_FAILED, "a counter has no ETag")
 	}
 	if received.Request.IsMutation() {
 		return r.incrementCounter(received, reply.SpanTime)

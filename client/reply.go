@@ -77,10 +77,10 @@ func (c *call) learnRoute(routes *routeTable, reply *callpb.Reply, now time.Dura
 	case reply.SpanTime == 0:
 	case reply.Span != nil:
 		if span, err := routing.ParseSpan(reply.Span); err == nil && span.Contains(c.key) {
-			c.owner = routes.confirmOwner(span, c.cell, reply.SpanTime, now)
+			c.owner = routes.confirmOwner(span, c.cell, reply, now)
 		}
 	case c.owner != nil:
-		c.owner.observeTime(reply.SpanTime, now)
+		c.owner.observeTime(reply, now)
 	}
 }
 
@@ -93,6 +93,8 @@ func (s *session) handleResultLocked(c *call, reply *callpb.Reply) {
 		if failure == nil {
 			s.succeedLocked(c, reply.Response)
 		} else {
+			// Only a rejection with a span time has passed the cell's lookup of retained results.
+			c.mayCommit = c.mayCommit && reply.SpanTime == 0
 			s.failLocked(c, failure)
 		}
 		s.progress.recordResult(s.now, s.calls.len())

@@ -8,24 +8,43 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 )
 
 // spanOwner is a cell that has answered as the owner of a span.
 type spanOwner struct {
 	cell CellID
-	// clockOffset is the span's time minus the client's time at the latest reply.
-	clockOffset atomic.Int64
+	// clock is that of the latest reply.
+	clock atomic.Pointer[spanClock]
 }
 
-func (o *spanOwner) observeTime(spanTime int64, now time.Duration) {
-	o.clockOffset.Store(spanTime - int64(now))
+// spanClock relates the client's time to the span's, which stands still while its cell has no leader.
+type spanClock struct {
+	// id is the Reply.clock_id for which offset holds.
+	id uint64
+	// offset is the span's time minus the client's time at the latest reply.
+	offset atomic.Int64
 }
 
-// estimateTime converts a time of the client to span time. A wrong estimate
-// costs a retry, since the cell checks every deadline against its own time.
+func (c *spanClock) convertTime(clientTime time.Duration) int64 {
+	return int64(clientTime) + c.offset.Load()
+}
+
+func (o *spanOwner) observeTime(reply *callpb.Reply, now time.Duration) {
+	offset := reply.SpanTime - int64(now)
+	if clock := o.clock.Load(); clock != nil && clock.id == reply.ClockId {
+		clock.offset.Store(offset)
+		return
+	}
+	clock := &spanClock{id: reply.ClockId}
+	clock.offset.Store(offset)
+	o.clock.Store(clock)
+}
+
+// estimateTime converts a time of the client to span time.
 func (o *spanOwner) estimateTime(clientTime time.Duration) int64 {
-	return int64(clientTime) + o.clockOffset.Load()
+	return o.clock.Load().convertTime(clientTime)
 }
 
 type confirmedRoute struct {
@@ -79,9 +98,9 @@ func (t *routeTable) searchLocked(key routing.Key) int {
 }
 
 // confirmOwner records that cell answered as the owner of span.
-func (t *routeTable) confirmOwner(span routing.Span, cell CellID, spanTime int64, now time.Duration) *spanOwner {
+func (t *routeTable) confirmOwner(span routing.Span, cell CellID, reply *callpb.Reply, now time.Duration) *spanOwner {
 	owner := &spanOwner{cell: cell}
-	owner.observeTime(spanTime, now)
+	owner.observeTime(reply, now)
 	replacements := []confirmedRoute{{span, owner}}
 
 	t.mutex.Lock()

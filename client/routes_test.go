@@ -7,6 +7,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 func TestClient_FollowsRedirectOnceAndForwardsProof(t *testing.T) {
@@ -73,12 +74,13 @@ func TestRouteTable_LatestConfirmationWins(t *testing.T) {
 	newKey := func(index int) routing.Key { return routing.Key{routing.KeySize - 1: byte(index)} }
 	rapid.Check(t, func(t *rapid.T) {
 		table := &routeTable{}
-		table.confirmOwner(routing.FullSpan, 0, 1, 1)
+		table.confirmOwner(routing.FullSpan, 0, &callpb.Reply{SpanTime: 1}, 1)
 		var expected [keyCount]CellID
 		for cell := range CellID(10) {
 			first := rapid.IntRange(0, keyCount-1).Draw(t, "first")
 			last := rapid.IntRange(first, keyCount-1).Draw(t, "last")
-			table.confirmOwner(routing.Span{First: newKey(first), Last: newKey(last)}, cell, 1, 1)
+			span := routing.Span{First: newKey(first), Last: newKey(last)}
+			table.confirmOwner(span, cell, &callpb.Reply{SpanTime: 1}, 1)
 			for index := range keyCount {
 				if first <= index && index <= last {
 					expected[index] = cell

@@ -23,6 +23,8 @@ type Call struct {
 	// GeneratedID and GeneratedDeadline say that the client library chose the
 	// request ID or the commit deadline, so no later call can repeat it.
 	GeneratedID, GeneratedDeadline bool
+	// AttemptDeadline limits when a mutation is executed, in addition to its commit deadline.
+	AttemptDeadline AttemptDeadline
 	// HandoffProof comes from the redirect that led to this cell. It may be nil.
 	HandoffProof []byte
 	// EarliestLeaseStart, unless it is zero, lets a lease that began after it confirm a read.
@@ -36,8 +38,9 @@ type Call struct {
 	result   Result
 	identity dedup.Identity
 	cell     *Cell
-	// leader is the Leader that evaluated a mutation.
-	leader *Leader
+	// leader has evaluated the call in a log entry with the cell time entryTime.
+	leader    *Leader
+	entryTime time.Duration
 	// lookahead is set for a deletion that is evaluated again after a long scan.
 	lookahead *lookahead
 	// garbagePage is set while a FetchGarbage awaits its garbageDelivery.
@@ -67,6 +70,8 @@ type Result struct {
 	// SpanTime is 0 unless the replica leads the cell that owns the key.
 	Span     routing.Span
 	SpanTime time.Duration
+	// Clock is set together with SpanTime.
+	Clock ClockID
 }
 
 // Submit starts calls. It performs reads on the calling goroutine, so it can
@@ -142,6 +147,15 @@ func ConvertError(err error) *cellindexv1.Error {
 	default:
 		return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, err.Error())
 	}
+}
+
+// convertReadError is ConvertError for the log entry of a read, which can be repeated.
+func convertReadError(err error) *cellindexv1.Error {
+	failure := ConvertError(err)
+	if failure.Reason == cellindexv1.Error_OUTCOME_UNKNOWN {
+		return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, failure.Message)
+	}
+	return failure
 }
 
 // newRedirect returns the result for a key that state does not own.

@@ -51,7 +51,14 @@ func TestRetryResultsCountTowardTheEntrySize(t *testing.T) {
 		))
 		var calls []*cell.Call
 		for range 32 {
-			calls = append(calls, f.newDeletion(unversioned, 250, 1024)) // A larger one would begin an entry anyway.
+			call := f.newDeletion(unversioned, 250, 1024) // A larger one would begin an entry anyway.
+			// Only a quiet deletion retains keys: those of its rejected entries.
+			deletion := call.Request.GetDeleteObjects()
+			deletion.Quiet = true
+			for _, object := range deletion.Objects[1:] {
+				object.VersionId = "invalid"
+			}
+			calls = append(calls, call)
 		}
 		require.GreaterOrEqual(t, f.countEntries(calls), uint64(4), "each result has about 256 KiB")
 	})

@@ -59,9 +59,5 @@ func (d garbageDelivery) Complete(err error) {
 		d.call.complete()
 		return
 	}
-	failure := ConvertError(err)
-	if failure.Reason == cellindexv1.Error_OUTCOME_UNKNOWN {
-		failure = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, failure.Message) // A fetch can be repeated.
-	}
-	d.call.fail(failure)
+	d.call.fail(convertReadError(err))
 }

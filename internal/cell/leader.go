@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -19,7 +20,7 @@ import (
 )
 
 // tickInterval is how often a leader logs its time, even when idle. It bounds
-// how far the time in a reply can be ahead of the next leader's.
+// how far its clock can be ahead of the next leader's.
 const tickInterval = 4 * time.Second
 
 // Leader is a replica's leadership for one term. Its methods are safe for
@@ -36,6 +37,8 @@ type Leader struct {
 	// monotonic time since startTime. It stands still while the cell has no leader.
 	startCellTime time.Duration
 	startTime     time.Time
+	// clockSeed is random.
+	clockSeed ClockID
 
 	// applied and loggedTime reflect applied entries only.
 	applied    atomic.Pointer[ownership.State]
@@ -88,6 +91,7 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 		cell:          c,
 		startCellTime: logged.time,
 		startTime:     time.Now(),
+		clockSeed:     ClockID(rand.Uint64()),
 		entry:         entry{head: logged, state: state, results: results},
 		changed:       make(chan struct{}),
 	}

@@ -29,6 +29,8 @@ type StagedBatch struct {
 	move   ownership.Move
 	batch  Batch
 	tables []kv.Table
+	// hasResults is true if batch contains retry results.
+	hasResults bool
 }
 
 // CheckCanReceiveSpans returns an error while a voter is down or behind. Copying would
@@ -55,10 +57,11 @@ func (s *BatchStager) StageBatch(ctx context.Context, move ownership.Move, batch
 	if s.config.IsAnyDiskFull() {
 		return nil, s.newDiskFullError()
 	}
-	if err := checkChanges(batch.Changes, move); err != nil {
+	hasResults, err := checkChanges(batch.Changes, move)
+	if err != nil {
 		return nil, err
 	}
-	staged := &StagedBatch{log: s.log, move: move, batch: batch}
+	staged := &StagedBatch{log: s.log, move: move, batch: batch, hasResults: hasResults}
 	if len(batch.TableChunk) == 0 {
 		return staged, nil
 	}
@@ -90,12 +93,12 @@ func (s *BatchStager) checkTable(move ownership.Move, batch Batch) error {
 func (b *StagedBatch) Propose() *Proposal { return b.log.proposeBulk(b.evaluateEntry) }
 
 // checkChanges keeps a faulty source from writing outside the span of its move.
-func checkChanges(changes kv.Batch, move ownership.Move) error {
+func checkChanges(changes kv.Batch, move ownership.Move) (hasResults bool, _ error) {
 	allowed := getMovedRanges(move)
 	current := allowed[0]
 	for operation, err := range changes.All() {
 		if err != nil {
-			return err
+			return false, err
 		}
 		contains := func(bounds kv.Range) bool {
 			return bounds.Contains(operation.Key) && bytes.Compare(operation.End, bounds.End) <= 0
@@ -103,17 +106,18 @@ func checkChanges(changes kv.Batch, move ownership.Move) error {
 		if !contains(current) {
 			position := slices.IndexFunc(allowed, contains)
 			if position < 0 {
-				return fmt.Errorf("a batch of %v writes key %x outside its span", move, operation.Key)
+				return false, fmt.Errorf("a batch of %v writes key %x outside its span", move, operation.Key)
 			}
 			current = allowed[position]
 		}
 		if operation.Key[0] == dedup.Keyspace {
 			if err := dedup.CheckPage(operation.Key, operation.Value); err != nil {
-				return err
+				return false, err
 			}
+			hasResults = true
 		}
 	}
-	return nil
+	return hasResults, nil
 }
 
 func (b *StagedBatch) evaluateEntry(transaction *storage.Transaction, e *entry) error {
@@ -128,6 +132,10 @@ func (b *StagedBatch) evaluateEntry(transaction *storage.Transaction, e *entry) 
 	if receipt, err = receipt.Advance(batch.From, batch.To, batch.SourceTime, e.time); err != nil {
 		return err
 	}
+	if b.hasResults && !e.results.CanImport() {
+		return fmt.Errorf("%w: %v has no room for more retry results until some expire",
+			ownership.ErrRefused, move.Destination)
+	}
 	receipt.SourceIncarnation = batch.SourceIncarnation
 	for _, table := range b.tables {
 		transaction.IngestTable(table)
@@ -138,7 +146,7 @@ func (b *StagedBatch) evaluateEntry(transaction *storage.Transaction, e *entry) 
 		}
 		if operation.Key[0] != dedup.Keyspace {
 			operation.ApplyTo(transaction)
-		} else if err := e.results.Import(operation.Key, operation.Value, receipt.TimeOffset); err != nil {
+		} else if err := e.results.Import(operation.Key, operation.Value, batch.SourceTime-e.time); err != nil {
 			return err
 		}
 	}

@@ -14,20 +14,15 @@ import (
 	"github.com/vokara/cellindex/internal/replica"
 )
 
-const (
-	// retentionMargin is how long a result outlives its commit deadline.
-	retentionMargin = time.Second
-
-	// A caller that sets a request ID and no deadline gets a new deadline with
-	// each call. Its results are retained for deduplicationWindow.
-	deduplicationWindow = 10 * time.Minute
-
-	// A deletion of minBulkObjectCount objects has about the effects of a full batch of single mutations.
-	minBulkObjectCount = 256
-)
+// A deletion of minBulkObjectCount objects has about the effects of a full batch of single mutations.
+const minBulkObjectCount = 256
 
 // errFenced marks a mutation that must be evaluated again after the fence.
 var errFenced = cellindexv1.NewError(cellindexv1.Error_MOVING, "the bucket is being handed to another cell")
+
+// errOutdatedAttempt makes a client whose call has not ended try again with the time of the reply.
+var errOutdatedAttempt = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE,
+	"the attempt's deadline has passed, or derives from the span time of an earlier leader")
 
 // mutation is a Call as a replica.Command.
 //
@@ -49,16 +44,14 @@ func (m *mutation) Prefetch(reader kv.Reader) {
 }
 
 func (m *mutation) Evaluate(transaction kv.Transaction) error {
-	l := m.cell.leader.Load()
-	m.leader = l
-	entry := l.beginEntry()
+	entry := (*Call)(m).joinEntry()
 	record := entry.state.FindOwned(m.Key)
 	if record == nil {
 		m.result = m.cell.newRedirect(entry.state, m.Key)
 		return nil
 	}
-	scope := l.newWriteScope(m.Key, record)
-	m.result = Result{Span: record.Span, SpanTime: scope.Time}
+	scope := m.leader.newWriteScope(m.Key, record)
+	m.result = m.leader.newResult(record, entry.time)
 	if entry.state.IsFenced(scope.Span) {
 		scope.Span = routing.SingleKeySpan(m.Key)
 		if entry.state.IsFenced(scope.Span) {
@@ -67,20 +60,27 @@ func (m *mutation) Evaluate(transaction kv.Transaction) error {
 		}
 	}
 
-	if stored, found, err := entry.results.Find(transaction, m.identity); found || err != nil {
-		m.cell.counters.duplicates.Add(1)
-		m.result.Response, m.result.Error = stored.Response, stored.Rejection
+	keeper := resultKeeper{m, entry, record}
+	match, err := keeper.findResult(transaction)
+	switch {
+	case err != nil:
 		return err
+	case match.IsFound:
+		return keeper.repeatResult(match)
+	case match.IsReused:
+		scope.Rejection = errRequestIDReused
 	}
-	deadline := time.Duration(m.Request.CommitDeadline())
-	m.result.Error = cmp.Or(m.checkFirstAttempt(deadline, scope.Time), entry.results.CheckCapacity(m.Key))
+	m.result.Error = cmp.Or(m.checkFirstAttempt(), entry.results.CheckCapacity(m.Key))
 	if m.result.Error != nil {
 		return nil
 	}
-	return m.executeFirstAttempt(transaction, entry, scope)
+	if err := m.executeFirstAttempt(transaction, entry, scope); err != nil || m.result.Error == errNeedsLookahead {
+		return err
+	}
+	return keeper.retainFirstResult(match.Identity)
 }
 
-// executeFirstAttempt writes the effects of m and retains its result.
+// executeFirstAttempt writes the effects of m and sets its result.
 func (m *mutation) executeFirstAttempt(transaction kv.Transaction, entry *entry, scope index.Scope) error {
 	var err error
 	switch scope.Lookahead, err = m.scanPromotions(transaction); {
@@ -94,27 +94,20 @@ func (m *mutation) executeFirstAttempt(transaction kv.Transaction, entry *entry,
 	}
 	scope.Revision = index.Revision(entry.sequence)
 	entry.buckets.RecordMutation(scope.Revision, m.Key, m.Request)
-	err = m.result.setOutcome(entry.evaluator.Evaluate(entry.journal.wrapTransaction(transaction), scope, m.Request))
-	if err != nil {
-		return err
-	}
-
-	retention := time.Duration(m.Request.CommitDeadline()) - scope.Time + retentionMargin
-	if m.GeneratedDeadline && !m.GeneratedID {
-		retention = deduplicationWindow
-	}
-	result := dedup.Result{Response: m.result.Response, Rejection: m.result.Error}
-	return entry.results.Add(m.identity, result, entry.time+retention)
+	return m.result.setOutcome(entry.evaluator.Evaluate(entry.journal.wrapTransaction(transaction), scope, m.Request))
 }
 
 func (m *mutation) Complete(err error) {
 	call := (*Call)(m)
-	switch {
-	case err != nil:
+	if err != nil {
 		call.fail(ConvertError(err))
-	case m.result.Error == errFenced:
+		return
+	}
+	call.publishEntryTime()
+	switch m.result.Error {
+	case errFenced:
 		m.leader.waitForFence(call)
-	case m.result.Error == errNeedsLookahead:
+	case errNeedsLookahead:
 		m.cell.continueInBackground(call, call.submitWithLookahead)
 	default:
 		call.complete()
@@ -123,26 +116,38 @@ func (m *mutation) Complete(err error) {
 
 // checkFirstAttempt returns the refusal of a mutation that has no retained
 // result, or nil. A refusal is not retained, so a later attempt can succeed.
-func (m *mutation) checkFirstAttempt(deadline, spanTime time.Duration) *cellindexv1.Error {
+func (m *mutation) checkFirstAttempt() *cellindexv1.Error {
+	deadline, spanTime := time.Duration(m.Request.CommitDeadline()), m.result.SpanTime
+	distanceRefusal := m.checkDeadlineDistance()
 	switch {
 	case m.Request.RequestID() == "":
 		return cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT, "request_id is empty")
-	case deadline < spanTime-retentionMargin && !m.GeneratedID && !m.GeneratedDeadline:
+	case deadline < spanTime-ownership.RetentionMargin && !m.GeneratedID && !m.GeneratedDeadline:
 		return cellindexv1.Errorf(cellindexv1.Error_OUTCOME_UNKNOWN,
 			"commit_deadline %d is over %v before span time %d, so the result of an earlier call may have expired",
-			deadline, retentionMargin, spanTime)
+			deadline, ownership.RetentionMargin, spanTime)
 	case deadline < spanTime:
 		return cellindexv1.Errorf(cellindexv1.Error_DEADLINE_PASSED,
 			"commit_deadline %d is before span time %d", deadline, spanTime)
-	case deadline-spanTime >= ownership.MaxDeadlineDistance:
-		return cellindexv1.Errorf(cellindexv1.Error_DEADLINE_TOO_FAR_AHEAD,
-			"commit_deadline %d is %v after span time %d, expected less than %v",
-			deadline, deadline-spanTime, spanTime, ownership.MaxDeadlineDistance)
+	case distanceRefusal != nil:
+		return distanceRefusal
+	case !m.AttemptDeadline.permitsExecution(m.result.Clock, spanTime):
+		return errOutdatedAttempt
 	case addsData(m.Request) && m.cell.config.IsDiskFull():
 		return m.cell.newDiskFullError()
 	default:
 		return nil
 	}
+}
+
+func (m *mutation) checkDeadlineDistance() *cellindexv1.Error {
+	deadline, spanTime := time.Duration(m.Request.CommitDeadline()), m.result.SpanTime
+	if deadline < spanTime+ownership.MaxDeadlineDistance {
+		return nil
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_DEADLINE_TOO_FAR_AHEAD,
+		"commit_deadline %d is %v after span time %d, expected less than %v",
+		deadline, deadline-spanTime, spanTime, ownership.MaxDeadlineDistance)
 }
 
 // addsData reports whether a mutation is refused while a disk is full.

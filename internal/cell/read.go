@@ -34,6 +34,8 @@ func (l *Leader) serveReads(term *replica.TermState, reads []*Call, mode readMod
 		switch {
 		case call.result.Error == errNeedsLongScan:
 			l.cell.continueInBackground(call, func() { l.serveReads(term, []*Call{call}, backgroundRead) })
+		case call.result.Error == errNeedsLoggedTime:
+			l.getReplica().Propose((*timeRefresh)(call))
 		case call.garbagePage != nil:
 			l.getReplica().Propose(garbageDelivery{call, l})
 		default:
@@ -88,10 +90,18 @@ func (l *Leader) evaluateReads(term *replica.TermState, reads []*Call, mode read
 			continue
 		}
 		scope := l.newScope(call.Key, record, now)
-		call.result = Result{Span: record.Span, SpanTime: scope.Time}
-		if call.Request.GetResolveLocation() != nil {
-			// Its answer must be final, and the next leader restarts from the logged time.
+		call.result = l.newResult(record, now)
+		// An answer that says that a deadline has passed must be final, and the next leader
+		// restarts from the logged time.
+		switch call.Request.Body.(type) {
+		case *cellindexv1.Request_ResolveLocation:
 			scope.Time = loggedTime + record.TimeOffset - l.Retention.getOrphanDelay(loggedTime)
+		case *cellindexv1.Request_GetBucket:
+			scope.Time = loggedTime + record.TimeOffset
+			if isRefreshed := call.leader == l; !isRefreshed && now-loggedTime > maxReportedTimeLag {
+				call.result.Error = errNeedsLoggedTime
+				continue
+			}
 		}
 		err := call.result.setOutcome(l.answerAndSampleRead(view, scope, call, mode))
 		if err != nil {

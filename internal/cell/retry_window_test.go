@@ -22,9 +22,10 @@ func encodeRetainedResults(t *testing.T, key routing.Key, resultCount int) (page
 	require.NoError(t, err)
 	request := (&cellindexv1.PutObjectRequest{}).Envelope()
 	result := dedup.Result{Response: (&cellindexv1.PutObjectResponse{}).Envelope()}
+	retention := dedup.Retention{ExpiryTime: 9 * time.Minute}
 	for i := range resultCount {
 		request.SetRequestID(strconv.Itoa(i))
-		require.NoError(t, results.Add(dedup.Identify(key, request), result, 9*time.Minute))
+		require.NoError(t, results.Add(dedup.Identify(key, request), result, retention))
 	}
 	results.Flush(&pages)
 	return pages

@@ -9,7 +9,8 @@
 //	key    Keyspace, expiry slot (4 bytes), entry sequence (4 bytes)
 //	value  for each result: routing key (16), request hash (16), fingerprint (8),
 //	       uvarint length, outcome
-//	outcome  a kind byte, then an encoded Response or Error
+//	outcome  flags (1), the expiry time (8) if it is dated, an encoded Response or Error
 //
-// Times are cell times, which the caller supplies.
+// A page expires by cell time, which the caller supplies. A dated result also expires by
+// the time of its span, so a copy that a move has left in another cell never outlives it.
 package dedup

@@ -24,6 +24,13 @@ type Identity struct {
 	fingerprint uint64
 }
 
+// deriveForReuse returns the identity under which a request is rejected for a reused request ID.
+// Its own request hash keeps any number of such rejections from slowing the lookups of that ID.
+func (i Identity) deriveForReuse() Identity {
+	i.requestHash = [2]uint64{^i.requestHash[0], i.requestHash[1] ^ i.fingerprint}
+	return i
+}
+
 var encodingBuffers = sync.Pool{New: func() any { return new([]byte) }}
 
 // Identify returns the identity of a mutation whose routing key is key.

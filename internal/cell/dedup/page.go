@@ -4,12 +4,10 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/encoding/protowire"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -21,12 +19,6 @@ const (
 	slotDuration = 500 * time.Millisecond
 	pageKeySize  = 1 + 4 + 4
 	identitySize = routing.KeySize + 16 + 8
-)
-
-// The first byte of an outcome.
-const (
-	outcomeResponse = iota
-	outcomeRejection
 )
 
 // ErrCorrupt is wrapped by the error for a page that cannot be decoded.
@@ -57,58 +49,11 @@ func parsePageKey(key []byte) (pageID, error) {
 	return pageID{slot(binary.BigEndian.Uint32(key[1:])), binary.BigEndian.Uint32(key[5:])}, nil
 }
 
-// Result is the answer to a mutation. Exactly one field is set.
-type Result struct {
-	Response  *cellindexv1.Response
-	Rejection *cellindexv1.Error
-}
-
-// item is one encoded result of a page.
-type item []byte
-
-func appendItem(page []byte, identity Identity, result Result) ([]byte, error) {
-	var message interface {
-		SizeVT() int
-		MarshalToSizedBufferVT([]byte) (int, error)
-	} = result.Response
-	kind := byte(outcomeResponse)
-	if result.Rejection != nil {
-		message, kind = result.Rejection, outcomeRejection
-	}
-	size := message.SizeVT()
-	page = append(page, identity.key[:]...)
-	page = binary.LittleEndian.AppendUint64(page, identity.requestHash[0])
-	page = binary.LittleEndian.AppendUint64(page, identity.requestHash[1])
-	page = binary.LittleEndian.AppendUint64(page, identity.fingerprint)
-	page = append(protowire.AppendVarint(page, uint64(1+size)), kind)
-	page = slices.Grow(page, size)[:len(page)+size]
-	_, err := message.MarshalToSizedBufferVT(page[len(page)-size:])
-	return page, err
-}
-
-func (i item) routingKey() routing.Key { return routing.Key(i) }
-
-func (i item) requestHash() [2]uint64 {
-	return [2]uint64{binary.LittleEndian.Uint64(i[routing.KeySize:]), binary.LittleEndian.Uint64(i[routing.KeySize+8:])}
-}
-
-func (i item) fingerprint() uint64 { return binary.LittleEndian.Uint64(i[identitySize-8:]) }
-
-func (i item) decodeResult() (result Result, err error) {
-	outcome, _ := protowire.ConsumeBytes(i[identitySize:])
-	if outcome[0] == outcomeRejection {
-		result.Rejection = new(cellindexv1.Error)
-		return result, result.Rejection.UnmarshalVT(outcome[1:])
-	}
-	result.Response = new(cellindexv1.Response)
-	return result, result.Response.UnmarshalVT(outcome[1:])
-}
-
 // scanPage calls visit for each item of page.
 func scanPage(page []byte, visit func(item)) error {
 	for remaining := page; len(remaining) > 0; {
 		outcome, size := protowire.ConsumeBytes(remaining[min(identitySize, len(remaining)):])
-		if len(outcome) == 0 {
+		if len(outcome) == 0 || len(outcome) < outcomeFlags(outcome[0]).getHeaderSize() {
 			return fmt.Errorf("%w: invalid item at offset %d of %d", ErrCorrupt, len(page)-len(remaining), len(page))
 		}
 		visit(remaining[:identitySize+size])

@@ -1,6 +1,7 @@
 package dedup
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +20,7 @@ func TestBusyAccountIsRefusedBeforeAnyOther(t *testing.T) {
 	results.quota.capacity = capacity
 	results.BeginEntry(1, 0)
 	for number := 0; results.CheckCapacity(busy) == nil; number++ {
-		require.NoError(t, results.Add(newIdentity(busy, number), newResult(number), window))
+		require.NoError(t, results.Add(newIdentity(busy, number), newResult(number), Retention{ExpiryTime: window}))
 		busy = busy.Next() // Another bucket of the account.
 	}
 	results.Flush(store)
@@ -32,4 +33,50 @@ func TestBusyAccountIsRefusedBeforeAnyOther(t *testing.T) {
 	afterFailover.BeginEntry(2, window+slotDuration)
 	require.Nil(t, afterFailover.CheckCapacity(busy))
 	require.Empty(t, afterFailover.quota.shardCounts)
+}
+
+func TestRoundTripsOfASpanCountEachResultOnce(t *testing.T) {
+	const resultCount = 200
+	store := kvtest.NewStore()
+	results := mustLoad(t, store, 0)
+	addResults(t, results, store, resultCount, time.Minute)
+	pages := store.Pairs()
+	for trip := range 3 {
+		results.BeginEntry(uint64(resultCount+trip), 0)
+		for _, page := range pages {
+			// Each conversion of an expiry time rounds it up.
+			require.NoError(t, results.Import(page.Key, page.Value, -time.Duration(trip)*time.Second))
+		}
+		results.Flush(store)
+		require.Equal(t, resultCount, results.Count())
+		require.Equal(t, resultCount, mustLoad(t, store, 0).Count())
+	}
+	results.BeginEntry(2*resultCount, 2*time.Minute)
+	require.Zero(t, results.Count())
+	require.Empty(t, results.quota.shardCounts)
+}
+
+func TestImportBeyondTheCapacityLeavesRoomForOtherAccounts(t *testing.T) {
+	const capacity = 1000
+	source := kvtest.NewStore()
+	addResults(t, mustLoad(t, source, 0), source, 2*capacity, time.Minute)
+	results := mustLoad(t, kvtest.NewStore(), 0)
+	results.quota.capacity = capacity
+	for pages := source.Pairs(); results.CanImport(); pages = pages[1:] {
+		require.NoError(t, results.Import(pages[0].Key, pages[0].Value, 0))
+	}
+	require.Greater(t, results.Count(), capacity)
+	require.ErrorIs(t, results.CheckCapacity(routing.Key{1}), cellindexv1.Error_OVERLOADED)
+	require.Nil(t, results.CheckCapacity(routing.Key{2}))
+}
+
+func TestQuotaBoundsTheBytesOfLargeResults(t *testing.T) {
+	const capacity = 1000
+	results := mustLoad(t, kvtest.NewStore(), 0)
+	results.quota.capacity = capacity
+	large := Result{Rejection: cellindexv1.NewError(cellindexv1.Error_INVALID_PART, strings.Repeat("x", 10_000))}
+	for number := 0; results.CheckCapacity(routing.Key{}) == nil; number++ {
+		require.NoError(t, results.Add(newIdentity(routing.Key{}, number), large, Retention{ExpiryTime: time.Minute}))
+	}
+	require.Less(t, results.DeferredSize(), capacity*weightUnitSize)
 }

@@ -1,7 +1,6 @@
 package dedup
 
 import (
-	"fmt"
 	"hash/maphash"
 	"time"
 
@@ -24,11 +23,12 @@ type Results struct {
 	// firstStoredSlot is where the next deletion starts. Overlapping ones cost more.
 	firstStoredSlot slot
 
-	// sequence and pending belong to the entry being evaluated. Elements of
+	// sequence, now and pending belong to the entry being evaluated. Elements of
 	// pending beyond its length are kept for their buffers.
-	sequence  uint32
-	pending   []pendingPage
-	keyBuffer []byte
+	sequence              uint32
+	now                   time.Duration
+	pending               []pendingPage
+	keyBuffer, itemBuffer []byte
 }
 
 type pendingPage struct {
@@ -36,30 +36,43 @@ type pendingPage struct {
 	items []byte
 }
 
+func newResults(now time.Duration) *Results {
+	return &Results{
+		table:        table{seed: maphash.MakeSeed(), firstSlot: getSlot(now)},
+		now:          now,
+		quota:        newQuota(maxResultCount),
+		deletionSlot: getSlot(now) + deletionSlotCount,
+	}
+}
+
 // Load indexes the results that have not expired at now.
 func Load(reader kv.Reader, now time.Duration) (*Results, error) {
-	firstSlot := getSlot(now)
-	r := &Results{
-		table:        table{seed: maphash.MakeSeed(), firstSlot: firstSlot},
-		quota:        newQuota(maxResultCount),
-		deletionSlot: firstSlot + deletionSlotCount,
+	r := newResults(now)
+	err := scanUnexpired(reader, now, func(result item, page pageID) {
+		contentHash, weight := result.summarizeContent()
+		r.table.stageInsert(result.requestHash(), contentHash, page)
+		r.quota.addResult(result.routingKey(), page.slot, weight)
+	})
+	if hasEqualItems := r.table.indexStaged(); err != nil || !hasEqualItems {
+		return r, err
 	}
-	unexpired := kv.Range{Start: pageID{slot: firstSlot}.appendKey(nil), End: []byte{Keyspace + 1}}
-	err := kv.Scan(reader, unexpired, func(key, page []byte) error {
+	// Only indexItem, which is slower, counts equal items once.
+	r = newResults(now)
+	return r, scanUnexpired(reader, now, func(result item, page pageID) { r.indexItem(result, page) })
+}
+
+func scanUnexpired(reader kv.Reader, now time.Duration, visit func(item, pageID)) error {
+	unexpired := kv.Range{Start: pageID{slot: getSlot(now)}.appendKey(nil), End: []byte{Keyspace + 1}}
+	return kv.Scan(reader, unexpired, func(key, page []byte) error {
 		id, err := parsePageKey(key)
 		if err != nil {
 			return err
 		}
-		return scanPage(page, func(result item) {
-			r.table.stageInsert(result.requestHash(), id)
-			r.quota.addResult(result.routingKey(), id.slot)
-		})
+		return scanPage(page, func(result item) { visit(result, id) })
 	})
-	r.table.indexStaged()
-	return r, err
 }
 
-// Count returns the number of unexpired results.
+// Count returns the number of unexpired results, in which a large one counts several times.
 func (r *Results) Count() int { return r.quota.totalCount }
 
 // CheckCapacity returns the refusal of a new mutation with routing key key, or nil
@@ -70,7 +83,7 @@ func (r *Results) CheckCapacity(key routing.Key) *cellindexv1.Error {
 
 // BeginEntry starts the log entry with the given sequence, whose time is now.
 func (r *Results) BeginEntry(sequence uint64, now time.Duration) {
-	r.sequence = uint32(sequence)
+	r.sequence, r.now = uint32(sequence), now
 	current := getSlot(now)
 	if current == r.table.firstSlot {
 		return
@@ -83,25 +96,16 @@ func (r *Results) BeginEntry(sequence uint64, now time.Duration) {
 	r.table.shrink(r.Count())
 }
 
-// Find returns the retained result of a mutation, and whether there is one. If
-// a different request used the same request ID, the result is a rejection.
-func (r *Results) Find(reader kv.Reader, identity Identity) (result Result, found bool, err error) {
-	for id := range r.table.findPages(identity.requestHash) {
-		if result, found, err = r.searchPage(reader, id, identity); found || err != nil {
-			break
-		}
+// Add retains result.
+func (r *Results) Add(identity Identity, result Result, retention Retention) (err error) {
+	if r.itemBuffer, err = appendItem(r.itemBuffer[:0], identity, result, retention); err == nil {
+		r.storeItem(r.itemBuffer, getSlot(retention.ExpiryTime))
 	}
-	return result, found, err
-}
-
-// Add retains result at least until expiryTime, which is not before the entry's time.
-func (r *Results) Add(identity Identity, result Result, expiryTime time.Duration) (err error) {
-	page := r.getPendingPage(getSlot(expiryTime))
-	page.items, err = appendItem(page.items, identity, result)
-	r.table.insert(identity.requestHash, pageID{page.slot, r.sequence})
-	r.quota.addResult(identity.key, page.slot)
 	return err
 }
+
+// CanImport reports whether the cell has room for the results of a batch of a move.
+func (r *Results) CanImport() bool { return r.quota.canImport() }
 
 // Import retains the results of a page of another cell, whose cell time is
 // timeOffset ahead of this cell's.
@@ -111,16 +115,29 @@ func (r *Results) Import(key, items []byte, timeOffset time.Duration) error {
 	if err != nil || localSlot < r.table.firstSlot {
 		return err
 	}
-	return scanPage(items, func(result item) {
-		// A span that returns would otherwise double its results with each round trip.
-		if r.table.isRetainedUntil(result.requestHash(), localSlot) {
-			return
-		}
-		page := r.getPendingPage(localSlot)
+	return scanPage(items, func(result item) { r.storeItem(result, localSlot) })
+}
+
+func (r *Results) storeItem(result item, expiry slot) {
+	if r.indexItem(result, pageID{expiry, r.sequence}) {
+		page := r.getPendingPage(expiry)
 		page.items = append(page.items, result...)
-		r.table.insert(result.requestHash(), pageID{localSlot, r.sequence})
-		r.quota.addResult(result.routingKey(), localSlot)
-	})
+	}
+}
+
+// indexItem records that page holds result, unless an equal item is retained as long.
+// Equal items count once, so a span that returns does not add to its results.
+func (r *Results) indexItem(result item, page pageID) (isIndexed bool) {
+	contentHash, weight := result.summarizeContent()
+	previous, hasPrevious := r.table.upsert(result.requestHash(), contentHash, page)
+	if hasPrevious && previous >= page.slot {
+		return false
+	}
+	if hasPrevious {
+		r.quota.addResult(result.routingKey(), previous, -weight)
+	}
+	r.quota.addResult(result.routingKey(), page.slot, weight)
+	return true
 }
 
 // DeferredSize returns the size of the pages that Flush would write.
@@ -161,37 +178,4 @@ func (r *Results) getPendingPage(pageSlot slot) *pendingPage {
 	page := &r.pending[len(r.pending)-1]
 	page.slot, page.items = pageSlot, page.items[:0]
 	return page
-}
-
-func (r *Results) readPage(reader kv.Reader, id pageID) ([]byte, error) {
-	if id.sequence == r.sequence {
-		return r.getPendingPage(id.slot).items, nil
-	}
-	page, found, err := reader.Get(id.appendKey(nil))
-	if err == nil && !found {
-		err = fmt.Errorf("%w: page %d of slot %d is missing", ErrCorrupt, id.sequence, id.slot)
-	}
-	return page, err
-}
-
-func (r *Results) searchPage(reader kv.Reader, id pageID, identity Identity) (Result, bool, error) {
-	page, err := r.readPage(reader, id)
-	if err != nil {
-		return Result{}, false, err
-	}
-	var match item
-	err = scanPage(page, func(candidate item) {
-		if candidate.requestHash() == identity.requestHash && candidate.routingKey() == identity.key {
-			match = candidate
-		}
-	})
-	if err != nil || match == nil {
-		return Result{}, false, err
-	}
-	if match.fingerprint() != identity.fingerprint {
-		return Result{Rejection: cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT,
-			"request_id was already used for a different request in this bucket")}, true, nil
-	}
-	result, err := match.decodeResult()
-	return result, true, err
 }

@@ -45,16 +45,16 @@ func TestResultsAreRetainedUntilExpiry(t *testing.T) {
 			results.BeginEntry(sequence+1, now)
 			for _, number := range rapid.SliceOfN(rapid.IntRange(0, 30), 0, 6).Draw(t, "requests") {
 				identity := newIdentity(routing.Key{}, number)
-				actual, found, err := results.Find(store, identity)
+				actual, err := results.Find(store, identity, 0)
 				require.NoError(t, err)
-				if found {
+				if actual.IsFound {
 					require.Less(t, now, expiryTimes[number]+slotDuration)
-					require.Equal(t, newResult(number), actual)
+					require.Equal(t, newResult(number), actual.Result)
 					continue
 				}
 				require.Greater(t, now, expiryTimes[number])
 				expiryTimes[number] = now + time.Duration(rapid.IntRange(0, 9000).Draw(t, "retention"))*time.Millisecond
-				require.NoError(t, results.Add(identity, newResult(number), expiryTimes[number]))
+				require.NoError(t, results.Add(identity, newResult(number), Retention{ExpiryTime: expiryTimes[number]}))
 			}
 			results.Flush(store)
 		}
@@ -69,7 +69,7 @@ func addResults(t require.TestingT, results *Results, store kv.Writer, resultCou
 			require.NoError(t, results.Add(
 				newIdentity(routing.Key{byte(number % 2)}, number),
 				newResult(number),
-				expiryTime,
+				Retention{ExpiryTime: expiryTime},
 			))
 		}
 		results.Flush(store)
@@ -111,9 +111,9 @@ func TestImportKeepsTheResultsOfOneSpanOnAnotherClock(t *testing.T) {
 
 	results.BeginEntry(2, destinationTime+retention)
 	for number := range 200 {
-		_, found, err := results.Find(destination, newIdentity(routing.Key{byte(number % 2)}, number))
+		match, err := results.Find(destination, newIdentity(routing.Key{byte(number % 2)}, number), -destinationTime)
 		require.NoError(t, err)
-		require.Equal(t, number%2 == 1, found)
+		require.Equal(t, number%2 == 1, match.IsFound)
 	}
 	results.BeginEntry(3, destinationTime+retention+2*slotDuration)
 	require.Zero(t, results.Count())
@@ -148,7 +148,7 @@ func TestIdentifyIgnoresOnlyDeadlineAndMapOrder(t *testing.T) {
 
 	store := kvtest.NewStore()
 	results := mustLoad(t, store, 0)
-	require.NoError(t, results.Add(expected, newResult(1), time.Second))
+	require.NoError(t, results.Add(expected, newResult(1), Retention{ExpiryTime: time.Second}))
 	otherKey, otherMetadata := original.CloneVT(), original.CloneVT()
 	otherKey.Key, otherMetadata.UserMetadata["c"] = "b", "4"
 	for _, reuse := range []*cellindexv1.Request{
@@ -156,17 +156,18 @@ func TestIdentifyIgnoresOnlyDeadlineAndMapOrder(t *testing.T) {
 		otherMetadata.Envelope(),
 		(&cellindexv1.DeleteObjectRequest{RequestId: "id", Key: "a"}).Envelope(),
 	} {
-		actual, _, err := results.Find(store, Identify(routing.Key{}, reuse))
+		actual, err := results.Find(store, Identify(routing.Key{}, reuse), 0)
 		require.NoError(t, err)
-		require.ErrorIs(t, actual.Rejection, cellindexv1.Error_INVALID_ARGUMENT)
+		require.True(t, actual.IsReused)
+		require.False(t, actual.IsFound)
 	}
-	_, found, err := results.Find(store, Identify(routing.Key{1}, original.Envelope()))
+	match, err := results.Find(store, Identify(routing.Key{1}, original.Envelope()), 0)
 	require.NoError(t, err)
-	require.False(t, found, "request IDs are scoped to a bucket")
+	require.False(t, match.IsFound || match.IsReused, "request IDs are scoped to a bucket")
 }
 
 func TestLoadRejectsTruncatedPage(t *testing.T) {
-	page, err := appendItem(nil, newIdentity(routing.Key{}, 1), newResult(1))
+	page, err := appendItem(nil, newIdentity(routing.Key{}, 1), newResult(1), Retention{})
 	require.NoError(t, err)
 	for size := 1; size < len(page); size++ {
 		store := kvtest.NewStore()
@@ -194,8 +195,9 @@ func BenchmarkFirstAttempt(b *testing.B) {
 			results.BeginEntry(uint64(i), now)
 		}
 		identity := Identify(routing.Key{byte(i), byte(i >> 8), byte(i >> 16), byte(i >> 24)}, request)
-		_, found, err := results.Find(nil, identity)
-		if found || err != nil || results.Add(identity, result, now+6*time.Second) != nil {
+		match, err := results.Find(nil, identity, 0)
+		found, retention := match.IsFound, Retention{ExpiryTime: now + 6*time.Second}
+		if found || err != nil || results.Add(identity, result, retention) != nil {
 			b.Fatalf("first attempt %d: found is %v, error is %v", i, found, err)
 		}
 	}

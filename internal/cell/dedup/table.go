@@ -11,6 +11,8 @@ const (
 	shardCount = 256
 	// minShardCapacity is 0.25 KiB of entries.
 	minShardCapacity = 16
+	// contentMask selects the bits of a tag that depend on an item's content, and not on its request hash.
+	contentMask = 1<<20 - 2
 )
 
 // table maps request hashes to pages. It holds no pointers per entry, so the
@@ -38,33 +40,53 @@ type tableEntry struct {
 	page pageID
 }
 
-func (t *table) locateShard(requestHash [2]uint64) (_ *shard, tag uint64) {
-	hash := maphash.Comparable(t.seed, requestHash)
-	return &t.shards[hash%shardCount], hash | 1
+// locateItem is locateShard with a complete tag. contentHash distinguishes the items of one request hash.
+func (t *table) locateItem(requestHash [2]uint64, contentHash uint64) (_ *shard, tag uint64) {
+	s, tag := t.locateShard(requestHash)
+	return s, tag | maphash.Comparable(t.seed, contentHash)&contentMask
 }
 
-func (t *table) insert(requestHash [2]uint64, page pageID) {
-	s, tag := t.locateShard(requestHash)
+// locateShard returns a tag without the bits of contentMask.
+func (t *table) locateShard(requestHash [2]uint64) (_ *shard, tag uint64) {
+	hash := maphash.Comparable(t.seed, requestHash)
+	return &t.shards[hash%shardCount], hash&^contentMask | 1
+}
+
+// upsert maps an item to page, unless its unexpired entry has the same slot or a later one. It
+// returns the slot of that entry.
+// Only tags are compared, so in a full table one call in 2^48 takes another request's entry.
+func (t *table) upsert(requestHash [2]uint64, contentHash uint64, page pageID) (previous slot, hasPrevious bool) {
+	s, tag := t.locateItem(requestHash, contentHash)
 	if s.usedCount*4 >= len(s.entries)*3 {
 		s.rebuild(t.firstSlot)
 	}
+	for i := s.getFirstIndex(tag); s.entries[i].tag != 0; i = s.getNextIndex(i) {
+		if entry := &s.entries[i]; entry.tag == tag && entry.page.slot >= t.firstSlot {
+			if previous = entry.page.slot; previous < page.slot {
+				entry.page = page
+			}
+			return previous, true
+		}
+	}
 	s.insert(tableEntry{tag, page})
+	return 0, false
 }
 
 // stageInsert adds an entry to a new table, which is unusable until indexStaged.
 // Indexing one shard at a time stays within the processor's cache.
-func (t *table) stageInsert(requestHash [2]uint64, page pageID) {
-	s, tag := t.locateShard(requestHash)
+func (t *table) stageInsert(requestHash [2]uint64, contentHash uint64, page pageID) {
+	s, tag := t.locateItem(requestHash, contentHash)
 	if len(s.entries) == cap(s.entries) {
 		s.entries = slices.Grow(s.entries, 2*len(s.entries))
 	}
 	s.entries = append(s.entries, tableEntry{tag, page})
 }
 
-func (t *table) indexStaged() {
+func (t *table) indexStaged() (hasEqualTags bool) {
 	for i := range t.shards {
-		t.shards[i].rebuild(t.firstSlot)
+		hasEqualTags = t.shards[i].rebuild(t.firstSlot) || hasEqualTags
 	}
+	return hasEqualTags
 }
 
 // findPages yields each unexpired page that may hold requestHash.
@@ -75,21 +97,12 @@ func (t *table) findPages(requestHash [2]uint64) iter.Seq[pageID] {
 			return
 		}
 		for i := s.getFirstIndex(tag); s.entries[i].tag != 0; i = s.getNextIndex(i) {
-			if entry := s.entries[i]; entry.tag == tag && entry.page.slot >= t.firstSlot && !yield(entry.page) {
+			entry := s.entries[i]
+			if entry.tag&^contentMask == tag && entry.page.slot >= t.firstSlot && !yield(entry.page) {
 				return
 			}
 		}
 	}
-}
-
-// isRetainedUntil compares only tags. In a full table, it errs once in 2^40 calls.
-func (t *table) isRetainedUntil(requestHash [2]uint64, lastSlot slot) bool {
-	for page := range t.findPages(requestHash) {
-		if page.slot >= lastSlot {
-			return true
-		}
-	}
-	return false
 }
 
 // shrink releases the memory of shards that are far larger than liveCount requires.
@@ -113,17 +126,19 @@ func (s *shard) getNextIndex(i int) int {
 	return i + 1
 }
 
-func (s *shard) insert(entry tableEntry) {
+func (s *shard) insert(entry tableEntry) (hasEqualTag bool) {
 	i := s.getFirstIndex(entry.tag)
 	for s.entries[i].tag != 0 {
+		hasEqualTag = hasEqualTag || s.entries[i].tag == entry.tag
 		i = s.getNextIndex(i)
 	}
 	s.entries[i] = entry
 	s.usedCount++
+	return hasEqualTag
 }
 
 // rebuild drops expired entries, and sizes the shard so that the others fill half of it.
-func (s *shard) rebuild(firstSlot slot) {
+func (s *shard) rebuild(firstSlot slot) (hasEqualTags bool) {
 	live := s.entries[:0]
 	for _, entry := range s.entries {
 		if entry.tag != 0 && entry.page.slot >= firstSlot {
@@ -132,6 +147,7 @@ func (s *shard) rebuild(firstSlot slot) {
 	}
 	*s = shard{entries: make([]tableEntry, max(2*len(live), minShardCapacity))}
 	for _, entry := range live {
-		s.insert(entry)
+		hasEqualTags = s.insert(entry) || hasEqualTags
 	}
+	return hasEqualTags
 }

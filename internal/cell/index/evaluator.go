@@ -37,7 +37,7 @@ func (e *Evaluator) Evaluate(
 	scope Scope,
 	request *cellindexv1.Request,
 ) (*cellindexv1.Response, error) {
-	if acknowledgement := request.GetAcknowledgeGarbage(); acknowledgement != nil {
+	if acknowledgement := request.GetAcknowledgeGarbage(); acknowledgement != nil && scope.Rejection == nil {
 		return e.acknowledgeGarbage(transaction, scope, acknowledgement)
 	}
 	bucket, err := e.loadBucket(transaction, scope.Key)
@@ -51,7 +51,10 @@ func (e *Evaluator) Evaluate(
 	scope.Offers.addOffer(scope.Key, offered.location, scope.Revision)
 	bucket.setScope(scope)
 	previousGarbageSize := len(bucket.pendingGarbage)
-	response, err := bucket.evaluateRequest(request)
+	var response *cellindexv1.Response
+	if err = scope.Rejection; err == nil {
+		response, err = bucket.evaluateRequest(request)
+	}
 	if _, rejected := errors.AsType[*cellindexv1.Error](err); rejected {
 		bucket.discardOffer(offered, request.BucketID())
 	}

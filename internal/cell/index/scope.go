@@ -29,6 +29,8 @@ type Scope struct {
 	GarbageGracePeriod time.Duration
 	// Mutations add to Offers. It may be nil if no garbage is fetched.
 	Offers *OfferLog
+	// Rejection, if set, is the result of a mutation. Its offered location becomes garbage.
+	Rejection error
 	// Lookahead may be nil. It spares a deletion the scan of a key's history.
 	Lookahead Lookahead
 	// Only ListBuckets uses BucketCache, which may be nil.

@@ -12,11 +12,9 @@ import (
 // means that nothing has arrived.
 type Receipt struct {
 	Progress
-	// TimeOffset is the source's cell time minus the destination's. The
-	// destination uses it to convert the expiry times of copied retry results.
-	//
-	// Invariant: it never decreases after the first batch. A result has then
-	// expired only if the destination's time plus TimeOffset is past its expiry.
+	// TimeOffset is the source's cell time minus the destination's, at the batch where it was highest.
+	// Each batch converts the expiry times of its retry results with its own offset. A result has
+	// therefore expired only if the destination's time plus TimeOffset is past its expiry.
 	TimeOffset time.Duration
 	// SourceIncarnation is the log to which Sequence belongs, or 0 if unknown.
 	SourceIncarnation Incarnation
@@ -79,7 +77,7 @@ func (s *State) Activate(move Move, proof []byte, receipt Receipt, now time.Dura
 	// Span time would continue from the handoff, but retry results may have
 	// expired here since then. It skips ahead until their deadlines have passed.
 	offset := verified.sourceTime - now
-	skippedTime := min(max(receipt.TimeOffset-offset, 0), MaxDeadlineDistance)
+	skippedTime := min(max(receipt.TimeOffset-offset, 0), MaxDeadlineRetention)
 	for _, record := range verified.records {
 		record.Cell, record.Epoch = s.Cell, move.Epoch
 		record.TimeOffset += offset + skippedTime

@@ -9,9 +9,15 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// MaxDeadlineDistance bounds how far ahead of span time the commit deadline of
-// an accepted mutation can be.
-const MaxDeadlineDistance = 2 * time.Minute
+const (
+	// MaxDeadlineDistance bounds how far ahead of span time the commit deadline of
+	// an accepted mutation can be.
+	MaxDeadlineDistance = 2 * time.Minute
+	// RetentionMargin is how long a result outlives its commit deadline.
+	RetentionMargin = time.Second
+	// MaxDeadlineRetention is the span time after which no accepted deadline needs its result.
+	MaxDeadlineRetention = MaxDeadlineDistance + RetentionMargin
+)
 
 // ErrRefused is wrapped by the error of a transition that the state does not allow.
 var ErrRefused = errors.New("refused")
@@ -32,6 +38,9 @@ type Record struct {
 	// the garbage grace period, which a jump would otherwise shorten.
 	SkippedTime time.Duration
 }
+
+// GetElapsedTimeOffset returns the span's time without its jumps, minus its owner's cell time.
+func (r Record) GetElapsedTimeOffset() time.Duration { return r.TimeOffset - r.SkippedTime }
 
 // State lists the spans and moves of one cell.
 //

@@ -85,7 +85,7 @@ func TestActivateContinuesSpanTime(t *testing.T) {
 	for delay, expectedSkip := range map[time.Duration]time.Duration{
 		0:           0,
 		time.Second: time.Second,
-		time.Hour:   MaxDeadlineDistance,
+		time.Hour:   MaxDeadlineDistance + RetentionMargin,
 	} {
 		proof := handOff(NewState(1, routing.FullSpan), firstMove, handoffTime).FindProof(modelKey)
 		receipt, err := Receipt{}.Advance(Progress{}, completeCopy, handoffTime, lastBatchTime)

@@ -77,6 +77,9 @@ func (c *call) prepare(hasher routing.Hasher, size int, now time.Time) {
 		AllowsFollower:    c.message.AllowFollower,
 		FollowerReadCount: int(min(c.message.FollowerReadCount, callpb.MaxFollowerReadCount)),
 		Completer:         c,
+		AttemptDeadline: cell.AttemptDeadline{
+			Clock: cell.ClockID(c.message.ClockId), Time: time.Duration(c.message.AttemptDeadline),
+		},
 	}
 }
 
@@ -88,6 +91,7 @@ func (c *call) CompleteCall(result *cell.Result) {
 	c.executor.load.recordDelay(now.Sub(c.ticket.ArrivalTime))
 	c.reportLoad(now)
 	c.reply.Response, c.reply.Error, c.reply.SpanTime = result.Response, result.Error, int64(result.SpanTime)
+	c.reply.ClockId = uint64(result.Clock)
 	if c.message.ReportSpan && result.SpanTime != 0 {
 		c.reply.Span = result.Span.Proto()
 	}

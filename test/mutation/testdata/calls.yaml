@@ -25,3 +25,15 @@ ProxyReportsLostReplyAsNotApplied:
   replacement: 'cellindexv1.Error_NOT_LEADER, "forward call: %v"'
   test_package: internal/testing/simulation
   tests: TestWriteWhoseReplyTheProxyLosesHasAnUnknownOutcome
+
+RejectionByTheNodeCoversEarlierAttempts:
+  package: client
+  original: c.mayCommit && reply.SpanTime == 0
+  replacement: 'false'
+  tests: TestClient_RejectionByTheNodeDoesNotCoverAnEarlierAttempt
+
+AttemptIsExecutedUnderAnyClock:
+  package: internal/cell
+  original: d.Clock == clock && spanTime <= d.Time
+  replacement: spanTime <= d.Time
+  tests: TestAttemptIsExecutedOnlyUnderItsClockAndDeadline

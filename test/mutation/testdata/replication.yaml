@@ -132,8 +132,8 @@ ReturnedCallHidesUnknownOutcome:
 
 RetryIsAppliedTwice:
   package: internal/cell
-  original: m.identity); found || err != nil
-  replacement: m.identity); found && err != nil
+  original: 'case match.IsFound:'
+  replacement: 'case false:'
   verify: --faults=kill
   violation: exactly-once
 

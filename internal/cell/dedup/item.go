@@ -1,0 +1,122 @@
+package dedup
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/encoding/protowire"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// outcomeFlags is the first byte of an outcome. All but flagRejection need protocol version 4.
+type outcomeFlags byte
+
+const (
+	flagRejection outcomeFlags = 1 << iota
+	// flagDated means that an expiry time follows.
+	flagDated
+	flagFullWindow
+)
+
+func (f outcomeFlags) getHeaderSize() int {
+	if f&flagDated != 0 {
+		return 1 + 8
+	}
+	return 1
+}
+
+// Retention says how long a result is kept.
+type Retention struct {
+	// ExpiryTime is a cell time that is not before the entry's.
+	ExpiryTime time.Duration
+	// TimeOffset converts cell time to a time that moves with the result's span.
+	TimeOffset time.Duration
+	// HasFullWindow marks the result of a caller that sets no deadline.
+	HasFullWindow bool
+	// IsUndated selects the encoding before protocol version 4, which expires only with its page.
+	IsUndated bool
+}
+
+func (r Retention) getFlags() outcomeFlags {
+	switch {
+	case r.IsUndated:
+		return 0
+	case r.HasFullWindow:
+		return flagDated | flagFullWindow
+	default:
+		return flagDated
+	}
+}
+
+// item is one encoded result of a page.
+type item []byte
+
+func appendItem(page []byte, identity Identity, result Result, retention Retention) ([]byte, error) {
+	var message interface {
+		SizeVT() int
+		MarshalToSizedBufferVT([]byte) (int, error)
+	} = result.Response
+	flags := retention.getFlags()
+	if result.Rejection != nil {
+		message, flags = result.Rejection, flags|flagRejection
+	}
+	size := message.SizeVT()
+	page = append(page, identity.key[:]...)
+	page = binary.LittleEndian.AppendUint64(page, identity.requestHash[0])
+	page = binary.LittleEndian.AppendUint64(page, identity.requestHash[1])
+	page = binary.LittleEndian.AppendUint64(page, identity.fingerprint)
+	page = append(protowire.AppendVarint(page, uint64(flags.getHeaderSize()+size)), byte(flags))
+	if flags&flagDated != 0 {
+		page = binary.LittleEndian.AppendUint64(page, uint64(retention.ExpiryTime+retention.TimeOffset))
+	}
+	page = slices.Grow(page, size)[:len(page)+size]
+	_, err := message.MarshalToSizedBufferVT(page[len(page)-size:])
+	return page, err
+}
+
+func (i item) routingKey() routing.Key { return routing.Key(i) }
+
+func (i item) requestHash() [2]uint64 {
+	return [2]uint64{binary.LittleEndian.Uint64(i[routing.KeySize:]), binary.LittleEndian.Uint64(i[routing.KeySize+8:])}
+}
+
+func (i item) fingerprint() uint64 { return binary.LittleEndian.Uint64(i[identitySize-8:]) }
+
+// summarizeContent returns a hash that is equal for copies of the item, and its weight in the quota.
+func (i item) summarizeContent() (contentHash uint64, weight int) {
+	stored := i.decodeOutcome()
+	if stored.flags&flagDated == 0 {
+		return i.fingerprint(), 1 // It was admitted by its count alone.
+	}
+	return i.fingerprint() ^ uint64(stored.expiryTime), max(len(i)/weightUnitSize, 1)
+}
+
+// outcome is the part of an item after its identity.
+type outcome struct {
+	flags outcomeFlags
+	// expiryTime includes Retention.TimeOffset. It is 0 without flagDated.
+	expiryTime time.Duration
+	message    []byte
+}
+
+func (i item) decodeOutcome() outcome {
+	encoded, _ := protowire.ConsumeBytes(i[identitySize:])
+	flags := outcomeFlags(encoded[0])
+	decoded := outcome{flags: flags, message: encoded[flags.getHeaderSize():]}
+	if flags&flagDated != 0 {
+		decoded.expiryTime = time.Duration(binary.LittleEndian.Uint64(encoded[1:]))
+	}
+	return decoded
+}
+
+func (o outcome) decodeResult() (result Result, err error) {
+	if o.flags&flagRejection != 0 {
+		result.Rejection = new(cellindexv1.Error)
+		return result, result.Rejection.UnmarshalVT(o.message)
+	}
+	result.Response = new(cellindexv1.Response)
+	return result, result.Response.UnmarshalVT(o.message)
+}

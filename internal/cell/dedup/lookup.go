@@ -1,0 +1,90 @@
+package dedup
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+)
+
+// Match is what a cell retains for the request ID of a mutation.
+type Match struct {
+	// Identity is the one under which the mutation's result is stored, or must be added.
+	Identity Identity
+	// IsReused is true if a different request with the same request ID has an unexpired result.
+	IsReused bool
+	// IsFound is true if the mutation itself has one, which the remaining fields describe.
+	IsFound bool
+	Result
+	// ExpiryTime is a cell time.
+	ExpiryTime time.Duration
+	// HasFullWindow is that of the result's Retention.
+	HasFullWindow bool
+}
+
+// Find returns what is retained for identity. timeOffset is the current Retention.TimeOffset of its span.
+func (r *Results) Find(reader kv.Reader, identity Identity, timeOffset time.Duration) (Match, error) {
+	match, err := r.findIdentity(reader, identity, timeOffset)
+	if match.IsFound || err != nil {
+		return match, err
+	}
+	rejection, err := r.findIdentity(reader, identity.deriveForReuse(), timeOffset)
+	if rejection.IsFound || match.IsReused {
+		rejection.IsReused = match.IsReused
+		return rejection, err
+	}
+	return match, err
+}
+
+func (r *Results) findIdentity(reader kv.Reader, identity Identity, timeOffset time.Duration) (match Match, err error) {
+	match.Identity = identity
+	var latest outcome
+	for id := range r.table.findPages(identity.requestHash) {
+		err := r.scanRequest(reader, id, identity, func(candidate item) {
+			stored, expiryTime := candidate.decodeOutcome(), id.slot.endTime()
+			// A page lasts longer than its results if this cell was down while another owned their span.
+			if stored.flags&flagDated != 0 {
+				expiryTime = min(expiryTime, stored.expiryTime-timeOffset)
+			}
+			switch {
+			case expiryTime < r.now:
+			case candidate.fingerprint() != identity.fingerprint:
+				match.IsReused = true
+			case expiryTime >= match.ExpiryTime:
+				match.IsFound, match.ExpiryTime, latest = true, expiryTime, stored
+			}
+		})
+		if err != nil {
+			return Match{}, err
+		}
+	}
+	if match.IsFound {
+		match.HasFullWindow = latest.flags&flagFullWindow != 0
+		match.Result, err = latest.decodeResult()
+	}
+	return match, err
+}
+
+// scanRequest visits the items of a page that have the routing key and the request ID of identity.
+func (r *Results) scanRequest(reader kv.Reader, id pageID, identity Identity, visit func(item)) error {
+	page, err := r.readPage(reader, id)
+	if err != nil {
+		return err
+	}
+	return scanPage(page, func(candidate item) {
+		if candidate.requestHash() == identity.requestHash && candidate.routingKey() == identity.key {
+			visit(candidate)
+		}
+	})
+}
+
+func (r *Results) readPage(reader kv.Reader, id pageID) ([]byte, error) {
+	if id.sequence == r.sequence {
+		return r.getPendingPage(id.slot).items, nil
+	}
+	page, found, err := reader.Get(id.appendKey(nil))
+	if err == nil && !found {
+		err = fmt.Errorf("%w: page %d of slot %d is missing", ErrCorrupt, id.sequence, id.slot)
+	}
+	return page, err
+}

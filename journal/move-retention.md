@@ -1,0 +1,16 @@
+# Results that a move dropped after an outage of its source
+
+**Found by** two independent testers, of the request path and of the control plane.
+
+**Symptom.** The source of a running move was down for over 10 minutes. A PUT with a request ID alone then committed, and its repetition
+after the move, 23 s later, added a second version.
+
+**Cause.** The destination converted expiry times with the highest offset between the two cells' times that it had seen. The source's time
+stands still during an outage, so that offset shortened every later retention by the length of the outage.
+
+**Fix.** Each batch converts its results with its own offset. The highest offset still decides how far span time skips at the activation.
+
+That skip was limited to 2 minutes, one second less than the longest retention of a deadline, so a committed write could get
+`DEADLINE_PASSED` with `NOT_APPLIED`. The limit now includes that second. Neither change has a cost.
+
+**Tests.** `TestSourceOutageDoesNotShortenTheRetention`, `TestExpiredResultOfTheLongestDeadlineIsUnknownAfterLateActivation`.
