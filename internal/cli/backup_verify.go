@@ -62,6 +62,7 @@ It exits 1 if any cell fails.`,
 		},
 	}
 	command.Flags().StringSliceVar(&verifier.cellNames, "cells", nil, "Verify only `CELL,...` (default: all)")
+	restrictToCommandLine(command, "cells")
 	addBackupRegionFlag(command, &verifier.regionID)
 	return command
 }

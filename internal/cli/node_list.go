@@ -31,6 +31,8 @@ type nodeListParser struct {
 type tableHeader struct {
 	delimiter              rune
 	nameIndex, columnCount int
+	// mayBeComment is true if the header starts with #. The rows can then be a plain list of names.
+	mayBeComment bool
 }
 
 // parseNodeList returns the nodes that text names.
@@ -41,10 +43,10 @@ func parseNodeList(text string, isNode func(name string) bool) (nodes []string, 
 		row := parser.findFirstRow(text)
 		names, err := parser.parseRow(row)
 		if header := parser.parseHeader(row); header != nil && len(names) == 0 {
-			parser.header, err = header, nil
-			if len(nodes) == 0 {
+			if parser.header == nil && len(nodes) == 0 {
 				firstErr = nil // The preceding lines are a title.
 			}
+			parser.header, err = header, nil
 		}
 		if err != nil && firstErr == nil {
 			firstErr = fmt.Errorf("line %d: %w", lineNumber, err)
@@ -64,16 +66,15 @@ func (p nodeListParser) findFirstRow(text string) string {
 	return text[:length]
 }
 
-// parseHeader returns nil unless row is a header.
+// parseHeader returns nil unless row is the first header, or repeats it.
 func (p nodeListParser) parseHeader(row string) *tableHeader {
-	if p.header != nil && strings.HasPrefix(strings.TrimSpace(row), "#") {
-		return nil
-	}
+	mayBeComment := strings.HasPrefix(strings.TrimSpace(row), "#")
 	for _, delimiter := range ",;\t|" {
 		fields, _ := readFields(row, delimiter)
 		for index, field := range fields {
-			if heading := removeComment(field); nameHeading.MatchString(heading) {
-				return &tableHeader{delimiter: delimiter, nameIndex: index, columnCount: len(fields)}
+			header := tableHeader{delimiter, index, len(fields), mayBeComment}
+			if nameHeading.MatchString(removeComment(field)) && (p.header == nil || header == *p.header) {
+				return &header
 			}
 		}
 	}
@@ -109,6 +110,7 @@ func (p nodeListParser) extractNameField(row string) (string, error) {
 	field := fields[p.header.nameIndex]
 	isComment := strings.HasPrefix(row, "#") && !ticketNumberPattern.MatchString(row)
 	extraText := strings.Join(fields[min(len(fields), p.header.columnCount):], "")
+	otherText := strings.Join(slices.Concat(fields[:p.header.nameIndex], fields[p.header.nameIndex+1:]), ",")
 	switch {
 	case isComment && p.isNode(removeComment(field)):
 		return "", fmt.Errorf("the row of %s starts with #: delete the row to omit the node, "+
@@ -117,7 +119,7 @@ func (p nodeListParser) extractNameField(row string) (string, error) {
 		return "", nil
 	case p.header.nameIndex > 0 && extraText != "":
 		return "", fmt.Errorf("the row has %d fields, expected %d", len(fields), p.header.columnCount)
-	case field == "" && slices.ContainsFunc(fields, p.isNode):
+	case (field == "" || p.header.mayBeComment) && slices.ContainsFunc(splitNames(otherText), p.isNode):
 		return "", fmt.Errorf("the row names a node, but not in column %d", p.header.nameIndex+1)
 	}
 	return field, nil

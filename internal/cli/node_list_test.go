@@ -39,6 +39,8 @@ func TestParseNodeListNamesTheFirstUnknownWord(t *testing.T) {
 		"name,note\nnode-1,\"a\nnode-2,b": "line 2: a quoted field has no closing quote",
 		"note,name\nafter,node-9,node-1":  "line 2: the row has 3 fields, expected 2",
 		"note,name\n\nnode-1,":            "line 3: the row names a node, but not in column 2",
+		"# OPS-4, hosts\nnode-1, node-2":  "line 2: the row names a node, but not in column 2",
+		"name,x\nnod-9,host\nnode-2,host": `line 2: the region has no node "nod-9"`,
 		"node-1,rack-1\n":                 `line 1: the region has no node "rack-1"`,
 		"All except node-3\nname\nnode-1": `line 1: the region has no node "All"`,
 		"name,rack\nnode-1,a\nTotal,1":    `line 3: the region has no node "Total"`,

@@ -53,6 +53,7 @@ declares that its cell was deliberately left without a majority.`,
 	flags.DurationVar(&keyTimeout, "key-timeout", check.DefaultTimeout,
 		"`DURATION` after which the check of one key fails")
 	flags.BoolVar(&compareReplicas, "replicas", false, "Also compare the replica digests of the region at --endpoints")
+	restrictToCommandLine(command, "replicas")
 	flags.StringArrayVar(&outageTexts, "outage", nil,
 		"Permit failed calls to `CELLS[@START/END]`, where CELLS is CELL,... or all; repeatable")
 	addMaxCallDurationFlag(flags, &maxCallDuration)

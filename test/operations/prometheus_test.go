@@ -57,12 +57,13 @@ func startPrometheus(t *testing.T, region *devtest.Region) *prometheusServer {
 	require.NoError(t, process.Start())
 	t.Cleanup(process.Kill)
 	server := &prometheusServer{t: t}
-	readyPattern := regexp.MustCompile(`(?s)msg="Listening on"[^\n]* address=(\S+).*Server is ready`)
+	// Separate goroutines log the address and the readiness, in either order.
+	addressPattern := regexp.MustCompile(`msg="Listening on".* address=(\S+)\s`)
 	waitUntil(t, "Prometheus is ready", func() bool {
 		log, err := os.ReadFile(process.LogFile)
 		require.NoError(t, err)
 		require.True(t, process.IsRunning(), "%s", log)
-		if match := readyPattern.FindSubmatch(log); match != nil {
+		if match := addressPattern.FindSubmatch(log); match != nil && strings.Contains(string(log), "Server is ready") {
 			server.address = string(match[1])
 		}
 		return server.address != ""
