@@ -113,9 +113,10 @@ func (p *proposalCommand) Complete(err error) {
 func (l *Leader) publishState(state *ownership.State, loggedTime time.Duration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	previousState := l.applied.Swap(state)
-	if previousState != state {
+	if l.applied.Load() != state {
+		// The change time comes first: a reader of state must not take it for backed up.
 		l.Retention.ownershipChangeTime.Store(int64(loggedTime))
+		l.applied.Store(state)
 		l.notifyLocked()
 	}
 	// The time comes second: a read must not combine a time after a handoff with

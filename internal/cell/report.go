@@ -29,5 +29,6 @@ func (c *Cell) Report() *peerpb.CellReport {
 	report.IsLeader, report.Load, report.Contents = true, leader.load.latest.Load(), leader.Contents.latest.Load()
 	leader.Retention.addToReport(report, c.config.WallClock())
 	leader.applied.Load().AddToReport(report)
+	report.OwnershipBackupPending = leader.Retention.isOwnershipBackupPending()
 	return report
 }

@@ -176,7 +176,13 @@ func (s BackupService) initializeStore(
 				return err
 			}
 		}
-		return stored.RecordActivation(ctx, settings)
+		err := stored.RecordActivation(ctx, settings)
+		// A shorter window makes room in a full store, and an active backup needs no further record.
+		isShorter := settings.RestoreWindow.AsDuration() < previous.RestoreWindow.AsDuration()
+		if err != nil && isShorter && settings.BackupUrl == previous.BackupUrl {
+			return stored.CheckActive(ctx, settings)
+		}
+		return err
 	}
 	return updateStore(ctx, settings.BackupUrl, r.routingMap.RegionID(), initialize)
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -162,6 +163,11 @@ func (r *resizer) advanceCellOperation(ctx context.Context, operation *cellindex
 	slotCount, doneCount := r.mover.countFreeMoveSlots(), 0
 	for _, id := range cells {
 		if isDone(planner, id) && r.canMoveSpans(r.findCell(id)) {
+			if report := r.findCell(id).Leader.GetCell(); leavingCells != nil && report.GetOwnershipBackupPending() {
+				r.blockReasons[id.String()] = []string{fmt.Sprintf("the backup of %v lacks the end of its log: %s",
+					id, cmp.Or(report.GetBackup().GetProblem(), "its upload is pending"))}
+				continue
+			}
 			doneCount++
 		} else if slotCount <= 0 {
 			continue

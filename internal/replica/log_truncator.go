@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"sort"
+
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -41,6 +43,9 @@ func (t *logTruncator) truncateLog() error {
 		} else if t.role.leading != nil && log.SizeBetween(t.getCatchUpIndexLocked(), index) <= maxRetainedSize {
 			index = min(index, t.getCatchUpIndexLocked())
 		}
+		if !t.knowsRetainedIndexLocked() {
+			index = min(index, max(t.follower.replicatedIndex, t.findTailStart(index, retainedSize)))
+		}
 		// RetainLog applies even if a member needs more than retainedSize.
 		if lead := t.role.leading; lead != nil && lead.firstRetainedIndex > 0 &&
 			log.SizeBetween(lead.firstRetainedIndex-1, index) <= retainedSize {
@@ -52,6 +57,19 @@ func (t *logTruncator) truncateLog() error {
 	return log.Truncate(index)
 }
 
+// knowsRetainedIndexLocked is false for a follower, which learns only the minimum of RetainLog and the
+// slowest member, and for a new leader, whose state machine may be about to call RetainLog.
+func (t *logTruncator) knowsRetainedIndexLocked() bool {
+	lead := t.role.leading
+	return lead != nil && (lead.firstRetainedIndex > 0 || lead.local.ticksSince(lead.startTick) >= electionTicks)
+}
+
+// findTailStart returns the lowest index after which the entries up to lastIndex have at most maxSize bytes.
+func (t *logTruncator) findTailStart(lastIndex uint64, maxSize int64) uint64 {
+	isWithinSize := func(index int) bool { return t.log.durable.SizeBetween(uint64(index), lastIndex) <= maxSize }
+	return uint64(sort.Search(int(lastIndex), isWithinSize))
+}
+
 // getReplicatedIndexLocked returns the last entry that no member needs from the log.
 func (t *logTruncator) getReplicatedIndexLocked() uint64 {
 	lead := t.role.leading
@@ -61,8 +79,8 @@ func (t *logTruncator) getReplicatedIndexLocked() uint64 {
 	index := t.log.appliedIndex
 	if lead.firstRetainedIndex > 0 {
 		index = min(index, lead.firstRetainedIndex-1)
-	} else if lead.local.ticksSince(lead.startTick) < electionTicks {
-		index = min(index, t.follower.replicatedIndex) // The state machine may be about to call RetainLog.
+	} else if !t.knowsRetainedIndexLocked() {
+		index = min(index, t.follower.replicatedIndex)
 	}
 	for _, peer := range lead.peers.byID {
 		index = min(index, max(peer.matchIndex, peer.snapshotIndex))

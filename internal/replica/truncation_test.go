@@ -38,3 +38,23 @@ func TestLeaderRetainsItsLogWhileAMemberIsTooFarBehind(t *testing.T) {
 		require.Equal(t, log.LastIndex(), log.FirstIndex())
 	})
 }
+
+// The next leader needs the entries that the backup lacks.
+func TestFollowerKeepsRetainedEntriesWhileAMemberIsTooFarBehind(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		g.Nodes()[2].Crash()
+		follower, value := g.Nodes()[1], strings.Repeat("v", 1<<20)
+		log, _ := follower.Replica().Files()
+		for range 14 {
+			appliedIndex, _ := leader.Store().Applied()
+			leader.Replica().RetainLog(appliedIndex + 1)
+			for range 5 {
+				require.NoError(t, putValue(newContext(t), leader, "key", value))
+			}
+			require.NoError(t, follower.Store().Flush())
+			time.Sleep(truncationDelay)
+			require.LessOrEqual(t, log.FirstIndex(), appliedIndex+1)
+		}
+		require.Less(t, log.SizeBetween(0, log.LastIndex()), int64(70<<20))
+	})
+}

@@ -101,6 +101,31 @@ func TestCloneDoesNotWriteTheBackupOfAStoppedOriginal(t *testing.T) {
 	f.waitForBackup()
 }
 
+// No node answers at the addresses that the cell has recorded, as in an isolated network.
+func TestCloneOnOtherAddressesDoesNotWriteTheBackupOfItsOriginal(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, _ := startOneCell(t)
+	f.RequireCLI("backup", "enable", store.url)
+	devcluster.KillAll(f.Nodes...)
+	expected, changeHost := listBlobs(t, store, "segments/*"), strings.NewReplacer("127.0.0.1", "127.0.0.2")
+	for _, node := range f.Nodes {
+		require.NoError(t, errors.Join(createClone(node.DataDirectory), switchToOtherCopy(node.DataDirectory)))
+		node.Address = changeHost.Replace(node.Address)
+		for i, argument := range node.Command {
+			node.Command[i] = changeHost.Replace(argument)
+		}
+	}
+	require.NoError(t, devcluster.StartAll(f.Nodes...))
+	f.waitUntil(func() bool {
+		require.Equal(t, expected, listBlobs(t, store, "segments/*"))
+		// The status calls the recorded addresses too.
+		return slices.ContainsFunc(f.Nodes, func(node *devcluster.Process) bool {
+			return strings.Contains(string(readFile(t, node.LogFile)), "runs on copies of the data directories")
+		})
+	})
+}
+
 func TestBackupContinuesAfterEachDirectoryIsMovedInTurn(t *testing.T) {
 	t.Parallel()
 	f, bucket := startOneCell(t)

@@ -76,8 +76,9 @@ func TestCopyOfACopyRetiresEveryBackupThatSharesItsLocations(t *testing.T) {
 func TestRegionIsRestoredFromBackupsThatEndOnBothSidesOfAMove(t *testing.T) {
 	t.Parallel()
 	store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
-	bucket := f.createBucketIn(1, "moved")
+	bucket, kept := f.createBucketIn(1, "moved"), f.createBucketIn(2, "kept")
 	f.putObject(bucket, "before", "before")
+	f.putObject(kept, "key", "kept")
 	f.RequireCLI("backup", "enable", store.url)
 	regionID, earlier := f.fetchBackupStatus().RegionId, newDirectoryStore(t)
 	devcluster.KillAll(f.Nodes...)
@@ -102,8 +103,13 @@ func TestRegionIsRestoredFromBackupsThatEndOnBothSidesOfAMove(t *testing.T) {
 	restored.requireOneOwnerOfEachSpan()
 	require.Equal(t, []string{"after", "before"}, restored.listKeys(bucket))
 
-	require.ErrorContains(t, tryRegionRestoreWithLosses(t, earlier.url), "no cell has a complete copy of span")
 	f.requireFailure(1, "no cell has a complete copy of span", "backup", "verify", earlier.url)
+	f.wipeRegion()
+	f.RequireCLI(f.requireLossRefusal("cell-002 loses", "init", "--from-backup", earlier.url)...)
+	restored = newFixture(t, f.Region)
+	restored.requireOneOwnerOfEachSpan()
+	require.Equal(t, []string{"key"}, restored.listKeys(kept))
+	restored.RequireCLI("bucket", "create", account+"/"+bucket)
 }
 
 func listBlobs(t testing.TB, store backupStore, kind string) []string {

@@ -861,9 +861,11 @@ type CellReport struct {
 	Disputes           []*Dispute            `protobuf:"bytes,11,rep,name=disputes,proto3" json:"disputes,omitempty"`
 	Retention          *v1.RetentionSettings `protobuf:"bytes,20,opt,name=retention,proto3" json:"retention,omitempty"`
 	// Present if backup is enabled.
-	Backup        *v1.CellBackupStatus `protobuf:"bytes,21,opt,name=backup,proto3" json:"backup,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Backup *v1.CellBackupStatus `protobuf:"bytes,21,opt,name=backup,proto3" json:"backup,omitempty"`
+	// The backup is enabled, and may lack a change of the ownership in this report.
+	OwnershipBackupPending bool `protobuf:"varint,22,opt,name=ownership_backup_pending,json=ownershipBackupPending,proto3" json:"ownership_backup_pending,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -992,6 +994,13 @@ func (x *CellReport) GetBackup() *v1.CellBackupStatus {
 		return x.Backup
 	}
 	return nil
+}
+
+func (x *CellReport) GetOwnershipBackupPending() bool {
+	if x != nil {
+		return x.OwnershipBackupPending
+	}
+	return false
 }
 
 // CellCounters count from the start of the replica.
@@ -1479,7 +1488,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
 	"sourceTime\x127\n" +
-	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\x8c\x06\n" +
+	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xc6\x06\n" +
 	"\n" +
 	"CellReport\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x121\n" +
@@ -1496,7 +1505,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	" \x01(\x03R\x12garbageGracePeriod\x126\n" +
 	"\bdisputes\x18\v \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\x12=\n" +
 	"\tretention\x18\x14 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x126\n" +
-	"\x06backup\x18\x15 \x01(\v2\x1e.cellindex.v1.CellBackupStatusR\x06backup\"\xa8\x01\n" +
+	"\x06backup\x18\x15 \x01(\v2\x1e.cellindex.v1.CellBackupStatusR\x06backup\x128\n" +
+	"\x18ownership_backup_pending\x18\x16 \x01(\bR\x16ownershipBackupPending\"\xa8\x01\n" +
 	"\fCellCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x1e\n" +

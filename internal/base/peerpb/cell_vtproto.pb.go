@@ -320,6 +320,7 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.Contents = m.Contents.CloneVT()
 	r.IsLeader = m.IsLeader
 	r.GarbageGracePeriod = m.GarbageGracePeriod
+	r.OwnershipBackupPending = m.OwnershipBackupPending
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*v1.Route, len(rhs))
 		for k, v := range rhs {
@@ -1085,6 +1086,9 @@ func (this *CellReport) EqualVT(that *CellReport) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Backup, that.Backup) {
+		return false
+	}
+	if this.OwnershipBackupPending != that.OwnershipBackupPending {
 		return false
 	}
 	if this.RefusesWrites != that.RefusesWrites {
@@ -2075,6 +2079,18 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if m.OwnershipBackupPending {
+		i--
+		if m.OwnershipBackupPending {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
+	}
 	if m.Backup != nil {
 		if vtmsg, ok := interface{}(m.Backup).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -3012,6 +3028,9 @@ func (m *CellReport) SizeVT() (n int) {
 			l = proto.Size(m.Backup)
 		}
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OwnershipBackupPending {
+		n += 3
 	}
 	if m.RefusesWrites {
 		n += 3
@@ -5396,6 +5415,26 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OwnershipBackupPending", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OwnershipBackupPending = bool(v != 0)
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusesWrites", wireType)

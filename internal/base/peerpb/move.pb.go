@@ -733,9 +733,11 @@ type GetOwnershipRequest struct {
 	Cell  uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// The caller recovers another cell. No copy that the response shows may then be
 	// deleted because of an earlier answer of that cell.
-	ForRecovery   bool `protobuf:"varint,2,opt,name=for_recovery,json=forRecovery,proto3" json:"for_recovery,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ForRecovery bool `protobuf:"varint,2,opt,name=for_recovery,json=forRecovery,proto3" json:"for_recovery,omitempty"`
+	// Fail unless the cell's backup, if enabled, includes the response. The caller may then delete its own copy.
+	RequiresBackup bool `protobuf:"varint,20,opt,name=requires_backup,json=requiresBackup,proto3" json:"requires_backup,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetOwnershipRequest) Reset() {
@@ -778,6 +780,13 @@ func (x *GetOwnershipRequest) GetCell() uint32 {
 func (x *GetOwnershipRequest) GetForRecovery() bool {
 	if x != nil {
 		return x.ForRecovery
+	}
+	return false
+}
+
+func (x *GetOwnershipRequest) GetRequiresBackup() bool {
+	if x != nil {
+		return x.RequiresBackup
 	}
 	return false
 }
@@ -1029,10 +1038,11 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\x14ActivateMoveResponse\"@\n" +
 	"\fMoveDecision\x12\x14\n" +
 	"\x05proof\x18\x01 \x01(\fR\x05proof\x12\x1a\n" +
-	"\bcanceled\x18\x02 \x01(\bR\bcanceled\"L\n" +
+	"\bcanceled\x18\x02 \x01(\bR\bcanceled\"u\n" +
 	"\x13GetOwnershipRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12!\n" +
-	"\ffor_recovery\x18\x02 \x01(\bR\vforRecovery\"\x8c\x01\n" +
+	"\ffor_recovery\x18\x02 \x01(\bR\vforRecovery\x12'\n" +
+	"\x0frequires_backup\x18\x14 \x01(\bR\x0erequiresBackup\"\x8c\x01\n" +
 	"\x11RevokeMoveRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12+\n" +
 	"\x04move\x18\x02 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x126\n" +

@@ -280,6 +280,7 @@ func (m *GetOwnershipRequest) CloneVT() *GetOwnershipRequest {
 	r := new(GetOwnershipRequest)
 	r.Cell = m.Cell
 	r.ForRecovery = m.ForRecovery
+	r.RequiresBackup = m.RequiresBackup
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -741,6 +742,9 @@ func (this *GetOwnershipRequest) EqualVT(that *GetOwnershipRequest) bool {
 		return false
 	}
 	if this.ForRecovery != that.ForRecovery {
+		return false
+	}
+	if this.RequiresBackup != that.RequiresBackup {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1492,6 +1496,18 @@ func (m *GetOwnershipRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.RequiresBackup {
+		i--
+		if m.RequiresBackup {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
 	if m.ForRecovery {
 		i--
 		if m.ForRecovery {
@@ -1969,6 +1985,9 @@ func (m *GetOwnershipRequest) SizeVT() (n int) {
 	}
 	if m.ForRecovery {
 		n += 2
+	}
+	if m.RequiresBackup {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3452,6 +3471,26 @@ func (m *GetOwnershipRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ForRecovery = bool(v != 0)
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresBackup", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresBackup = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -154,7 +154,7 @@ func TestClockThatJumpsAheadExpiresNoPartOfTheWindow(t *testing.T) {
 		{1, 1}, {2, 1}, {3, 1}, {4, 1}, {5, 1}, {6, 2}, {1000, 3}, {6, 2}, {7, 3},
 	} {
 		snapshots = append(snapshots, snapshotName{time: wallTime(step.hour * time.Hour)})
-		actual := listKeptSnapshots(snapshots, newWindow(2*time.Hour))[0].time
+		actual := listKeptSnapshots(snapshots, newWindow(2*time.Hour), 0)[0].time
 		require.EqualValues(t, step.expectedFirstHour*time.Hour, actual)
 	}
 }
@@ -170,7 +170,7 @@ func TestExpiryKeepsTheWindowAndTheUploadsOfALaterLeader(t *testing.T) {
 	}
 	end := b.addSegment(first, b.addSegment(layout1, link{}, "a").getEnd(), "b").getEnd()
 	kept := b.addSegments(second, end, "c", "defg")[1]
-	require.NoError(t, b.deleteExpired(t.Context(), newWindow(1), position{1, 5}))
+	require.NoError(t, b.deleteExpired(t.Context(), newWindow(1), position{1, 5}, snapshotAge{}))
 
 	require.Equal(t, "efg", b.readContent(b.followLog(t.Context(), oldestKept)))
 	require.Equal(t, []string{shared, unpublished}, b.listNames(b.files))
@@ -192,7 +192,7 @@ func TestOldRestoresAndExpiryDoNotListTheLaterLog(t *testing.T) {
 			}
 			require.Len(t, b.readContent(b.findChain(t.Context(), 20)), 11)
 			require.Less(t, b.store.listedCount.Swap(0), int64(2*blob.PageSize))
-			require.NoError(t, b.deleteExpired(t.Context(), newWindow(time.Hour), position{1, 1}))
+			require.NoError(t, b.deleteExpired(t.Context(), newWindow(time.Hour), position{1, 1}, snapshotAge{}))
 			require.Less(t, b.store.listedCount.Load(), int64(2*blob.PageSize))
 
 			snapshots, err := b.listSnapshots(t.Context())

@@ -86,23 +86,29 @@ func (a restoreAttempt) findCloserStep(
 	}
 }
 
-// scanEarlierInterval scans the last interval that starts before instant, and before a break that precedes source.
+// scanEarlierInterval scans the log that passed instant before the clock went back to the snapshot of source.
+// findChain has preferred that log already if the clock stayed more than maxClockSkew before instant.
 func (s *stepSearch) scanEarlierInterval(ctx context.Context, source chain) error {
 	snapshots, err := source.listSnapshots(ctx)
 	if err != nil {
 		return err
 	}
+	instant := newWallTime(s.instant)
 	for _, earlier := range slices.Backward(listIntervals(snapshots)) {
 		start := earlier.start
 		if start.incarnation != source.snapshot.incarnation || start.index >= source.snapshot.index ||
-			start.continuousSince == source.snapshot.continuousSince || start.time > newWallTime(s.instant) {
+			start.time > instant {
 			continue
 		}
-		found, err := source.followInterval(ctx, earlier)
-		if err == nil {
+		switch found, err := source.followInterval(ctx, earlier); {
+		case err != nil:
+			return err
+		case found.lastTime > instant:
 			_, _, err = s.scanChain(ctx, found)
+			return err
+		case start.time < source.snapshot.time-wallTime(maxSnapshotAge):
+			return nil
 		}
-		return err
 	}
 	return nil
 }

@@ -69,6 +69,16 @@ func (r *Region) FindEnds(ctx context.Context, routingMap *routing.Map) ([]End, 
 	return ends, nil
 }
 
+// FindLaterEnd returns the end of a cell's backup, and whether it is intact and has advanced since earlier.
+func (r *Region) FindLaterEnd(ctx context.Context, id routing.CellID, earlier End) (_ End, hasAdvanced bool, _ error) {
+	newest, err := r.openCell(id).findLastChain(ctx)
+	if errors.Is(err, ErrNotRestorable) {
+		return End{}, false, nil
+	}
+	isLater := newest.getEnd().isAfter(position{earlier.Point.GetIncarnation(), earlier.Point.GetLastIndex()})
+	return r.describeEnd(newest), err == nil && isLater && !newest.isBroken(), err
+}
+
 // FindLatestEnd returns the element of ends, which is not empty, with the highest Time.
 func FindLatestEnd(ends []End) End {
 	return slices.MaxFunc(ends, func(a, b End) int { return a.Time.Compare(b.Time) })
@@ -102,6 +112,10 @@ func (r *Region) ListLosses(ctx context.Context, ends []End) ([]*Loss, error) {
 	mapLoss, mapErr := r.findMapLoss(ctx, ends)
 	losses := []*Loss{forkLoss, mapLoss}
 	for _, end := range ends {
+		if end.Loss != nil && end.Point != nil {
+			end.Loss = new(*end.Loss)
+			end.Loss.Description += " (and any bucket that has since moved into it, if no other cell has a copy)"
+		}
 		losses = append(losses, end.Loss)
 	}
 	return slices.DeleteFunc(losses, func(loss *Loss) bool { return loss == nil }), errors.Join(forkErr, mapErr)

@@ -23,13 +23,33 @@ func getKeptDuration(settings *cellindexv1.RetentionSettings) time.Duration {
 }
 
 // listKeptSnapshots counts no interval as longer than usual, and keeps one more. A snapshot that
-// a wrong clock has dated far ahead therefore expires no part of the window.
-func listKeptSnapshots(snapshots []snapshotName, settings *cellindexv1.RetentionSettings) []snapshotName {
+// a wrong clock has dated far ahead therefore expires no part of the window. The last one is at least minAge old.
+func listKeptSnapshots(
+	snapshots []snapshotName, settings *cellindexv1.RetentionSettings, minAge time.Duration,
+) []snapshotName {
 	maxAge, first := getMaxSnapshotAge(settings), len(snapshots)-1
-	for remaining := getKeptDuration(settings) + maxAge; remaining > 0 && first > 0; first-- {
+	for remaining := max(getKeptDuration(settings)-minAge, 0) + maxAge; remaining > 0 && first > 0; first-- {
 		remaining -= min(max(time.Duration(snapshots[first].time-snapshots[first-1].time), -maxAge), maxAge)
 	}
 	return snapshots[first:]
+}
+
+// snapshotAge bounds the age of a snapshot by a monotonic clock. The zero value bounds none.
+type snapshotAge struct {
+	name     snapshotName
+	listTime time.Time
+}
+
+// omitExpired is listKeptSnapshots with the holds of the store.
+func (b cellBackup) omitExpired(
+	ctx context.Context, snapshots []snapshotName, settings *cellindexv1.RetentionSettings, aged snapshotAge,
+) ([]snapshotName, error) {
+	newest, minAge := snapshots[len(snapshots)-1], time.Duration(0)
+	if newest == aged.name {
+		minAge = time.Since(aged.listTime)
+	}
+	settings, err := b.extendWindow(ctx, settings, newest.time+wallTime(minAge))
+	return listKeptSnapshots(snapshots, settings, minAge), err
 }
 
 // dropExpired returns the snapshots that restores from instant on start from.
@@ -43,7 +63,7 @@ func dropExpired(snapshots []snapshotName, instant wallTime) []snapshotName {
 // deleteExpired deletes what no restore within the window needs, unless the backup has a fork. It keeps
 // the files of terms after ownTerm, whose leader may not have written their snapshot yet.
 func (b cellBackup) deleteExpired(
-	ctx context.Context, settings *cellindexv1.RetentionSettings, ownTerm position,
+	ctx context.Context, settings *cellindexv1.RetentionSettings, ownTerm position, aged snapshotAge,
 ) error {
 	if forked, err := b.listForkedCells(ctx); err != nil || len(forked) > 0 {
 		return err
@@ -52,10 +72,9 @@ func (b cellBackup) deleteExpired(
 	if err != nil || len(snapshots) == 0 {
 		return err
 	}
-	if settings, err = b.extendWindow(ctx, settings, snapshots[len(snapshots)-1].time); err != nil {
+	if snapshots, err = b.omitExpired(ctx, snapshots, settings, aged); err != nil {
 		return err
 	}
-	snapshots = listKeptSnapshots(snapshots, settings)
 	if err := b.snapshots.deleteBlobsBefore(ctx, snapshots[0].String()); err != nil {
 		return err
 	}

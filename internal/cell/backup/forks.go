@@ -27,11 +27,18 @@ func (s *shipper) recordFork(ctx context.Context) error {
 	if s.isCopyOf(writers[len(writers)-1], listDirectoryIDs(s.service.describeMembers(ctx, s.term))) {
 		return nil
 	}
-	return s.target.forks.writeEmptyBlob(ctx, s.cell.String())
+	return s.target.writeFork(ctx)
+}
+
+func (b cellBackup) writeFork(ctx context.Context) error {
+	if err := b.forks.writeEmptyBlob(ctx, b.cell.String()); err != nil {
+		return err
+	}
+	return b.forks.openMirror().writeEmptyBlob(ctx, b.cell.String())
 }
 
 func (b cellBackup) listForkedCells(ctx context.Context) ([]routing.CellID, error) {
-	return listParsedNames(ctx, b.forks, "", routing.ParseCellID)
+	return listMirroredNames(ctx, b.forks, routing.ParseCellID)
 }
 
 // checkNotForked refuses to read the backup of another cell, which the other copy of that cell may have written.
@@ -72,5 +79,9 @@ func (r *Region) DeleteForks(ctx context.Context) error {
 	if err := r.deleteForeignStarts(ctx); err != nil {
 		return err
 	}
-	return r.root.openSubdirectory(forksDirectory).deleteBlobsBefore(ctx, afterEveryName)
+	forks := r.root.openSubdirectory(forksDirectory)
+	if err := forks.openMirror().deleteBlobsBefore(ctx, afterEveryName); err != nil {
+		return err
+	}
+	return forks.deleteBlobsBefore(ctx, afterEveryName)
 }

@@ -17,9 +17,6 @@ type history struct {
 	stateByPath map[string]blobState
 	// damageByInterval holds the result of each check since the last change.
 	damageByInterval map[interval]error
-	// layout1Index is that of the interval of layout 1 that was checked last. Their log is
-	// not merged, and so too long to be listed for each check.
-	layout1Index int
 }
 
 type blobState struct {
@@ -39,7 +36,7 @@ func (h *history) checkIntervals(ctx context.Context, stored inventory) error {
 	}
 	intervals := listIntervals(stored.snapshots)
 	maps.DeleteFunc(h.damageByInterval, func(checked interval, damage error) bool {
-		return !slices.Contains(intervals, checked) || (hasChanged && damage == nil && !checked.hasLayout1())
+		return !slices.Contains(intervals, checked) || (hasChanged && damage == nil)
 	})
 	pending := h.listPendingIntervals(intervals)
 	results := make([]error, len(pending))
@@ -58,20 +55,30 @@ func (h *history) checkIntervals(ctx context.Context, stored inventory) error {
 	return nil
 }
 
-func (h *history) listPendingIntervals(intervals []interval) (pending []interval) {
-	var layout1 []interval
-	for _, next := range intervals {
-		if damage, isChecked := h.damageByInterval[next]; damage == nil && next.hasLayout1() {
-			layout1 = append(layout1, next)
-		} else if damage != nil || !isChecked {
-			pending = append(pending, next)
+func (h *history) listPendingIntervals(intervals []interval) []interval {
+	return slices.DeleteFunc(intervals, func(next interval) bool {
+		damage, isChecked := h.damageByInterval[next]
+		return isChecked && damage == nil
+	})
+}
+
+// listLayout1Log reads each segment whose size has changed, because its name has no size.
+func (h *history) listLayout1Log(ctx context.Context, stored inventory) (listing, error) {
+	if stored.snapshots[0].volume.writer != layout1Writer {
+		return nil, nil
+	}
+	entries, err := h.layout1Log.listEntries(ctx, "")
+	for _, segment := range (volumeName{}).parseSegments(entries) {
+		previous, found := h.stateByPath[h.layout1Log.getPath(segment.entry.Name)]
+		if !found || previous.size == segment.entry.Size {
+			continue
+		}
+		err := h.verifySegment(ctx, segment.segmentName, stored.snapshots[0])
+		if err != nil && !errors.Is(err, ErrDamaged) {
+			return nil, err
 		}
 	}
-	if len(layout1) == 0 {
-		return pending
-	}
-	h.layout1Index = (h.layout1Index + 1) % len(layout1)
-	return append(pending, layout1[h.layout1Index])
+	return entries, err
 }
 
 // updateListing reports whether a blob of the previous listing has changed, other than by this leader's deletion.
@@ -84,12 +91,17 @@ func (h *history) updateListing(ctx context.Context, stored inventory) (hasChang
 	if err != nil {
 		return false, err
 	}
+	layout1Segments, err := h.listLayout1Log(ctx, stored)
+	if err != nil {
+		return false, err
+	}
 	previous := h.stateByPath
 	h.stateByPath = map[string]blobState{}
 	h.addEntries(h.snapshots, stored.fileLists)
 	h.addEntries(h.files, stored.files)
 	h.addEntries(h.volumes, segments)
 	h.addEntries(h.tables, tables)
+	h.addEntries(h.layout1Log, layout1Segments)
 	for _, path := range h.files.takeDeletedPaths() {
 		delete(previous, path)
 		delete(h.stateByPath, path)

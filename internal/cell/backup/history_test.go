@@ -155,3 +155,36 @@ func TestMergedSegmentHidesNoClockJump(t *testing.T) {
 	require.Zero(t, found.measureSilence(wallTime(190*time.Second)))
 	require.Greater(t, found.measureSilence(wallTime(1000*time.Second)), maxClockSkew)
 }
+
+func TestMissingSegmentBeforeARecoveryOrAGapIsDamage(t *testing.T) {
+	for name, test := range map[string]struct {
+		endIncarnation uint64
+		deletedIndex   int
+	}{
+		"inner segment before a recovery": {2, 1},
+		"last segment before a recovery":  {2, 2},
+		"inner segment before a gap":      {1, 1},
+	} {
+		b, volume := newTestBackup(t), newVolume(1, 1, 1)
+		end := snapshotName{position: position{test.endIncarnation, 21}, continuousSince: 21}
+		last := interval{b.addSnapshot(volume, 1), end}
+		segments := b.addSegments(volume, link{}, "ab", "cd", "ef")
+		b.addMark(mark{position: segments[2].position})
+		b.addSegment(volumeName{position{test.endIncarnation, 20}, volume.writer}, link{index: 19}, "tuv")
+		require.NoError(t, b.checkInterval(t.Context(), last, nil), name)
+		require.NoError(t, os.Remove(b.getSegmentPath(segments[test.deletedIndex])))
+		require.ErrorIs(t, b.checkInterval(t.Context(), last, nil), ErrDamaged, name)
+	}
+}
+
+func TestOneCheckCoversEverySegmentOfLayout1(t *testing.T) {
+	b, volume := newTestBackup(t), newVolume(1, 0, 0)
+	segments, checked := b.addSegments(volume, link{}, "ab", "cd", "ef", "gh", "ij", "kl"), newHistory(b.cellBackup)
+	for index := range uint64(6) {
+		b.addSnapshot(volume, 2*index)
+	}
+	require.Empty(t, b.findDamagedSnapshots(checked))
+	require.NoError(t, os.Remove(b.getSegmentPath(segments[0])))
+	require.NoError(t, filedamage.Truncate(b.getSegmentPath(segments[4])))
+	require.Len(t, b.findDamagedSnapshots(checked), 2)
+}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"slices"
 )
 
 // interval is the states from one snapshot to the next.
@@ -20,8 +21,6 @@ func listIntervals(snapshots []snapshotName) (intervals []interval) {
 // isContinuous reports whether every entry of the interval was uploaded.
 func (i interval) isContinuous() bool { return i.start.continuousSince == i.end.continuousSince }
 
-func (i interval) hasLayout1() bool { return i.start.volume.writer == layout1Writer }
-
 // followInterval returns the chain that restores use until the time of the interval's end.
 func (b cellBackup) followInterval(ctx context.Context, i interval) (chain, error) {
 	return b.followLogUntil(ctx, i.start, func(segment segmentName) bool { return segment.isAfter(i.end.position) })
@@ -32,11 +31,49 @@ func (b cellBackup) checkInterval(ctx context.Context, i interval, files listing
 	if err := b.checkSnapshot(ctx, i.start, files); err != nil {
 		return err
 	}
-	found, err := b.followInterval(ctx, i)
-	if err == nil && i.isContinuous() && found.lastIndex < i.end.index {
-		return found.describeBreak()
+	markedEnd, err := b.findMarkedEnd(ctx, i)
+	if err != nil {
+		return err
 	}
-	return err
+	switch found, err := b.followInterval(ctx, i); {
+	case err != nil || !i.end.isAfter(found.getEnd()):
+		return err
+	case i.isContinuous() || found.damage != nil || markedEnd.isAfter(found.getEnd()):
+		return found.describeBreak()
+	default:
+		return found.checkEndsAtGap(ctx)
+	}
+}
+
+// findMarkedEnd returns the high-water mark of an incarnation that ends in i, or else zero.
+func (b cellBackup) findMarkedEnd(ctx context.Context, i interval) (position, error) {
+	if i.start.incarnation == i.end.incarnation {
+		return position{}, nil
+	}
+	marks, err := b.listMarks(ctx)
+	marks = slices.DeleteFunc(marks, func(m mark) bool { return m.incarnation != i.start.incarnation })
+	return mergeMarks(marks).position, err
+}
+
+// checkEndsAtGap fails if the first segment after c has had a predecessor.
+func (c chain) checkEndsAtGap(ctx context.Context) error {
+	volumes, err := c.listVolumes(ctx, c.snapshot.volume)
+	if err != nil {
+		return err
+	}
+	for _, volume := range volumes {
+		if volume.incarnation != c.snapshot.incarnation {
+			continue
+		}
+		later, err := listParsedNames(ctx, c.openVolume(volume), c.getEnd().next().String(), volume.parseSegmentName)
+		switch {
+		case len(later) > 0 && later[0].firstIndex > c.lastIndex+1 && later[0].previousHash != 0:
+			return c.describeBreak()
+		case len(later) > 0 || err != nil:
+			return err
+		}
+	}
+	return nil
 }
 
 // checkFirstSnapshot fails if the oldest snapshot had a predecessor that a restore from windowStart on needs.

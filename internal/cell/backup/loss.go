@@ -61,6 +61,17 @@ func newCellLoss(id routing.CellID, cause error) *Loss {
 	}
 }
 
+// AddSpanLoss records that the cell id has received span after e, and that no other cell has a copy.
+func (e *End) AddSpanLoss(id routing.CellID, span routing.Span) {
+	if e.Loss == nil {
+		e.Loss = &Loss{
+			Name:        formatLossName(id, e.Point.GetLastIndex()),
+			Description: fmt.Sprintf("no cell has a complete copy of span %v, so %v loses its later writes", span, id),
+		}
+	}
+	e.Loss.isLastSegment = false
+}
+
 // CheckGarbage fails if the cell may have delivered a location that the restored state references.
 // state reproduces its cell.OwnershipKeyspaces, and newest are the last known settings of the region.
 func (e End) CheckGarbage(state kv.Batch, newest *cellindexv1.RetentionSettings) error {

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -10,9 +11,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 )
-
-// A leader replaces its high-water mark after uploadsPerMark upload intervals, and at least once per check interval.
-const uploadsPerMark = 10
 
 // mark is the name of an empty blob, the high-water mark of an incarnation. It shows that segments at the
 // end of the log are missing, which would otherwise look like lag.
@@ -74,45 +72,39 @@ type markWriter struct {
 	// last is zero until the incarnation has a mark.
 	last mark
 	// stored lists the marks that the next one replaces.
-	stored    []mark
-	writeTime time.Time
+	stored []mark
 	// sampledVersion is the version of the node's routing map at sampleTime.
 	sampledVersion routing.Version
 	sampleTime     time.Time
 }
 
-// loadMarks makes the next mark due.
 func (s *shipper) loadMarks(ctx context.Context) error {
 	stored, err := s.target.listMarks(ctx)
 	if err != nil {
 		return err
 	}
 	s.marks.stored = slices.DeleteFunc(stored, func(m mark) bool { return m.incarnation != s.leadership.incarnation })
-	s.marks.last, s.marks.writeTime = mergeMarks(append([]mark{s.marks.last}, s.marks.stored...)), time.Time{}
+	s.marks.last = mergeMarks(append([]mark{s.marks.last}, s.marks.stored...))
 	return nil
 }
 
-// writeMarkIfDue records the end of the uploaded log, and only then releases the garbage that it permits.
-func (s *shipper) writeMarkIfDue(ctx context.Context) error {
-	settings, w := s.leader.Retention.Settings(), &s.marks
-	if time.Since(w.writeTime) < min(uploadsPerMark*getUploadInterval(settings), GetCheckInterval(settings)) {
-		return nil
+// writeMark follows the upload of each segment, and only then releases the garbage that it permits.
+func (s *shipper) writeMark(ctx context.Context, uploaded *segment) error {
+	w, state := &s.marks, s.progress.getState()
+	next, endTime := w.last, cmp.Or(uploaded.lastTime, state.lastTime)
+	next.position, next.time = uploaded.name.position, newWallTime(endTime.Wall)
+	if state.snapshot != nil {
+		next.releaseGarbage(endTime, s.leader.Retention.Settings())
 	}
-	shipped, next := s.progress.getState(), w.last
-	next.position, next.time = position{s.leadership.incarnation, shipped.lastIndex}, newWallTime(shipped.lastTime.Wall)
-	next.releaseGarbage(s.progress.getLastRestorable(), settings)
 	if time.Since(w.sampleTime) >= maxShippingDelay {
 		next.mapVersion = getLaterVersion(next.mapVersion, w.sampledVersion)
 		w.sampledVersion, w.sampleTime = s.service.config.GetMapVersion(), time.Now()
 	}
-	if slices.Contains(w.stored, next) {
-		return nil
-	}
 	if err := s.target.marks.writeEmptyBlob(ctx, next.String()); err != nil {
 		return err
 	}
-	replaced := w.stored
-	w.last, w.stored, w.writeTime = next, []mark{next}, time.Now()
+	replaced := slices.DeleteFunc(w.stored, func(m mark) bool { return m == next })
+	w.last, w.stored = next, []mark{next}
 	s.progress.updateState(func(state *progressState) { state.releasedCellTime = next.releasedCellTime })
 	for _, earlier := range replaced {
 		// A store that refuses deletions must not stop the log. The expiry reports it.

@@ -69,6 +69,6 @@ func TestForkStopsTheExpiryAndTheReadsOfOtherCells(t *testing.T) {
 	require.NoError(t, b.checkNotForked(t.Context()))
 	require.NoError(t, b.forks.writeEmptyBlob(t.Context(), b.cell.String()))
 	require.ErrorIs(t, b.checkNotForked(t.Context()), ErrNotRestorable)
-	require.NoError(t, b.deleteExpired(t.Context(), newWindow(1), position{1, 1}))
+	require.NoError(t, b.deleteExpired(t.Context(), newWindow(1), position{1, 1}, snapshotAge{}))
 	require.Len(t, b.listNames(b.snapshots), 9)
 }

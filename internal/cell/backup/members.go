@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"sync"
 	"time"
 
@@ -75,14 +76,18 @@ func (s *Service) DescribeMember(_ context.Context, request *peerpb.CellLog) (*p
 		return nil, err
 	}
 	defer source.calls.Done()
-	log, _ := source.replica.Files()
+	return s.describeReplica(source.replica)
+}
+
+func (s *Service) describeReplica(running *replica.Replica) (*peerpb.MemberDescription, error) {
+	log, _ := running.Files()
 	if log.LastIndex() == 0 {
 		return nil, status.Error(codes.NotFound, "the replica has not received its snapshot")
 	}
 	return &peerpb.MemberDescription{
 		FirstIndex:        log.FirstIndex(),
-		ReplicaId:         source.replica.TermState().ReplicaID,
-		DirectoryId:       s.findDirectoryID(source.replica),
+		ReplicaId:         running.TermState().ReplicaID,
+		DirectoryId:       s.findDirectoryID(running),
 		UptimeNanoseconds: int64(time.Since(s.startTime)),
 	}, nil
 }
@@ -121,16 +126,23 @@ func (s *Service) identifyLog(t *term) *peerpb.CellLog {
 	return &peerpb.CellLog{RegionId: s.config.GetRegionID(), CellId: uint32(t.cell), Incarnation: incarnation}
 }
 
-// describeMembers returns the members that answer, by address.
+// describeMembers returns the members that answer, by address. It always has the leader, although in
+// a copy of the cell the leader's recorded address can be that of the original.
 func (s *Service) describeMembers(ctx context.Context, t *term) map[string]*peerpb.MemberDescription {
-	var nodes []routing.Node
-	for _, listed := range t.leader.Replica().Descriptor().Members {
-		nodes = append(nodes, routing.Node{Name: listed.Address, Address: listed.Address})
+	var others []routing.Node
+	running, members := t.leader.Replica(), map[string]*peerpb.MemberDescription{}
+	for _, listed := range running.Descriptor().Members {
+		if listed.ReplicaId != running.TermState().ReplicaID {
+			others = append(others, routing.Node{Name: listed.Address, Address: listed.Address})
+		} else if described, err := s.describeReplica(running); err == nil {
+			members[listed.Address] = described
+		}
 	}
-	return peer.CallAll(ctx, s.config.Pool, nodes, describeTimeout,
+	maps.Copy(members, peer.CallAll(ctx, s.config.Pool, others, describeTimeout,
 		func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.MemberDescription, error) {
 			return peerpb.NewCellBackupServiceClient(connection).DescribeMember(ctx, s.identifyLog(t))
-		})
+		}))
+	return members
 }
 
 // copyFromMember is like segment.copyEntries for any other member. It returns errGap

@@ -59,12 +59,6 @@ func (p *progress) getState() progressState {
 	return p.state
 }
 
-func (p *progress) getLastRestorable() cell.EntryTime {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return p.lastRestorable
-}
-
 func (p *progress) updateState(change func(*progressState)) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()

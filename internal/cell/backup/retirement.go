@@ -79,12 +79,16 @@ func (r *Region) writeRevision(ctx context.Context, kind string, settings *celli
 		settings.Revision = newest + 1
 	}
 	name := revisionName(settings.Revision).String()
-	return r.root.openSubdirectory(kind).writeMessage(ctx, name, RedactSettings(settings))
+	records := r.root.openSubdirectory(kind)
+	if err := records.writeMessage(ctx, name, RedactSettings(settings)); err != nil {
+		return err
+	}
+	return records.openMirror().writeEmptyBlob(ctx, name)
 }
 
 // findNewestRevision returns 0 if the directory kind is empty.
 func (r *Region) findNewestRevision(ctx context.Context, kind string) (revisionName, error) {
-	names, err := listParsedNames(ctx, r.root.openSubdirectory(kind), "", parseRevisionName)
+	names, err := listMirroredNames(ctx, r.root.openSubdirectory(kind), parseRevisionName)
 	if len(names) == 0 {
 		return 0, err
 	}

@@ -63,6 +63,9 @@ type shipper struct {
 	leadership position
 	target     cellBackup
 	progress   *progress
+	// These belong to the expiry, whose calls never overlap.
+	stalledSnapshot    snapshotAge
+	isExpiryIncomplete bool
 
 	// Only the goroutine of run accesses the fields below.
 
@@ -182,6 +185,14 @@ func (s *shipper) resumeLog(ctx context.Context, writer writerID) error {
 	if err != nil {
 		return err
 	}
+	if err := s.extendChain(ctx, writer, newest); err != nil {
+		s.expireStalledBackup(ctx)
+		return err
+	}
+	return nil
+}
+
+func (s *shipper) extendChain(ctx context.Context, writer writerID, newest chain) (err error) {
 	if err := s.loadMarks(ctx); err != nil {
 		return err
 	}
@@ -243,7 +254,7 @@ func (s *shipper) startVolume(writer writerID, previous link) {
 	})
 }
 
-// shipLog writes the entries that the replica has applied and synced, and then any mark that is due.
+// shipLog writes the entries that the replica has applied and synced.
 func (s *shipper) shipLog(ctx context.Context) error {
 	appliedIndex, appliedTerm := s.store.Applied()
 	if appliedTerm > s.start.Term {
@@ -257,7 +268,11 @@ func (s *shipper) shipLog(ctx context.Context) error {
 		}
 		if next.isEmpty() {
 			s.lastSuccessTime = time.Now()
-			return s.writeMarkIfDue(ctx)
+			return nil
+		}
+		// Nothing relies on a segment before a mark would show its loss.
+		if err := s.writeMark(ctx, next); err != nil {
+			return err
 		}
 		s.retainLog(next.name.index + 1)
 		s.progress.updateState(func(state *progressState) {

@@ -41,6 +41,8 @@ func (s *shipper) runSnapshots(ctx context.Context) {
 			if err = s.expireBackup(ctx); err == nil {
 				lastExpired = newest
 			}
+		} else if err != nil {
+			s.expireStalledBackup(ctx)
 		}
 		if ctx.Err() != nil {
 			return
@@ -53,13 +55,34 @@ func (s *shipper) runSnapshots(ctx context.Context) {
 	}
 }
 
+// expireStalledBackup follows a failed upload, so that a shorter window makes room in a full store. It does
+// nothing unless a snapshot expires, because the next upload reuses the files of the failed one.
+func (s *shipper) expireStalledBackup(ctx context.Context) {
+	snapshots, err := s.target.listSnapshots(ctx)
+	if err != nil || len(snapshots) == 0 {
+		return
+	}
+	// A deposed leader can have missed a longer window.
+	if _, err := s.leader.Confirm(ctx); err != nil {
+		return
+	}
+	if newest := snapshots[len(snapshots)-1]; newest != s.stalledSnapshot.name {
+		s.stalledSnapshot = snapshotAge{newest, time.Now()}
+	}
+	kept, err := s.target.omitExpired(ctx, snapshots, s.leader.Retention.Settings(), s.stalledSnapshot)
+	if err == nil && (s.isExpiryIncomplete || len(kept) < len(snapshots)) {
+		s.isExpiryIncomplete = s.expireBackup(ctx) != nil
+	}
+}
+
+// expireBackup must not overlap the upload of a snapshot.
 func (s *shipper) expireBackup(ctx context.Context) error {
 	if s.restoreSlot.TryAcquire(1) {
 		// After a failure, a hold stays until the next expiry.
 		_ = s.releaseHolds(ctx, s.target)
 		s.restoreSlot.Release(1)
 	}
-	return s.target.deleteExpired(ctx, s.leader.Retention.Settings(), s.leadership)
+	return s.target.deleteExpired(ctx, s.leader.Retention.Settings(), s.leadership, s.stalledSnapshot)
 }
 
 func (s progressState) hasClockGoneBack(now wallTime) bool {

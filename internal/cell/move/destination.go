@@ -72,6 +72,16 @@ const (
 	maxBackupWaitCount = 10
 )
 
+// waitForOwnershipBackup precedes each response that lets another cell delete its copy of a span.
+func (t *term) waitForOwnershipBackup(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, backupWaitTimeout)
+	defer cancel()
+	if err := t.leader.Retention.WaitForOwnershipBackup(ctx); err != nil {
+		return status.Error(backupPendingCode, err.Error())
+	}
+	return nil
+}
+
 // ActivateMove implements peerpb.TransferServiceServer.
 func (s *Service) ActivateMove(
 	ctx context.Context,
@@ -82,12 +92,7 @@ func (s *Service) ActivateMove(
 			return nil, err
 		}
 		// The response lets the source delete its copy.
-		ctx, cancel := context.WithTimeout(ctx, backupWaitTimeout)
-		defer cancel()
-		if err := t.leader.Retention.WaitForOwnershipBackup(ctx); err != nil {
-			return nil, status.Error(backupPendingCode, err.Error())
-		}
-		return &peerpb.ActivateMoveResponse{}, nil
+		return &peerpb.ActivateMoveResponse{}, t.waitForOwnershipBackup(ctx)
 	}
 	return handleRequest(ctx, s, request.Move.GetDestination(), request.Move, handler)
 }

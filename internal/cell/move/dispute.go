@@ -51,7 +51,7 @@ func (t *term) resolveDisputes(peer routing.CellID) {
 
 // advanceDispute revokes an open move of the peer or, if there is none, commits the owner.
 func (t *term) advanceDispute(dispute ownership.Dispute) error {
-	peerState, err := t.fetchOwnership(dispute.Peer)
+	peerState, err := t.fetchOwnership(&peerpb.GetOwnershipRequest{Cell: uint32(dispute.Peer)})
 	if err != nil {
 		return err
 	}
@@ -80,7 +80,7 @@ func (t *term) advanceDispute(dispute ownership.Dispute) error {
 func (t *term) commitResolution(state *ownership.State, dispute ownership.Dispute, peerState *ownership.State) error {
 	_, relinquished, err := state.Resolve(dispute, peerState)
 	if err == nil && len(relinquished) > 0 {
-		err = t.leader.Transitions.ArchiveStore(t.ctx)
+		err = t.prepareDeletion(dispute.Peer)
 	}
 	if err != nil {
 		return err
@@ -92,11 +92,19 @@ func (t *term) commitResolution(state *ownership.State, dispute ownership.Disput
 	return nil
 }
 
-func (t *term) fetchOwnership(id routing.CellID) (*ownership.State, error) {
-	sendRequest := func(ctx context.Context, peer peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
-		return peer.GetOwnership(ctx, &peerpb.GetOwnershipRequest{Cell: uint32(id)})
+// prepareDeletion fails while the cell's own backup can have the only copy of a span of peer.
+func (t *term) prepareDeletion(peer routing.CellID) error {
+	if _, err := t.fetchOwnership(&peerpb.GetOwnershipRequest{Cell: uint32(peer), RequiresBackup: true}); err != nil {
+		return err
 	}
-	message, err := callLeader(t.ctx, t.config, id, sendRequest)
+	return t.leader.Transitions.ArchiveStore(t.ctx)
+}
+
+func (t *term) fetchOwnership(request *peerpb.GetOwnershipRequest) (*ownership.State, error) {
+	sendRequest := func(ctx context.Context, peer peerpb.TransferServiceClient) (*peerpb.Ownership, error) {
+		return peer.GetOwnership(ctx, request)
+	}
+	message, err := callLeader(t.ctx, t.config, routing.CellID(request.Cell), sendRequest)
 	if err != nil {
 		return nil, err
 	}
@@ -110,6 +118,9 @@ func (s *Service) GetOwnership(ctx context.Context, request *peerpb.GetOwnership
 			t.barrier.beginRecovery()
 		}
 		state, err := t.leader.Confirm(ctx)
+		if err == nil && request.RequiresBackup {
+			err = t.waitForOwnershipBackup(ctx)
+		}
 		if err != nil {
 			return nil, err
 		}

@@ -7,9 +7,19 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
+// MissingCopyError is the refusal of RecoverAll.
+type MissingCopyError struct {
+	// Spans have no complete copy. Each names its latest known owner.
+	Spans []routing.Route
+}
+
+func (e *MissingCopyError) Error() string {
+	return fmt.Sprintf("no cell has a complete copy of span %v", e.Spans[0].Span)
+}
+
 // RecoverAll is Recover for each cell of a region in turn, while none serves. The states can
 // be of different times. It refuses states of which none has a complete copy of some key, unless
-// its latest known owner is one of lostCells. Those have the state of a new cell.
+// its latest known owner is one of lostCells. It then owns the key without data.
 func RecoverAll(states []ReplicaState, routes []routing.Route, lostCells ...routing.CellID) ([]Recovery, error) {
 	unsettled, err := listUnsettledSpans(states, routes, lostCells)
 	if err != nil {
@@ -25,6 +35,12 @@ func RecoverAll(states []ReplicaState, routes []routing.Route, lostCells ...rout
 	}
 	for _, route := range routes {
 		markIfUnsettled(route.Cell, route.Span)
+	}
+	// A dispute ends only once its peer has a record, which an earlier state of the peer can lack.
+	for _, state := range states {
+		for _, dispute := range state.Disputes {
+			isInDoubt[dispute.Peer] = true
+		}
 	}
 	states = slices.Clone(states)
 	recoveries := make([]Recovery, len(states))
@@ -77,13 +93,17 @@ func listUnsettledSpans(
 			})
 		}
 	}
+	var missing MissingCopyError
 	for _, row := range table.listRows() {
 		if !row.value.hasCopy && !slices.Contains(lostCells, row.value.latest.Cell) {
-			return nil, fmt.Errorf("no cell has a complete copy of span %v", row.span)
+			missing.Spans = append(missing.Spans, routing.Route{Span: row.span, Cell: row.value.latest.Cell})
 		}
 		if row.value.hasConflict || !row.value.isOwned {
 			spans = append(spans, row.span)
 		}
+	}
+	if len(missing.Spans) > 0 {
+		return nil, &missing
 	}
 	return spans, nil
 }

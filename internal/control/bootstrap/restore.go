@@ -25,6 +25,8 @@ type restoredCell struct {
 	backup.End
 	// state reproduces cell.OwnershipKeyspaces as of Point.
 	state kv.Batch
+	// lacksSpan means that Loss covers a span of which no cell has a copy.
+	lacksSpan bool
 }
 
 func (c restoredCell) isLost() bool { return c.Point == nil && c.Loss != nil }
@@ -146,14 +148,11 @@ func newRestoredMap(
 	return routing.NewMap(config)
 }
 
-// newRestoredEffects ends the moves of cells, and gives them settings.
-func newRestoredEffects(
-	source *routing.Map, cells []restoredCell, settings *cellindexv1.RetentionSettings,
-) (map[routing.CellID]kv.Batch, error) {
+func recoverOwnership(source *routing.Map, cells []restoredCell) ([]ownership.Recovery, error) {
 	var states []ownership.ReplicaState
 	var lostCells []routing.CellID
 	for _, restored := range cells {
-		if restored.isLost() {
+		if restored.isLost() || restored.lacksSpan {
 			lostCells = append(lostCells, restored.ID)
 		}
 		incarnation := ownership.Incarnation(restored.Point.GetIncarnation())
@@ -163,7 +162,14 @@ func newRestoredEffects(
 		}
 		states = append(states, state)
 	}
-	recoveries, err := ownership.RecoverAll(states, slices.Collect(source.Routes()), lostCells...)
+	return ownership.RecoverAll(states, slices.Collect(source.Routes()), lostCells...)
+}
+
+// newRestoredEffects ends the moves of cells, and gives them settings.
+func newRestoredEffects(
+	source *routing.Map, cells []restoredCell, settings *cellindexv1.RetentionSettings,
+) (map[routing.CellID]kv.Batch, error) {
+	recoveries, err := recoverOwnership(source, cells)
 	if err != nil {
 		return nil, fmt.Errorf("the backup is incomplete: %w", err)
 	}

@@ -31,7 +31,7 @@ func stageRegion(
 	sourceMap *routing.Map,
 	cells []restoredCell,
 ) (*routing.Map, error) {
-	for {
+	for stagingCount := 0; stagingCount < maxStagingCount; {
 		routingMap, err := newRestoredMap(request, listReports(nodes), sourceMap, cells)
 		if err != nil {
 			return nil, err
@@ -41,6 +41,13 @@ func stageRegion(
 		}
 		stage := func(ctx context.Context, _ int, node initialNode) error { return stageStores(ctx, node, cells) }
 		err = concurrent.ForEach(ctx, maxConcurrentNodes, nodes, stage)
+		if err == nil {
+			if needsStaging, err := coverMissingSpans(ctx, stored, sourceMap, cells); !needsStaging {
+				return routingMap, err
+			}
+			stagingCount++
+			continue
+		}
 		failure, hasFailed := errors.AsType[stagingError](err)
 		if !hasFailed {
 			return routingMap, err
@@ -54,6 +61,7 @@ func stageRegion(
 			return nil, err
 		}
 	}
+	return nil, errors.New("the source region moves spans faster than they are restored; pause its moves and repeat")
 }
 
 // stageStores sets the state of the cells of which node is the first.

@@ -1,0 +1,37 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"strings"
+)
+
+// The absence of a retirement or a fork permits a restore, and nothing else shows that one is lost.
+// Each therefore has an empty blob with the same path below mirrorDirectory, and either of the two counts.
+const mirrorDirectory = "mirror"
+
+func (d directory) openMirror() directory {
+	d.path = path.Join(mirrorDirectory, d.path)
+	return d
+}
+
+type mirroredName interface {
+	comparable
+	fmt.Stringer
+}
+
+// listMirroredNames returns the sorted names that d or its mirror has.
+func listMirroredNames[Name mirroredName](
+	ctx context.Context, d directory, parse func(string) (Name, error),
+) ([]Name, error) {
+	names, err := listParsedNames(ctx, d, "", parse)
+	if err != nil {
+		return nil, err
+	}
+	mirrored, err := listParsedNames(ctx, d.openMirror(), "", parse)
+	names = append(names, mirrored...)
+	slices.SortFunc(names, func(a, b Name) int { return strings.Compare(a.String(), b.String()) })
+	return slices.Compact(names), err
+}
