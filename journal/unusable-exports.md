@@ -12,3 +12,10 @@ Independent testers of imports and of bulk tools found four cases.
 Refusing the completion would have left the objects that are already stored without an importable export.
 
 **Cost.** An export through a link needs write access to the target's directory. The import's line buffer grows by 16 MiB.
+
+## Large write IDs
+
+An independent tester of clients imported the largest accepted `writeId`, 2^53. Later writes continue from it, so the
+next export was refused. The limit is now 2^62, far above the IDs that follow any earlier import
+(`TestWritesAfterALargeImportedWriteIDCanBeImported`). An import near the new limit has the same effect, as it would
+for any limit while imports keep write IDs. Such an export imports once `writeId` is removed from its lines.

@@ -114,7 +114,8 @@ func (r *Retention) getOrphanDelay(cellTime time.Duration) time.Duration {
 
 // getGarbageDelay returns the age from which a garbage record is delivered at cellTime.
 func (r *Retention) getGarbageDelay(cellTime time.Duration) time.Duration {
-	return r.getOrphanDelay(cellTime) + time.Duration(r.settings.Load().GarbageGracePeriod)
+	// The limit keeps the sum from overflowing.
+	return r.getOrphanDelay(cellTime) + min(time.Duration(r.settings.Load().GarbageGracePeriod), indefiniteGarbageDelay)
 }
 
 func (r *Retention) addToReport(report *peerpb.CellReport, now time.Time) {

@@ -50,9 +50,48 @@ func (d *decoder) readDeliveredRange() deliveredRange {
 	return deliveredRange{d.readSequence(), recordPosition{d.readSequence(), d.readByte(), int32(d.readInteger())}}
 }
 
-// deliveredRecords holds all records in a deliveredRange, by the result of hashDelivery.
-// It is nil if they exceed a limit.
-type deliveredRecords map[uint64]recordPosition
+// deliveredRecords holds all records in a deliveredRange. A nil pointer means that they exceed a limit.
+type deliveredRecords struct {
+	// positions is indexed by the result of hashDelivery.
+	positions map[uint64]recordPosition
+	// locationCounts counts the entries of positions by hashDelivery with an empty key.
+	locationCounts map[uint64]int32
+}
+
+func (r *deliveredRecords) countRecords() int {
+	if r == nil {
+		return 0
+	}
+	return len(r.positions)
+}
+
+func (r *deliveredRecords) hasLocation(location []byte) bool {
+	return r.locationCounts[hashDelivery("", location)] > 0
+}
+
+// addRecord reports whether r had no record of key and location.
+func (r *deliveredRecords) addRecord(key string, location []byte, record recordPosition) bool {
+	hash := hashDelivery(key, location)
+	_, isKnown := r.positions[hash]
+	r.positions[hash] = record
+	if !isKnown {
+		r.locationCounts[hashDelivery("", location)]++
+	}
+	return !isKnown
+}
+
+// removeRecord reports whether r had record.
+func (r *deliveredRecords) removeRecord(key string, location []byte, record recordPosition) bool {
+	hash, locationHash := hashDelivery(key, location), hashDelivery("", location)
+	if r == nil || r.positions[hash] != record {
+		return false
+	}
+	delete(r.positions, hash)
+	if r.locationCounts[locationHash]--; r.locationCounts[locationHash] == 0 {
+		delete(r.locationCounts, locationHash)
+	}
+	return true
+}
 
 func hashDelivery(key string, location []byte) uint64 {
 	hashes := [...]uint64{maphash.String(fingerprintSeed, key), maphash.Bytes(fingerprintSeed, location)}
@@ -61,14 +100,14 @@ func hashDelivery(key string, location []byte) uint64 {
 
 // deliveryCache spares a write the search for its location in the deliveredRange.
 type deliveryCache struct {
-	buckets     map[routing.Key]deliveredRecords
+	buckets     map[routing.Key]*deliveredRecords
 	recordCount int
 }
 
 func (c *deliveryCache) isFull() bool { return len(c.buckets)+c.recordCount >= maxCachedDeliveryCount }
 
 // getRecords reads the store only for records that another leader delivered.
-func (c *deliveryCache) getRecords(bucket *bucketReader) (deliveredRecords, error) {
+func (c *deliveryCache) getRecords(bucket *bucketReader) (*deliveredRecords, error) {
 	records, isCached := c.buckets[bucket.routingKey]
 	if isCached || c.isFull() {
 		return records, nil
@@ -78,67 +117,61 @@ func (c *deliveryCache) getRecords(bucket *bucketReader) (deliveredRecords, erro
 		return nil, err
 	}
 	if c.buckets == nil {
-		c.buckets = map[routing.Key]deliveredRecords{}
+		c.buckets = map[routing.Key]*deliveredRecords{}
 	}
 	c.buckets[bucket.routingKey] = records
-	c.recordCount += len(records)
+	c.recordCount += records.countRecords()
 	return records, nil
 }
 
 func (c *deliveryCache) removeBucket(routingKey routing.Key) {
-	c.recordCount -= len(c.buckets[routingKey])
+	c.recordCount -= c.buckets[routingKey].countRecords()
 	delete(c.buckets, routingKey)
 }
 
-func (b *bucketReader) loadDeliveredRecords() (deliveredRecords, error) {
-	records := deliveredRecords{}
+func (b *bucketReader) loadDeliveredRecords() (*deliveredRecords, error) {
+	records := &deliveredRecords{map[uint64]recordPosition{}, map[uint64]int32{}}
 	if b.delivered.isEmpty() {
 		return records, nil
 	}
 	addRecord := func(key, location []byte, record recordPosition) {
 		if b.delivered.contains(record) {
-			records[hashDelivery(string(key), location)] = record
+			records.addRecord(string(key), location, record)
 		}
 	}
 	err := kv.LimitScans(b.reader, 2*maxLoadedDeliveryCount, func() error {
 		return b.scanGarbage(b.delivered.firstChunk, b.delivered.last.chunk+1, addRecord, func(sequence) error {
-			if len(records) > maxLoadedDeliveryCount {
+			if records.countRecords() > maxLoadedDeliveryCount {
 				return kv.ErrScanLimit
 			}
 			return nil
 		})
 	})
 	if errors.Is(err, kv.ErrScanLimit) {
-		return deliveredRecords(nil), nil
+		return nil, nil
 	}
 	return records, err
 }
 
 func (c *deliveryCache) addRecord(bucket *bucketWriter, delivered *dueRecord) error {
 	records, err := c.getRecords(&bucket.bucketReader)
-	position, hash := delivered.id.position(), hashDelivery(delivered.key, delivered.message.Location)
+	position := delivered.id.position()
 	if !bucket.delivered.contains(position) {
 		bucket.delivered.extendTo(position)
 		bucket.modified = true
 	}
-	switch _, isCached := records[hash]; {
-	case records == nil:
-	case isCached:
-		records[hash] = position
-	case c.isFull():
-		c.removeBucket(bucket.routingKey)
-		c.buckets[bucket.routingKey] = nil
-	default:
-		records[hash] = position
+	if wasFull := c.isFull(); records != nil && records.addRecord(delivered.key, delivered.message.Location, position) {
 		c.recordCount++
+		if wasFull {
+			c.removeBucket(bucket.routingKey)
+			c.buckets[bucket.routingKey] = nil
+		}
 	}
 	return err
 }
 
 func (c *deliveryCache) removeRecord(id recordID, key, location []byte) {
-	records, hash := c.buckets[id.routingKey], hashDelivery(string(key), location)
-	if records[hash] == id.position() {
-		delete(records, hash)
+	if c.buckets[id.routingKey].removeRecord(string(key), location, id.position()) {
 		c.recordCount--
 	}
 }
@@ -153,7 +186,7 @@ func (c *deliveryCache) clearAcknowledgedRange(bucket *bucketWriter) error {
 	}
 	if bucket.usage.garbage.count > 0 {
 		records, err := c.getRecords(&bucket.bucketReader)
-		if records == nil || len(records) > 0 {
+		if records == nil || records.countRecords() > 0 {
 			return err
 		}
 	}
@@ -163,20 +196,20 @@ func (c *deliveryCache) clearAcknowledgedRange(bucket *bucketWriter) error {
 }
 
 // checkOffer rejects a location whose newest garbage record is in the deliveredRange of bucket.
+// It finds the records of other keys only in the cache.
 func (c *deliveryCache) checkOffer(bucket *bucketReader, offered offer) error {
 	if bucket.delivered.isEmpty() || len(offered.location) == 0 {
 		return nil
 	}
 	records, err := c.getRecords(bucket)
-	_, hasRecord := records[hashDelivery(offered.key, offered.location)]
-	keylessRecord, hasKeylessRecord := records[hashDelivery("", offered.location)]
-	if err != nil || (records != nil && !hasRecord && !hasKeylessRecord) {
+	if err != nil || (records != nil && !records.hasLocation(offered.location)) {
 		return err
 	}
 	states := locationStates{}
 	state := states.trackLocation(offered.location)
-	state.addRelease(keylessRecord)
-	if records == nil {
+	if records != nil {
+		state.addRelease(bucket.delivered.last) // Any position in the range has the same effect.
+	} else {
 		err := bucket.findReleasesWithoutKey(bucket.delivered.firstChunk, bucket.delivered.last.chunk+1, states)
 		if err != nil {
 			return err
@@ -190,8 +223,8 @@ func (c *deliveryCache) checkOffer(bucket *bucketReader, offered offer) error {
 		return err
 	}
 	return cellindexv1.Errorf(cellindexv1.Error_LOCATION_COLLECTED,
-		"location %s of key %s has been delivered as garbage; write the bytes to a new location",
-		quoteValue(string(offered.location)), quoteValue(offered.key))
+		"location %s has been delivered as garbage; write the bytes to a new location",
+		quoteValue(string(offered.location)))
 }
 
 // DeliverGarbage is the mutation that must commit before the reply to the FetchGarbage

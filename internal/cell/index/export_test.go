@@ -44,3 +44,11 @@ func TestExportFailsForAVersionThatLacksAPart(t *testing.T) {
 	require.NoError(t, err)
 	require.ErrorContains(t, export.ScanVersions(func(*pb.ObjectVersion) error { return nil }), "1 parts, expected 2")
 }
+
+func TestWritesAfterALargeImportedWriteIDCanBeImported(t *testing.T) {
+	f := newEmptyFixture(t)
+	imported := &pb.ObjectVersion{Key: "a", WriteId: 1 << 53, BucketVersionCount: new(int64(1))}
+	require.NoError(t, f.importSegment(newLastSegment(0, imported)))
+	f.putObject("b", "B")
+	require.NoError(t, newEmptyFixture(t).importSegment(newLastSegment(0, f.exportVersions()...)))
+}

@@ -50,7 +50,7 @@ func computeLocationFingerprint(location []byte) locationFingerprint {
 type claimant struct {
 	lineNumber int64
 	keyHash    uint32
-	// needsRecord means that the version is older than delivered garbage. It was therefore
+	// needsRecord means that the version may be older than delivered garbage. It may therefore have been
 	// deleted from this bucket, and only a pending garbage record shows that its bytes exist.
 	needsRecord bool
 }
@@ -96,7 +96,9 @@ type claimSet struct {
 }
 
 func (s *claimSet) addVersion(imported *cellindexv1.ObjectVersion, lineNumber int64) error {
-	needsRecord := imported.WriteId != 0 && sequence(imported.WriteId) <= s.garbage.bucket.delivered.last.chunk
+	// A version with neither a write ID nor a time can be of any age.
+	writeID := (&version{sequence: sequence(imported.WriteId), lastModifiedMs: imported.LastModifiedMs}).writeID()
+	needsRecord := writeID <= s.garbage.bucket.delivered.last.chunk
 	if s.options.GetAllowSharedLocations() && !needsRecord && s.garbage.bucket.usage.garbage.count == 0 {
 		return nil // No check would read its claims.
 	}

@@ -15,8 +15,8 @@ const (
 	maxLastModifiedMs = 4_102_444_800_000
 )
 
-// maxWriteID allows for the writes that have followed a version with maxKeptSequence.
-const maxWriteID = 2 * int64(maxKeptSequence)
+// maxWriteID leaves half of the positive range of int64 to later writes.
+const maxWriteID = 1 << 62
 
 // maxLineNumber is the largest integer of a JSON number.
 const maxLineNumber = 1 << 53

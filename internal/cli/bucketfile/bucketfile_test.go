@@ -9,6 +9,7 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func readText(t *testing.T, text string) (*SortedFile, error) {
@@ -160,4 +161,10 @@ func TestLongestExportedLineCanBeRead(t *testing.T) {
 		})
 	}
 	require.Equal(t, []string{"a"}, listVersions(t, writeText(t, version)))
+}
+
+func TestKnownIssueTruncatedFileWithoutACountIsAccepted(t *testing.T) {
+	firstLine, _, _ := strings.Cut(`{"key":"a"}`+"\n"+`{"key":"b"}`, "\n")
+	_, err := readText(t, firstLine+"\n")
+	knownissue.ExpectFailure(t, "unverifiable-import", err == nil)
 }
