@@ -37,11 +37,13 @@ replicas have caught up. The command fails (exit code 1) if a node is down or
 unable to serve for 20s, so that a rollout stops. Such a node is treated as
 failed, and repaired.
 
-Without --id, a reservation that was begun with --id is refused (exit code 3).`,
+Without --id, the command is refused (exit code 3) if the reservation may be
+another operator's: it was begun with --id, or another "maintenance begin" without
+--id has ended or was refused for the node in the last 12 hours.`,
 		Example: "  cellindex maintenance end --rack rack-7 --id OPS-1234",
 	}
 	options.addFlags(command.Flags())
-	command.Flags().StringVar(&request.OperationId, "id", "", "`ID` of the reservation, if it was begun with one")
+	command.Flags().StringVar(&request.OperationId, "id", "", "`ID` of the reservation")
 	return selectNodes(env, command, func(ctx context.Context, selector *cellindexv1.NodeSelector) error {
 		request.Selector = selector
 		released, err := releaseNodes(ctx, env, request)

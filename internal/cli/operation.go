@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -92,12 +93,13 @@ func (o *operationOptions) runOperation(
 			return explainRefusal(env, status.FormatEnum(request.Kind), err)
 		}
 		if !o.dryRun && operation.Kind != cellindexv1.Operation_MAINTENANCE {
+			acceptedNodes := operation.Nodes
 			err := o.waitUntil(ctx, env, func(ctx context.Context) (progress string, isDone bool, err error) {
 				if operation, err = fetchOperation(ctx, control, request.Id); err != nil {
 					return "", false, err
 				}
 				isDone = operation.State == cellindexv1.Operation_SUCCEEDED
-				return status.DescribeOperation(operation).Detail, isDone, nil
+				return status.DescribeOperation(operation).Detail, isDone, checkNodesRetained(operation, acceptedNodes)
 			})
 			if err != nil {
 				return err
@@ -105,6 +107,18 @@ func (o *operationOptions) runOperation(
 		}
 		return printResult(env, operation, func(output io.Writer) error { return printOperation(output, operation) })
 	})
+}
+
+// checkNodesRetained returns an error if operation was canceled for some of acceptedNodes.
+func checkNodesRetained(operation *cellindexv1.Operation, acceptedNodes []string) error {
+	released := slices.DeleteFunc(slices.Clone(acceptedNodes), func(node string) bool {
+		return slices.Contains(operation.Nodes, node)
+	})
+	if len(released) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%s was canceled for %s, which must not be stopped; it still covers %s",
+		operation.Id, strings.Join(released, ", "), strings.Join(operation.Nodes, ", "))
 }
 
 func fetchOperation(ctx context.Context, control *controlConnection, id string) (*cellindexv1.Operation, error) {

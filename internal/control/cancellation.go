@@ -12,7 +12,6 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/control/status"
 )
 
 // CancelOperation implements cellindexv1.AdminServiceServer.
@@ -60,7 +59,7 @@ func (c *Controller) ReleaseNodes(
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.NodeSelector, error) {
 		nodes, err := selectNodes(l.routingMap, request.Selector)
 		if err == nil {
-			err = checkRelease(l.state.Operations, request, nodes)
+			err = checkRelease(l.state, request, nodes)
 		}
 		if err == nil && !request.DryRun {
 			err = l.guard.commitRelease(ctx, func(state *peerpb.ControlState) { releaseNodes(state, kind, nodes) })
@@ -70,9 +69,9 @@ func (c *Controller) ReleaseNodes(
 }
 
 // checkRelease refuses to end a permission to stop nodes that may be another operator's.
-func checkRelease(operations []*cellindexv1.Operation, request *cellindexv1.ReleaseNodesRequest, nodes []string) error {
+func checkRelease(state *peerpb.ControlState, request *cellindexv1.ReleaseNodesRequest, nodes []string) error {
 	holderByNode := map[string]string{}
-	for _, operation := range operations {
+	for _, operation := range state.Operations {
 		if !isRunning(operation) || operation.Kind != request.Kind {
 			continue
 		}
@@ -80,7 +79,7 @@ func checkRelease(operations []*cellindexv1.Operation, request *cellindexv1.Rele
 			if id := request.OperationId; id != "" && id != operation.Id {
 				return newRefusal(fmt.Sprintf("%s is reserved by %s, not by %s", node, operation.Id, id), nil)
 			}
-			if request.OperationId == "" && isNamedReservation(operation) {
+			if request.OperationId == "" && requiresReleaseID(state, operation, node) {
 				return newRefusal(fmt.Sprintf("%s is reserved by %s; if that is yours, pass its ID with --id",
 					node, operation.Id), nil)
 			}
@@ -92,10 +91,6 @@ func checkRelease(operations []*cellindexv1.Operation, request *cellindexv1.Rele
 		}
 	}
 	return nil
-}
-
-func isNamedReservation(operation *cellindexv1.Operation) bool {
-	return operation.Kind == cellindexv1.Operation_MAINTENANCE && !status.IsUnnamedReservation(operation.Id)
 }
 
 // releaseNodes takes the sorted nodes out of the running operations of kind.
@@ -111,17 +106,26 @@ func releaseNodes(state *peerpb.ControlState, kind cellindexv1.Operation_Kind, n
 			operation.State = cellindexv1.Operation_SUCCEEDED
 		}
 	}
+	if kind == cellindexv1.Operation_DRAIN {
+		state.DrainedNodes = subtract(state.DrainedNodes, nodes)
+	}
 	if movesReplicas(kind) {
 		readmitNodes(state, nodes)
 	}
 }
 
-// readmitNodes lets the sorted nodes receive replicas, unless a running operation empties them.
+// readmitNodes lets the sorted nodes receive replicas, unless they are drained or a running operation empties them.
 func readmitNodes(state *peerpb.ControlState, nodes []string) {
+	readmitted := subtract(nodes, union(state.DrainedNodes, listEvacuatingNodes(state)))
+	state.ExcludedNodes = subtract(state.ExcludedNodes, readmitted)
+}
+
+// listEvacuatingNodes returns the sorted nodes of the running drains and removals.
+func listEvacuatingNodes(state *peerpb.ControlState) (nodes []string) {
 	for _, operation := range state.Operations {
 		if isRunning(operation) && movesReplicas(operation.Kind) {
-			nodes = subtract(nodes, operation.Nodes)
+			nodes = union(nodes, operation.Nodes)
 		}
 	}
-	state.ExcludedNodes = subtract(state.ExcludedNodes, nodes)
+	return nodes
 }

@@ -21,12 +21,7 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 	if len(r.state.PendingCells) == 0 || r.isPaused() {
 		return nil
 	}
-	var acceptingNodes []string
-	for _, node := range r.describeNodes(isDataNode) {
-		if node.Accepting {
-			acceptingNodes = append(acceptingNodes, node.Name)
-		}
-	}
+	acceptingNodes := r.listAcceptingDataNodes()
 	isPlaceable := func(pending *cellindexv1.RoutingCell) bool {
 		return len(subtract(pending.Nodes, acceptingNodes)) == 0
 	}

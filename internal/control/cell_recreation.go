@@ -12,6 +12,10 @@ import (
 	"github.com/vokara/cellindex/internal/control/recovery"
 )
 
+var errPlacementOutdated = newRefusal(
+	"a planned node has become reserved, drained, full or unreachable: repeat the command", nil,
+)
+
 // RecreateCell implements cellindexv1.AdminServiceServer.
 func (c *Controller) RecreateCell(
 	ctx context.Context,
@@ -66,6 +70,10 @@ func (l *leader) placeLostCell(id routing.CellID) ([]string, error) {
 func (l *leader) startIncarnation(
 	ctx context.Context, cell routing.Cell, stagedStore *peerpb.RestorePoint, effects kv.Batch,
 ) (incarnation uint64, err error) {
+	// The guard knows the nodes of cell only once they are published.
+	if len(subtract(cell.Nodes, l.listAcceptingDataNodes())) > 0 {
+		return 0, errPlacementOutdated
+	}
 	incarnation = max(deriveIncarnation(l.routingMap.Version().Next()), l.Fences.GetIncarnation(cell.ID)+1)
 	if err := l.newRecoveryRegion().FenceCell(ctx, l.listReachableNodes(), cell.ID, incarnation); err != nil {
 		return 0, err

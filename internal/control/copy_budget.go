@@ -33,7 +33,11 @@ func (r *region) newCopyBudget() *copyBudget {
 			continue
 		}
 		if replacement := cell.Descriptor.Replacement; replacement != nil {
-			budget.chargeCopy(cell.Descriptor.FindMember(replacement.NewReplicaId).GetNode())
+			// The stuck rebuilds of one failed disk would otherwise leave no budget to replace them.
+			node := cell.Descriptor.FindMember(replacement.NewReplicaId).GetNode()
+			if !r.failures.hasStuckLearner(cell, node) {
+				budget.chargeCopy(node)
+			}
 			continue
 		}
 		for _, learner := range cell.Status.Learners {

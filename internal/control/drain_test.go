@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/control/controltest"
 )
 
 func TestDrainKeepsOverlapLimitAcrossLeaders(t *testing.T) {
@@ -104,5 +105,48 @@ func TestCanceledDrainLetsNodeReceiveReplicas(t *testing.T) {
 		r.releaseNodes(drain, "node-04")
 		require.Equal(t, cellindexv1.Operation_CANCELED, r.findOperation(operation.Id).State)
 		r.waitUntil("the node has its share again", func() bool { return r.countReplicas("node-04") == expectedCount })
+	})
+}
+
+func TestCancelingALaterOperationKeepsANodeDrained(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 9, rackCount: 3, cellCount: 12}, func(t *testing.T, r *testRegion) {
+		r.waitForSuccess(r.requireAccepted(drain, "node-04"))
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(true)})
+		r.cancelOperation(r.requireAccepted(drain, "node-04", "node-05"))
+		r.requireAccepted(removal, "node-04", "node-05")
+		r.releaseNodes(removal, "node-04", "node-05")
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(false)})
+		time.Sleep(settleDuration)
+		require.Zero(t, r.countReplicas("node-04"))
+
+		r.releaseNodes(drain, "node-04")
+		r.waitUntil("the node has a replica", func() bool { return r.countReplicas("node-04") > 0 })
+	})
+}
+
+func TestDrainEndsAfterItsRemovedNodeJoinsAgain(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 9, rackCount: 3, cellCount: 12}, func(t *testing.T, r *testRegion) {
+		r.waitForSuccess(r.requireAccepted(drain, "node-04"))
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(true)})
+		operation := r.requireAccepted(drain, "node-04", "node-07")
+		r.waitForSuccess(r.requireAccepted(removal, "node-04"))
+		registration := newRegistration(r.DescribeNode("node-04").Node)
+		registration.IsNew = true
+		require.NoError(t, r.registerNode(registration))
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(false)})
+		r.waitForSuccess(operation)
+	})
+}
+
+func TestStoppedControlOnlyNodeDoesNotRaiseTheDrainLimit(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 9, rackCount: 3, cellCount: 3}, func(t *testing.T, r *testRegion) {
+		controlNode := r.addRunningNode("control-1", "rack-1")
+		r.SetMachine(controltest.Machine{IsControlOnly: true}, controlNode.Name)
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(true)})
+		require.NoError(t, r.registerNode(newRegistration(controlNode)))
+		time.Sleep(settleDuration)
+		r.StopNodes(controlNode.Name)
+		message, _ := r.requireRefused(drain, "node-04", "node-05", "node-06", "node-07")
+		require.Contains(t, message, "4 of 9 data nodes")
 	})
 }

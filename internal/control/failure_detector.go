@@ -2,6 +2,8 @@ package control
 
 import (
 	"cmp"
+	"maps"
+	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -12,6 +14,14 @@ import (
 // extendedRepairDelay applies to a replica that is expected to recover: its node
 // is under maintenance, or is reachable and retries by itself.
 const extendedRepairDelay = 30 * time.Minute
+
+const (
+	// stuckLearnerTimeout is how long a learner on a reachable node may leave its leader
+	// without an answer. One that receives a snapshot answers.
+	stuckLearnerTimeout = 30 * time.Second
+	// For destinationPenaltyPeriod after it had a stuck learner, a node is the last choice for a copy.
+	destinationPenaltyPeriod = 30 * time.Minute
+)
 
 // failureDetector measures how long each failure has lasted without interruption.
 // It is lost with leadership, which only delays a repair.
@@ -24,6 +34,10 @@ type failureDetector struct {
 	lastUnreachableAt map[string]time.Time
 	// fullSince covers the nodes that hold a replica and have a full disk.
 	fullSince map[string]time.Time
+	// silentLearnerSince covers the learners of serving cells on reachable nodes.
+	silentLearnerSince map[cellNode]time.Time
+	// lastStuckLearnerAt covers the nodes that had one within destinationPenaltyPeriod.
+	lastStuckLearnerAt map[string]time.Time
 }
 
 type memberKey struct {
@@ -39,6 +53,7 @@ func (d *failureDetector) update(cells []*status.CellView, reports status.Report
 		lastUnreachableAt: map[string]time.Time{},
 		fullSince:         map[string]time.Time{},
 	}
+	d.updateLearners(&previous, cells, reports)
 	for _, cell := range cells {
 		for _, member := range cell.Status.Replicas {
 			d.lastUnreachableAt[member.Node] = previous.lastUnreachableAt[member.Node]
@@ -57,6 +72,39 @@ func (d *failureDetector) update(cells []*status.CellView, reports status.Report
 	}
 }
 
+func (d *failureDetector) updateLearners(previous *failureDetector, cells []*status.CellView, reports status.Reports) {
+	d.silentLearnerSince, d.lastStuckLearnerAt = map[cellNode]time.Time{}, map[string]time.Time{}
+	for node, at := range previous.lastStuckLearnerAt {
+		if time.Since(at) < destinationPenaltyPeriod {
+			d.lastStuckLearnerAt[node] = at
+		}
+	}
+	for _, cell := range cells {
+		for _, member := range cell.Status.Replicas {
+			if member.Voter || !cell.Status.Serving || reports[member.Node] == nil ||
+				cell.FindProgress(member.Id).GetActive() {
+				continue
+			}
+			key := cellNode{cell.ID, member.Node}
+			d.silentLearnerSince[key] = cmp.Or(previous.silentLearnerSince[key], time.Now())
+			if d.hasStuckLearner(cell, member.Node) {
+				d.lastStuckLearnerAt[member.Node] = time.Now()
+			}
+		}
+	}
+}
+
+// hasStuckLearner reports whether node runs but cannot host its learner of cell, as with a failed disk.
+func (d *failureDetector) hasStuckLearner(cell *status.CellView, node string) bool {
+	silentSince, isSilent := d.silentLearnerSince[cellNode{cell.ID, node}]
+	return isSilent && time.Since(silentSince) >= stuckLearnerTimeout
+}
+
+// listPenalizedNodes returns the sorted nodes that are the last choice for a copy.
+func (d *failureDetector) listPenalizedNodes() []string {
+	return slices.Sorted(maps.Keys(d.lastStuckLearnerAt))
+}
+
 // isReplicating reports whether the cell's leader is satisfied with member. That
 // overrules the control cell, which may be the only one that cannot reach it.
 func isReplicating(cell *status.CellView, member *cellindexv1.CellReplicaStatus) bool {
@@ -71,9 +119,16 @@ func (d *failureDetector) hasFailed(
 	if fullSince, isFull := d.fullSince[member.Node]; isFull {
 		return cell.Status.Serving && time.Since(fullSince) >= repairDelay
 	}
-	unhealthySince, isUnhealthy := d.unhealthySince[memberKey{cell.ID, member.Id}]
 	if unreachableSince, isUnreachable := d.unreachableSince[member.Node]; isUnreachable {
-		return isUnhealthy && time.Since(unreachableSince) >= repairDelay
+		return d.isUnhealthyFor(cell, member, 0) && time.Since(unreachableSince) >= repairDelay
 	}
-	return isUnhealthy && time.Since(unhealthySince) >= max(repairDelay, extendedRepairDelay)
+	return (!member.Voter && d.hasStuckLearner(cell, member.Node)) ||
+		d.isUnhealthyFor(cell, member, max(repairDelay, extendedRepairDelay))
+}
+
+func (d *failureDetector) isUnhealthyFor(
+	cell *status.CellView, member *cellindexv1.CellReplicaStatus, duration time.Duration,
+) bool {
+	unhealthySince, isUnhealthy := d.unhealthySince[memberKey{cell.ID, member.Id}]
+	return isUnhealthy && time.Since(unhealthySince) >= duration
 }

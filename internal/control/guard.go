@@ -63,7 +63,10 @@ func (g *guard) checkOperation(ctx context.Context, operation *cellindexv1.Opera
 	if err := g.checkExclusiveMaintenance(operation); err != nil {
 		return err
 	}
-	return g.retryWhileTransient(ctx, func() error { return g.checkMajorities(operation) })
+	if err := g.retryWhileTransient(ctx, func() error { return g.checkMajorities(operation) }); err != nil {
+		return err
+	}
+	return g.checkConnectivity(ctx, operation)
 }
 
 // checkExclusiveMaintenance allows one maintenance per node. It ends by node name, so

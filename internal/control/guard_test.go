@@ -218,3 +218,41 @@ func TestFullVoterCountsAsUnavailableAndIsReplaced(t *testing.T) {
 		r.requireAccepted(maintenance, voters[2])
 	})
 }
+
+func TestAmbiguousReleaseWithoutAnIDIsRefused(t *testing.T) {
+	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
+		requireReleaseNeedsID := func(reservation *cellindexv1.Operation) {
+			selector := &cellindexv1.NodeSelector{Nodes: reservation.Nodes}
+			release := &cellindexv1.ReleaseNodesRequest{Kind: maintenance, Selector: selector}
+			r.replaceLeader()
+			_, err := r.controller.ReleaseNodes(t.Context(), release)
+			require.ErrorContains(t, err, "is reserved by "+reservation.Id)
+			release.OperationId = reservation.Id
+			_, err = r.controller.ReleaseNodes(t.Context(), release)
+			require.NoError(t, err)
+		}
+		r.requireAccepted(maintenance, "node-01", "node-05")
+		r.releaseNodes(maintenance, "node-01")
+		r.releaseNodes(maintenance, "node-01", "node-05")
+		requireReleaseNeedsID(r.requireAccepted(maintenance, "node-05"))
+
+		contended := r.requireAccepted(maintenance, "node-06")
+		r.requireRefused(maintenance, "node-06")
+		requireReleaseNeedsID(contended)
+	})
+}
+
+func TestLeaderMayNotStopWhileItsFollowersCannotReachEachOther(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 6, rackCount: 3, cellCount: 1}, func(t *testing.T, r *testRegion) {
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(true)})
+		leader := r.ListCells()[1].Leader
+		followers := subtract(r.listFirstCellVoters(), []string{leader})
+		r.SetMachine(controltest.Machine{UnreachablePeers: followers[1:]}, followers[0])
+		for _, kind := range []cellindexv1.Operation_Kind{maintenance, removal} {
+			message, _ := r.requireRefused(kind, leader)
+			require.Contains(t, message, "cannot reach each other")
+		}
+		r.SetMachine(controltest.Machine{}, followers[0])
+		r.requireAccepted(maintenance, leader)
+	})
+}

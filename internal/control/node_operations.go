@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -31,7 +32,7 @@ func (n *nodeOperator) startNodeOperation(
 		return err
 	}
 	if err := n.guard.checkOperation(ctx, operation); err != nil {
-		return err
+		return cmp.Or(n.recordContention(ctx, operation), err)
 	}
 	operation.TotalCount = n.countReplicas(operation.Nodes)
 	withdrawal := describeNodeWithdrawal(n.region, operation.Nodes)
@@ -51,6 +52,11 @@ func (n *nodeOperator) startNodeOperation(
 	}
 	n.Logger.Info("starting an operation", "operation", operation.Id, "kind", operation.Kind, "nodes", operation.Nodes)
 	err = n.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+		// A leader of protocol version 3 does not maintain DrainedNodes.
+		state.DrainedNodes = union(
+			intersect(state.DrainedNodes, state.ExcludedNodes),
+			subtract(state.ExcludedNodes, listEvacuatingNodes(state)),
+		)
 		addOperation(state, operation)
 		if movesReplicas(operation.Kind) {
 			state.ExcludedNodes = union(state.ExcludedNodes, operation.Nodes)
@@ -64,6 +70,17 @@ func (n *nodeOperator) startNodeOperation(
 		n.Logger.Warn("a reserved node leads a cell until the next round", "error", err)
 	}
 	return nil
+}
+
+// recordContention keeps the operator of the refused operation from releasing, without
+// an ID, the nodes of it that another operator has reserved.
+func (n *nodeOperator) recordContention(ctx context.Context, operation *cellindexv1.Operation) error {
+	if !isAnonymousReservation(operation) {
+		return nil
+	}
+	return n.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+		addAnonymousClaim(state, intersect(operation.Nodes, listAnonymouslyReservedNodes(state)))
+	})
 }
 
 // planEvacuation places every replica of the nodes of operation elsewhere, and records
@@ -99,9 +116,11 @@ func (n *nodeOperator) finishNodeOperations(ctx context.Context) error {
 			if operation.Kind == cellindexv1.Operation_REMOVE {
 				change.RemovedNodes = union(change.RemovedNodes, operation.Nodes)
 				state.RemovedNodes = union(state.RemovedNodes, operation.Nodes)
-				state.ExcludedNodes = subtract(state.ExcludedNodes, operation.Nodes)
 				releaseNodes(state, cellindexv1.Operation_MAINTENANCE, operation.Nodes)
 			}
+			state.DrainedNodes = subtract(union(state.DrainedNodes, operation.Nodes), state.RemovedNodes)
+			// A removed node stays excluded while another operation empties it, because it can join again.
+			readmitNodes(state, operation.Nodes)
 		}
 	})
 }

@@ -9,14 +9,19 @@ import (
 )
 
 // recordNodeRoles publishes the control-only nodes, for which a restarting node does not wait.
-// A silent node keeps its recorded role.
 func (r *region) recordNodeRoles(ctx context.Context) error {
-	recorded, observed := peerpb.ListControlOnlyNodes(r.state, r.routingMap), &peerpb.NodeSet{}
+	observed := &peerpb.NodeSet{Names: r.listControlOnlyNodes()}
+	return r.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) { state.ControlOnlyNodes = observed })
+}
+
+// listControlOnlyNodes returns sorted names. A silent node keeps its recorded role.
+func (r *region) listControlOnlyNodes() (names []string) {
+	recorded := peerpb.ListControlOnlyNodes(r.state, r.routingMap)
 	for _, node := range r.routingMap.Nodes() {
 		report := r.reports[node.Name]
 		if report.GetControlOnly() || (report == nil && slices.Contains(recorded, node.Name)) {
-			observed.Names = union(observed.Names, []string{node.Name})
+			names = union(names, []string{node.Name})
 		}
 	}
-	return r.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) { state.ControlOnlyNodes = observed })
+	return names
 }

@@ -17,6 +17,12 @@ type pendingReplacement struct {
 
 func (n pendingReplacement) isRepair() bool { return !n.old.GetHealthy() }
 
+// waitsForReplacement is false if n gives the cell's running replacement another destination.
+func (n pendingReplacement) waitsForReplacement() bool {
+	running := n.cell.Descriptor.Replacement
+	return running != nil && running.NewReplicaId != n.old.GetId()
+}
+
 func (n pendingReplacement) describeReason() string {
 	if n.isRepair() {
 		return "repair"
@@ -40,6 +46,9 @@ func (r *replacer) listPendingReplacements(reserved reservations) (pending []pen
 func (r *replacer) findPendingReplacement(
 	cell *status.CellView, reserved reservations,
 ) (next pendingReplacement, found bool) {
+	if learner := r.findStuckRebuild(cell, reserved); learner != nil {
+		return pendingReplacement{cell, learner}, true
+	}
 	// Learners count, or every round of their copy would add another one.
 	if len(listFinalNodes(cell)) < int(r.state.ReplicaCount) {
 		return pendingReplacement{cell: cell}, true
@@ -62,4 +71,28 @@ func (r *replacer) findPendingReplacement(
 		}
 	}
 	return next, found
+}
+
+// findStuckRebuild returns the learner of a rebuild in place that must continue on another node,
+// or nil. A cancellation would not help, because the cell would order the rebuild again.
+func (r *replacer) findStuckRebuild(cell *status.CellView, reserved reservations) *cellindexv1.CellReplicaStatus {
+	learner := findReplacementLearner(cell)
+	if learner == nil || learner.Node != findLeavingNode(cell) || !r.failures.hasStuckLearner(cell, learner.Node) {
+		return nil
+	}
+	if reserved[learner.Node] != nil && !containsSorted(r.state.ExcludedNodes, learner.Node) &&
+		!r.failures.isUnhealthyFor(cell, learner, extendedRepairDelay) {
+		return nil
+	}
+	return learner
+}
+
+// findReplacementLearner returns nil unless cell has a replacement whose new member does not vote yet.
+func findReplacementLearner(cell *status.CellView) *cellindexv1.CellReplicaStatus {
+	for _, member := range cell.Status.Replicas {
+		if !member.Voter && member.Id == cell.Descriptor.GetReplacement().GetNewReplicaId() {
+			return member
+		}
+	}
+	return nil
 }

@@ -104,7 +104,12 @@ func (g *guard) reconcilePermits(ctx context.Context) error {
 // commitRelease commits an edit that ends reservations, and releases their permits
 // so that the next command can follow at once.
 func (g *guard) commitRelease(ctx context.Context, edit func(*peerpb.ControlState)) error {
-	if err := g.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) { edit(state) }); err != nil {
+	err := g.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+		previousNodes := listAnonymouslyReservedNodes(state)
+		edit(state)
+		addAnonymousClaim(state, subtract(previousNodes, listAnonymouslyReservedNodes(state)))
+	})
+	if err != nil {
 		return err
 	}
 	if err := g.reconcilePermits(ctx); err != nil {

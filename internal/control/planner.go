@@ -2,6 +2,7 @@ package control
 
 import (
 	"math"
+	"slices"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -40,6 +41,17 @@ func (r *region) describeNodes(filter nodeFilter, leavingNodes ...string) (nodes
 		}
 	}
 	return nodes
+}
+
+// listAcceptingDataNodes returns the sorted nodes on which a data cell may get a new replica.
+func (r *region) listAcceptingDataNodes() (names []string) {
+	for _, node := range r.describeNodes(isDataNode) {
+		if node.Accepting {
+			names = append(names, node.Name)
+		}
+	}
+	slices.Sort(names)
+	return names
 }
 
 // sumUncopiedBytes returns, by node, the space that running copies have yet to fill.

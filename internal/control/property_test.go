@@ -38,9 +38,10 @@ func checkGuardProperty(t *testing.T, seedCount uint64) {
 			}
 			runInRegion(t, shape, func(_ *testing.T, r *testRegion) {
 				run := &propertyRun{
-					testRegion:    r,
-					random:        random,
-					acceptedNodes: map[cellindexv1.Operation_Kind][]string{},
+					testRegion:     r,
+					random:         random,
+					acceptedNodes:  map[cellindexv1.Operation_Kind][]string{},
+					maintenanceIDs: map[string]string{},
 				}
 				steps := []func(){
 					run.sendConcurrentRequests,
@@ -66,6 +67,8 @@ type propertyRun struct {
 	random *rand.Rand
 	// acceptedNodes holds, by kind, the nodes that were accepted and not released since.
 	acceptedNodes map[cellindexv1.Operation_Kind][]string
+	// maintenanceIDs holds the latest accepted maintenance of each node.
+	maintenanceIDs map[string]string
 }
 
 // chooseNodes returns a rack or up to four nodes.
@@ -87,9 +90,22 @@ func (p *propertyRun) releaseSomeNodes() {
 	for _, kind := range []cellindexv1.Operation_Kind{maintenance, drain} {
 		if nodes := subtract(p.acceptedNodes[kind], p.acceptedNodes[removal]); len(nodes) > 0 {
 			released := nodes[p.random.IntN(len(nodes)):]
-			p.releaseNodes(kind, released...)
+			p.releaseAcceptedNodes(kind, released)
 			p.acceptedNodes[kind] = subtract(nodes, released)
 		}
+	}
+}
+
+func (p *propertyRun) releaseAcceptedNodes(kind cellindexv1.Operation_Kind, nodes []string) {
+	if kind != maintenance {
+		p.releaseNodes(kind, nodes...)
+		return
+	}
+	for _, node := range nodes {
+		_, err := p.controller.ReleaseNodes(p.t.Context(), &cellindexv1.ReleaseNodesRequest{
+			Kind: kind, Selector: &cellindexv1.NodeSelector{Nodes: []string{node}}, OperationId: p.maintenanceIDs[node],
+		})
+		require.NoError(p.t, err)
 	}
 }
 
@@ -105,6 +121,11 @@ func (p *propertyRun) sendConcurrentRequests() {
 	for i, request := range requests {
 		if errs[i] == nil {
 			p.acceptedNodes[request.Kind] = union(p.acceptedNodes[request.Kind], request.Selector.Nodes)
+		}
+		if errs[i] == nil && request.Kind == maintenance {
+			for _, node := range request.Selector.Nodes {
+				p.maintenanceIDs[node] = request.Id
+			}
 		}
 	}
 	for i, request := range requests {
@@ -154,7 +175,7 @@ func (p *propertyRun) requireFullCells() {
 func (p *propertyRun) requireConvergence() {
 	p.startAllNodes()
 	if reserved := subtract(p.acceptedNodes[maintenance], p.acceptedNodes[removal]); len(reserved) > 0 {
-		p.releaseNodes(maintenance, reserved...)
+		p.releaseAcceptedNodes(maintenance, reserved)
 	}
 	p.waitUntil("no operation, permit or learner remains", func() bool {
 		response, err := p.controller.ListOperations(p.t.Context(), nil)

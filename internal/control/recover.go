@@ -196,8 +196,9 @@ func (r *region) recoverState() (*peerpb.ControlState, error) {
 		return nil, err
 	}
 	state.Moves = recoverMoves(r.routingMap)
+	knownOperations := slices.Clone(state.Operations)
 	for _, cell := range r.cells {
-		importPermits(state, cell.Descriptor.GetPermits())
+		importPermits(state, knownOperations, cell.Descriptor.GetPermits())
 		if cell.Descriptor != nil && len(r.routingMap.ControlBackup()) == 0 {
 			state.ReplicaCount = max(state.ReplicaCount, uint32(len(listFinalNodes(cell))))
 		}
@@ -211,8 +212,12 @@ func (r *region) recoverState() (*peerpb.ControlState, error) {
 }
 
 // importPermits treats the permits of unknown operations as maintenance, since their nodes may be stopped.
-func importPermits(state *peerpb.ControlState, permits []*peerpb.Permit) {
+// An operation never gains nodes, so one that only a permit of knownOperations lists was released.
+func importPermits(state *peerpb.ControlState, knownOperations []*cellindexv1.Operation, permits []*peerpb.Permit) {
 	for _, permit := range permits {
+		if findOperation(knownOperations, permit.OperationId) != nil {
+			continue
+		}
 		operation := findOperation(state.Operations, permit.OperationId)
 		if operation == nil {
 			operation = &cellindexv1.Operation{

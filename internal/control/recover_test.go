@@ -1,12 +1,15 @@
 package control
 
 import (
+	"context"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/controltest"
 )
 
@@ -69,5 +72,49 @@ func TestRecoveredControlCellKeepsSettingsAndDrains(t *testing.T) {
 		r.waitUntilEmpty("node-12")
 		time.Sleep(settleDuration)
 		require.Zero(t, r.DescribeNode("node-11").ReplicaCount, "a drained node receives no replica")
+	})
+}
+
+func TestStalePermitDoesNotReturnAReleasedNodeToItsRemoval(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 12, rackCount: 3, cellCount: 4}, func(t *testing.T, r *testRegion) {
+		r.updateAutomation(&cellindexv1.Automation{Paused: new(true)})
+		operation := r.requireAccepted(removal, "node-07", "node-10")
+		var peers []string
+		for _, cell := range r.ListCells() {
+			if voters := listVoterNodes(cell); slices.Contains(voters, "node-07") {
+				peers = union(peers, subtract(voters, operation.Nodes))
+			}
+		}
+		r.StopNodes(peers...)
+		r.releaseNodes(removal, "node-07")
+		r.startNodes(peers...)
+		r.StopNodes("node-01", "node-02")
+		// The leader loses its leadership before it can release the permit.
+		r.log.dropsWrites.Store(true)
+		_, err := r.controller.UpdateAutomation(t.Context(), &cellindexv1.Automation{Paused: new(false)})
+		require.Error(t, err)
+		time.Sleep(settleDuration)
+
+		recovery, err := r.controller.RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{})
+		require.NoError(t, err)
+		require.Len(t, recovery.Operations, 1)
+		require.Equal(t, []string{"node-10"}, recovery.Operations[0].Nodes)
+	})
+}
+
+func TestLostCellDoesNotStartOnANodeThatWasReservedSinceItsPlan(t *testing.T) {
+	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
+		voters, err := runCommand(t.Context(), r.controller, func(_ context.Context, l *leader) (*[]string, error) {
+			planned, err := l.placeLostCell(1)
+			return &planned, err
+		})
+		require.NoError(t, err)
+		r.requireAccepted(maintenance, (*voters)[0])
+		_, err = runCommand(t.Context(), r.controller, func(ctx context.Context, l *leader) (*uint64, error) {
+			incarnation, err := l.startIncarnation(ctx, routing.Cell{ID: 1, Nodes: *voters}, nil, nil)
+			return &incarnation, err
+		})
+		require.ErrorContains(t, err, "a planned node has become reserved")
+		require.EqualValues(t, 1, r.ListCells()[1].Incarnation)
 	})
 }

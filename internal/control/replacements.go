@@ -44,6 +44,8 @@ type replacementRound struct {
 	planner  *planner
 	budget   *copyBudget
 	orders   []order
+	// fallbackPlanner also chooses penalized nodes. It is nil if there are none.
+	fallbackPlanner *planner
 }
 
 // replaceReplicas starts the replacements that repairs and drains need, and then
@@ -52,8 +54,11 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 	round := &replacementRound{
 		region:   r.region,
 		reserved: r.listReservations(),
-		planner:  r.newPlanner(),
+		planner:  r.newPlanner(r.failures.listPenalizedNodes()...),
 		budget:   r.newCopyBudget(),
+	}
+	if len(round.planner.leavingNodes) > 0 {
+		round.fallbackPlanner = r.newPlanner()
 	}
 	pending := r.listPendingReplacements(round.reserved)
 	r.repairs.recordPending(pending, r.findCell)
@@ -97,22 +102,20 @@ func (r *replacer) recordCopies(orders []order) {
 	}
 }
 
-// cancelIfObsolete cancels a replacement whose destination is lost, reserved or leaving.
+// cancelIfObsolete cancels a replacement whose destination is lost, stuck, reserved or leaving.
 func (r *replacementRound) cancelIfObsolete(cell *status.CellView) {
-	replacement := cell.Descriptor.GetReplacement()
-	if replacement == nil || !cell.Status.Serving {
+	learner := findReplacementLearner(cell)
+	if learner == nil || !cell.Status.Serving {
 		return
 	}
-	for _, learner := range cell.Status.Replicas {
-		if learner.Id != replacement.NewReplicaId || learner.Voter {
-			continue
-		}
-		// A rebuild in place is the cell's own decision, which it would repeat.
-		isRebuild := learner.Node == cell.Descriptor.FindMember(replacement.OldReplicaId).GetNode()
-		isLeaving := containsSorted(r.state.ExcludedNodes, learner.Node) || r.reserved[learner.Node] != nil
-		if r.failures.hasFailed(cell, learner, lostLearnerTimeout) || (isLeaving && !isRebuild) {
-			r.orders = append(r.orders, newCancelReplacementOrder(cell))
-		}
+	// A rebuild in place is the cell's own decision, which it would repeat. See findStuckRebuild.
+	isRebuild := learner.Node == findLeavingNode(cell)
+	if isRebuild && r.failures.hasStuckLearner(cell, learner.Node) {
+		return
+	}
+	isLeaving := containsSorted(r.state.ExcludedNodes, learner.Node) || r.reserved[learner.Node] != nil
+	if r.failures.hasFailed(cell, learner, lostLearnerTimeout) || (isLeaving && !isRebuild) {
+		r.orders = append(r.orders, newCancelReplacementOrder(cell))
 	}
 }
 
@@ -132,10 +135,13 @@ func (r *replacementRound) checkStep(next pendingReplacement) error {
 }
 
 func (r *replacementRound) startReplacement(next pendingReplacement) error {
-	if err := r.checkStep(next); err != nil || next.cell.Descriptor.Replacement != nil || r.budget.isExhausted() {
+	if err := r.checkStep(next); err != nil || next.waitsForReplacement() || r.budget.isExhausted() {
 		return err
 	}
 	destination, err := r.planner.chooseNode(next.cell.ID, next.old.GetNode())
+	if err != nil && r.fallbackPlanner != nil {
+		destination, err = r.fallbackPlanner.chooseNode(next.cell.ID, next.old.GetNode())
+	}
 	if err == nil {
 		r.planner.dataLayout.PinCell(next.cell.ID)
 	}

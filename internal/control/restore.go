@@ -24,6 +24,8 @@ import (
 // restoreTimeout is many times what the largest cell or bucket takes.
 const restoreTimeout = 2 * time.Hour
 
+const maxPlacementAttemptCount = 3
+
 // cellRestoration is the state of one RestoreCell. Its reads of the backup run between
 // commands, so that they delay no repair.
 type cellRestoration struct {
@@ -92,8 +94,19 @@ func (s BackupService) restoreCellFrom(
 			actual.UTC().Format(time.RFC3339Nano), expected.Format(time.RFC3339Nano)), nil)
 	}
 	reconnectToCell(ctx, s.Controller.config, restoration.id)
+	for attemptCount := 1; ; attemptCount++ {
+		plan, err := s.placeAndStartCell(ctx, restoration)
+		if !errors.Is(err, errPlacementOutdated) || attemptCount == maxPlacementAttemptCount {
+			return plan, err
+		}
+	}
+}
+
+func (s BackupService) placeAndStartCell(
+	ctx context.Context, restoration *cellRestoration,
+) (*cellindexv1.CellRecoveryPlan, error) {
 	plan, err := runCommand(ctx, s.Controller, restoration.planPlacement)
-	if err != nil || request.DryRun {
+	if err != nil || restoration.request.DryRun {
 		return plan, err
 	}
 	if err := restoration.stageStores(ctx, s.Controller.config); err != nil {

@@ -29,8 +29,9 @@ type withdrawal struct {
 // describeNodeWithdrawal ignores control-only nodes, and nodes that are drained already.
 func describeNodeWithdrawal(r *region, nodes []string) withdrawal {
 	var active []string
+	ignored := union(r.listControlOnlyNodes(), r.state.ExcludedNodes)
 	for _, node := range r.routingMap.Nodes() {
-		if !r.reports[node.Name].GetControlOnly() && !containsSorted(r.state.ExcludedNodes, node.Name) {
+		if !containsSorted(ignored, node.Name) {
 			active = append(active, node.Name)
 		}
 	}

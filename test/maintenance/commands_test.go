@@ -1,6 +1,8 @@
 package maintenance
 
 import (
+	"bufio"
+	"io"
 	"net/http"
 	"slices"
 	"testing"
@@ -67,6 +69,25 @@ func TestCellChangesAreBoundedAndCanBeCanceled(t *testing.T) {
 		}
 		return len(status.Cells) == len(isOwner) && devcluster.IsFullyReplicated(status)
 	})
+}
+
+func TestPartlyCanceledDrainFails(t *testing.T) {
+	s := startIdleScenario(t)
+	s.RequireCLI("automation", "pause")
+	drain := s.NewCommand(t.Context(), "node", "drain", "node-5", "node-6")
+	stderr, err := drain.StderrPipe()
+	require.NoError(t, err)
+	require.NoError(t, drain.Start())
+	progress := bufio.NewReader(stderr)
+	_, err = progress.ReadString('\n')
+	require.NoError(t, err)
+
+	s.RequireCLI("node", "drain", "node-5", "--cancel")
+	s.RequireCLI("automation", "resume")
+	output, err := io.ReadAll(progress)
+	require.NoError(t, err)
+	require.EqualError(t, drain.Wait(), "exit status 1")
+	require.Contains(t, string(output), "was canceled for node-5")
 }
 
 func TestRemovedNodeIsNotReady(t *testing.T) {

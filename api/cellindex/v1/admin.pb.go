@@ -583,7 +583,8 @@ type ReleaseNodesRequest struct {
 	Selector *NodeSelector          `protobuf:"bytes,2,opt,name=selector,proto3" json:"selector,omitempty"`
 	DryRun   bool                   `protobuf:"varint,3,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// If set, the request is refused if another operation of the kind holds one of the nodes.
-	// A MAINTENANCE requires it, unless "cellindex maintenance begin" has generated its ID.
+	// A MAINTENANCE requires it, unless "cellindex maintenance begin" has generated its ID, and no
+	// other such reservation of the nodes has ended or was refused in the last 12 hours.
 	OperationId   string `protobuf:"bytes,4,opt,name=operation_id,json=operationId,proto3" json:"operation_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -136,6 +136,9 @@ type ControlState struct {
 	ExpectedExposure float64 `protobuf:"fixed64,12,opt,name=expected_exposure,json=expectedExposure,proto3" json:"expected_exposure,omitempty"`
 	// An operator has set automation.max_cell_calls_per_second.
 	HasCallRateLimit bool `protobuf:"varint,13,opt,name=has_call_rate_limit,json=hasCallRateLimit,proto3" json:"has_call_rate_limit,omitempty"`
+	// The excluded nodes whose drain has succeeded. The end of another operation does not readmit them.
+	DrainedNodes    []string          `protobuf:"bytes,14,rep,name=drained_nodes,json=drainedNodes,proto3" json:"drained_nodes,omitempty"`
+	AnonymousClaims []*AnonymousClaim `protobuf:"bytes,15,rep,name=anonymous_claims,json=anonymousClaims,proto3" json:"anonymous_claims,omitempty"`
 	// Nodes read these from the copy in their routing map.
 	RateLimits []*v1.RateLimit `protobuf:"bytes,30,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
 	// The newest that a data cell has reported.
@@ -267,6 +270,20 @@ func (x *ControlState) GetHasCallRateLimit() bool {
 	return false
 }
 
+func (x *ControlState) GetDrainedNodes() []string {
+	if x != nil {
+		return x.DrainedNodes
+	}
+	return nil
+}
+
+func (x *ControlState) GetAnonymousClaims() []*AnonymousClaim {
+	if x != nil {
+		return x.AnonymousClaims
+	}
+	return nil
+}
+
 func (x *ControlState) GetRateLimits() []*v1.RateLimit {
 	if x != nil {
 		return x.RateLimits
@@ -393,6 +410,60 @@ func (x *Withdrawal) GetCells() []string {
 	return nil
 }
 
+// AnonymousClaim lists nodes for which an operator who holds no reservation may still send a
+// release without an ID: such a reservation has ended or was refused at time, in Unix seconds.
+type AnonymousClaim struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	Nodes         []string               `protobuf:"bytes,2,rep,name=nodes,proto3" json:"nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AnonymousClaim) Reset() {
+	*x = AnonymousClaim{}
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AnonymousClaim) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AnonymousClaim) ProtoMessage() {}
+
+func (x *AnonymousClaim) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AnonymousClaim.ProtoReflect.Descriptor instead.
+func (*AnonymousClaim) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *AnonymousClaim) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+func (x *AnonymousClaim) GetNodes() []string {
+	if x != nil {
+		return x.Nodes
+	}
+	return nil
+}
+
 var File_internal_base_peerpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_control_proto_rawDesc = "" +
@@ -401,7 +472,7 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\x13RegisterNodeRequest\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.cellindex.v1.RoutingNodeR\x04node\x12\x15\n" +
 	"\x06is_new\x18\x02 \x01(\bR\x05isNew\"\x16\n" +
-	"\x14RegisterNodeResponse\"\xca\x06\n" +
+	"\x14RegisterNodeResponse\"\xbd\a\n" +
 	"\fControlState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x128\n" +
@@ -421,7 +492,9 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	" \x01(\x03H\x00R\x12garbageGracePeriod\x88\x01\x01\x12?\n" +
 	"\vwithdrawals\x18\v \x03(\v2\x1d.cellindex.peer.v1.WithdrawalR\vwithdrawals\x12+\n" +
 	"\x11expected_exposure\x18\f \x01(\x01R\x10expectedExposure\x12-\n" +
-	"\x13has_call_rate_limit\x18\r \x01(\bR\x10hasCallRateLimit\x128\n" +
+	"\x13has_call_rate_limit\x18\r \x01(\bR\x10hasCallRateLimit\x12#\n" +
+	"\rdrained_nodes\x18\x0e \x03(\tR\fdrainedNodes\x12L\n" +
+	"\x10anonymous_claims\x18\x0f \x03(\v2!.cellindex.peer.v1.AnonymousClaimR\x0fanonymousClaims\x128\n" +
 	"\vrate_limits\x18\x1e \x03(\v2\x17.cellindex.v1.RateLimitR\n" +
 	"rateLimits\x12=\n" +
 	"\tretention\x18( \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x12H\n" +
@@ -433,7 +506,10 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"Withdrawal\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\x12\x14\n" +
-	"\x05cells\x18\x03 \x03(\tR\x05cells2q\n" +
+	"\x05cells\x18\x03 \x03(\tR\x05cells\":\n" +
+	"\x0eAnonymousClaim\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes2q\n" +
 	"\x0eControlService\x12_\n" +
 	"\fRegisterNode\x12&.cellindex.peer.v1.RegisterNodeRequest\x1a'.cellindex.peer.v1.RegisterNodeResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
@@ -449,38 +525,40 @@ func file_internal_base_peerpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_control_proto_rawDescData
 }
 
-var file_internal_base_peerpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
+var file_internal_base_peerpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_base_peerpb_control_proto_goTypes = []any{
 	(*RegisterNodeRequest)(nil),  // 0: cellindex.peer.v1.RegisterNodeRequest
 	(*RegisterNodeResponse)(nil), // 1: cellindex.peer.v1.RegisterNodeResponse
 	(*ControlState)(nil),         // 2: cellindex.peer.v1.ControlState
 	(*NodeSet)(nil),              // 3: cellindex.peer.v1.NodeSet
 	(*Withdrawal)(nil),           // 4: cellindex.peer.v1.Withdrawal
-	(*v1.RoutingNode)(nil),       // 5: cellindex.v1.RoutingNode
-	(*v1.Automation)(nil),        // 6: cellindex.v1.Automation
-	(*v1.Operation)(nil),         // 7: cellindex.v1.Operation
-	(*v1.Move)(nil),              // 8: cellindex.v1.Move
-	(*v1.RoutingCell)(nil),       // 9: cellindex.v1.RoutingCell
-	(*v1.RateLimit)(nil),         // 10: cellindex.v1.RateLimit
-	(*v1.RetentionSettings)(nil), // 11: cellindex.v1.RetentionSettings
+	(*AnonymousClaim)(nil),       // 5: cellindex.peer.v1.AnonymousClaim
+	(*v1.RoutingNode)(nil),       // 6: cellindex.v1.RoutingNode
+	(*v1.Automation)(nil),        // 7: cellindex.v1.Automation
+	(*v1.Operation)(nil),         // 8: cellindex.v1.Operation
+	(*v1.Move)(nil),              // 9: cellindex.v1.Move
+	(*v1.RoutingCell)(nil),       // 10: cellindex.v1.RoutingCell
+	(*v1.RateLimit)(nil),         // 11: cellindex.v1.RateLimit
+	(*v1.RetentionSettings)(nil), // 12: cellindex.v1.RetentionSettings
 }
 var file_internal_base_peerpb_control_proto_depIdxs = []int32{
-	5,  // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
-	6,  // 1: cellindex.peer.v1.ControlState.automation:type_name -> cellindex.v1.Automation
-	7,  // 2: cellindex.peer.v1.ControlState.operations:type_name -> cellindex.v1.Operation
-	8,  // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
-	9,  // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
+	6,  // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
+	7,  // 1: cellindex.peer.v1.ControlState.automation:type_name -> cellindex.v1.Automation
+	8,  // 2: cellindex.peer.v1.ControlState.operations:type_name -> cellindex.v1.Operation
+	9,  // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
+	10, // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
 	4,  // 5: cellindex.peer.v1.ControlState.withdrawals:type_name -> cellindex.peer.v1.Withdrawal
-	10, // 6: cellindex.peer.v1.ControlState.rate_limits:type_name -> cellindex.v1.RateLimit
-	11, // 7: cellindex.peer.v1.ControlState.retention:type_name -> cellindex.v1.RetentionSettings
-	3,  // 8: cellindex.peer.v1.ControlState.control_only_nodes:type_name -> cellindex.peer.v1.NodeSet
-	0,  // 9: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
-	1,  // 10: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
-	10, // [10:11] is the sub-list for method output_type
-	9,  // [9:10] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	5,  // 6: cellindex.peer.v1.ControlState.anonymous_claims:type_name -> cellindex.peer.v1.AnonymousClaim
+	11, // 7: cellindex.peer.v1.ControlState.rate_limits:type_name -> cellindex.v1.RateLimit
+	12, // 8: cellindex.peer.v1.ControlState.retention:type_name -> cellindex.v1.RetentionSettings
+	3,  // 9: cellindex.peer.v1.ControlState.control_only_nodes:type_name -> cellindex.peer.v1.NodeSet
+	0,  // 10: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
+	1,  // 11: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
+	11, // [11:12] is the sub-list for method output_type
+	10, // [10:11] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_control_proto_init() }
@@ -495,7 +573,7 @@ func file_internal_base_peerpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_control_proto_rawDesc), len(file_internal_base_peerpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   5,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -28,6 +28,7 @@ const (
 	HostService_InspectArchives_FullMethodName  = "/cellindex.peer.v1.HostService/InspectArchives"
 	HostService_ArchiveReplicas_FullMethodName  = "/cellindex.peer.v1.HostService/ArchiveReplicas"
 	HostService_CheckStopped_FullMethodName     = "/cellindex.peer.v1.HostService/CheckStopped"
+	HostService_ProbePeers_FullMethodName       = "/cellindex.peer.v1.HostService/ProbePeers"
 	HostService_RecoverReplica_FullMethodName   = "/cellindex.peer.v1.HostService/RecoverReplica"
 )
 
@@ -56,6 +57,8 @@ type HostServiceClient interface {
 	ArchiveReplicas(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*ArchiveReplicasResponse, error)
 	// CheckStopped looks for evidence that other nodes still run.
 	CheckStopped(ctx context.Context, in *CheckStoppedRequest, opts ...grpc.CallOption) (*CheckStoppedResponse, error)
+	// ProbePeers calls other nodes from this one. It needs protocol version 4.
+	ProbePeers(ctx context.Context, in *ProbePeersRequest, opts ...grpc.CallOption) (*ProbePeersResponse, error)
 	// RecoverReplica makes a replica the only voter of a new incarnation of its cell.
 	RecoverReplica(ctx context.Context, in *RecoverReplicaRequest, opts ...grpc.CallOption) (*RecoverReplicaResponse, error)
 }
@@ -170,6 +173,16 @@ func (c *hostServiceClient) CheckStopped(ctx context.Context, in *CheckStoppedRe
 	return out, nil
 }
 
+func (c *hostServiceClient) ProbePeers(ctx context.Context, in *ProbePeersRequest, opts ...grpc.CallOption) (*ProbePeersResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProbePeersResponse)
+	err := c.cc.Invoke(ctx, HostService_ProbePeers_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *hostServiceClient) RecoverReplica(ctx context.Context, in *RecoverReplicaRequest, opts ...grpc.CallOption) (*RecoverReplicaResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoverReplicaResponse)
@@ -205,6 +218,8 @@ type HostServiceServer interface {
 	ArchiveReplicas(context.Context, *HostTarget) (*ArchiveReplicasResponse, error)
 	// CheckStopped looks for evidence that other nodes still run.
 	CheckStopped(context.Context, *CheckStoppedRequest) (*CheckStoppedResponse, error)
+	// ProbePeers calls other nodes from this one. It needs protocol version 4.
+	ProbePeers(context.Context, *ProbePeersRequest) (*ProbePeersResponse, error)
 	// RecoverReplica makes a replica the only voter of a new incarnation of its cell.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
 	mustEmbedUnimplementedHostServiceServer()
@@ -243,6 +258,9 @@ func (UnimplementedHostServiceServer) ArchiveReplicas(context.Context, *HostTarg
 }
 func (UnimplementedHostServiceServer) CheckStopped(context.Context, *CheckStoppedRequest) (*CheckStoppedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckStopped not implemented")
+}
+func (UnimplementedHostServiceServer) ProbePeers(context.Context, *ProbePeersRequest) (*ProbePeersResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProbePeers not implemented")
 }
 func (UnimplementedHostServiceServer) RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverReplica not implemented")
@@ -412,6 +430,24 @@ func _HostService_CheckStopped_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _HostService_ProbePeers_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbePeersRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HostServiceServer).ProbePeers(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HostService_ProbePeers_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HostServiceServer).ProbePeers(ctx, req.(*ProbePeersRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _HostService_RecoverReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RecoverReplicaRequest)
 	if err := dec(in); err != nil {
@@ -464,6 +500,10 @@ var HostService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CheckStopped",
 			Handler:    _HostService_CheckStopped_Handler,
+		},
+		{
+			MethodName: "ProbePeers",
+			Handler:    _HostService_ProbePeers_Handler,
 		},
 		{
 			MethodName: "RecoverReplica",

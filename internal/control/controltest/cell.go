@@ -31,7 +31,8 @@ type simulatedCell struct {
 func (c *simulatedCell) findLeaderLocked() *peerpb.Member { return c.descriptor.FindMember(c.leaderID) }
 
 func (c *simulatedCell) isStoppedLocked(member *peerpb.Member) bool {
-	return c.fleet.nodes[member.Node].server == nil
+	host := c.fleet.nodes[member.Node]
+	return host.server == nil || host.machine.HasFailedDisk
 }
 
 func (c *simulatedCell) setDescriptorLocked(next *peerpb.CellDescriptor) {

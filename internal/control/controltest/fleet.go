@@ -180,3 +180,21 @@ func (f *Fleet) Statistics() Statistics {
 	defer f.mutex.Unlock()
 	return f.statistics
 }
+
+// RebuildReplicas makes every cell with a voter on the node called name order a rebuild in place.
+func (f *Fleet) RebuildReplicas(name string) error {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	for _, cell := range slices.Collect(maps.Values(f.nodes[name].cells)) {
+		old := peerpb.FindMemberOn(cell.descriptor.Members, name)
+		rebuild := &peerpb.ChangeCellRequest_ReplaceMember{OldReplicaId: old.ReplicaId, Target: old.CloneVT()}
+		err := cell.applyOrderLocked(&peerpb.ChangeCellRequest{
+			ControlEpoch: cell.descriptor.ControlEpoch,
+			Change:       &peerpb.ChangeCellRequest_ReplaceMember_{ReplaceMember: rebuild},
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -26,6 +26,11 @@ type Machine struct {
 	// with their rate where packets share interrupts.
 	Concavity  float64
 	IsDiskFull bool
+	// HasFailedDisk stops the node's replicas, although the node answers.
+	HasFailedDisk bool
+	// UnreachablePeers are the nodes that do not answer the node's probes.
+	UnreachablePeers []string
+	IsControlOnly    bool
 	// IsLagging makes the followers on the node unhealthy.
 	IsLagging bool
 	// IsRefusedAsLeader makes every cell refuse a transfer to the node.

@@ -17,7 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// node implements peerpb.NodeServiceServer, and CheckStopped of peerpb.HostServiceServer.
+// node implements peerpb.NodeServiceServer, and the probes of peerpb.HostServiceServer.
 type node struct {
 	peerpb.UnimplementedNodeServiceServer
 	peerpb.UnimplementedHostServiceServer
@@ -66,6 +66,7 @@ func (n *node) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*pe
 		Process: &peerpb.ProcessReport{UptimeSeconds: uint64(time.Since(n.startTime).Seconds())},
 	}
 	report.Disk.Full, report.Machine = n.machine.IsDiskFull, n.reportMachineLocked()
+	report.ControlOnly = n.machine.IsControlOnly
 	for _, id := range slices.Sorted(maps.Keys(n.cells)) {
 		if replica := n.cells[id].reportReplicaLocked(n.self.Name); replica != nil {
 			replica.Status.DeclinesLeadership = n.machine.DeclinesLeadership &&
@@ -122,6 +123,19 @@ func (n *node) ExchangeFences(
 // CheckStopped finds nothing, because simulated nodes do not call each other.
 func (n *node) CheckStopped(context.Context, *peerpb.CheckStoppedRequest) (*peerpb.CheckStoppedResponse, error) {
 	return &peerpb.CheckStoppedResponse{}, nil
+}
+
+func (n *node) ProbePeers(_ context.Context, request *peerpb.ProbePeersRequest) (*peerpb.ProbePeersResponse, error) {
+	n.fleet.mutex.Lock()
+	defer n.fleet.mutex.Unlock()
+	response := &peerpb.ProbePeersResponse{}
+	for _, peer := range request.Nodes {
+		if n.fleet.nodes[peer.Name].server != nil && !slices.Contains(n.machine.UnreachablePeers, peer.Name) {
+			response.ReachableNodes = append(response.ReachableNodes, peer.Name)
+		}
+	}
+	slices.Sort(response.ReachableNodes)
+	return response, nil
 }
 
 func (n *node) BootstrapReplica(

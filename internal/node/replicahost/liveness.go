@@ -2,6 +2,10 @@ package replicahost
 
 import (
 	"context"
+	"maps"
+	"slices"
+
+	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -27,6 +31,22 @@ func (h *Host) CheckStopped(
 		}
 	}
 	return response, nil
+}
+
+// ProbePeers implements peerpb.HostServiceServer.
+func (h *Host) ProbePeers(ctx context.Context, request *peerpb.ProbePeersRequest) (*peerpb.ProbePeersResponse, error) {
+	var nodes []routing.Node
+	for _, node := range request.Nodes {
+		nodes = append(nodes, routing.Node{Name: node.Name, Address: node.Address})
+	}
+	// The timeout includes the redial of a node that has just restarted.
+	responses := peer.CallAll(ctx, h.config.Pool, nodes, 2*probeTimeout,
+		func(ctx context.Context, node routing.Node, conn *grpc.ClientConn) (*peerpb.ProbeReplicaResponse, error) {
+			target := newTarget(h.config.Directory, node.Name, routing.ControlCell)
+			return peerpb.NewHostServiceClient(conn).ProbeReplica(ctx, target, grpc.WaitForReady(true))
+		},
+	)
+	return &peerpb.ProbePeersResponse{ReachableNodes: slices.Sorted(maps.Keys(responses))}, nil
 }
 
 // addKnownAddresses lists each of nodes once for each address at which it may be. The
