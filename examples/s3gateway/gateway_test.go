@@ -30,6 +30,7 @@ func TestOperations(t *testing.T) {
 		"MultipartChecksums": testMultipartChecksums, "FormUploads": testFormUploads,
 		"ConcurrentSelfCopy": testConcurrentSelfCopy, "SelfCopyConditions": testSelfCopyConditions,
 		"ConditionOnDeleteMarker": testConditionOnDeleteMarker, "QuotedETag": testQuotedETag,
+		"KnownIssueSelfCopyRevertsTags": testKnownIssueSelfCopyRevertsTags,
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := *shared
