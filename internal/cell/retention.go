@@ -104,12 +104,20 @@ func (r *Retention) getOrphanDelay(cellTime time.Duration) time.Duration {
 		return indefiniteGarbageDelay
 	case settings.GetBackupUrl() == "":
 		return 0
-	case progress.CellTime == 0:
+	case progress.CellTime == 0 || r.canRestoreDiscardedState(progress):
 		return indefiniteGarbageDelay
 	default:
 		windowStart := min(cellTime, progress.CellTime) - settings.RestoreWindow.AsDuration()
 		return cellTime - min(windowStart, progress.ReleasedTime)
 	}
+}
+
+// canRestoreDiscardedState reports whether the restore window reaches a state that a recovery has
+// discarded. That state can reference a location for which the cell has only an older garbage record.
+func (r *Retention) canRestoreDiscardedState(progress *BackupProgress) bool {
+	settings := r.settings.Load()
+	windowStart := progress.LagStart.Add(-settings.Retention.GetRestoreWindow().AsDuration())
+	return settings.DiscardedUntil != 0 && windowStart.Before(time.Unix(0, settings.DiscardedUntil))
 }
 
 // getGarbageDelay returns the age from which a garbage record is delivered at cellTime.
@@ -140,6 +148,16 @@ func WriteRetention(writer kv.Writer, settings *cellindexv1.RetentionSettings) e
 	return writeMessage(writer, settingsKey, newCellSettings(settings))
 }
 
+// WriteRecoveredRetention is WriteRetention for an incarnation whose backup can hold discarded states
+// up to discardedUntil.
+func WriteRecoveredRetention(
+	writer kv.Writer, settings *cellindexv1.RetentionSettings, discardedUntil time.Time,
+) error {
+	recovered := newCellSettings(settings)
+	recovered.DiscardedUntil = discardedUntil.UnixNano()
+	return writeMessage(writer, settingsKey, recovered)
+}
+
 // ParseSettings decodes writes that reproduce the OwnershipKeyspaces of a replica.
 func ParseSettings(writes kv.Batch) (*peerpb.CellSettings, error) {
 	values, settings := valueMap{}, &peerpb.CellSettings{}
@@ -166,11 +184,13 @@ func (r *Retention) UpdateSettings(
 	if settings = MergeRetention(current, settings); settings == current {
 		return nil
 	}
-	write := func(transaction kv.Transaction, _ *entry) error { return WriteRetention(transaction, settings) }
+	next := newCellSettings(settings)
+	next.DiscardedUntil = r.settings.Load().DiscardedUntil
+	write := func(transaction kv.Transaction, _ *entry) error { return writeMessage(transaction, settingsKey, next) }
 	if err := r.proposeEntry(write).Wait(term); err != nil {
 		return err
 	}
-	r.storeSettings(newCellSettings(settings))
+	r.storeSettings(next)
 	return nil
 }
 

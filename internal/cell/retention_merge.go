@@ -26,7 +26,7 @@ func MergeRetention(first, second *cellindexv1.RetentionSettings) *cellindexv1.R
 	if missed.GarbagePaused > revisions.GarbagePaused {
 		revisions.GarbagePaused, merged.GarbagePaused = missed.GarbagePaused, older.GarbagePaused
 		merged.SourceRegionId, merged.SourceBackupUrl = older.SourceRegionId, older.SourceBackupUrl
-		merged.EarlierSources = older.EarlierSources
+		merged.SourceCopyTime, merged.EarlierSources = older.SourceCopyTime, older.EarlierSources
 	}
 	if missed.GarbageGracePeriod > revisions.GarbageGracePeriod {
 		revisions.GarbageGracePeriod, merged.GarbageGracePeriod = missed.GarbageGracePeriod, older.GarbageGracePeriod

@@ -135,13 +135,8 @@ func (s BackupService) attemptUpdate(
 	if losses := backup.ListLosses(previous, settings, s.WallClock()); len(losses) > 0 && !request.Confirmed {
 		return nil, newConfirmationRefusal(previous, settings, losses)
 	}
-	if request.GetBackupUrl() != "" {
-		if err := s.initializeStore(ctx, previous, settings, r); err != nil {
-			return nil, grpcstatus.Errorf(codes.Unknown, "the backup store is not writable: %v", err)
-		}
-	}
-	if err := r.retireBackups(ctx, previous, settings); err != nil && !request.AbandonStore {
-		return nil, newRefusal(err.Error()+"; repair the store, or pass --abandon-store and never restore from it", nil)
+	if err := s.updateStores(ctx, r, request, previous, settings); err != nil {
+		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
 	defer cancel()
@@ -161,16 +156,36 @@ func (r *region) findFirstServingCell() (routing.CellID, error) {
 	return r.cells[index].ID, nil
 }
 
-func (s BackupService) initializeStore(
-	ctx context.Context, previous, settings *cellindexv1.RetentionSettings, r *region,
+// updateStores activates a backup last, because a refused request must leave a retired one retired.
+func (s BackupService) updateStores(
+	ctx context.Context,
+	r *region,
+	request *cellindexv1.UpdateRetentionRequest,
+	previous, settings *cellindexv1.RetentionSettings,
 ) error {
-	initialize := func(ctx context.Context, stored *backup.Region) error {
-		// An absent backup at the current URL is more likely unmounted than deleted.
-		if settings.BackupUrl != previous.BackupUrl {
-			if err := stored.Initialize(ctx, r.routingMap, s.WallClock()); err != nil {
-				return err
-			}
+	const unwritableFormat = "the backup store is not writable: %v"
+	// An absent backup at the current URL is more likely unmounted than deleted.
+	if request.GetBackupUrl() != "" && settings.BackupUrl != previous.BackupUrl {
+		initialize := func(ctx context.Context, stored *backup.Region) error {
+			return stored.Initialize(ctx, r.routingMap, s.WallClock())
 		}
+		if err := updateStore(ctx, settings.BackupUrl, r.routingMap.RegionID(), initialize); err != nil {
+			return grpcstatus.Errorf(codes.Unknown, unwritableFormat, err)
+		}
+	}
+	if err := r.retireBackups(ctx, previous, settings); err != nil && !request.AbandonStore {
+		return newRefusal(err.Error()+"; repair the store, or pass --abandon-store and never restore from it", nil)
+	}
+	if request.GetBackupUrl() != "" {
+		if err := r.activateStore(ctx, previous, settings); err != nil {
+			return grpcstatus.Errorf(codes.Unknown, unwritableFormat, err)
+		}
+	}
+	return nil
+}
+
+func (r *region) activateStore(ctx context.Context, previous, settings *cellindexv1.RetentionSettings) error {
+	activate := func(ctx context.Context, stored *backup.Region) error {
 		if settings.ConfirmedRevision == settings.Revision && r.isWritingEveryBackup() {
 			if err := stored.DeleteForks(ctx); err != nil {
 				return err
@@ -184,5 +199,5 @@ func (s BackupService) initializeStore(
 		}
 		return err
 	}
-	return updateStore(ctx, settings.BackupUrl, r.routingMap.RegionID(), initialize)
+	return updateStore(ctx, settings.BackupUrl, r.routingMap.RegionID(), activate)
 }

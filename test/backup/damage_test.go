@@ -220,10 +220,13 @@ func TestRegionIsRestoredWithoutACellOnceThatLossIsAccepted(t *testing.T) {
 	}
 }
 
-// The release with protocol version 2 wrote this backup. Its log has a delete, an import and a move.
-func TestBackupOfLayout1IsRestorable(t *testing.T) {
+// The releases with protocol versions 2 and 3 wrote these backups. Each log has a delete, an import and a move.
+func TestBackupOfLayout1IsRestorable(t *testing.T) { requireStoredBackup(t, "backup-layout1.zip") }
+func TestBackupOfLayout2IsRestorable(t *testing.T) { requireStoredBackup(t, "backup-layout2.zip") }
+
+func requireStoredBackup(t *testing.T, zipName string) {
 	t.Parallel()
-	zipFile, err := zip.OpenReader("testdata/backup-layout1.zip")
+	zipFile, err := zip.OpenReader("testdata/" + zipName)
 	require.NoError(t, err)
 	defer zipFile.Close()
 	store := newDirectoryStore(t)

@@ -57,10 +57,7 @@ func TestBackupReplacesASurvivorThatReferencesFreedLocations(t *testing.T) {
 	f.putObject(bucket, "key", "freed")
 	survivor, lostVoters := f.killFollower()
 	f.putObject(bucket, "key", "current")
-	f.waitUntil(func() bool {
-		f.putObject(bucket, "tick", "") // The end of the backup follows the last entry.
-		return slices.Contains(f.fetchGarbage(), "freed")
-	})
+	f.waitForDelivery(bucket, "freed")
 
 	f.requireFailure(3, "has released its garbage until", f.loseMajority(survivor, lostVoters)...)
 	f.restoreCell(lostCell)

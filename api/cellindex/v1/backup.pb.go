@@ -38,6 +38,8 @@ type RetentionSettings struct {
 	// The region from whose backup this one was created, until garbage is resumed.
 	SourceRegionId  string `protobuf:"bytes,7,opt,name=source_region_id,json=sourceRegionId,proto3" json:"source_region_id,omitempty"`
 	SourceBackupUrl string `protobuf:"bytes,20,opt,name=source_backup_url,json=sourceBackupUrl,proto3" json:"source_backup_url,omitempty"`
+	// The earliest end of a cell in the state that was copied from that region.
+	SourceCopyTime *timestamppb.Timestamp `protobuf:"bytes,61,opt,name=source_copy_time,json=sourceCopyTime,proto3" json:"source_copy_time,omitempty"`
 	// The sources of that region, if it had not resumed garbage either. They reference the same locations.
 	EarlierSources []*SourceBackup `protobuf:"bytes,22,rep,name=earlier_sources,json=earlierSources,proto3" json:"earlier_sources,omitempty"`
 	// Since this time, every cell has withheld the garbage that the end of its backup references.
@@ -136,6 +138,13 @@ func (x *RetentionSettings) GetSourceBackupUrl() string {
 		return x.SourceBackupUrl
 	}
 	return ""
+}
+
+func (x *RetentionSettings) GetSourceCopyTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.SourceCopyTime
+	}
+	return nil
 }
 
 func (x *RetentionSettings) GetEarlierSources() []*SourceBackup {
@@ -256,6 +265,7 @@ type SourceBackup struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RegionId      string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	Url           string                 `protobuf:"bytes,2,opt,name=url,proto3" json:"url,omitempty"`
+	CopyTime      *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=copy_time,json=copyTime,proto3" json:"copy_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -302,6 +312,13 @@ func (x *SourceBackup) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *SourceBackup) GetCopyTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.CopyTime
+	}
+	return nil
 }
 
 // UpdateRetentionRequest leaves a setting unchanged if its field is absent.
@@ -1063,7 +1080,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xf9\x05\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbf\x06\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -1073,7 +1090,8 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x14garbage_grace_period\x18\x05 \x01(\v2\x19.google.protobuf.DurationR\x12garbageGracePeriod\x12%\n" +
 	"\x0egarbage_paused\x18\x06 \x01(\bR\rgarbagePaused\x12(\n" +
 	"\x10source_region_id\x18\a \x01(\tR\x0esourceRegionId\x12*\n" +
-	"\x11source_backup_url\x18\x14 \x01(\tR\x0fsourceBackupUrl\x12C\n" +
+	"\x11source_backup_url\x18\x14 \x01(\tR\x0fsourceBackupUrl\x12D\n" +
+	"\x10source_copy_time\x18= \x01(\v2\x1a.google.protobuf.TimestampR\x0esourceCopyTime\x12C\n" +
 	"\x0fearlier_sources\x18\x16 \x03(\v2\x1a.cellindex.v1.SourceBackupR\x0eearlierSources\x12H\n" +
 	"\x12backup_enable_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x10backupEnableTime\x12B\n" +
 	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x12-\n" +
@@ -1085,10 +1103,11 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x0erestore_window\x18\x02 \x01(\x04R\rrestoreWindow\x120\n" +
 	"\x14garbage_grace_period\x18\x03 \x01(\x04R\x12garbageGracePeriod\x12%\n" +
 	"\x0egarbage_paused\x18\x04 \x01(\x04R\rgarbagePaused\x12'\n" +
-	"\x0fupload_interval\x18\x05 \x01(\x04R\x0euploadInterval\"=\n" +
+	"\x0fupload_interval\x18\x05 \x01(\x04R\x0euploadInterval\"v\n" +
 	"\fSourceBackup\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x10\n" +
-	"\x03url\x18\x02 \x01(\tR\x03url\"\xd4\x03\n" +
+	"\x03url\x18\x02 \x01(\tR\x03url\x127\n" +
+	"\tcopy_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bcopyTime\"\xd4\x03\n" +
 	"\x16UpdateRetentionRequest\x12\"\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tH\x00R\tbackupUrl\x88\x01\x01\x12@\n" +
@@ -1190,39 +1209,41 @@ var file_api_cellindex_v1_backup_proto_depIdxs = []int32{
 	14, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
 	15, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
 	14, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
-	2,  // 3: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
-	15, // 4: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
-	14, // 5: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
-	1,  // 6: cellindex.v1.RetentionSettings.setting_revisions:type_name -> cellindex.v1.SettingRevisions
-	14, // 7: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
-	14, // 8: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
-	14, // 9: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
-	0,  // 10: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
-	0,  // 11: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
-	0,  // 12: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
-	0,  // 13: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
-	8,  // 14: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
-	15, // 15: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
-	15, // 16: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
-	14, // 17: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
-	14, // 18: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
-	15, // 19: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
-	15, // 20: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
-	6,  // 21: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
-	3,  // 22: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	9,  // 23: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
-	10, // 24: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
-	12, // 25: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
-	7,  // 26: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
-	5,  // 27: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	16, // 28: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
-	11, // 29: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	13, // 30: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	26, // [26:31] is the sub-list for method output_type
-	21, // [21:26] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	15, // 3: cellindex.v1.RetentionSettings.source_copy_time:type_name -> google.protobuf.Timestamp
+	2,  // 4: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
+	15, // 5: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
+	14, // 6: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
+	1,  // 7: cellindex.v1.RetentionSettings.setting_revisions:type_name -> cellindex.v1.SettingRevisions
+	15, // 8: cellindex.v1.SourceBackup.copy_time:type_name -> google.protobuf.Timestamp
+	14, // 9: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
+	14, // 10: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
+	14, // 11: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
+	0,  // 12: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
+	0,  // 13: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
+	0,  // 14: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
+	0,  // 15: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
+	8,  // 16: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
+	15, // 17: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
+	15, // 18: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
+	14, // 19: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
+	14, // 20: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
+	15, // 21: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
+	15, // 22: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
+	6,  // 23: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
+	3,  // 24: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	9,  // 25: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
+	10, // 26: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
+	12, // 27: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
+	7,  // 28: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
+	5,  // 29: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	16, // 30: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
+	11, // 31: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	13, // 32: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	28, // [28:33] is the sub-list for method output_type
+	23, // [23:28] is the sub-list for method input_type
+	23, // [23:23] is the sub-list for extension type_name
+	23, // [23:23] is the sub-list for extension extendee
+	0,  // [0:23] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_backup_proto_init() }

@@ -36,6 +36,7 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 	r.GarbagePaused = m.GarbagePaused
 	r.SourceRegionId = m.SourceRegionId
 	r.SourceBackupUrl = m.SourceBackupUrl
+	r.SourceCopyTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.SourceCopyTime).CloneVT())
 	r.BackupEnableTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.BackupEnableTime).CloneVT())
 	r.UploadInterval = (*durationpb.Duration)((*durationpb1.Duration)(m.UploadInterval).CloneVT())
 	r.ConfirmedRevision = m.ConfirmedRevision
@@ -86,6 +87,7 @@ func (m *SourceBackup) CloneVT() *SourceBackup {
 	r := new(SourceBackup)
 	r.RegionId = m.RegionId
 	r.Url = m.Url
+	r.CopyTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.CopyTime).CloneVT())
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -398,6 +400,9 @@ func (this *RetentionSettings) EqualVT(that *RetentionSettings) bool {
 	if !this.SettingRevisions.EqualVT(that.SettingRevisions) {
 		return false
 	}
+	if !(*timestamppb1.Timestamp)(this.SourceCopyTime).EqualVT((*timestamppb1.Timestamp)(that.SourceCopyTime)) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -449,6 +454,9 @@ func (this *SourceBackup) EqualVT(that *SourceBackup) bool {
 		return false
 	}
 	if this.Url != that.Url {
+		return false
+	}
+	if !(*timestamppb1.Timestamp)(this.CopyTime).EqualVT((*timestamppb1.Timestamp)(that.CopyTime)) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -825,6 +833,18 @@ func (m *RetentionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SourceCopyTime != nil {
+		size, err := (*timestamppb1.Timestamp)(m.SourceCopyTime).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.SettingRevisions != nil {
 		size, err := m.SettingRevisions.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1040,6 +1060,16 @@ func (m *SourceBackup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.CopyTime != nil {
+		size, err := (*timestamppb1.Timestamp)(m.CopyTime).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.Url) > 0 {
 		i -= len(m.Url)
@@ -1864,6 +1894,10 @@ func (m *RetentionSettings) SizeVT() (n int) {
 		l = m.SettingRevisions.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.SourceCopyTime != nil {
+		l = (*timestamppb1.Timestamp)(m.SourceCopyTime).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1905,6 +1939,10 @@ func (m *SourceBackup) SizeVT() (n int) {
 	}
 	l = len(m.Url)
 	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CopyTime != nil {
+		l = (*timestamppb1.Timestamp)(m.CopyTime).SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -2616,6 +2654,42 @@ func (m *RetentionSettings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceCopyTime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.SourceCopyTime == nil {
+				m.SourceCopyTime = &timestamppb.Timestamp{}
+			}
+			if err := (*timestamppb1.Timestamp)(m.SourceCopyTime).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2876,6 +2950,42 @@ func (m *SourceBackup) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Url = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CopyTime", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.CopyTime == nil {
+				m.CopyTime = &timestamppb.Timestamp{}
+			}
+			if err := (*timestamppb1.Timestamp)(m.CopyTime).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

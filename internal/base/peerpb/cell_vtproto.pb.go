@@ -28,6 +28,7 @@ func (m *CellSettings) CloneVT() *CellSettings {
 	}
 	r := new(CellSettings)
 	r.GarbageGracePeriod = m.GarbageGracePeriod
+	r.DiscardedUntil = m.DiscardedUntil
 	if rhs := m.Retention; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RetentionSettings }); ok {
 			r.Retention = vtpb.CloneVT()
@@ -546,6 +547,9 @@ func (this *CellSettings) EqualVT(that *CellSettings) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Retention, that.Retention) {
+		return false
+	}
+	if this.DiscardedUntil != that.DiscardedUntil {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1343,6 +1347,13 @@ func (m *CellSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DiscardedUntil != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedUntil))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
 	}
 	if m.Retention != nil {
 		if vtmsg, ok := interface{}(m.Retention).(interface {
@@ -2662,6 +2673,9 @@ func (m *CellSettings) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.DiscardedUntil != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiscardedUntil))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3284,6 +3298,25 @@ func (m *CellSettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedUntil", wireType)
+			}
+			m.DiscardedUntil = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DiscardedUntil |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

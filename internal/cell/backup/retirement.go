@@ -25,17 +25,22 @@ func ListSources(settings *cellindexv1.RetentionSettings) []*cellindexv1.SourceB
 	if settings.GetSourceBackupUrl() == "" {
 		return nil
 	}
-	last := &cellindexv1.SourceBackup{RegionId: settings.SourceRegionId, Url: settings.SourceBackupUrl}
+	last := &cellindexv1.SourceBackup{
+		RegionId: settings.SourceRegionId, Url: settings.SourceBackupUrl, CopyTime: settings.SourceCopyTime,
+	}
 	return append(slices.Clone(settings.EarlierSources), last)
 }
 
-// CheckSources fails if one of sources is retired or unreadable. Another copy of it may then have freed
-// the locations that it shares with a restored region.
+// CheckSources fails if one of sources is retired or unreadable, or has released later garbage. It or another
+// copy of it may then have freed the locations that it shares with a restored region.
 func CheckSources(ctx context.Context, sources []*cellindexv1.SourceBackup) error {
 	for _, source := range sources {
 		stored, err := OpenRegion(source.Url, source.RegionId)
 		if err == nil {
 			_, err = stored.FindFirstRestorableRevision(ctx)
+			if err == nil {
+				err = stored.checkReleasedGarbage(ctx, source.CopyTime)
+			}
 			stored.Close()
 		}
 		if errors.Is(err, ErrRetired) {

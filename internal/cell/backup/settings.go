@@ -75,7 +75,7 @@ func UpdateSettings(
 			return nil, fmt.Errorf("this region is a restored copy of region %s, which may still reference "+
 				"its garbage; pass --confirm once that region and its backup are retired", next.SourceRegionId)
 		}
-		next.SourceRegionId, next.SourceBackupUrl, next.EarlierSources = "", "", nil
+		next.SourceRegionId, next.SourceBackupUrl, next.SourceCopyTime, next.EarlierSources = "", "", nil, nil
 	}
 	return next, nil
 }

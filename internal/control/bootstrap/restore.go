@@ -7,8 +7,6 @@ import (
 	"fmt"
 	"slices"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -87,11 +85,8 @@ func planRestoredRegion(
 		return nil, err
 	}
 	plan := newRegionPlan(routingMap, effectsByCell, listReports(nodes))
-	plan.unacceptedLosses = unacceptedLosses
+	plan.unacceptedLosses, plan.restoredUntil = unacceptedLosses, retention.SourceCopyTime
 	for _, restored := range cells {
-		if restored.Point != nil && (plan.restoredUntil == nil || restored.Time.Before(plan.restoredUntil.AsTime())) {
-			plan.restoredUntil = timestamppb.New(restored.Time)
-		}
 		for _, order := range plan.replicasByNode[restored.Nodes[0]] {
 			if order.Cell.CellId == uint32(restored.ID) {
 				order.StagedStore = restored.Point

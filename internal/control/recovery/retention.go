@@ -17,7 +17,7 @@ func (r Region) protectLocations(
 ) error {
 	newest := r.findNewestRetention(inventory)
 	if newest != nil {
-		if err := cell.WriteRetention(&recovery.effects, newest); err != nil {
+		if err := cell.WriteRecoveredRetention(&recovery.effects, newest, r.WallClock()); err != nil {
 			return err
 		}
 	}
