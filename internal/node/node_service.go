@@ -38,6 +38,7 @@ func (n *Node) Report() *peerpb.NodeReport {
 			UptimeSeconds:   uint64(time.Since(n.startTime).Seconds()),
 			CpuSeconds:      usage.CPUTime.Seconds(),
 			PeakMemoryBytes: usage.PeakMemoryBytes,
+			BootId:          n.host.GetBootID(),
 		},
 	}
 	report.RoutingMapUnsaved = !n.maps.IsSaved()
@@ -71,6 +72,9 @@ func (s *nodeService) GetNodeReport(
 	report := s.node.Report()
 	if request.IncludeCalls {
 		report.Calls = protostring.ReplaceInvalidUTF8(s.node.callStats.Report())
+	}
+	if request.IncludeInitialPlacement {
+		report.InitialPlacement = s.node.readInitialPlacement()
 	}
 	return report, nil
 }
@@ -119,6 +123,9 @@ func (s *nodeService) BootstrapReplica(
 ) (*peerpb.BootstrapReplicaResponse, error) {
 	if err := s.node.directory.BindRegion(ctx, request.RegionId); err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
+	}
+	if err := s.node.writeInitialPlacement(request.InitialPlacement); err != nil {
+		return nil, fmt.Errorf("store the initial placement: %w", err)
 	}
 	if request.StagedStore != nil {
 		path := s.node.backups.GetStagedPath(request.StagedStore)

@@ -1,9 +1,10 @@
 // Package bootstrap creates a region.
 //
-// It creates every replica first, and only then distributes the routing map,
-// without which no client can write. A node that holds a map therefore proves
-// that the cells may hold data, and a repeated call then creates no replica: that
-// would return a voter's ID to a node that has since lost its disk.
+// It creates every replica of the data cells first, and only then the control cell,
+// which distributes the routing map. Without that map no client can write. A node
+// that holds one therefore proves that the data cells exist and may hold data, and a
+// repeated call then creates no replica: that would return a voter's ID to a node
+// that has since lost its disk.
 package bootstrap
 
 import (
@@ -89,7 +90,8 @@ func (s *Service) contactNodes(ctx context.Context, addresses []string) ([]initi
 			return err
 		}
 		service := peerpb.NewNodeServiceClient(node.connection)
-		node.report, err = service.GetNodeReport(ctx, &peerpb.GetNodeReportRequest{}, grpc.WaitForReady(true))
+		request := &peerpb.GetNodeReportRequest{IncludeInitialPlacement: true}
+		node.report, err = service.GetNodeReport(ctx, request, grpc.WaitForReady(true))
 		if err != nil {
 			return fmt.Errorf("no node answers at %s: %s", address, status.Convert(err).Message())
 		}
@@ -132,23 +134,47 @@ func createCells(
 	if err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
-	nodes = slices.DeleteFunc(
-		slices.Clone(nodes), func(node initialNode) bool { return plan.replicasByNode[node.report.Name] == nil },
-	)
-	createReplicas := func(ctx context.Context, _ int, node initialNode) error {
-		name := node.report.Name
-		for _, replica := range plan.replicasByNode[name] {
-			if _, err := peerpb.NewNodeServiceClient(node.connection).BootstrapReplica(ctx, replica); err != nil {
-				return fmt.Errorf("create %s on %s: %w", routing.CellID(replica.Cell.CellId), name, err)
+	// Of two concurrent calls, only the one that binds the first data node continues.
+	for _, node := range nodes {
+		if orders := plan.listOrders(node, isDataCell); len(orders) > 0 {
+			orders[0] = orders[0].CloneVT()
+			orders[0].InitialPlacement = encodePlacement(plan.routingMap)
+			if err := node.createReplicas(ctx, orders); err != nil {
+				return nil, err
 			}
+			break
 		}
-		return nil
 	}
-	// Of two concurrent calls, only the one that binds the first node continues.
-	if err := createReplicas(ctx, 0, nodes[0]); err != nil {
-		return nil, err
+	for _, includesCell := range []func(routing.CellID) bool{isDataCell, isControlCell} {
+		createReplicas := func(ctx context.Context, _ int, node initialNode) error {
+			return node.createReplicas(ctx, plan.listOrders(node, includesCell))
+		}
+		if err := concurrent.ForEach(ctx, maxConcurrentNodes, nodes, createReplicas); err != nil {
+			return nil, err
+		}
 	}
-	return plan, concurrent.ForEach(ctx, maxConcurrentNodes, nodes, createReplicas)
+	return plan, nil
+}
+
+func isDataCell(cell routing.CellID) bool    { return cell != routing.ControlCell }
+func isControlCell(cell routing.CellID) bool { return cell == routing.ControlCell }
+
+func (p *regionPlan) listOrders(
+	node initialNode, includesCell func(routing.CellID) bool,
+) []*peerpb.BootstrapReplicaRequest {
+	orders := slices.Clone(p.replicasByNode[node.report.Name])
+	return slices.DeleteFunc(orders, func(order *peerpb.BootstrapReplicaRequest) bool {
+		return !includesCell(routing.CellID(order.Cell.CellId))
+	})
+}
+
+func (n initialNode) createReplicas(ctx context.Context, orders []*peerpb.BootstrapReplicaRequest) error {
+	for _, order := range orders {
+		if _, err := peerpb.NewNodeServiceClient(n.connection).BootstrapReplica(ctx, order); err != nil {
+			return fmt.Errorf("create %s on %s: %w", routing.CellID(order.Cell.CellId), n.report.Name, err)
+		}
+	}
+	return nil
 }
 
 func distributeMap(ctx context.Context, routingMap *routing.Map, nodes []initialNode) error {

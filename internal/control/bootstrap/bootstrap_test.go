@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -52,6 +53,8 @@ func (n *fakeNode) BootstrapReplica(
 	defer n.mutex.Unlock()
 	if n.failure == nil && n.replicas[request.Cell.CellId] == nil {
 		n.report.RegionId, n.replicas[request.Cell.CellId] = request.RegionId, request
+		n.report.InitialPlacement = cmp.Or(request.InitialPlacement, n.report.InitialPlacement)
+		request.InitialPlacement = nil // It belongs to the node, and not to this replica.
 	}
 	return &peerpb.BootstrapReplicaResponse{}, n.failure
 }
@@ -111,6 +114,7 @@ func TestInterruptedCallResumesWithIdenticalReplicas(t *testing.T) {
 		_, err := r.initializeRegion(4)
 		require.ErrorContains(t, err, "disk failed")
 		require.Nil(t, r.nodes[0].maps.Current(), "no client may write before every replica exists")
+		require.Len(t, r.nodes[0].report.InitialPlacement.GetCells(), 5)
 
 		r.startEmptyNode(2, nil)
 		_, err = r.initializeRegion(5)
@@ -124,6 +128,21 @@ func TestInterruptedCallResumesWithIdenticalReplicas(t *testing.T) {
 			require.True(t, expected.EqualVT(r.nodes[2].replicas[cell]), "cell %d", cell)
 		}
 	})
+}
+
+func TestResumedPlanKeepsItsPlacementAfterANodeIsResized(t *testing.T) {
+	request := &cellindexv1.InitializeRegionRequest{CellCount: 16, ReplicaCount: 3, ShardsPerAccount: 2}
+	nodes := newSmallNodes(6, 3)
+	first, err := planRegion(request, nodes)
+	require.NoError(t, err)
+	nodes[0].RegionId, nodes[1].Machine.CoreCount = first.routingMap.RegionID(), 16
+	_, err = planRegion(request, nodes)
+	require.ErrorContains(t, err, "an interrupted init with other nodes or parameters")
+
+	nodes[0].InitialPlacement = encodePlacement(first.routingMap)
+	second, err := planRegion(request, nodes)
+	require.NoError(t, err)
+	require.Equal(t, first.routingMap.Cells(), second.routingMap.Cells())
 }
 
 func TestRepeatedCallCreatesNoReplicaOnAWipedNode(t *testing.T) {

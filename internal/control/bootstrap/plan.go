@@ -105,28 +105,33 @@ func newRoutingMap(
 		}
 		config.Nodes = append(config.Nodes, routing.Node{Name: node.Name, Rack: node.Rack, Address: node.Address})
 	}
-	if config.RegionID, err = chooseRegionID(request, nodes); err != nil {
+	if config.Cells, err = choosePlacement(request, nodes); err != nil {
+		return nil, err
+	}
+	if config.RegionID, err = chooseRegionID(request, nodes, config.Cells); err != nil {
 		return nil, err
 	}
 	seed := sha256.Sum256([]byte(config.RegionID))
 	if config.Hasher, err = routing.NewHasher(seed[:routing.HashSeedSize], int(request.ShardsPerAccount)); err != nil {
 		return nil, err
 	}
-	if config.Cells, err = placeCells(nodes, int(request.CellCount), int(request.ReplicaCount)); err != nil {
-		return nil, err
-	}
 	return routing.NewMap(config)
 }
 
 // chooseRegionID returns the ID of an interrupted call, or a new one. An ID ends
-// with a fingerprint of the parameters, so a call with other parameters is refused.
-func chooseRegionID(request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.NodeReport) (string, error) {
+// with a fingerprint of the parameters and the placement, so a call with others is refused.
+func chooseRegionID(
+	request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.NodeReport, cells []routing.Cell,
+) (string, error) {
 	fingerprint := sha256.New()
 	fmt.Fprintln(fingerprint, request.CellCount, request.ReplicaCount, request.ShardsPerAccount,
 		request.GarbageGracePeriodNanoseconds)
 	fmt.Fprint(fingerprint, request.BackupUrl)
 	for _, node := range nodes {
 		fmt.Fprintln(fingerprint, node.Name, node.Rack, node.Address, node.ControlOnly)
+	}
+	for _, placed := range cells {
+		fmt.Fprintln(fingerprint, placed.Nodes)
 	}
 	suffix := fmt.Sprintf("-%x", fingerprint.Sum(nil)[:4])
 	for _, node := range nodes {

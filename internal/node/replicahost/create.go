@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -16,8 +17,8 @@ import (
 )
 
 // BootstrapReplica creates this node's voter of a new cell, or of a new
-// incarnation of one. It does nothing if the node has a replica of that
-// incarnation or a later one.
+// incarnation of one. It does nothing if the node has a replica that descends
+// from descriptor, and fails if it has any other of that incarnation or a later one.
 func (h *Host) BootstrapReplica(ctx context.Context, descriptor *peerpb.CellDescriptor, initialEffects kv.Batch) error {
 	return h.createVoter(ctx, descriptor, "", func(files *replicaFiles) error {
 		return replica.Bootstrap(files.log, files.store, descriptor, initialEffects)
@@ -50,10 +51,27 @@ func (h *Host) createVoter(
 		return err
 	}
 	defer h.directorySlot.Release(1)
-	if h.getCurrentManifest(routing.CellID(descriptor.CellId)).GetCell().GetIncarnation() >= descriptor.Incarnation {
-		return nil
+	existing := h.getCurrentManifest(routing.CellID(descriptor.CellId)).GetCell()
+	if existing.GetIncarnation() < descriptor.Incarnation {
+		return h.createReplica(descriptor, self.ReplicaId, storePath, initialize)
 	}
-	return h.createReplica(descriptor, self.ReplicaId, storePath, initialize)
+	if !canDescendFrom(existing, descriptor) {
+		return status.Errorf(codes.FailedPrecondition,
+			"%s has a replica of %s with incarnation %d and members %v, expected %d and %v",
+			h.config.Self.Name, routing.CellID(descriptor.CellId),
+			existing.Incarnation, existing.Members, descriptor.Incarnation, descriptor.Members)
+	}
+	return nil
+}
+
+// canDescendFrom reports whether membership changes can lead from initial to existing.
+func canDescendFrom(existing, initial *peerpb.CellDescriptor) bool {
+	contradictsInitial := func(member *peerpb.Member) bool {
+		original := initial.FindMember(member.ReplicaId)
+		return original != nil && original.Node != member.Node
+	}
+	return existing.Incarnation == initial.Incarnation && !slices.ContainsFunc(existing.Members, contradictsInitial) &&
+		(existing.Version > initial.Version || len(existing.Members) == len(initial.Members))
 }
 
 // CreateLearner implements peerpb.HostServiceServer.

@@ -28,6 +28,9 @@ type probeResult struct {
 	report *peerpb.ReplicaReport
 }
 
+// GetBootID returns a random ID of the process.
+func (h *Host) GetBootID() uint64 { return h.bootID }
+
 // ProbeReplica implements peerpb.HostServiceServer.
 func (h *Host) ProbeReplica(_ context.Context, target *peerpb.HostTarget) (*peerpb.ProbeReplicaResponse, error) {
 	cell, err := h.checkTarget(target)
