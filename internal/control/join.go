@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -24,6 +25,8 @@ const (
 // does not list it as it is, until ctx ends. A node without a map finds the
 // control cell through joinAddresses, and receives the map once it is accepted.
 func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, joinAddresses []string) {
+	// The caller outlives an attempt, so that a silent address does not use up each one.
+	caller := peer.NewCaller(c.config.Pool)
 	for delay := minJoinRetryDelay; ; delay = min(2*delay, maxJoinRetryDelay) {
 		routingMap, replaced := c.config.Maps.Watch()
 		if isListed(routingMap, self) {
@@ -34,7 +37,8 @@ func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, join
 			continue
 		}
 		// Early failures are normal while a region is starting.
-		if err := c.registerNode(ctx, self, routingMap, joinAddresses); err != nil && delay == maxJoinRetryDelay {
+		err := c.registerNode(ctx, caller, self, routingMap, joinAddresses)
+		if err != nil && delay == maxJoinRetryDelay {
 			c.config.Logger.Warn("node is not registered with the control cell", "error", err)
 		}
 		if !concurrent.Sleep(ctx, delay) {
@@ -52,7 +56,7 @@ func isListed(routingMap *routing.Map, node routing.Node) bool {
 }
 
 func (c *Controller) registerNode(
-	ctx context.Context, self routing.Node, routingMap *routing.Map, joinAddresses []string,
+	ctx context.Context, caller *peer.Caller, self routing.Node, routingMap *routing.Map, joinAddresses []string,
 ) (err error) {
 	request := &peerpb.RegisterNodeRequest{
 		Node:  &cellindexv1.RoutingNode{Name: self.Name, Rack: self.Rack, Address: self.Address},
@@ -71,7 +75,12 @@ func (c *Controller) registerNode(
 	defer cancel()
 	target := peer.TargetIn(routingMap, routing.ControlCell)
 	target.AttemptTimeout = joinTimeout
-	_, err = peer.CallLeader(ctx, peer.NewCaller(c.config.Pool), target,
+	if !request.IsNew {
+		// This node may lead the control cell, at an address that only this call can publish.
+		others := slices.DeleteFunc(target.Nodes, func(node routing.Node) bool { return node.Name == self.Name })
+		target.Nodes = append([]routing.Node{self}, others...)
+	}
+	_, err = peer.CallLeader(ctx, caller, target,
 		func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.RegisterNodeResponse, error) {
 			return peerpb.NewControlServiceClient(connection).RegisterNode(ctx, request)
 		},

@@ -20,8 +20,9 @@ const registrationBatchDelay = 20 * time.Millisecond
 
 // registration is a RegisterNode call that waits for the leader's goroutine.
 type registration struct {
-	node  routing.Node
-	isNew bool
+	node   routing.Node
+	isNew  bool
+	report *peerpb.NodeReport
 	// result has room for its one value.
 	result chan error
 }
@@ -39,29 +40,30 @@ func (c *Controller) RegisterNode(
 	if current == nil {
 		return nil, newNotLeaderError()
 	}
-	if err := checkAddress(ctx, c.config.Pool, node); err != nil {
+	report, err := checkAddress(ctx, c.config.Pool, node)
+	if err != nil {
 		return nil, err
 	}
-	call := registration{node, request.IsNew, make(chan error, 1)}
+	call := registration{node, request.IsNew, report, make(chan error, 1)}
 	return &peerpb.RegisterNodeResponse{}, submitCall(ctx, current, current.registrations, call, call.result)
 }
 
 // checkAddress keeps an address at which node does not answer out of the map. A wrong
-// setting on every node would otherwise replace every address that clients have.
-func checkAddress(ctx context.Context, pool *transport.Pool, node routing.Node) error {
+// setting on every node would otherwise replace every address that clients have. It returns the node's report.
+func checkAddress(ctx context.Context, pool *transport.Pool, node routing.Node) (*peerpb.NodeReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, orderTimeout)
 	defer cancel()
 	connection, err := pool.Get(node.Address)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	client := peerpb.NewNodeServiceClient(connection)
 	report, _ := client.GetNodeReport(ctx, &peerpb.GetNodeReportRequest{}, grpc.WaitForReady(true))
 	if report.GetName() != node.Name {
-		return grpcstatus.Errorf(codes.FailedPrecondition,
+		return nil, grpcstatus.Errorf(codes.FailedPrecondition,
 			"%s does not answer at its advertised address %s", node.Name, node.Address)
 	}
-	return nil
+	return report, nil
 }
 
 // registerWaitingNodes answers first and every other waiting registration with one
@@ -110,11 +112,15 @@ func checkRegistration(r *region, call registration) error {
 	node := call.node
 	listed, found := r.routingMap.Node(node.Name)
 	changesRack := found && !routing.IsSameRack(listed.Rack, node.Rack)
+	// Of two running processes, the one with more of the node's voters gets the name. The cells
+	// then move the other's voters to it, so the result is stable.
+	running := r.reports[node.Name]
+	hasMoreVoters := call.report.HasMoreCurrentVoters(running, r.routingMap)
 	switch {
 	case !call.isNew && containsSorted(r.state.RemovedNodes, node.Name):
 		return grpcstatus.Errorf(codes.FailedPrecondition,
 			"%s was removed from the region: empty its data directory to join again", node.Name)
-	case found && listed.Address != node.Address && r.reports[node.Name].GetAddress() == listed.Address:
+	case found && listed.Address != node.Address && running.GetAddress() == listed.Address && !hasMoreVoters:
 		return grpcstatus.Errorf(codes.AlreadyExists, "another node named %s is running at %s",
 			node.Name, listed.Address)
 	case changesRack && r.countReplicas([]string{node.Name}) > 0:

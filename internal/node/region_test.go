@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -96,7 +97,7 @@ func (r *testRegion) startAll() {
 func (m *testMachine) start() {
 	config := m.config
 	config.Name, config.Rack, config.DataDirectory = m.name, m.describe().Rack, "/data"
-	config.ListenAddress, config.AdvertiseAddress = m.address, m.address
+	config.ListenAddress, config.AdvertiseAddress = m.address, cmp.Or(config.AdvertiseAddress, m.address)
 	host, _, _ := strings.Cut(m.address, ":")
 	m.endpoint = m.region.network.NewEndpoint(host)
 	config.FS, config.Network = m.disk, m.endpoint

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -31,6 +32,8 @@ type Host interface {
 	ListPeers() []routing.Node
 	// HasStoredReplicas reports whether the process started with a replica that is not suspect.
 	HasStoredReplicas() bool
+	// HasCopiedReplicas reports whether a replica runs on copied files, and has not caught up.
+	HasCopiedReplicas() bool
 	// SuspectReplicas durably marks every replica as suspect.
 	SuspectReplicas(reason string) error
 	// FindCellsByPeers returns the hosted cells whose other nodes satisfy matches.
@@ -70,6 +73,11 @@ type Agent struct {
 	ledger *witness.Ledger
 	// newerMapAnnounced signals that a peer has a newer routing map.
 	newerMapAnnounced chan struct{}
+
+	rejections rejectionTable
+	startTime  time.Time
+	// startedAsMovedCopy is true if the process started on copied files at a new address.
+	startedAsMovedCopy bool
 }
 
 // Open loads the generation ledger. Call it before the host can create replicas.
@@ -79,7 +87,14 @@ func Open(config Config) (*Agent, error) {
 		return nil, err
 	}
 	config.Host.ExpectLogMarks(ledger)
-	agent := &Agent{config: config, ledger: ledger, newerMapAnnounced: make(chan struct{}, 1)}
+	agent := &Agent{
+		config:            config,
+		ledger:            ledger,
+		newerMapAnnounced: make(chan struct{}, 1),
+		rejections:        rejectionTable{byNode: map[routing.Node]rejection{}},
+		startTime:         time.Now(),
+	}
+	agent.startedAsMovedCopy = config.Host.HasCopiedReplicas() && agent.hasMoved()
 	if !found {
 		err := agent.abandonDirectoryID("the generation files of the data directory are missing or corrupt")
 		if err != nil {
@@ -136,6 +151,9 @@ func (a *Agent) Exchange(ctx context.Context, request *peerpb.GossipRequest) (*p
 // witnessSender returns the generation that refutes the sender's claim, or 0.
 func (a *Agent) witnessSender(ctx context.Context, request *peerpb.GossipRequest) (uint64, error) {
 	if err := a.verifyAddress(ctx, parseNode(request.Sender)); err != nil {
+		return 0, err
+	}
+	if err := a.verifyAdvertisedAddress(ctx, request); err != nil {
 		return 0, err
 	}
 	refutingGeneration, err := a.ledger.Witness(decodeClaim(request.Claim))
@@ -262,6 +280,8 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 		DiskFull:        a.config.Host.IsDiskFull(),
 		ProtocolVersion: peerpb.CurrentProtocol,
 		FenceDigest:     a.config.Fences.GetDigest(),
+
+		HasCopiedReplicas: a.config.Host.HasCopiedReplicas(),
 	}
 	if routingMap := a.config.Maps.Current(); routingMap != nil {
 		state.RoutingMapVersion = routingMap.Version().Proto()

@@ -37,6 +37,7 @@ type testNode struct {
 
 func (n *testNode) ListPeers() []routing.Node { return n.peers }
 func (n *testNode) HasStoredReplicas() bool   { return !n.isSuspect.Load() }
+func (n *testNode) HasCopiedReplicas() bool   { return false }
 func (n *testNode) AdmitReplicas()            { n.isAdmitted.Store(true) }
 func (n *testNode) IsDiskFull() bool          { return n.isFull.Load() }
 

@@ -31,6 +31,13 @@ func (r *hostedReplica) compareStorageID() {
 	r.isUnverifiedCopy.Store(expected == nil || *expected != r.host.computeStorageID(path))
 }
 
+// HasCopiedReplicas implements gossip.Host.
+func (h *Host) HasCopiedReplicas() bool {
+	return slices.ContainsFunc(h.listReplicas(), func(r *hostedReplica) bool {
+		return r.isUnverifiedCopy.Load() && r.getManifest().StorageId != nil && !r.isSuspect()
+	})
+}
+
 // coversForgottenState reports whether the peers know all that the replica self may have forgotten.
 // That holds if the voters that are silent or may have forgotten it too form no majority. If no
 // voter is silent, there is nobody to wait for.

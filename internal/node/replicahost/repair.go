@@ -45,16 +45,18 @@ func (i *instance) repairMembers(status *peerpb.ReplicaStatus) disposition {
 	}
 	i.reportAddresses(status.Cell, peers)
 	for _, peer := range peers {
-		progress := silentByNode[peer.node.Name]
-		if progress == nil {
-			continue
-		}
-		err := i.repairMember(status.Cell, progress, peer)
-		if err != nil && !errors.Is(err, replica.ErrChangeInProgress) && i.ctx.Err() == nil {
-			i.logger.Warn("failed to repair a replica", "peer", peer.node.Name, "error", err)
+		if progress := silentByNode[peer.node.Name]; progress != nil && !i.isDisplacedProcess(peer, peers) {
+			i.logRepairError(peer, i.repairMember(status.Cell, progress, peer))
 		}
 	}
+	i.moveDisplacedMembers(status)
 	return keepDirectory
+}
+
+func (i *instance) logRepairError(peer probeResult, err error) {
+	if err != nil && !errors.Is(err, replica.ErrChangeInProgress) && i.ctx.Err() == nil {
+		i.logger.Warn("failed to repair a replica", "peer", peer.node.Name, "error", err)
+	}
 }
 
 type repairAction int
@@ -151,7 +153,7 @@ func (i *instance) createLearnerOn(ctx context.Context, peer probeResult, replic
 			status.Cell.ProtocolVersion,
 		)
 	}
-	if hasActiveMemberOn(status, peer.node.Name) {
+	if hasActiveMemberOn(status, peer) {
 		// The replica to be rebuilt has recovered. Its successor would stop it for good,
 		// although the cell's majority may now depend on it.
 		return i.replica.CancelReplacement(ctx, replica.NoControlEpoch)
@@ -176,8 +178,9 @@ func (i *instance) createLearnerOn(ctx context.Context, peer probeResult, replic
 	return err
 }
 
-func hasActiveMemberOn(status *peerpb.ReplicaStatus, node string) bool {
+func hasActiveMemberOn(status *peerpb.ReplicaStatus, peer probeResult) bool {
 	return slices.ContainsFunc(status.Members, func(progress *peerpb.MemberProgress) bool {
-		return progress.Active && status.Cell.FindMember(progress.ReplicaId).Node == node
+		return progress.Active && progress.ReplicaId == peer.report.GetReplicaId() &&
+			peer.report.Incarnation == status.Cell.Incarnation
 	})
 }
