@@ -132,7 +132,7 @@ func (r BucketRestorer) proposeWrite(key routing.Key, write func(kv.Transaction,
 		case e.state.IsFenced(routing.SingleKeySpan(key)):
 			return cellindexv1.NewError(cellindexv1.Error_WRONG_CELL, errFenced.Message)
 		default:
-			return write(e.journal.wrapTransaction(transaction), e, r.newWriteScope(key, record))
+			return write(transaction, e, r.newWriteScope(key, record))
 		}
 	})
 }

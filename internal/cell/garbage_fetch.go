@@ -50,7 +50,7 @@ func (d garbageDelivery) Evaluate(transaction kv.Transaction) error {
 		return nil
 	}
 	scope := l.newWriteScope(span.First, record)
-	return result.setOutcome(entry.evaluator.DeliverGarbage(entry.journal.wrapTransaction(transaction), scope, page))
+	return result.setOutcome(entry.evaluator.DeliverGarbage(transaction, scope, page))
 }
 
 func (d garbageDelivery) Complete(err error) {

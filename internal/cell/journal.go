@@ -1,34 +1,36 @@
 package cell
 
 import (
-	"cmp"
 	"encoding/binary"
+	"fmt"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
+	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
-// journal records the writes to each outgoing span, under one storage key per
+// journalPartSize ends a part of a record. A flush or compaction holds several copies of its largest value.
+const journalPartSize = 256 << 10
+
+// journal records the writes to each outgoing span, in one record per
 // move and log entry. Because the record is replicated, a move continues after a
 // failover or a power loss, and its backlog uses no memory.
 //
-// As a kv.Transaction it accepts the writes of packages index and dedup. Each
-// write of index stays within one routing key, which follows the keyspace byte.
+// It derives each record from the entry's effects, so no write can bypass it.
 type journal struct {
-	kv.Transaction
-	moves      []journaledMove
-	pageBuffer []byte
-	// err is the first failure of a write.
-	err error
+	moves []journaledMove
+	// canSplitRecords needs protocol version 4.
+	canSplitRecords bool
 }
 
 type journaledMove struct {
 	ownership.Move
-	// changes holds the writes of the entry being evaluated.
-	changes kv.Batch
+	// ranges hold the index keys of the span.
+	ranges []kv.Range
 }
 
 func encodeJournalKey(move ownership.Move, sequence ownership.Sequence) []byte {
@@ -36,85 +38,85 @@ func encodeJournalKey(move ownership.Move, sequence ownership.Sequence) []byte {
 }
 
 func decodeJournalKey(key []byte) ownership.Sequence {
-	return ownership.Sequence(binary.BigEndian.Uint64(key[len(key)-8:]))
+	return ownership.Sequence(binary.BigEndian.Uint64(key[1+routing.KeySize:]))
 }
 
 // trackMoves makes the journal follow the outgoing moves of state.
 func (j *journal) trackMoves(state *ownership.State) {
-	previous := j.moves
 	j.moves = make([]journaledMove, len(state.Outgoing))
 	for i, outgoing := range state.Outgoing {
-		j.moves[i].Move = outgoing.Move
-		if k := slices.IndexFunc(previous, func(m journaledMove) bool { return m.Move == outgoing.Move }); k >= 0 {
-			j.moves[i] = previous[k]
-		}
+		j.moves[i] = journaledMove{outgoing.Move, index.SpanRanges(outgoing.Span)}
 	}
 }
 
-// wrapTransaction returns a transaction that also records its writes, if any move needs them.
-func (j *journal) wrapTransaction(transaction kv.Transaction) kv.Transaction {
+// flush records the writes of transaction, which must be complete, as those of the entry at sequence.
+func (j *journal) flush(transaction kv.Transaction, sequence ownership.Sequence) error {
 	if len(j.moves) == 0 {
-		return transaction
+		return nil
 	}
-	j.Transaction = transaction
-	return j
-}
-
-func (j *journal) Set(key, value []byte) {
-	j.Transaction.Set(key, value)
-	if key[0] == dedup.Keyspace {
-		j.recordPage(key, value)
-	} else if changes := j.findChanges(key); changes != nil {
-		changes.Set(key, value)
+	stored, hasEffects := transaction.(*storage.Transaction)
+	if !hasEffects {
+		return fmt.Errorf("a %T cannot list its effects", transaction)
 	}
-}
-
-func (j *journal) Delete(key []byte) {
-	j.Transaction.Delete(key)
-	if changes := j.findChanges(key); changes != nil {
-		changes.Delete(key)
-	}
-}
-
-func (j *journal) DeleteRange(bounds kv.Range) {
-	j.Transaction.DeleteRange(bounds)
-	// The destination expires retry results by its own clock.
-	if bounds.Start[0] == dedup.Keyspace {
-		return
-	}
-	if changes := j.findChanges(bounds.Start); changes != nil {
-		changes.DeleteRange(bounds)
-	}
-}
-
-func (j *journal) findChanges(indexKey []byte) *kv.Batch {
-	routingKey := routing.Key(indexKey[1:])
-	for i := range j.moves {
-		if j.moves[i].Span.Contains(routingKey) {
-			return &j.moves[i].changes
+	effects := stored.GetEffects()
+	for _, move := range j.moves {
+		if err := j.writeRecord(transaction, move, sequence, effects); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// recordPage gives each move its share of a page of retry results.
-func (j *journal) recordPage(key, page []byte) {
-	for i := range j.moves {
-		share, err := dedup.FilterPage(j.pageBuffer[:0], page, j.moves[i].Span)
-		j.pageBuffer, j.err = share, cmp.Or(j.err, err)
-		if len(share) > 0 {
-			j.moves[i].changes.Set(key, share)
+// writeRecord appends a part number to the key of each part but the first.
+func (j *journal) writeRecord(
+	writer kv.Writer, move journaledMove, sequence ownership.Sequence, effects kv.Batch,
+) error {
+	var changes kv.Batch
+	key, partCount := encodeJournalKey(move.Move, sequence), uint32(0)
+	for operation, err := range effects.All() {
+		if err != nil {
+			return err
+		}
+		if err := move.selectChange(&changes, operation); err != nil {
+			return err
+		}
+		if j.canSplitRecords && len(changes) >= journalPartSize {
+			writer.Set(key, changes)
+			changes, partCount = changes[:0], partCount+1
+			key = binary.BigEndian.AppendUint32(encodeJournalKey(move.Move, sequence), partCount)
 		}
 	}
+	if len(changes) > 0 {
+		writer.Set(key, changes)
+	}
+	return nil
 }
 
-// flush stores the recorded writes of the entry at sequence.
-func (j *journal) flush(writer kv.Writer, sequence ownership.Sequence) error {
-	for i := range j.moves {
-		if move := &j.moves[i]; len(move.changes) > 0 {
-			writer.Set(encodeJournalKey(move.Move, sequence), move.changes)
-			move.changes = move.changes[:0]
+// selectChange adds the span's share of operation to changes. It omits the deletions
+// of retry results, which the destination expires by its own clock.
+func (m *journaledMove) selectChange(changes kv.Writer, operation kv.Operation) error {
+	switch key, value := operation.Key, operation.Value; {
+	case operation.Kind == kv.OperationDeleteRange:
+		for _, moved := range m.ranges {
+			bounds := moved.Intersect(kv.Range{Start: key, End: operation.End})
+			changes.DeleteRange(bounds)
 		}
+	case operation.Kind == kv.OperationSet && key[0] == dedup.Keyspace:
+		share, err := dedup.FilterPage(nil, value, m.Span)
+		if len(share) > 0 {
+			changes.Set(key, share)
+		}
+		return err
+	case operation.Kind == kv.OperationSet && m.containsKey(key):
+		changes.Set(key, value)
+	case operation.Kind == kv.OperationDelete && m.containsKey(key):
+		changes.Delete(key)
 	}
-	return j.err
+	return nil
+}
+
+// containsKey first tests the routing key, which follows the keyspace byte and excludes most keys.
+func (m *journaledMove) containsKey(key []byte) bool {
+	return len(key) > routing.KeySize && m.Span.Contains(routing.Key(key[1:])) &&
+		slices.ContainsFunc(m.ranges, func(moved kv.Range) bool { return moved.Contains(key) })
 }

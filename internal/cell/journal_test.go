@@ -1,11 +1,17 @@
 package cell_test
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/index"
 )
 
 // completeAndDeleteUpload leaves only the record of a completion.
@@ -38,5 +44,51 @@ func TestBucketDeletedAfterItsCopyLeavesNoKeyAtTheDestination(t *testing.T) {
 		m.fenceSource()
 		m.activateDestination(m.handOff())
 		require.Equal(t, m.source.readSpan(testMove.Span), m.destination.readSpan(testMove.Span))
+	})
+}
+
+func TestJournalHasAWriteThatNoMutationMade(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		m.copyAll()
+		write := func(transaction kv.Transaction) error {
+			for _, bounds := range index.SpanRanges(testMove.Span) {
+				transaction.Set(slices.Concat(bounds.Start, []byte("extra")), []byte("value"))
+			}
+			transaction.DeleteRange(index.SpanRanges(routing.FullSpan)[0])
+			return nil
+		}
+		require.NoError(t, m.source.WaitForLeader().Replica().Execute(t.Context(), write))
+		m.copyAll()
+		require.Equal(t, m.source.readSpan(testMove.Span), m.destination.readSpan(routing.FullSpan))
+	})
+}
+
+func TestLargeEntryIsJournaledInPartsAndCopiedAsAWhole(t *testing.T) {
+	const journalKeyspace, valueSize, valueCount = 0x05, 50_000, 100
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		m.copyAll()
+		write := func(transaction kv.Transaction) error {
+			for i := range byte(valueCount) {
+				key := slices.Concat(index.SpanRanges(testMove.Span)[1].Start, []byte{i})
+				transaction.Set(key, make([]byte, valueSize))
+			}
+			return nil
+		}
+		require.NoError(t, m.source.WaitForLeader().Replica().Execute(t.Context(), write))
+		stored := m.source.WaitForLeader().Store().NewView()
+		defer stored.Close()
+		require.NoError(t, kv.Scan(stored, kv.PrefixRange([]byte{journalKeyspace}), func(_, part []byte) error {
+			assert.Less(t, len(part), 512<<10)
+			return nil
+		}))
+
+		view := m.source.leader.Load().Moves.OpenView(testMove)
+		defer view.Close()
+		limits := cell.CopyLimits{BatchSize: 1, TableSize: 1}
+		require.NoError(t, view.CopyRound(m.progress, limits, cell.NewDigest(), func(batch cell.Batch) error {
+			assert.Greater(t, len(batch.Changes), valueCount*valueSize)
+			return m.receiveBatch(batch)
+		}))
+		require.Equal(t, m.source.readSpan(testMove.Span), m.destination.readSpan(routing.FullSpan))
 	})
 }

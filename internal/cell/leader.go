@@ -172,11 +172,11 @@ func (l *Leader) beginEntry() *entry {
 func (l *Leader) finishEntry(transaction kv.Transaction) error {
 	e := l.beginEntry()
 	e.isOpen = false
-	journaled := e.journal.wrapTransaction(transaction)
-	e.evaluator.Flush(journaled)
-	e.results.Flush(journaled)
+	e.evaluator.Flush(transaction)
+	e.results.Flush(transaction)
 	l.load.resultCount.Store(int64(e.results.Count()))
 	transaction.Set(headKey, e.encode(e.headBuffer[:0]))
+	e.journal.canSplitRecords = l.SupportsProtocol(peerpb.ProtocolV4)
 	return e.journal.flush(transaction, e.sequence)
 }
 

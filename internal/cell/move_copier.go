@@ -46,7 +46,8 @@ func (e *copier) copyJournal() error {
 		return nil
 	}
 	err := kv.Scan(e.view, journaled, func(key, changes []byte) error {
-		if len(e.batch.Changes) >= e.limits.BatchSize {
+		// A batch ends only between two entries, so that the copy is always a state that the source had.
+		if len(e.batch.Changes) >= e.limits.BatchSize && decodeJournalKey(key) != e.batch.To.Sequence {
 			if err := e.flushBatch(); err != nil {
 				return err
 			}

@@ -94,7 +94,7 @@ func (m *mutation) executeFirstAttempt(transaction kv.Transaction, entry *entry,
 	}
 	scope.Revision = index.Revision(entry.sequence)
 	entry.buckets.RecordMutation(scope.Revision, m.Key, m.Request)
-	return m.result.setOutcome(entry.evaluator.Evaluate(entry.journal.wrapTransaction(transaction), scope, m.Request))
+	return m.result.setOutcome(entry.evaluator.Evaluate(transaction, scope, m.Request))
 }
 
 func (m *mutation) Complete(err error) {

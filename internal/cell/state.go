@@ -19,7 +19,7 @@ import (
 //	state     "ownership"     peerpb.Ownership
 //	state     "settings"      peerpb.CellSettings
 //	state     "writers"       peerpb.BackupWriters
-//	journal   move, sequence  kv.Batch: one entry's writes to an outgoing span
+//	journal   move, sequence  kv.Batch: one entry's writes to an outgoing span; see writeRecord
 //	receipt   move            peerpb.MoveReceipt
 const (
 	headKeyspace    = 0x02

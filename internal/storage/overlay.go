@@ -9,6 +9,9 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
+// maxReusedEffectsSize is the largest buffer that an Overlay keeps for later transactions.
+const maxReusedEffectsSize = 4 << 20
+
 // Overlay lets a leader read the effects that it has evaluated and the store has
 // not applied. It is not safe for concurrent use. Meanwhile the store may apply
 // only effects that the overlay still holds.
@@ -43,6 +46,9 @@ func (o *Overlay) ReleaseOldest() { o.release(0) }
 func (o *Overlay) release(layerIndex int) {
 	t := o.layers[layerIndex]
 	o.layers, o.free = slices.Delete(o.layers, layerIndex, layerIndex+1), append(o.free, t)
+	if cap(t.effects) > maxReusedEffectsSize {
+		t.effects = nil
+	}
 	t.effects, t.rangeDeletions = t.effects[:0], t.rangeDeletions[:0]
 	t.offsets = t.offsets[:0]
 	t.scanned.reset()
@@ -117,13 +123,20 @@ func (t *Transaction) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 // Size returns the size of the effects in bytes.
 func (t *Transaction) Size() int { return len(t.effects) }
 
+// GetEffects returns the writes so far. They are valid while the transaction is open.
+func (t *Transaction) GetEffects() kv.Batch { return slices.Clip(t.effects) }
+
 // Commit returns the effects and, unless they are empty, keeps them in the overlay.
+// The caller must not modify them.
 func (t *Transaction) Commit() kv.Batch {
 	if len(t.effects) == 0 {
 		t.Discard()
 		return nil
 	}
 	t.close()
+	if cap(t.effects) > maxReusedEffectsSize {
+		return slices.Clip(t.effects)
+	}
 	return bytes.Clone(t.effects)
 }
 

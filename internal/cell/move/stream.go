@@ -14,6 +14,10 @@ import (
 // destination, and its log does not idle for a round trip to the source.
 const maxBatchesInFlight = 48
 
+// maxInFlightSize bounds the changes of those batches, unless there is only one. A
+// batch holds whole entries of the journal, and so can be far above maxBatchSize.
+const maxInFlightSize = 16 << 20
+
 // stream is the source's end of a Transfer stream. It is not safe for concurrent
 // use, except for close.
 type stream struct {
@@ -24,10 +28,11 @@ type stream struct {
 	responses <-chan *peerpb.TransferResponse
 	timer     responseTimer
 
-	// The destination has committed the copy at committed. inFlightCount batches
-	// lead from there to sent.
+	// The destination has committed the copy at committed. The batches in flight lead from
+	// there to sent. inFlightSizes lists the sizes of their changes, and inFlightSize is the sum.
 	committed, sent ownership.Progress
-	inFlightCount   int
+	inFlightSizes   []int
+	inFlightSize    int
 	// digests holds the destination's answers to requestDigest until they are taken.
 	digests []uint64
 }
@@ -61,12 +66,17 @@ func openStream(ctx context.Context, config Config, move ownership.Move) (*strea
 // sendBatch waits for room in the window, but not for the acknowledgement of batch.
 // A batch that only continues a table gets none.
 func (s *stream) sendBatch(batch cell.Batch) error {
-	if err := s.receiveUntil(func() bool { return s.inFlightCount < maxBatchesInFlight }); err != nil {
+	size := len(batch.Changes)
+	hasRoom := func() bool {
+		return len(s.inFlightSizes) == 0 ||
+			(len(s.inFlightSizes) < maxBatchesInFlight && s.inFlightSize+size <= maxInFlightSize)
+	}
+	if err := s.receiveUntil(hasRoom); err != nil {
 		return err
 	}
 	if batch.To != batch.From {
 		s.sent = batch.To
-		s.inFlightCount++
+		s.inFlightSizes, s.inFlightSize = append(s.inFlightSizes, size), s.inFlightSize+size
 	}
 	return s.send(&peerpb.TransferRequest{Body: &peerpb.TransferRequest_Batch{Batch: &peerpb.TransferBatch{
 		From:              batch.From.Proto(),
@@ -80,7 +90,7 @@ func (s *stream) sendBatch(batch cell.Batch) error {
 
 // drain waits until the destination has committed every batch.
 func (s *stream) drain() error {
-	return s.receiveUntil(func() bool { return s.inFlightCount == 0 })
+	return s.receiveUntil(func() bool { return len(s.inFlightSizes) == 0 })
 }
 
 // requestDigest asks for the digest of scope, which ends at the cursor of s.sent.
@@ -124,7 +134,7 @@ func (s *stream) receiveArrived() error {
 func (s *stream) handleResponse(response *peerpb.TransferResponse) {
 	if committed := response.GetCommitted(); committed != nil {
 		s.committed = ownership.ParseProgress(committed)
-		s.inFlightCount--
+		s.inFlightSizes, s.inFlightSize = s.inFlightSizes[1:], s.inFlightSize-s.inFlightSizes[0]
 	} else {
 		s.digests = append(s.digests, response.GetDigest())
 	}

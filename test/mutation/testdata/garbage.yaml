@@ -11,12 +11,6 @@ DeliveryIsNotStored:
   test_package: internal/cell
   tests: TestDeliveredLocationStaysRejectedAfterAPowerLossAndAMove
 
-JournalOmitsDeliveries:
-  package: internal/cell
-  original: DeliverGarbage(entry.journal.wrapTransaction(transaction),
-  replacement: DeliverGarbage(transaction,
-  tests: TestDeliveredLocationStaysRejectedAfterAPowerLossAndAMove
-
 FetchIgnoresConcurrentOffer:
   package: internal/cell/index
   original: record.isObsolete || record.isOffered

@@ -82,13 +82,13 @@ JournalOmitsDeletions:
 JournalOmitsRangeDeletions:
   package: internal/cell
   original: changes.DeleteRange(bounds)
-  replacement: ''
+  replacement: _ = bounds
   tests: TestBucketDeletedAfterItsCopyLeavesNoKeyAtTheDestination
 
 JournalOmitsRetryResults:
   package: internal/cell
-  original: j.recordPage(key, value)
-  replacement: ''
+  original: kv.OperationSet && key[0] == dedup.Keyspace
+  replacement: kv.OperationSet && false
   tests: TestCopyEqualsSourceWhateverTheWritesAroundTheCursor
 
 EndedMoveLeavesData:
@@ -176,9 +176,3 @@ ImportCommitsDuringAMove:
   original: b.importer.checkImportable(e.state, bucket.RoutingKey())
   replacement: error(nil)
   tests: TestImportBatchIsRefusedOnceAMoveHasStarted
-
-RestoreBypassesTheJournal:
-  package: internal/cell
-  original: return write(e.journal.wrapTransaction(transaction),
-  replacement: return write(transaction,
-  tests: TestRestoreDuringAMoveReachesTheDestination
