@@ -41,8 +41,8 @@ type Call struct {
 	// leader has evaluated the call in a log entry with the cell time entryTime.
 	leader    *Leader
 	entryTime time.Duration
-	// lookahead is set for a deletion that is evaluated again after a long scan.
-	lookahead *lookahead
+	// lookahead is set for a mutation that is evaluated again after a long scan.
+	lookahead *index.Lookahead
 	// garbagePage is set while a FetchGarbage awaits its garbageDelivery.
 	garbagePage *index.GarbagePage
 	arrival     readArrival

@@ -66,8 +66,6 @@ type entry struct {
 	results    *dedup.Results
 	journal    journal
 	headBuffer [datedHeadSize]byte
-	// lastProposalSequence is the last entry of the term with a Proposal other than a tick.
-	lastProposalSequence ownership.Sequence
 	// Reads use only these fields, which have their own locks.
 	buckets index.BucketCache
 	offers  index.OfferLog

@@ -62,3 +62,30 @@ func TestPromotionCrossesAPurgedHistory(t *testing.T) {
 		require.Equal(t, expectedID, f.requireSuccess(f.newGet(bucketKey, "k")).GetGetObject().Object.VersionId)
 	})
 }
+
+func TestRelocationSearchesOutsideItsEntryDuringAMove(t *testing.T) {
+	const partCount, etag = 300, "0123456789abcdef0123456789abcdef"
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		f := m.source
+		created := f.executeRequest(&cellindexv1.CreateMultipartUploadRequest{
+			Account: account, Bucket: bucket, Key: "k",
+		})
+		completion := &cellindexv1.CompleteMultipartUploadRequest{
+			Account: account, Bucket: bucket, Key: "k", UploadId: created.GetCreateMultipartUpload().UploadId,
+		}
+		for number := int32(1); number <= partCount; number++ {
+			f.executeRequest(&cellindexv1.UploadPartRequest{
+				Account: account, Bucket: bucket, Key: "k", UploadId: completion.UploadId,
+				PartNumber: number, Etag: etag, Size: 5 << 20, Location: fmt.Append(nil, number),
+			})
+			completion.Parts = append(completion.Parts, &cellindexv1.CompletedPart{PartNumber: number, Etag: etag})
+		}
+		f.executeRequest(completion)
+		update := &cellindexv1.UpdateObjectLocationRequest{
+			Account: account, Bucket: bucket, Key: "k",
+			ExpectedLocation: fmt.Append(nil, partCount), Location: []byte("new"),
+		}
+		require.EqualValues(t, 2, f.countEntries([]*cell.Call{new(f.newCall(bucketKey, update.Envelope()))}),
+			"the scan separates two evaluations")
+	})
+}

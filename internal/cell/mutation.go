@@ -40,7 +40,6 @@ func newCommand(call *Call) replica.Command {
 func (m *mutation) Prefetch(reader kv.Reader) {
 	m.identity = dedup.Identify(m.Key, m.Request)
 	m.cell.prefetcher.Prefetch(reader, m.Key, m.Request)
-	_, _ = m.scanPromotions(reader) // Evaluate meets any error again.
 }
 
 func (m *mutation) Evaluate(transaction kv.Transaction) error {
@@ -82,19 +81,15 @@ func (m *mutation) Evaluate(transaction kv.Transaction) error {
 
 // executeFirstAttempt writes the effects of m and sets its result.
 func (m *mutation) executeFirstAttempt(transaction kv.Transaction, entry *entry, scope index.Scope) error {
-	var err error
-	switch scope.Lookahead, err = m.scanPromotions(transaction); {
-	case errors.Is(err, kv.ErrScanLimit):
-		m.result.Error = errNeedsLookahead
-		return nil
-	case err != nil:
-		return err
-	case m.lookahead != nil:
-		scope.Lookahead = m.lookahead.getValidHistories(m.leader)
-	}
+	scope.Lookahead, m.lookahead = m.lookahead, nil
 	scope.Revision = index.Revision(entry.sequence)
 	entry.buckets.RecordMutation(scope.Revision, m.Key, m.Request)
-	return m.result.setOutcome(entry.evaluator.Evaluate(transaction, scope, m.Request))
+	response, err := entry.evaluator.Evaluate(transaction, scope, m.Request)
+	if longScan, isLong := errors.AsType[*index.LongScanError](err); isLong {
+		m.lookahead, m.result.Error = longScan.Lookahead, errNeedsLookahead
+		return nil
+	}
+	return m.result.setOutcome(response, err)
 }
 
 func (m *mutation) Complete(err error) {

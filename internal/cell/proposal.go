@@ -90,7 +90,6 @@ func (p *proposalCommand) Evaluate(transaction kv.Transaction) error {
 	entry := p.leader.beginEntry()
 	var err error
 	if p.evaluate != nil {
-		entry.lastProposalSequence = entry.sequence
 		err = p.evaluate(transaction, entry)
 	}
 	p.state, p.time = entry.state, entry.time

@@ -9,7 +9,7 @@ import (
 
 const (
 	// foregroundScanLimit is the number of stored keys, deleted ones included, that a
-	// call may step over while other calls wait for it. A full page needs up to half
+	// read may step over while other calls wait for it. A full page needs up to half
 	// of that. A call that reaches it starts again in the scanQueue.
 	foregroundScanLimit = 4096
 

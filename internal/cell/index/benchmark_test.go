@@ -10,7 +10,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -50,7 +49,6 @@ func (f pebbleFixture) executeBatch(requests ...*pb.Request) (err error) {
 			return err
 		case request.IsMutation():
 			f.prefetcher.Prefetch(view, f.scope.Key, request)
-			f.scanPromotions(view, request)
 		default:
 			_, err = f.reader.Read(view, f.scope, request)
 		}
@@ -60,23 +58,13 @@ func (f pebbleFixture) executeBatch(requests ...*pb.Request) (err error) {
 	}
 	transaction := f.overlay.Begin()
 	for _, request := range requests {
-		f.scope.Lookahead = f.scanPromotions(transaction, request)
-		_, err = f.evaluator.Evaluate(transaction, f.scope, request)
+		_, err = f.evaluateWithLookahead(transaction, f.scope, request)
 	}
 	f.evaluator.Flush(transaction)
 	appliedIndex, _ := f.pebble.Applied()
 	require.NoError(f.t, f.pebble.Apply(appliedIndex+1, 1, transaction.Commit()))
 	f.overlay.ReleaseOldest()
 	return err
-}
-
-func (f pebbleFixture) scanPromotions(reader kv.Reader, request *pb.Request) Lookahead {
-	if !MayPromote(request) {
-		return nil
-	}
-	lookahead, err := ScanPromotions(reader, f.scope.Key, request)
-	require.NoError(f.t, err)
-	return lookahead
 }
 
 func formatBenchmarkKey(i int) string {

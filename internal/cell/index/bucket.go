@@ -3,6 +3,7 @@ package index
 import (
 	"bytes"
 	"cmp"
+	"errors"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -71,10 +72,16 @@ func (b *bucketWriter) clearKeyspace(space keyspace, keyCount int64) error {
 		return nil
 	}
 	var storageKeys [][]byte
-	err := kv.Scan(b.reader, bounds, func(storageKey, _ []byte) error {
-		storageKeys = append(storageKeys, bytes.Clone(storageKey))
-		return nil
+	err := kv.LimitScans(b.reader, searchScanLimit, func() error {
+		return kv.Scan(b.reader, bounds, func(storageKey, _ []byte) error {
+			storageKeys = append(storageKeys, bytes.Clone(storageKey))
+			return nil
+		})
 	})
+	if errors.Is(err, kv.ErrScanLimit) {
+		b.writer.DeleteRange(bounds)
+		return nil
+	}
 	for _, storageKey := range storageKeys {
 		b.writer.Delete(storageKey)
 	}

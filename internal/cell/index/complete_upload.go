@@ -31,7 +31,10 @@ func (b *bucketWriter) completeMultipartUpload(
 	if err != nil {
 		return nil, err
 	}
-	assembled, err := assembleParts(b.openParts(upload.sequence), request.Parts)
+	if err := b.checkSparseCompletion(&upload, request); err != nil {
+		return nil, err
+	}
+	assembled, err := assembleParts(b.openParts(upload.sequence).scanParts, request.Parts)
 	if err != nil {
 		return nil, err
 	}
@@ -80,13 +83,40 @@ type assembly struct {
 	unlisted []partRecord
 }
 
+// maxScannedPartRatio is the number of stored parts that a rejected completion may scan per listed part.
+const maxScannedPartRatio = 16
+
+// checkSparseCompletion returns the rejection of a request that omits most parts of upload, without scanning those.
+func (b *bucketReader) checkSparseCompletion(
+	upload *uploadRecord, request *cellindexv1.CompleteMultipartUploadRequest,
+) error {
+	listed := request.Parts
+	if upload.parts.count <= maxScannedPartRatio*int64(len(listed)) {
+		return nil
+	}
+	_, err := assembleParts(func(_ int32, visit func(*partRecord) error) error {
+		for _, requested := range listed {
+			part, found, err := b.openParts(upload.sequence).findPart(requested.PartNumber)
+			if err != nil || !found || errors.Is(visit(&part), kv.ErrStopScan) {
+				return err
+			}
+		}
+		return nil
+	}, listed)
+	latest, findErr := b.findLatest(request.Key)
+	return cmp.Or(findErr, err, latest.checkWriteConditions(request.Key, request.IfMatch, request.IfNoneMatch))
+}
+
+// partScanner has the signature of partSet.scanParts.
+type partScanner func(first int32, visit func(*partRecord) error) error
+
 // assembleParts merges the stored parts with the listed ones; both ascend by number.
-func assembleParts(stored partSet, listed []*cellindexv1.CompletedPart) (assembly, error) {
+func assembleParts(scanParts partScanner, listed []*cellindexv1.CompletedPart) (assembly, error) {
 	var result assembly
 	var tooSmall error
 	digests := md5.New()
 	remaining := listed
-	err := stored.scanParts(1, func(part *partRecord) error {
+	err := scanParts(1, func(part *partRecord) error {
 		if len(remaining) == 0 || part.number < remaining[0].PartNumber {
 			result.unlisted = append(result.unlisted, partRecord{
 				number:   part.number,

@@ -102,6 +102,8 @@ func hashDelivery(key string, location []byte) uint64 {
 type deliveryCache struct {
 	buckets     map[routing.Key]*deliveredRecords
 	recordCount int
+	// filters substitute for deliveredRecords that are nil.
+	filters deliveryFilters
 }
 
 func (c *deliveryCache) isFull() bool { return len(c.buckets)+c.recordCount >= maxCachedDeliveryCount }
@@ -129,18 +131,26 @@ func (c *deliveryCache) removeBucket(routingKey routing.Key) {
 	delete(c.buckets, routingKey)
 }
 
-func (b *bucketReader) loadDeliveredRecords() (*deliveredRecords, error) {
-	records := &deliveredRecords{map[uint64]recordPosition{}, map[uint64]int32{}}
+// scanDeliveredRecords is scanGarbage for the deliveredRange.
+func (b *bucketReader) scanDeliveredRecords(
+	visit func(key string, location []byte, record recordPosition), beginChunk func(sequence) error,
+) error {
 	if b.delivered.isEmpty() {
-		return records, nil
+		return nil
 	}
-	addRecord := func(key, location []byte, record recordPosition) {
+	visitRecord := func(key, location []byte, record recordPosition) {
 		if b.delivered.contains(record) {
-			records.addRecord(string(key), location, record)
+			visit(string(key), location, record)
 		}
 	}
+	return b.scanGarbage(b.delivered.firstChunk, b.delivered.last.chunk+1, visitRecord, beginChunk)
+}
+
+func (b *bucketReader) loadDeliveredRecords() (*deliveredRecords, error) {
+	records := &deliveredRecords{map[uint64]recordPosition{}, map[uint64]int32{}}
+	addRecord := func(key string, location []byte, record recordPosition) { records.addRecord(key, location, record) }
 	err := kv.LimitScans(b.reader, 2*maxLoadedDeliveryCount, func() error {
-		return b.scanGarbage(b.delivered.firstChunk, b.delivered.last.chunk+1, addRecord, func(sequence) error {
+		return b.scanDeliveredRecords(addRecord, func(sequence) error {
 			if records.countRecords() > maxLoadedDeliveryCount {
 				return kv.ErrScanLimit
 			}
@@ -160,6 +170,7 @@ func (c *deliveryCache) addRecord(bucket *bucketWriter, delivered *dueRecord) er
 		bucket.delivered.extendTo(position)
 		bucket.modified = true
 	}
+	c.filters.addDelivery(bucket.routingKey, hashDelivery(delivered.key, delivered.message.Location))
 	if wasFull := c.isFull(); records != nil && records.addRecord(delivered.key, delivered.message.Location, position) {
 		c.recordCount++
 		if wasFull {
@@ -191,40 +202,9 @@ func (c *deliveryCache) clearAcknowledgedRange(bucket *bucketWriter) error {
 		}
 	}
 	c.removeBucket(bucket.routingKey)
+	c.filters.removeFilter(bucket.routingKey)
 	bucket.delivered.firstChunk, bucket.modified = 0, true
 	return nil
-}
-
-// checkOffer rejects a location whose newest garbage record is in the deliveredRange of bucket.
-// It finds the records of other keys only in the cache.
-func (c *deliveryCache) checkOffer(bucket *bucketReader, offered offer) error {
-	if bucket.delivered.isEmpty() || len(offered.location) == 0 {
-		return nil
-	}
-	records, err := c.getRecords(bucket)
-	if err != nil || (records != nil && !records.hasLocation(offered.location)) {
-		return err
-	}
-	states := locationStates{}
-	state := states.trackLocation(offered.location)
-	if records != nil {
-		state.addRelease(bucket.delivered.last) // Any position in the range has the same effect.
-	} else {
-		err := bucket.findReleasesWithoutKey(bucket.delivered.firstChunk, bucket.delivered.last.chunk+1, states)
-		if err != nil {
-			return err
-		}
-	}
-	if err := bucket.findReleases(offered.key, states); err != nil || !bucket.delivered.contains(state.lastRelease) {
-		return err
-	}
-	// The range also contains the records that a concurrent offer kept from being delivered.
-	if err := bucket.findReferences(offered.key, states); err != nil || state.isReferenced {
-		return err
-	}
-	return cellindexv1.Errorf(cellindexv1.Error_LOCATION_COLLECTED,
-		"location %s has been delivered as garbage; write the bytes to a new location",
-		quoteValue(string(offered.location)))
 }
 
 // DeliverGarbage is the mutation that must commit before the reply to the FetchGarbage
@@ -269,4 +249,8 @@ func (e *Evaluator) DeliverGarbage(
 }
 
 // InvalidateDeliveries must follow each change of garbage records that e has not evaluated.
-func (e *Evaluator) InvalidateDeliveries() { e.deliveries = deliveryCache{} }
+// It also invalidates every Lookahead.
+func (e *Evaluator) InvalidateDeliveries() {
+	e.deliveries = deliveryCache{}
+	e.rewrites.incrementAll()
+}

@@ -22,16 +22,17 @@ type Evaluator struct {
 	writers []*bucketWriter
 	// pendingGarbageSize is the total size of the writers' pendingGarbage.
 	pendingGarbageSize int
-	// deliveries outlasts the batch.
+	// deliveries and rewrites outlast the batch.
 	deliveries deliveryCache
+	rewrites   rewriteCounts
 }
 
 // Evaluate writes the effects of a valid mutation to transaction. The effects
 // are complete only after Flush.
 //
 // A rejection, of type *cellindexv1.Error, can have effects too: the offered
-// location becomes garbage. After any other error the caller must discard the
-// batch's writes and call Reset.
+// location becomes garbage. A *LongScanError has none. After any other error the caller
+// must discard the batch's writes and call Reset.
 func (e *Evaluator) Evaluate(
 	transaction kv.Transaction,
 	scope Scope,
@@ -45,7 +46,11 @@ func (e *Evaluator) Evaluate(
 		return nil, err
 	}
 	offered := findOffer(request)
-	if err := e.deliveries.checkOffer(&bucket.bucketReader, offered); err != nil {
+	bucket.lookahead = e.selectLookahead(bucket, scope.Lookahead)
+	switch err := e.deliveries.checkOffer(&bucket.bucketReader, offered, bucket.lookahead, searchScanLimit); {
+	case errors.Is(err, kv.ErrScanLimit):
+		return nil, e.newLongScanError(bucket, request, true)
+	case err != nil:
 		return nil, err
 	}
 	scope.Offers.addOffer(scope.Key, offered.location, scope.Revision)
@@ -55,7 +60,10 @@ func (e *Evaluator) Evaluate(
 	if err = scope.Rejection; err == nil {
 		response, err = bucket.evaluateRequest(request)
 	}
-	if _, rejected := errors.AsType[*cellindexv1.Error](err); rejected {
+	if errors.Is(err, kv.ErrScanLimit) {
+		return nil, e.newLongScanError(bucket, request, false)
+	}
+	if isRejection(err) {
 		bucket.discardOffer(offered, request.BucketID())
 	}
 	bucket.flushReleases()
@@ -114,8 +122,8 @@ func (e *Evaluator) loadBucket(transaction kv.Transaction, routingKey routing.Ke
 
 // bucketWriter evaluates one batch's mutations of a routing key.
 //
-// Invariant: a method that rejects a request does so before its first write, so
-// there is nothing to roll back.
+// Invariant: a method that rejects a request, or returns kv.ErrScanLimit, does so before
+// its first write, so there is nothing to roll back.
 type bucketWriter struct {
 	bucketReader
 	writer kv.Writer
@@ -123,7 +131,10 @@ type bucketWriter struct {
 	spanTime      time.Duration
 	wallTimeMs    int64
 	minIdentifier uint64
-	lookahead     Lookahead
+	offers        *OfferLog
+	// Evaluate sets lookahead, which is then not nil, and for a deletion also histories.
+	lookahead *Lookahead
+	histories historyListing
 
 	// modified is set if the bucketRecord may differ from the stored one.
 	modified bool
@@ -138,7 +149,7 @@ type bucketWriter struct {
 }
 
 func (b *bucketWriter) setScope(scope Scope) {
-	b.lookahead = scope.Lookahead
+	b.offers, b.histories = scope.Offers, nil
 	b.spanTime, b.wallTimeMs, b.minIdentifier = scope.Time, scope.WallTime.UnixMilli(), scope.MinIdentifier
 }
 
@@ -156,6 +167,9 @@ func (b *bucketWriter) allocateSequence() sequence {
 
 func (b *bucketWriter) evaluateRequest(request *cellindexv1.Request) (*cellindexv1.Response, error) {
 	if err := b.checkBucket(request); err != nil {
+		return nil, err
+	}
+	if err := b.preparePromotions(request); err != nil {
 		return nil, err
 	}
 	switch body := request.GetBody().(type) {

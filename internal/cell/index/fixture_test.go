@@ -2,6 +2,7 @@ package index
 
 import (
 	"crypto/md5"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -85,11 +86,24 @@ func (f *fixture) tryInScope(scope Scope, request *pb.Request) (*pb.Response, er
 	}
 	if request.IsMutation() {
 		f.prefetcher.Prefetch(f.store, scope.Key, request)
-		return f.evaluator.Evaluate(f.store, scope, request)
+		return f.evaluateWithLookahead(f.store, scope, request)
 	}
 	f.evaluator.Flush(f.store)
 	response, err := f.read(f.store, scope, request)
 	return indextest.ReceiveResponse(response), err
+}
+
+// evaluateWithLookahead performs a long scan at once.
+func (f *fixture) evaluateWithLookahead(store kv.Transaction, scope Scope, request *pb.Request) (*pb.Response, error) {
+	response, err := f.evaluator.Evaluate(store, scope, request)
+	longScan, isLong := errors.AsType[*LongScanError](err)
+	if !isLong {
+		return response, err
+	}
+	f.evaluator.Flush(store)
+	scope.Lookahead = longScan.Lookahead
+	require.NoError(f.t, scope.Lookahead.Read(store, scope.Revision))
+	return f.evaluator.Evaluate(store, scope, request)
 }
 
 // read delivers the page of a FetchGarbage, as a cell does.

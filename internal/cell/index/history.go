@@ -83,9 +83,14 @@ func (b *bucketReader) findEntry(key, versionID string) (entry, error) {
 
 // scanHistory visits the entries of key in the history keyspace, newest first, from firstSlot.
 func (b *bucketReader) scanHistory(key string, firstSlot sequence, visit func(*version) error) error {
+	return b.scanHistorySlots(key, firstSlot, nullSlot, visit)
+}
+
+// scanHistorySlots is scanHistory down to and including lastSlot.
+func (b *bucketReader) scanHistorySlots(key string, firstSlot, lastSlot sequence, visit func(*version) error) error {
 	bounds := kv.Range{
 		Start: encodeHistoryKey(b.routingKey, key, firstSlot),
-		End:   encodeShiftedKey(historyKeyspace, b.routingKey, key+"\x00"),
+		End:   kv.Successor(encodeHistoryKey(b.routingKey, key, lastSlot)),
 	}
 	var scanned version
 	return kv.Scan(b.reader, bounds, func(_, value []byte) error {
@@ -204,7 +209,7 @@ func (b *bucketWriter) removeVersion(key string, removed *entry) error {
 	if !removed.isLatest {
 		return nil
 	}
-	promoted, err := b.findOlderEntry(key, removed.sequence, b.lookahead)
+	promoted, err := b.findOlderEntry(key, removed.sequence, b.histories)
 	if err != nil || !promoted.found {
 		return err
 	}

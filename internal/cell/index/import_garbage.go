@@ -28,7 +28,7 @@ type deliveryChecker struct {
 }
 
 func (c *deliveryChecker) checkLocation(key string, location []byte) error {
-	return c.deliveries.checkOffer(&c.bucket, offer{key: key, location: location})
+	return c.deliveries.checkOffer(&c.bucket, offer{key: key, location: location}, &emptyLookahead, 0)
 }
 
 // isDelivered reports whether a collector may be freeing location because of a garbage record of key.

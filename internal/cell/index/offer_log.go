@@ -77,6 +77,18 @@ func (l *OfferLog) visitOffersLocked(after Revision, visit func(locationHash)) e
 	return nil
 }
 
+// mayHaveOffer is false only if no write has offered location after revision. l may be nil.
+func (l *OfferLog) mayHaveOffer(routingKey routing.Key, location []byte, revision Revision) bool {
+	if l == nil {
+		return true
+	}
+	searched, isOffered := hashLocation(routingKey, location), false
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	err := l.visitOffersLocked(revision, func(hash locationHash) { isOffered = isOffered || hash == searched })
+	return isOffered || err != nil
+}
+
 // markOfferedRecords sets isOffered in records, which were read at revision.
 func (l *OfferLog) markOfferedRecords(records []*dueRecord, revision Revision) error {
 	isOffered := map[locationHash]bool{}

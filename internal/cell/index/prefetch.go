@@ -53,7 +53,7 @@ func (p *Prefetcher) Prefetch(reader kv.Reader, routingKey routing.Key, request 
 	case *cellindexv1.Request_PutObjectTagging:
 		bucket.prefetchEntry(body.PutObjectTagging.Key, body.PutObjectTagging.VersionId)
 	case *cellindexv1.Request_UpdateObjectLocation:
-		_, _, _ = bucket.findExpectedLocation(body.UpdateObjectLocation)
+		_, _, _ = bucket.findExpectedLocation(body.UpdateObjectLocation, nil)
 	case *cellindexv1.Request_UploadPart:
 		if upload, err := bucket.findUpload(body.UploadPart.Key, body.UploadPart.UploadId); err == nil {
 			_, _, _ = bucket.openParts(upload.sequence).findPart(body.UploadPart.PartNumber)
@@ -63,9 +63,12 @@ func (p *Prefetcher) Prefetch(reader kv.Reader, routingKey routing.Key, request 
 	case *cellindexv1.Request_CompleteMultipartUpload:
 		bucket.prefetchEntry(body.CompleteMultipartUpload.Key, "")
 		upload, err := bucket.findUpload(body.CompleteMultipartUpload.Key, body.CompleteMultipartUpload.UploadId)
-		if err == nil {
+		if err == nil && bucket.checkSparseCompletion(&upload, body.CompleteMultipartUpload) == nil {
 			_ = bucket.openParts(upload.sequence).scanParts(1, func(*partRecord) error { return nil })
 		}
+	}
+	if mayPromote(request) && bucket.load(reader, routingKey) == nil {
+		_, _ = bucket.scanPromotions(request)
 	}
 }
 

@@ -6,76 +6,96 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // The removal of a key's latest entry promotes the next older one. The scan for that
 // entry crosses the tombstones of all that were removed between them, which after a
-// purge can be millions. ScanPromotions lets the caller detect that before
-// Evaluate writes anything, and LookAhead lets it scan outside the log's order.
+// purge can be millions. So a deletion lists the entries before its first write,
+// and needs a Lookahead if that reaches promotionScanLimit.
 
-// lookaheadMargin is the number of entries that other requests can remove before a
-// Lookahead is exhausted.
-const lookaheadMargin = 256
+const (
+	// promotionScanLimit counts stored keys, deleted ones included. A full DeleteObjects needs up to half of it.
+	promotionScanLimit = 4096
+	// lookaheadMargin is the number of entries that other requests can remove before the
+	// historyListing of a Lookahead is exhausted.
+	lookaheadMargin = 256
+)
 
-// Lookahead lists the newest entries of some keys of one bucket.
+// historyListing lists the newest entries of some keys of one bucket.
 //
-// A write gets a higher sequence than every listed one. So a Lookahead stays valid
-// until an import or restore inserts old entries: no entry lies between two listed ones.
-type Lookahead map[string]newestEntries
+// A write gets a sequence above lastSequence. So a listing stays valid until an
+// import or restore inserts old entries: no entry lies between two listed ones.
+type historyListing map[string]newestEntries
 
 type newestEntries struct {
+	// lastSequence is the bucket's. The key has no entry between it and the first of sequences.
+	lastSequence sequence
 	// sequences descend.
 	sequences []sequence
 	// isComplete means that the key has no older entry.
 	isComplete bool
 }
 
-// LookAhead scans the histories in which request may promote an entry.
-func LookAhead(view kv.Reader, routingKey routing.Key, request *cellindexv1.Request) (Lookahead, error) {
-	return scanHistories(view, routingKey, request, func(removedIDs []string, _ *version, listedCount int) bool {
-		return listedCount < len(removedIDs)+lookaheadMargin
-	})
+// preparePromotions sets histories, or returns kv.ErrScanLimit.
+func (b *bucketWriter) preparePromotions(request *cellindexv1.Request) (err error) {
+	if b.histories = b.lookahead.histories; b.histories == nil && mayPromote(request) {
+		b.histories, err = b.scanPromotions(request)
+	}
+	return err
 }
 
-// ScanPromotions performs the scans for promoted entries that Evaluate would, which can use the result instead.
-func ScanPromotions(reader kv.Reader, routingKey routing.Key, request *cellindexv1.Request) (Lookahead, error) {
-	return scanHistories(reader, routingKey, request, func(removedIDs []string, listed *version, _ int) bool {
-		_, isRemoved := slices.BinarySearch(removedIDs, listed.formatID())
-		return isRemoved
+// scanPromotions lists the entries up to the first that request does not remove.
+func (b *bucketReader) scanPromotions(request *cellindexv1.Request) (histories historyListing, err error) {
+	err = kv.LimitScans(b.reader, promotionScanLimit, func() (err error) {
+		histories, err = b.scanHistories(request, isRemoved)
+		return err
 	})
+	return histories, err
 }
 
 // continueFunc reports whether a scan needs the entry after listed. removedIDs is sorted.
 type continueFunc func(removedIDs []string, listed *version, listedCount int) bool
 
-func scanHistories(
-	reader kv.Reader, routingKey routing.Key, request *cellindexv1.Request, shouldContinue continueFunc,
-) (_ Lookahead, err error) {
-	var bucket bucketReader
-	if err := bucket.load(reader, routingKey); err != nil || !bucket.hasHistory() {
-		return nil, err
+func isWithinMargin(removedIDs []string, _ *version, listedCount int) bool {
+	return listedCount < len(removedIDs)+lookaheadMargin
+}
+
+func isRemoved(removedIDs []string, listed *version, _ int) bool {
+	_, isFound := slices.BinarySearch(removedIDs, listed.formatID())
+	return isFound
+}
+
+func (b *bucketReader) scanHistories(
+	request *cellindexv1.Request, shouldContinue continueFunc,
+) (_ historyListing, err error) {
+	if b.versioning == cellindexv1.Bucket_UNVERSIONED {
+		return nil, nil
 	}
 	removedIDsByKey := listRemovedIDs(request)
-	lookahead := make(Lookahead, len(removedIDsByKey))
+	histories := make(historyListing, len(removedIDsByKey))
 	for _, key := range slices.Sorted(maps.Keys(removedIDsByKey)) { // Ascending seeks stay within a block.
 		slices.Sort(removedIDsByKey[key])
-		if lookahead[key], err = bucket.listNewestEntries(key, removedIDsByKey[key], shouldContinue); err != nil {
+		if histories[key], err = b.listNewestEntries(key, removedIDsByKey[key], shouldContinue); err != nil {
 			return nil, err
 		}
 	}
-	return lookahead, nil
+	return histories, nil
 }
 
 func (b *bucketReader) listNewestEntries(
 	key string, removedIDs []string, shouldContinue continueFunc,
 ) (newestEntries, error) {
+	listed := newestEntries{lastSequence: b.lastSequence, isComplete: true}
 	latest, err := b.findLatest(key)
-	if err != nil || !latest.found || !shouldContinue(removedIDs, &latest.version, 1) {
-		return newestEntries{}, err
+	if err != nil || !latest.found {
+		return listed, err
 	}
-	listed := newestEntries{sequences: []sequence{latest.sequence}, isComplete: true}
-	if latest.sequence == nullSlot {
+	listed.sequences = []sequence{latest.sequence}
+	if latest.sequence == nullSlot || !b.hasHistory() {
+		return listed, nil
+	}
+	if !shouldContinue(removedIDs, &latest.version, 1) {
+		listed.isComplete = false
 		return listed, nil
 	}
 	err = b.scanHistory(key, latest.sequence-1, func(older *version) error {
@@ -89,8 +109,8 @@ func (b *bucketReader) listNewestEntries(
 	return listed, err
 }
 
-// MayPromote reports whether ScanPromotions has any work for request.
-func MayPromote(request *cellindexv1.Request) bool {
+// mayPromote reports whether scanPromotions has any work for request.
+func mayPromote(request *cellindexv1.Request) bool {
 	return request.GetDeleteObject().GetVersionId() != "" ||
 		slices.ContainsFunc(request.GetDeleteObjects().GetObjects(), func(object *cellindexv1.ObjectIdentifier) bool {
 			return object.VersionId != ""
@@ -117,8 +137,14 @@ func (r *bucketRecord) hasHistory() bool {
 
 // findOlderEntry returns the newest entry of key with a sequence below newer. It
 // crosses no tombstone above newer, so deleting a history newest first takes linear time.
-func (b *bucketReader) findOlderEntry(key string, newer sequence, lookahead Lookahead) (older entry, err error) {
-	if listed := lookahead[key]; len(listed.sequences) > 0 && newer <= listed.sequences[0] {
+func (b *bucketReader) findOlderEntry(key string, newer sequence, histories historyListing) (entry, error) {
+	if newer == nullSlot || !b.hasHistory() {
+		return entry{}, nil
+	}
+	if listed, isListed := histories[key]; isListed {
+		if added, err := b.findNewestEntry(key, listed.lastSequence+1, newer); err != nil || added.found {
+			return added, err
+		}
 		for _, candidate := range listed.sequences {
 			if candidate >= newer {
 				continue
@@ -133,12 +159,17 @@ func (b *bucketReader) findOlderEntry(key string, newer sequence, lookahead Look
 			return entry{}, nil
 		}
 	}
-	if newer == nullSlot || !b.hasHistory() {
+	return b.findNewestEntry(key, nullSlot, newer)
+}
+
+// findNewestEntry scans the noncurrent entries of key with a sequence in [start, end).
+func (b *bucketReader) findNewestEntry(key string, start, end sequence) (newest entry, err error) {
+	if start >= end {
 		return entry{}, nil
 	}
-	err = b.scanHistory(key, newer-1, func(scanned *version) error {
-		older = entry{version: scanned.clone(), found: true}
+	err = b.scanHistorySlots(key, end-1, start, func(scanned *version) error {
+		newest = entry{version: scanned.clone(), found: true}
 		return kv.ErrStopScan
 	})
-	return older, err
+	return newest, err
 }

@@ -47,13 +47,16 @@ func (c *comparison) compareMutations(t *rapid.T) {
 	if rapid.Bool().Draw(t, "look ahead") {
 		c.evaluator.Flush(c.store)
 		request := addressRequest(&pb.DeleteObjectRequest{Key: c.drawKey(t), VersionId: "null"})
-		scan := LookAhead
+		c.scope.Lookahead = &Lookahead{routingKey: c.buildScope(request).Key, request: request, evaluator: &c.evaluator}
+		c.scope.Lookahead.rewriteCount = *c.evaluator.rewrites.getCounter(c.scope.Lookahead.routingKey)
+		require.NoError(t, c.scope.Lookahead.Read(c.store, c.scope.Revision))
 		if rapid.Bool().Draw(t, "stop at the first survivor") {
-			scan = ScanPromotions
+			var bucket bucketReader
+			require.NoError(t, bucket.load(c.store, c.scope.Lookahead.routingKey))
+			histories, err := bucket.scanPromotions(request)
+			require.NoError(t, err)
+			c.scope.Lookahead.histories = histories
 		}
-		lookahead, err := scan(c.store, c.buildScope(request).Key, request)
-		require.NoError(t, err)
-		c.scope.Lookahead = lookahead
 	}
 	mutations := []func(*rapid.T){
 		c.comparePut, c.compareDelete, c.comparePut, c.changeVersioning, c.comparePut, c.compareDelete,

@@ -250,6 +250,7 @@ func (e *Evaluator) ApplyRestore(
 	if err := bucket.recordRestoreStep(scope, restore.RestoreOrder, step.Result); err != nil {
 		return err
 	}
+	*e.rewrites.getCounter(scope.Key)++
 	bucket.setScope(scope)
 	bucket.restoreRecord(&restore.earlier.bucketRecord)
 	previousGarbageSize := len(bucket.pendingGarbage)

@@ -31,8 +31,8 @@ type Scope struct {
 	Offers *OfferLog
 	// Rejection, if set, is the result of a mutation. Its offered location becomes garbage.
 	Rejection error
-	// Lookahead may be nil. It spares a deletion the scan of a key's history.
-	Lookahead Lookahead
+	// Lookahead is nil, or that of the mutation's last LongScanError after its Read.
+	Lookahead *Lookahead
 	// Only ListBuckets uses BucketCache, which may be nil.
 	BucketCache *BucketCache
 	// Revision is the one that a mutation creates, or that ListBuckets or FetchGarbage reads.

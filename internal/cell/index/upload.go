@@ -110,7 +110,24 @@ func (b *bucketWriter) abortMultipartUpload(
 	return (&cellindexv1.AbortMultipartUploadResponse{}).Envelope(), nil
 }
 
-func (b *bucketWriter) abortAllUploads() error {
+// uploadCheck says whether DeleteBucket could abort the uploads of a bucket.
+type uploadCheck struct {
+	// rejection is nil if it could.
+	rejection error
+}
+
+func (b *bucketReader) checkAbortedUploads() (*uploadCheck, error) {
+	_, err := b.listAbortedUploads()
+	if isRejection(err) {
+		return &uploadCheck{rejection: err}, nil
+	}
+	return &uploadCheck{}, err
+}
+
+func (b *bucketReader) listAbortedUploads() ([]garbageItem, error) {
+	if b.usage.uploadCount == 0 {
+		return nil, nil
+	}
 	bounds := encodeSpanRange(uploadKeyspace, routing.SingleKeySpan(b.routingKey))
 	var uploads []garbageItem
 	keysSize := 0
@@ -124,7 +141,28 @@ func (b *bucketWriter) abortAllUploads() error {
 				"the keys of the open uploads in bucket %q exceed the %d bytes that deletion aborts",
 				b.name, maxAbortedKeysSize)
 		}
+		if int64(len(uploads)) == b.usage.uploadCount {
+			return cmp.Or(keyErr, err, kv.ErrStopScan)
+		}
 		return cmp.Or(keyErr, err)
+	})
+	return uploads, err
+}
+
+// abortAllUploads scans without a limit only after a Lookahead has found that the deletion
+// succeeds, which it does once. A rejection has no effect, so it is ordered at the Lookahead's view.
+func (b *bucketWriter) abortAllUploads() error {
+	scanLimit := searchScanLimit
+	if check := b.lookahead.uploads; check != nil {
+		if check.rejection != nil {
+			return check.rejection
+		}
+		scanLimit = 0
+	}
+	var uploads []garbageItem
+	err := kv.LimitScans(b.reader, scanLimit, func() (err error) {
+		uploads, err = b.listAbortedUploads()
+		return err
 	})
 	if err != nil {
 		return err
