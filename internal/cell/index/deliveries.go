@@ -228,7 +228,7 @@ func (e *Evaluator) DeliverGarbage(
 		return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
 			"only %d of %d obsolete garbage records were removed; repeat the call", removedCount, len(obsoleteIDs))
 	}
-	if err := scope.Offers.markOfferedRecords(page.records, page.revision); err != nil {
+	if err := scope.Offers.markOfferedRecords(page); err != nil {
 		return nil, err
 	}
 	response := &cellindexv1.FetchGarbageResponse{NextCursor: page.NextCursor}

@@ -21,6 +21,8 @@ type GarbagePage struct {
 	// records is sorted by ID, and was read at revision.
 	records  []*dueRecord
 	revision Revision
+	// watch may be nil.
+	watch *offerWatch
 }
 
 // HasRecords is false for a page that needs no delivery.
@@ -84,6 +86,7 @@ func FetchGarbage(
 	if !fetch.hasEnded() && owned.Last != requested.Last {
 		fetch.endBefore(recordID{routingKey: owned.Last.Next()})
 	}
+	scope.Offers.watchPage(&fetch.GarbagePage)
 	return &fetch.GarbagePage, fetch.markObsoleteRecords(scope, isOverdue)
 }
 

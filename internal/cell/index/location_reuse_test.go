@@ -144,6 +144,22 @@ func TestFetchWithholdsALocationThatAnUncommittedWriteOffers(t *testing.T) {
 	require.ErrorIs(t, err, pb.Error_UNAVAILABLE)
 }
 
+func TestPageOutlastsAnyNumberOfWritesDuringItsCheck(t *testing.T) {
+	h := buildHistory(t, "put:A put:B delete")
+	h.evaluator.Flush(h.store)
+	page, err := FetchGarbage(h.store, h.scope, &pb.FetchGarbageRequest{}, func() bool { return false })
+	require.NoError(t, err)
+	h.scope.Revision++
+	h.applySteps("put:A")
+	for range 2 * maxRecentOfferCount {
+		h.putObject("other", "C")
+	}
+	actual, err := h.evaluator.DeliverGarbage(h.store, h.scope, page)
+	require.NoError(t, err)
+	require.Len(t, actual.GetFetchGarbage().Records, 1)
+	require.Equal(t, "B", string(actual.GetFetchGarbage().Records[0].Location))
+}
+
 func (f *fixture) newResolution(location string) *pb.ResolveLocationRequest {
 	return &pb.ResolveLocationRequest{BucketId: f.bucketID, Key: "k", Location: []byte(location), WriteDeadline: 1}
 }

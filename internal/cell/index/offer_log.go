@@ -27,6 +27,21 @@ type OfferLog struct {
 	minRevision Revision
 	// searches outlast recent, so they are told of each offer.
 	searches map[routing.Key]*keylessSearch
+	// watches do the same for the pages that await their delivery, oldest first.
+	watches []*offerWatch
+}
+
+// maxOfferWatchCount exceeds the number of pages that a leader reads concurrently. It bounds
+// the watches of pages whose delivery was abandoned.
+const maxOfferWatchCount = 16
+
+// offerWatch collects the offers of a page's locations, however long its check takes.
+type offerWatch struct{ isOffered map[locationHash]bool }
+
+func (w *offerWatch) addOffer(hash locationHash) {
+	if _, isWatched := w.isOffered[hash]; isWatched {
+		w.isOffered[hash] = true
+	}
 }
 
 type recentOffer struct {
@@ -45,7 +60,7 @@ func hashLocation(routingKey routing.Key, location []byte) locationHash {
 func (l *OfferLog) Invalidate(revision Revision) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.recent, l.minRevision, l.searches = l.recent[:0], revision, nil
+	l.recent, l.minRevision, l.searches, l.watches = l.recent[:0], revision, nil, nil
 }
 
 // addOffer does nothing if l is nil.
@@ -64,6 +79,9 @@ func (l *OfferLog) addOffer(routingKey routing.Key, location []byte, revision Re
 	l.recent = append(l.recent, recentOffer{hash, revision})
 	if search := l.searches[routingKey]; search != nil {
 		search.addOffer(hash)
+	}
+	for _, watch := range l.watches {
+		watch.addOffer(hash)
 	}
 }
 
@@ -89,14 +107,50 @@ func (l *OfferLog) mayHaveOffer(routingKey routing.Key, location []byte, revisio
 	return isOffered || err != nil
 }
 
-// markOfferedRecords sets isOffered in records, which were read at revision.
-func (l *OfferLog) markOfferedRecords(records []*dueRecord, revision Revision) error {
-	isOffered := map[locationHash]bool{}
+// newWatchLocked returns a watch with the offers since page was read.
+func (l *OfferLog) newWatchLocked(page *GarbagePage) (*offerWatch, error) {
+	watch := &offerWatch{make(map[locationHash]bool, len(page.records))}
+	for _, record := range page.records {
+		watch.isOffered[hashLocation(record.id.routingKey, record.message.Location)] = false
+	}
+	return watch, l.visitOffersLocked(page.revision, watch.addOffer)
+}
+
+// watchPage lets markOfferedRecords succeed after any number of further offers. l may be nil.
+func (l *OfferLog) watchPage(page *GarbagePage) {
+	if l == nil || !page.HasRecords() {
+		return
+	}
 	l.mutex.Lock()
-	err := l.visitOffersLocked(revision, func(hash locationHash) { isOffered[hash] = true })
+	defer l.mutex.Unlock()
+	watch, err := l.newWatchLocked(page)
+	if err != nil {
+		return // markOfferedRecords meets it again.
+	}
+	if len(l.watches) == maxOfferWatchCount {
+		l.watches = slices.Delete(l.watches, 0, 1)
+	}
+	page.watch, l.watches = watch, append(l.watches, watch)
+}
+
+// takeWatchLocked ends the watch of page, or returns a new one if that was displaced.
+func (l *OfferLog) takeWatchLocked(page *GarbagePage) (*offerWatch, error) {
+	index := slices.Index(l.watches, page.watch)
+	if index < 0 {
+		return l.newWatchLocked(page)
+	}
+	l.watches = slices.Delete(l.watches, index, index+1)
+	return page.watch, nil
+}
+
+// markOfferedRecords sets isOffered in the records of page.
+func (l *OfferLog) markOfferedRecords(page *GarbagePage) error {
+	l.mutex.Lock()
+	watch, err := l.takeWatchLocked(page)
 	l.mutex.Unlock()
-	for _, record := range records {
-		record.isOffered = record.isOffered || isOffered[hashLocation(record.id.routingKey, record.message.Location)]
+	for _, record := range page.records {
+		hash := hashLocation(record.id.routingKey, record.message.Location)
+		record.isOffered = record.isOffered || watch.isOffered[hash]
 	}
 	return err
 }
