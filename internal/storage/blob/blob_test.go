@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
@@ -119,6 +120,37 @@ func TestBlockedReadOfAFileEndsWithItsContext(t *testing.T) {
 	require.NoError(t, err)
 	_, err = io.ReadAll(content)
 	require.ErrorIs(t, err, context.Canceled)
+}
+
+// Opening a FIFO without a writer blocks like a file system without its server.
+func TestBlockedCallsToADirectoryAreBounded(t *testing.T) {
+	const fileCount, callsPerFile = 40, 5
+	root := t.TempDir()
+	getBlob := func(name string, timeout time.Duration) error {
+		ctx, cancel := context.WithTimeout(t.Context(), timeout)
+		defer cancel()
+		_, err := openStore(t, "file://"+root).Get(ctx, name)
+		return err
+	}
+	for i := range fileCount {
+		require.NoError(t, syscall.Mkfifo(filepath.Join(root, fmt.Sprint(i)), 0o600))
+	}
+	for range fileCount * callsPerFile {
+		require.Error(t, getBlob("0", 10*time.Millisecond))
+	}
+	require.ErrorIs(t, getBlob("absent", time.Minute), fs.ErrNotExist, "one file does not block the store")
+	for i := range fileCount * callsPerFile {
+		require.Error(t, getBlob(fmt.Sprint(i%fileCount), 10*time.Millisecond))
+	}
+	require.ErrorContains(t, getBlob("absent", time.Minute), "64 earlier calls")
+
+	for i := range fileCount {
+		writer, err := os.OpenFile(filepath.Join(root, fmt.Sprint(i)), os.O_RDWR, 0)
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, writer.Close()) })
+	}
+	isAvailable := func() bool { return errors.Is(getBlob("absent", time.Minute), fs.ErrNotExist) }
+	require.Eventually(t, isAvailable, time.Minute, time.Millisecond)
 }
 
 func TestUploadWithAFlippedBitIsNotStored(t *testing.T) {

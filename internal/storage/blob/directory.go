@@ -27,49 +27,37 @@ const (
 )
 
 type directoryStore struct {
-	root string
+	// storeRoot is the directory that the URL names. root is that or a subdirectory.
+	storeRoot, root string
 }
 
 func openDirectory(location *url.URL) (Store, error) {
 	if location.Host != "" || !filepath.IsAbs(location.Path) || location.RawQuery != "" {
 		return nil, fmt.Errorf("the URL is %q, expected an absolute path only, as in file:///mnt/backup", location)
 	}
-	return directoryStore{filepath.Clean(location.Path)}, nil
+	root := filepath.Clean(location.Path)
+	return directoryStore{root, root}, nil
 }
 
-// runInterruptibly returns when ctx ends, although a call to a network file system can block forever.
-func runInterruptibly[Result any](ctx context.Context, call func() (Result, error)) (Result, error) {
-	var result, none Result
-	if ctx.Err() != nil {
-		return none, ctx.Err()
-	}
-	done := make(chan error, 1)
-	go func() {
-		var err error
-		result, err = call()
-		done <- err
-	}()
-	select {
-	case err := <-done:
-		return result, err
-	case <-ctx.Done():
-		return none, ctx.Err()
-	}
+func (s directoryStore) newTarget(path string) callTarget {
+	return callTarget{s.storeRoot, filepath.Join(s.root, path)}
 }
 
 func (s directoryStore) Prepare(ctx context.Context) error {
-	_, err := runInterruptibly(ctx, func() (struct{}, error) { return struct{}{}, os.MkdirAll(s.root, 0o750) })
+	_, err := runInterruptibly(ctx, s.newTarget(""), func() (struct{}, error) {
+		return struct{}{}, os.MkdirAll(s.root, 0o750)
+	})
 	return err
 }
 
 func (s directoryStore) OpenSubdirectory(name string) Store {
-	return directoryStore{filepath.Join(s.root, name)}
+	return directoryStore{s.storeRoot, filepath.Join(s.root, name)}
 }
 
 func (s directoryStore) Close() {}
 
 func (s directoryStore) Put(ctx context.Context, path string, content Content) error {
-	_, err := runInterruptibly(ctx, func() (struct{}, error) {
+	_, err := runInterruptibly(ctx, s.newTarget(path), func() (struct{}, error) {
 		return struct{}{}, s.writeFile(filepath.Join(s.root, path), content.newLimitedReader(ctx), content.Size)
 	})
 	return err
@@ -122,7 +110,7 @@ func (s directoryStore) createDirectory(directory string) error {
 }
 
 func (s directoryStore) Get(ctx context.Context, path string) (io.ReadCloser, error) {
-	file, err := runInterruptibly(ctx, func() (*os.File, error) {
+	file, err := runInterruptibly(ctx, s.newTarget(path), func() (*os.File, error) {
 		file, err := os.Open(filepath.Join(s.root, path))
 		if err != nil {
 			return nil, cmp.Or(s.checkRoot(), err)
@@ -135,8 +123,13 @@ func (s directoryStore) Get(ctx context.Context, path string) (io.ReadCloser, er
 	// Unlike a read of the file, one of the pipe ends with ctx.
 	reader, writer := io.Pipe()
 	go func() {
+		done := make(chan struct{})
+		defer context.AfterFunc(ctx, func() {
+			abandonedCalls.trackCall(s.newTarget(path), done)
+			writer.CloseWithError(ctx.Err())
+		})()
+		defer close(done)
 		defer file.Close()
-		defer context.AfterFunc(ctx, func() { writer.CloseWithError(ctx.Err()) })()
 		_, err := io.Copy(writer, file)
 		writer.CloseWithError(err)
 	}()
@@ -144,13 +137,13 @@ func (s directoryStore) Get(ctx context.Context, path string) (io.ReadCloser, er
 }
 
 func (s directoryStore) List(ctx context.Context, directory, startAfter string) ([]Entry, error) {
-	return runInterruptibly(ctx, func() ([]Entry, error) {
+	return runInterruptibly(ctx, s.newTarget(directory), func() ([]Entry, error) {
 		return s.listFiles(filepath.Join(s.root, directory), startAfter)
 	})
 }
 
 func (s directoryStore) ListTree(ctx context.Context, directory, startAfter string) ([]Entry, error) {
-	return runInterruptibly(ctx, func() ([]Entry, error) {
+	return runInterruptibly(ctx, s.newTarget(directory), func() ([]Entry, error) {
 		return s.listTree(filepath.Join(s.root, directory), startAfter)
 	})
 }
@@ -229,7 +222,7 @@ func removeIfAbandoned(path string) {
 }
 
 func (s directoryStore) Delete(ctx context.Context, path string) error {
-	_, err := runInterruptibly(ctx, func() (struct{}, error) {
+	_, err := runInterruptibly(ctx, s.newTarget(path), func() (struct{}, error) {
 		return struct{}{}, os.RemoveAll(filepath.Join(s.root, path))
 	})
 	return err
