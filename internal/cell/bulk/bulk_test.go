@@ -275,6 +275,28 @@ func TestSmallBucketsShareLogEntries(t *testing.T) {
 	})
 }
 
+func TestBatchesOfSmallVersionsAreBoundedByTheirCount(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		const count = maxBatchRowCount + 1
+		batches := make(chan []*cellindexv1.ImportSegment, 3)
+		builder := &batchBuilder{requestID: "request", batchSize: maxBatchSize, output: batches}
+		require.NoError(t, builder.addSource(t.Context(), newSource(bucket, count)))
+		segments := builder.segments
+		require.NotEmpty(t, batches, "the client ends a batch before the limit")
+		var merged []*cellindexv1.ImportSegment
+		for len(batches) > 0 {
+			merged = append(merged, <-batches...)
+		}
+		_, err := r.client.sendSegments(t.Context(), append(merged, segments...))
+		require.ErrorContains(t, err, "524289 versions and parts")
+
+		r.client.BatchSize = maxBatchSize / 2
+		addedCount, err := r.importBucket(count, continueImport)
+		require.NoError(t, err)
+		require.EqualValues(t, count, addedCount)
+	})
+}
+
 func TestExportIsASnapshotAndOutlivesTheLeadership(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		// The versions exceed what gRPC buffers, so the node is still reading after the first page.

@@ -112,8 +112,8 @@ type batchBuilder struct {
 	// lastResult tells how many versions a resumed import can skip.
 	lastResult atomic.Pointer[cellindexv1.ImportResult]
 
-	segments          []*cellindexv1.ImportSegment
-	size, bucketCount int
+	segments                    []*cellindexv1.ImportSegment
+	size, rowCount, bucketCount int
 	// encoded holds the versions of the next segment in the wire format, which takes a
 	// third of their memory. The first has position offset in its import.
 	encoded []byte
@@ -157,6 +157,7 @@ func (b *batchBuilder) countStoredVersions(source Source) int64 {
 }
 
 func (b *batchBuilder) encodeVersion(version *cellindexv1.ObjectVersion) error {
+	b.rowCount += countRows(version)
 	size := version.SizeVT()
 	b.encoded = protowire.AppendVarint(protowire.AppendTag(b.encoded, versionsField, protowire.BytesType), uint64(size))
 	b.encoded = append(b.encoded, make([]byte, size)...)
@@ -181,7 +182,7 @@ func (b *batchBuilder) addSegment(source Source) *cellindexv1.ImportSegment {
 }
 
 func (b *batchBuilder) flushIfFull(ctx context.Context) error {
-	if b.size < b.batchSize && b.bucketCount < maxBatchBucketCount {
+	if b.size < b.batchSize && b.rowCount < maxBatchRowCount/2 && b.bucketCount < maxBatchBucketCount {
 		return ctx.Err()
 	}
 	return b.flushBatch(ctx)
@@ -190,7 +191,7 @@ func (b *batchBuilder) flushIfFull(ctx context.Context) error {
 func (b *batchBuilder) flushBatch(ctx context.Context) error {
 	select {
 	case b.output <- b.segments:
-		b.segments, b.size, b.bucketCount = nil, 0, 0
+		b.segments, b.size, b.rowCount, b.bucketCount = nil, 0, 0, 0
 		return nil
 	case <-ctx.Done():
 		return ctx.Err()

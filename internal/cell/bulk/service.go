@@ -28,6 +28,8 @@ const (
 	// its log entry delays other writes.
 	maxBatchSize        = 64 << 20
 	maxBatchBucketCount = 1000
+	// maxBatchRowCount bounds the memory of a batch of small versions and parts, which take about 200 bytes each.
+	maxBatchRowCount = 1 << 19
 
 	maxConcurrentExportCount = 4
 	maxConcurrentBatchCount  = 8
@@ -139,7 +141,7 @@ func (s *Service) addSegments(
 	ctx context.Context, batch *cell.ImportBatch, segment *cellindexv1.ImportSegment,
 	stream cellindexv1.BulkService_ImportBatchServer,
 ) error {
-	size, buckets := 0, map[routing.Key]bool{}
+	size, rowCount, buckets := 0, 0, map[routing.Key]bool{}
 	for segment != nil {
 		next := startReceive(stream) // Decoding takes nearly as long as encoding the rows.
 		key, err := s.authorizeBucket(ctx, segment)
@@ -152,6 +154,14 @@ func (s *Service) addSegments(
 				"the batch has reached %d bytes in %d buckets, expected at most %d in %d",
 				size, len(buckets), maxBatchSize, maxBatchBucketCount)
 		}
+		for _, version := range segment.Versions {
+			rowCount += countRows(version)
+		}
+		if rowCount > maxBatchRowCount {
+			return cellindexv1.Errorf(cellindexv1.Error_INVALID_ARGUMENT,
+				"the batch has reached %d versions and parts, expected at most %d; send them in several batches",
+				rowCount, maxBatchRowCount)
+		}
 		if err := batch.AddSegment(ctx, key, segment); err != nil {
 			return err
 		}
@@ -162,6 +172,8 @@ func (s *Service) addSegments(
 	}
 	return nil
 }
+
+func countRows(version *cellindexv1.ObjectVersion) int { return 1 + len(version.GetParts()) }
 
 // CancelImport implements cellindexv1.BulkServiceServer.
 func (s *Service) CancelImport(
