@@ -2,6 +2,7 @@ package cell
 
 import (
 	"encoding/binary"
+	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -15,6 +16,8 @@ import (
 type Digest struct {
 	hash   *xxhash.Digest
 	buffer []byte
+	// keyCount may be nil.
+	keyCount *atomic.Int64
 }
 
 // NewDigest returns the digest of no keys.
@@ -27,6 +30,9 @@ func (d *Digest) add(key, value []byte) {
 	d.buffer = binary.LittleEndian.AppendUint64(d.buffer[:0], uint64(len(key))<<32|uint64(len(value)))
 	d.buffer = append(append(d.buffer, key...), value...)
 	_, _ = d.hash.Write(d.buffer)
+	if d.keyCount != nil {
+		d.keyCount.Add(1)
+	}
 }
 
 // DigestScope selects index data of a move.
@@ -35,11 +41,14 @@ type DigestScope struct {
 	StartCursor, EndCursor string
 	// JournaledKeys lists further keys and ranges, in the form of their deletions.
 	JournaledKeys kv.Batch
+	// KeyCount, unless it is nil, is incremented as each key is hashed.
+	KeyCount *atomic.Int64
 }
 
 // ComputeDigest hashes the stored values in scope.
 func (v MoveView) ComputeDigest(scope DigestScope) (*Digest, error) {
 	digest := NewDigest()
+	digest.keyCount = scope.KeyCount
 	err := v.addRangeToDigest(
 		digest,
 		v.view.NewPacedReader(copyUrgency),

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -16,7 +17,7 @@ const (
 	// maxProposedBatchCount bounds how long the destination's other writes queue
 	// behind the journal of a move. See journal/move-tables.md.
 	maxProposedBatchCount = 8
-	// keepaliveInterval separates the responses that tell the source that a table is being staged.
+	// keepaliveInterval separates the responses that tell the source that a table or digest is in progress.
 	keepaliveInterval = responseTimeout / 5
 )
 
@@ -29,6 +30,8 @@ type receiver struct {
 	proposed []proposedBatch
 	// digests holds those that are being computed, oldest first.
 	digests []<-chan digestResult
+	// hashedKeyCount counts the keys that they have read since the last needsKeepalive.
+	hashedKeyCount atomic.Int64
 }
 
 type proposedBatch struct {
@@ -63,7 +66,7 @@ func (r *receiver) run(ctx context.Context, first *peerpb.TransferRequest) (err 
 		case result := <-digested:
 			err = r.answerDigest(result)
 		case <-keepalive.C:
-			if stager.tableCount.Load() > 0 {
+			if r.needsKeepalive(stager) {
 				err = r.stream.Send(&peerpb.TransferResponse{})
 			}
 		case <-ctx.Done():
@@ -71,6 +74,11 @@ func (r *receiver) run(ctx context.Context, first *peerpb.TransferRequest) (err 
 		}
 	}
 	return err
+}
+
+// needsKeepalive is false for a digest that does not advance, so that the source still detects a hung disk.
+func (r *receiver) needsKeepalive(stager *stager) bool {
+	return r.hashedKeyCount.Swap(0) > 0 || stager.tableCount.Load() > 0
 }
 
 // getOldestResults returns nil for a list that is empty.
@@ -146,6 +154,7 @@ func (r *receiver) startDigest(request *peerpb.TransferDigestRequest) error {
 			StartCursor:   string(request.GetStartCursor()),
 			EndCursor:     expected.Cursor,
 			JournaledKeys: request.GetJournaledKeys(),
+			KeyCount:      &r.hashedKeyCount,
 		})
 		result <- digestResult{digest, err}
 	})

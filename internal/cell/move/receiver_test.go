@@ -1,12 +1,14 @@
 package move
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 )
@@ -64,6 +66,33 @@ func TestMoveOutlastsTablesThatTakeLongerThanTheResponseTimeout(t *testing.T) {
 			return rule
 		})
 		w := r.startWriter(bucketKey)
+		r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
+		w.finish(2)
+	})
+}
+
+func TestReceiverSendsKeepalivesOnlyWhileADigestAdvances(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		w, destination := r.startWriter(bucketKey), r.cells[2]
+		resume := r.startUntil(bucketMove, "move is verified")
+		time.Sleep(time.Second) // The last batch commits.
+		checkKeepalives := func(ctx context.Context, leader *cell.Leader) error {
+			state, _ := leader.Ownership()
+			incoming := state.ListMoves()[0]
+			view := leader.Moves.OpenView(incoming)
+			defer view.Close()
+			progress, err := view.ReadProgress()
+			require.NoError(t, err)
+			receiving := &receiver{term: &term{ctx: ctx, leader: leader}, move: incoming}
+			require.NoError(t, receiving.startDigest(&peerpb.TransferDigestRequest{Progress: progress.Proto()}))
+			receiving.tasks.Wait()
+			require.True(t, receiving.needsKeepalive(&stager{}))
+			require.False(t, receiving.needsKeepalive(&stager{}), "no key was read since the last keepalive")
+			return nil
+		}
+		leading := destination.GetReplica(destination.WaitForLeader())
+		require.NoError(t, leading.RunAsLeader(t.Context(), checkKeepalives))
+		resume()
 		r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
 		w.finish(2)
 	})
