@@ -194,7 +194,7 @@ func (c *cellRestoration) startCell(ctx context.Context, l *leader) (*cellindexv
 	if err != nil {
 		return nil, err
 	}
-	if err := cell.WriteRetention(&effects, l.findRetention()); err != nil {
+	if err := cell.WriteRecoveredRetention(&effects, l.findRetention(), c.source.Time); err != nil {
 		return nil, err
 	}
 	plan.Voters, plan.Applied = c.voters, true

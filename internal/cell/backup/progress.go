@@ -39,6 +39,14 @@ type progressState struct {
 	logFailure, snapshotFailure, checkFailure, scrubFailure error
 }
 
+// clearLogFailure follows an upload. If that ends an interruption, the failures of the check and the scrub
+// are outdated too; both are about to try again.
+func (s *progressState) clearLogFailure() {
+	if s.logFailure != nil {
+		s.logFailure, s.checkFailure, s.scrubFailure = nil, nil, nil
+	}
+}
+
 // progress shares a progressState between the tasks of a term, and publishes it to the leader.
 type progress struct {
 	retention  *cell.Retention

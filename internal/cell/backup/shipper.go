@@ -276,7 +276,8 @@ func (s *shipper) shipLog(ctx context.Context) error {
 		}
 		s.retainLog(next.name.index + 1)
 		s.progress.updateState(func(state *progressState) {
-			state.lastIndex, state.lastHash, state.logFailure = next.name.index, next.name.hash, nil
+			state.lastIndex, state.lastHash = next.name.index, next.name.hash
+			state.clearLogFailure()
 			state.lastTime, state.logSize = cmp.Or(next.lastTime, state.lastTime), state.logSize+next.name.size
 			state.maxTime = max(state.maxTime, next.name.time)
 		})

@@ -61,6 +61,8 @@ func (s *Service) InitializeRegion(
 	plan := &regionPlan{routingMap: routingMap}
 	if err == nil && isNew {
 		plan, err = createCells(ctx, request, nodes)
+	} else if err == nil {
+		err = checkNoNewNodes(routingMap, nodes)
 	}
 	if err == nil {
 		routingMap = plan.routingMap
@@ -77,6 +79,19 @@ func (s *Service) InitializeRegion(
 		UnacceptedLosses: plan.unacceptedLosses,
 		RestoredUntil:    plan.restoredUntil,
 	}, nil
+}
+
+// checkNoNewNodes refuses to give the map of an existing region to a node that would then join it.
+func checkNoNewNodes(existing *routing.Map, nodes []initialNode) error {
+	for _, node := range nodes {
+		listed, _ := existing.Node(node.report.Name)
+		if listed.Address != node.report.Address && node.report.RegionId != existing.RegionID() {
+			return status.Errorf(codes.FailedPrecondition, "the endpoints include region %s, and %s at %s is not one "+
+				"of its nodes: list only empty nodes to create a region, or start the node with --join to add it",
+				existing.RegionID(), node.report.Name, node.report.Address)
+		}
+	}
+	return nil
 }
 
 // contactNodes returns the nodes at addresses, sorted by name.
