@@ -54,6 +54,9 @@ func (c *Client) Do(ctx context.Context, request *cellindexv1.Request) (*cellind
 			err,
 		}
 	}
+	if err := c.assignServerShare(ctx, request); err != nil {
+		return nil, err
+	}
 	if spansCells(request) {
 		return c.listAccountBuckets(ctx, request.GetListBuckets())
 	}
@@ -163,17 +166,13 @@ func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, 
 	started := &call{
 		request:      request,
 		callback:     callback,
+		key:          c.computeKey(request),
 		account:      request.Account(),
 		method:       request.Method(),
 		isMutation:   request.IsMutation(),
 		isObjectRead: request.IsObjectRead(),
 		startTime:    now,
 		expiryTime:   now + min(timeout, maxCallTimeout),
-	}
-	if key, spanScoped := request.StartKey(); spanScoped {
-		started.key = key
-	} else {
-		started.key = c.routes.hasher.Key(started.account, request.Bucket())
 	}
 	if started.isMutation && request.RequestID() == "" {
 		started.generatedID = NewRequestID()
@@ -185,6 +184,13 @@ func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, 
 	started.chosenCell = started.cell
 	c.getSession(started.cell).submitCall(started, now)
 	return started
+}
+
+func (c *Client) computeKey(request *cellindexv1.Request) routing.Key {
+	if key, spanScoped := request.StartKey(); spanScoped {
+		return key
+	}
+	return c.routes.hasher.Key(request.Account(), request.Bucket())
 }
 
 // cancel finishes the call soon. If it is between two sessions, the next one sees the flag.

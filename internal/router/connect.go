@@ -114,7 +114,8 @@ func (m connectMux) serveCall(
 		rejectRequest(writer, request, cellindexv1.AsError(err))
 		return
 	}
-	request = request.WithContext(context.WithValue(request.Context(), decodedRequestKey{}, message))
+	ctx := requestlimit.WithReservation(request.Context(), &reservation)
+	request = request.WithContext(context.WithValue(ctx, decodedRequestKey{}, message))
 	request.Body = http.NoBody
 	handler.ServeHTTP(writer, request)
 }

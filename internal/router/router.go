@@ -26,6 +26,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/rpc/indexservice"
+	"github.com/vokara/cellindex/internal/rpc/requestlimit"
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
@@ -100,6 +101,7 @@ func newRouter(address net.Addr, config Config) *router {
 	r.http = &http.Server{
 		Handler:           r,
 		ReadHeaderTimeout: headerTimeout,
+		ReadTimeout:       headerTimeout + requestlimit.StepTimeout,
 		IdleTimeout:       idleTimeout,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
@@ -111,7 +113,10 @@ func newRouter(address net.Addr, config Config) *router {
 
 func (r *router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Method != "PRI" {
-		r.mux.ServeHTTP(writer, request.WithContext(withCaller(request)))
+		controller := http.NewResponseController(writer)
+		request = request.WithContext(withCaller(request))
+		request.Body = &timedBody{ReadCloser: request.Body, controller: controller}
+		r.mux.ServeHTTP(timedWriter{writer, controller}, request)
 		return
 	}
 	conn, buffered, err := http.NewResponseController(writer).Hijack()

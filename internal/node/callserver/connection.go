@@ -58,6 +58,16 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 	return nil
 }
 
+// RefuseMessage implements transport.MessageRefuser.
+func (c *connection) RefuseMessage(prefix []byte, cause error) error {
+	refused := newCall(c.stream)
+	if err := requestlimit.DecodeCallPrefix(prefix, &refused.message); err != nil {
+		return fmt.Errorf("decode call: %w", err)
+	}
+	refused.fail(cellindexv1.AsError(cause))
+	return nil
+}
+
 // Closed leaves the queued calls to run or expire. Their replies are dropped.
 func (c *connection) Closed(*transport.Stream, error) { c.server.connectionCount.Add(-1) }
 

@@ -18,6 +18,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/indexservice"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/requestlimit"
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
@@ -62,6 +63,7 @@ type testNode struct {
 	authority  security.KeyPair
 	routingMap *routing.Map
 	server     *Server
+	limiter    *requestlimit.Limiter
 }
 
 func startTestNode(t testing.TB, observeFirstCell func(*cell.Call)) *testNode {
@@ -101,10 +103,10 @@ func startTestNodeOn(t testing.TB, network transport.Network, observeFirstCell f
 		CoreCount:  1,
 		Statistics: callstats.NewNode(callstats.Config{GetMap: maps.Current}),
 	})
-	node.server = server
+	node.server, node.limiter = server, listener.GRPC().Limiter
 	t.Cleanup(server.Close)
 	t.Cleanup(listener.Stop)
-	listener.Handle(callpb.Protocol, server.Accept)
+	listener.HandleCalls(callpb.Protocol, callpb.MaxCallSize, server.Accept)
 	cellindexv1.RegisterRoutingServiceServer(listener.GRPC(), maps)
 	cellindexv1.RegisterIndexServiceServer(listener.GRPC(), indexservice.New(server.Do))
 	listener.Serve()

@@ -1,14 +1,6 @@
 package indexservice
 
-import (
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/encoding"
-	protocodec "google.golang.org/grpc/encoding/proto"
-	"google.golang.org/grpc/mem"
-
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/rpc/transport"
-)
+import "google.golang.org/grpc"
 
 const (
 	// streamWorkerCount follows the calls in flight and not the cores, because a
@@ -25,27 +17,5 @@ func GRPCOptions() []grpc.ServerOption {
 	return []grpc.ServerOption{
 		grpc.NumStreamWorkers(streamWorkerCount),
 		grpc.ReadBufferSize(readBufferSize),
-		grpc.ForceServerCodecV2(generatedCodec{encoding.GetCodecV2(protocodec.Name)}),
 	}
-}
-
-// generatedCodec uses generated code instead of reflection for the responses of
-// the IndexService. gRPC's codec interface requires the type any.
-type generatedCodec struct {
-	encoding.CodecV2
-}
-
-type generatedResponse interface {
-	transport.Message
-	Envelope() *cellindexv1.Response
-}
-
-func (c generatedCodec) Marshal(message any) (mem.BufferSlice, error) {
-	response, isGenerated := message.(generatedResponse)
-	if !isGenerated {
-		return c.CodecV2.Marshal(message)
-	}
-	buffer := make([]byte, response.SizeVT())
-	_, err := response.MarshalToSizedBufferVT(buffer)
-	return mem.BufferSlice{mem.SliceBuffer(buffer)}, err
 }

@@ -52,18 +52,30 @@ func DecodeCall(encoded []byte, call *callpb.Call) (rejection *cellindexv1.Error
 	if rejection == nil {
 		return nil, call.UnmarshalVT(encoded)
 	}
+	return rejection, decodeEnvelope(encoded, call, false)
+}
+
+// DecodeCallPrefix decodes the fields that precede Request in the start of a call, among them Id and Cell.
+func DecodeCallPrefix(prefix []byte, call *callpb.Call) error {
+	return decodeEnvelope(prefix, call, true)
+}
+
+func decodeEnvelope(encoded []byte, call *callpb.Call, isTruncated bool) (err error) {
 	requestNumber := call.ProtoReflect().Descriptor().Fields().ByName("request").Number()
 	for len(encoded) > 0 && err == nil {
 		number, _, size := protowire.ConsumeField(encoded)
+		if size < 0 && isTruncated {
+			return nil
+		}
 		if size < 0 {
-			return nil, protowire.ParseError(size)
+			return protowire.ParseError(size)
 		}
 		if number != requestNumber {
 			err = call.UnmarshalVT(encoded[:size])
 		}
 		encoded = encoded[size:]
 	}
-	return rejection, err
+	return err
 }
 
 // entryCounter counts the nested messages and the entries of lists and maps. It allocates nothing.

@@ -7,17 +7,23 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
+	"google.golang.org/grpc/encoding"
+	protocodec "google.golang.org/grpc/encoding/proto"
 	"google.golang.org/grpc/mem"
+	"google.golang.org/grpc/peer"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/proto"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
 const (
 	// A gRPC message starts with a compression flag and a big-endian size.
 	messageHeaderSize = 1 + 4
-	// A message reserves its bytes in steps as they arrive, so a header alone holds little.
-	readStepSize = 64 << 10
 	// StreamWindowSize is the flow-control window that a GRPCServer needs. gRPC buffers that much of each
 	// request before its handler can reserve it. One stream carries 512 MiB/s at a round trip of 1 ms.
 	StreamWindowSize = 512 << 10
@@ -33,6 +39,16 @@ type GRPCServer struct {
 	Limiter *Limiter
 }
 
+// NewGRPCServer returns a server with a new Limiter. options must set neither credentials nor a codec.
+func NewGRPCServer(handshake credentials.TransportCredentials, options ...grpc.ServerOption) *GRPCServer {
+	limiter := NewLimiter()
+	server := grpc.NewServer(append([]grpc.ServerOption{
+		grpc.Creds(trackingCredentials{handshake, &limiter.replies}),
+		grpc.ForceServerCodecV2(replyCodec{encoding.GetCodecV2(protocodec.Name)}),
+	}, options...)...)
+	return &GRPCServer{Server: server, Limiter: limiter}
+}
+
 // RegisterService implements grpc.ServiceRegistrar. gRPC's signatures require the type any.
 func (s *GRPCServer) RegisterService(service *grpc.ServiceDesc, implementation any) {
 	limited := *service
@@ -43,7 +59,12 @@ func (s *GRPCServer) RegisterService(service *grpc.ServiceDesc, implementation a
 		) (any, error) {
 			received := s.newReceiver(ctx)
 			defer received.reservation.Release()
-			return method.Handler(server, ctx, received.receiveMessage, interceptor)
+			ctx = WithReservation(ctx, &received.reservation)
+			response, err := method.Handler(server, ctx, received.receiveMessage, interceptor)
+			if generated, isGenerated := response.(generatedResponse); isGenerated && err == nil {
+				return received.connection.encodeReply(generated, received.isRead)
+			}
+			return response, err
 		}
 	}
 	for i, method := range service.Streams {
@@ -83,6 +104,7 @@ func (s *limitedStream) releaseReservation() {
 type messageSource interface {
 	ReadMessageHeader(header []byte) error
 	Read(size int) (mem.BufferSlice, error)
+	WriteStatus(*status.Status) error
 }
 
 // receiver reads the messages of one RPC. reservation covers the latest.
@@ -91,10 +113,18 @@ type receiver struct {
 	source      messageSource
 	reservation Reservation
 	header      [messageHeaderSize]byte
+	connection  *connection
+	// isRead is true after a request of the IndexService that is no mutation.
+	isRead bool
 }
 
 func (s *GRPCServer) newReceiver(ctx context.Context) *receiver {
-	return &receiver{limiter: s.Limiter, source: grpc.ServerTransportStreamFromContext(ctx).(messageSource)}
+	caller, _ := peer.FromContext(ctx)
+	return &receiver{
+		limiter:    s.Limiter,
+		source:     grpc.ServerTransportStreamFromContext(ctx).(messageSource),
+		connection: caller.LocalAddr.(*connection),
+	}
 }
 
 func (r *receiver) receiveMessage(message any) error {
@@ -112,19 +142,31 @@ func (r *receiver) receiveMessage(message any) error {
 	case size > int64(budget.maxSize):
 		return newInvalidArgument("the request has %d bytes, expected at most %d", size, budget.maxSize)
 	}
+	if budget == &r.limiter.Index {
+		if err := r.connection.checkShare(refusalFactor); err != nil {
+			return err
+		}
+	}
 	encoded, err := r.readBody(int(size))
 	if err != nil {
 		return err
 	}
 	defer encoded.Free()
+	if body, isIndexRequest := request.(cellindexv1.RequestBody); isIndexRequest {
+		r.isRead = !body.Envelope().IsMutation()
+	}
 	return r.reservation.Decode(encoded.ReadOnlyData(), request)
 }
 
+// readBody reserves the bytes in steps as they arrive, so a header alone holds little.
 func (r *receiver) readBody(size int) (mem.Buffer, error) {
+	// A status ends the RPC, and so interrupts Read. It fails only if the RPC has already ended.
+	stallTimer := time.AfterFunc(StepTimeout, func() { _ = r.source.WriteStatus(status.Convert(NewStallError())) })
+	defer stallTimer.Stop()
 	var body mem.BufferSlice
 	defer func() { body.Free() }()
-	for remainingSize := size; remainingSize > 0; remainingSize -= readStepSize {
-		stepSize := min(remainingSize, readStepSize)
+	for remainingSize := size; remainingSize > 0; remainingSize -= StepSize {
+		stepSize := min(remainingSize, StepSize)
 		if err := r.reservation.Grow(stepSize, 0); err != nil {
 			return nil, err
 		}
@@ -136,6 +178,9 @@ func (r *receiver) readBody(size int) (mem.Buffer, error) {
 			return nil, err
 		}
 		body = append(body, buffers...)
+		if !stallTimer.Reset(StepTimeout) {
+			return nil, NewStallError() // The caller is told that the request was not applied.
+		}
 	}
 	return body.MaterializeToBuffer(mem.DefaultBufferPool()), nil
 }

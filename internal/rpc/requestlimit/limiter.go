@@ -1,4 +1,4 @@
-// Package requestlimit bounds the memory that a server spends on requests.
+// Package requestlimit bounds the memory that a server spends on requests and their replies.
 //
 // An entry of a repeated field takes 2 bytes on the wire and over 100 once it is
 // decoded, so a limit on the size alone bounds little. Each request is also limited
@@ -40,6 +40,8 @@ const (
 // cannot stop replication or administration. It is safe for concurrent use.
 type Limiter struct {
 	Index, peer, other Budget
+	// replies holds those of the IndexService. It has half the capacity of Index.
+	replies replyBacklog
 }
 
 // NewLimiter returns a Limiter with nothing reserved.
@@ -48,6 +50,8 @@ func NewLimiter() *Limiter {
 		Index: Budget{maxSize: MaxIndexRequestSize, maxEntryCount: MaxIndexEntryCount, capacity: 256 << 20},
 		peer:  Budget{maxSize: 64 << 20, maxEntryCount: maxEntryCount, capacity: 256 << 20},
 		other: Budget{maxSize: 16 << 20, maxEntryCount: maxEntryCount, capacity: 128 << 20},
+
+		replies: replyBacklog{sizes: make(map[*connection]int64), capacity: 128 << 20},
 	}
 }
 
@@ -56,6 +60,7 @@ func NewLimiter() *Limiter {
 func (l *Limiter) FitHeap(heapBytes int64) {
 	if heapBytes > 0 {
 		l.Index.capacity = min(l.Index.capacity, max(heapBytes/heapDivisor, minIndexCapacity))
+		l.replies.capacity = l.Index.capacity / 2
 	}
 }
 
@@ -74,6 +79,7 @@ type Budget struct {
 	maxSize, maxEntryCount int
 	capacity               int64
 	reserved               atomic.Int64
+	shares                 shareTable
 }
 
 // NewReservation returns an empty reservation, which the caller must release.
@@ -83,6 +89,9 @@ func (b *Budget) NewReservation() Reservation { return Reservation{budget: b} }
 type Reservation struct {
 	budget *Budget
 	cost   int64
+	// shareCost is 0 unless AssignShare has counted r for share.
+	share     accountShare
+	shareCost int64
 }
 
 // Grow reserves the memory for further bytes and entries, or returns OVERLOADED.
@@ -103,6 +112,10 @@ func (r *Reservation) Grow(size, entryCount int) error {
 
 // Release empties r. It accepts the zero Reservation.
 func (r *Reservation) Release() {
+	if r.shareCost > 0 {
+		r.budget.shares.removeRequest(r.share, r.shareCost)
+		r.shareCost = 0
+	}
 	if r.cost > 0 {
 		r.budget.reserved.Add(-r.cost)
 		r.cost = 0

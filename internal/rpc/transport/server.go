@@ -74,8 +74,7 @@ func Listen(config ServerConfig) (*Server, error) {
 }
 
 func newGRPCServer(handshake credentials.TransportCredentials, options []grpc.ServerOption) *requestlimit.GRPCServer {
-	server := grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(handshake),
+	return requestlimit.NewGRPCServer(handshake, append([]grpc.ServerOption{
 		grpc.StaticStreamWindowSize(requestlimit.StreamWindowSize),
 		grpc.StaticConnWindowSize(grpcWindowSize),
 		grpc.ConnectionTimeout(handshakeTimeout),
@@ -89,7 +88,6 @@ func newGRPCServer(handshake credentials.TransportCredentials, options []grpc.Se
 		}),
 		grpc.WaitForHandlers(true),
 	}, options...)...)
-	return &requestlimit.GRPCServer{Server: server, Limiter: requestlimit.NewLimiter()}
 }
 
 // Address returns the bound address.
@@ -173,7 +171,7 @@ func (s *Server) serveConnection(conn net.Conn) {
 	finishHandshake()
 	defer context.AfterFunc(s.ctx, stream.Close)()
 	stream.run(established, receiver)
-	stream.records.limit.reservation.Release()
+	stream.records.limit.releaseBuffer()
 }
 
 // secureConnection performs the TLS handshake, if the server has a TLS configuration.

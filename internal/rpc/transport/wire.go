@@ -6,6 +6,8 @@ import (
 	"io"
 	"slices"
 	"strings"
+
+	"github.com/vokara/cellindex/internal/rpc/requestlimit"
 )
 
 // The wire format of a Stream:
@@ -124,6 +126,8 @@ type recordReader struct {
 	buffer     []byte
 	start, end int
 	limit      receiveLimit
+	// refusedSize is the number of bytes to discard before the next record.
+	refusedSize int
 }
 
 // fill blocks until more bytes arrive. It invalidates the payloads that next returned.
@@ -137,8 +141,12 @@ func (r *recordReader) fill() error {
 		newSize = maxRetainedBufferSize
 	}
 	if newSize != size {
-		if err := r.limit.reserveBuffer(newSize, unread); err != nil {
+		refusedSize, err := r.limit.reserveBuffer(newSize, unread)
+		if err != nil {
 			return err
+		}
+		if refusedSize > 0 {
+			r.refusedSize, r.start, unread, newSize = refusedSize, r.end, nil, maxRetainedBufferSize
 		}
 		r.buffer = make([]byte, newSize)
 	}
@@ -147,6 +155,9 @@ func (r *recordReader) fill() error {
 	}
 	count, err := r.source.Read(r.buffer[r.end:])
 	r.end += count
+	r.limit.recordProgress(count)
+	discardedSize := min(r.refusedSize, count)
+	r.start, r.refusedSize = r.start+discardedSize, r.refusedSize-discardedSize
 	if count > 0 {
 		return nil
 	}
@@ -169,5 +180,6 @@ func (r *recordReader) next() (recordKind, []byte, error) {
 		return 0, nil, nil
 	}
 	r.start += recordSize
+	r.limit.recordProgress(requestlimit.StepSize)
 	return kind, unread[recordHeaderSize:recordSize:recordSize], nil
 }

@@ -1,0 +1,41 @@
+package client
+
+import (
+	"strconv"
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/rpc/requestlimit"
+)
+
+func TestClient_LeavesTheBudgetOfItsServerToHealthyCells(t *testing.T) {
+	const smallSize, largeSize = 15 << 10, 200 << 10
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, limiter := region.connectClient(Config{}), requestlimit.NewLimiter()
+		limiter.FitHeap(1)
+		forwardCall := func(account string, size int) error {
+			reservation := limiter.Index.NewReservation()
+			defer reservation.Release()
+			if err := reservation.Grow(size, 0); err != nil {
+				return err
+			}
+			_, err := c.Do(requestlimit.WithReservation(t.Context(), &reservation), newPut(account).Envelope())
+			return err
+		}
+		region.stopCell(1)
+		for _, size := range []int{largeSize, smallSize} {
+			for i := range 2000 {
+				if account := strconv.Itoa(i); c.Locate(account, testBucket) == 1 {
+					go func() { _ = forwardCall(account, size) }()
+					synctest.Wait()
+				}
+			}
+			require.ErrorIs(t, forwardCall(region.findAccount(1), size), cellindexv1.Error_OVERLOADED)
+			require.NoError(t, forwardCall(region.findAccount(2), smallSize))
+			require.NoError(t, forwardCall(region.findAccount(2), largeSize))
+		}
+	})
+}
