@@ -87,15 +87,21 @@ func (e *contextError) Unwrap() []error { return []error{e.failure, e.cause} }
 // that must commit within timeout or never. It calls the bucket's cell. Only a
 // caller that records the deadline, or that repeats calls itself, needs it.
 func (c *Client) CommitDeadline(ctx context.Context, account, bucket string, timeout time.Duration) (int64, error) {
-	_, err := c.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: account, Bucket: bucket})
-	if err != nil && cellindexv1.AsError(err).Reason != cellindexv1.Error_NO_SUCH_BUCKET {
-		return 0, err
+	for attemptCount := 1; ; attemptCount++ {
+		_, err := c.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: account, Bucket: bucket})
+		if err != nil && cellindexv1.AsError(err).Reason != cellindexv1.Error_NO_SUCH_BUCKET {
+			return 0, err
+		}
+		cell, owner := c.routes.lookupOwner(c.routes.hasher.Key(account, bucket))
+		if owner == nil {
+			return 0, cellindexv1.Errorf(cellindexv1.Error_INTERNAL,
+				"%v reported no span time for bucket %q", cell, bucket)
+		}
+		deadline := owner.estimateTime(c.now() + timeout)
+		if !owner.mayBeSplit.Load() || attemptCount == immediateAttempts {
+			return deadline, nil
+		}
 	}
-	cell, owner := c.routes.lookupOwner(c.routes.hasher.Key(account, bucket))
-	if owner == nil {
-		return 0, cellindexv1.Errorf(cellindexv1.Error_INTERNAL, "%v reported no span time for bucket %q", cell, bucket)
-	}
-	return owner.estimateTime(c.now() + timeout), nil
 }
 
 // NewRequestID returns a random value for the RequestId field of a mutation.
@@ -117,6 +123,8 @@ type call struct {
 	account                  string
 	method                   string
 	isMutation, isObjectRead bool
+	// isRouteLookup marks a call of startRouteLookupLocked, which has no caller.
+	isRouteLookup bool
 	// These and the other times are values of Client.now.
 	startTime, expiryTime time.Duration
 
@@ -162,6 +170,12 @@ type call struct {
 }
 
 func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, callback Callback) *call {
+	started := c.newCall(request, timeout, callback)
+	c.getSession(started.cell).submitCall(started, started.startTime)
+	return started
+}
+
+func (c *Client) newCall(request *cellindexv1.Request, timeout time.Duration, callback Callback) *call {
 	now := c.now()
 	started := &call{
 		request:      request,
@@ -182,7 +196,6 @@ func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, 
 	}
 	started.cell, started.owner = c.routes.lookupOwner(started.key)
 	started.chosenCell = started.cell
-	c.getSession(started.cell).submitCall(started, now)
 	return started
 }
 

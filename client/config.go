@@ -27,7 +27,8 @@ type Config struct {
 	// Endpoints are the HOST:PORT addresses of any nodes. One must be reachable,
 	// unless MapCacheFile holds a map.
 	Endpoints []string
-	// MapCacheFile, if set, persists the routing map across restarts.
+	// MapCacheFile, if set, persists the routing map across restarts. New replaces
+	// it if only Endpoints of another region answer within a second.
 	MapCacheFile string
 
 	// TLS holds the client certificate and the region's authority. If it and
@@ -76,6 +77,7 @@ func (c Config) validate() error {
 func (c Config) withDefaults() Config {
 	c.CallTimeout = cmp.Or(c.CallTimeout, DefaultCallTimeout)
 	c.MaxCallsPerCell = cmp.Or(c.MaxCallsPerCell, DefaultMaxCallsPerCell)
+	c.Logger = cmp.Or(c.Logger, slog.Default())
 	if c.GetTLS == nil {
 		c.GetTLS = func() *tls.Config { return c.TLS }
 	}

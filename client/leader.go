@@ -22,7 +22,7 @@ const (
 	// refreshInterval separates the probe rounds that look for a further member or route.
 	refreshInterval = time.Second
 	// A session probes the leader through its followers after forwardTimeout without a
-	// route, or once the stream to the leader has left a ping unanswered.
+	// route, or without an answer of the leader's node even to a ping.
 	forwardTimeout = 600 * time.Millisecond
 
 	// maxMembers bounds the nodes that a session remembers beyond those in the map.
@@ -160,11 +160,18 @@ func (l *leaderSearch) resumeRounds(m *member) {
 	}
 }
 
+// isUnreachable pings a silent leader, whose node answers that even if the cell is slow.
 func (l *leaderSearch) isUnreachable(outageDuration time.Duration) bool {
-	if l.leader != nil {
-		return hasMissedPing(l.leader.member.stream)
+	if l.leader == nil {
+		return outageDuration >= forwardTimeout
 	}
-	return outageDuration >= forwardTimeout
+	stream := l.leader.member.stream
+	silentDuration := stream.SilentDuration()
+	if silentDuration < forwardTimeout-silenceTimeout {
+		return false
+	}
+	pingAge := stream.EnsurePing()
+	return silentDuration >= forwardTimeout && pingAge >= l.client.latency.getSilenceTimeout() || hasMissedPing(stream)
 }
 
 // awaitsNamedLeader reports whether m has named a leader too recently for an overloaded node to have

@@ -14,6 +14,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
@@ -47,46 +48,33 @@ type mapPoller struct {
 	pollSignal chan struct{}
 	// source is the address that is polled first, or nil for a random one.
 	source atomic.Pointer[string]
-	// fallbacks are polled after source. They are nil until the next poll chooses them.
-	fallbacks atomic.Pointer[[]string]
+	// sources are polled in cyclic order. They are nil until the next poll chooses them.
+	sources atomic.Pointer[[]string]
+	// cacheFile is nil without Config.MapCacheFile.
+	cacheFile       mapstore.File
+	stopCacheWriter func()
 }
 
 func newMapPoller(config Config, dialer transport.Dialer) *mapPoller {
-	storeConfig := mapstore.Config{Logger: config.Logger}
+	var cacheFile mapstore.File
 	if config.MapCacheFile != "" {
-		storeConfig.File = mapstore.LocalFile(config.MapCacheFile)
+		cacheFile = mapstore.LocalFile(config.MapCacheFile)
 	}
 	dialer.GRPCOptions = []grpc.DialOption{transport.WithSlowRedial()}
 	return &mapPoller{
-		store:      mapstore.Open(storeConfig),
-		pool:       transport.NewPool(dialer),
-		endpoints:  slices.Clone(config.Endpoints),
-		pollSignal: make(chan struct{}, 1),
+		store:           mapstore.Open(mapstore.Config{}),
+		cacheFile:       cacheFile,
+		stopCacheWriter: func() {},
+		pool:            transport.NewPool(dialer),
+		endpoints:       slices.Clone(config.Endpoints),
+		pollSignal:      make(chan struct{}, 1),
 	}
-}
-
-// fetchInitialMap returns once the store has a map, from the cache file or from the
-// first endpoint that answers.
-func (p *mapPoller) fetchInitialMap(ctx context.Context, timeout time.Duration) error {
-	if p.store.Current() != nil {
-		p.requestPoll()
-		return nil
-	}
-	if len(p.endpoints) == 0 {
-		return errors.New("get routing map: the cache file holds none, and there are no endpoints")
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	addresses := slices.Clone(p.endpoints)
-	shuffleAddresses(addresses)
-	if err := p.fetchFromAny(ctx, addresses, bootstrapSchedule); err != nil {
-		return fmt.Errorf("no endpoint supplied the routing map: %w", err)
-	}
-	return nil
 }
 
 // fetchFromAny makes the first node that answers the source. It fails only when ctx ends.
-func (p *mapPoller) fetchFromAny(ctx context.Context, addresses []string, schedule fetchSchedule) error {
+func (p *mapPoller) fetchFromAny(
+	ctx context.Context, addresses []string, schedule fetchSchedule, fetch func(context.Context, string) error,
+) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	failures := make([]error, len(addresses))
@@ -96,7 +84,7 @@ func (p *mapPoller) fetchFromAny(ctx context.Context, addresses []string, schedu
 		attempts.Go(func() {
 			firstDelay := time.Duration(i) * schedule.stagger
 			for delay := firstDelay; concurrent.Sleep(ctx, delay); delay = schedule.retryDelay {
-				if err := p.fetchMap(ctx, address); err == nil {
+				if err := fetch(ctx, address); err == nil {
 					responder.Store(&address)
 					cancel()
 				} else if failures[i] == nil || ctx.Err() == nil {
@@ -113,49 +101,80 @@ func (p *mapPoller) fetchFromAny(ctx context.Context, addresses []string, schedu
 	return nil
 }
 
-func (p *mapPoller) fetchMap(ctx context.Context, address string) error {
+func (p *mapPoller) fetchMap(ctx context.Context, store *mapstore.Store, address string) error {
 	connection, err := p.pool.Get(address)
 	if err != nil {
 		return err
 	}
 	connection.ResetConnectBackoff()
-	if err := p.store.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection)); err != nil {
+	if err := store.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection)); err != nil {
 		return fmt.Errorf("get routing map from %s: %w", address, err)
 	}
-	if p.store.Current() == nil {
+	if store.Current() == nil {
 		return fmt.Errorf("get routing map from %s: the node has none", address)
 	}
 	return nil
 }
 
 func (p *mapPoller) refreshMap(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, mapPollTimeout)
-	defer cancel()
-	err := p.fetchFromAny(ctx, p.chooseSources(), pollSchedule)
-	if err != nil {
-		p.fallbacks.Store(nil)
+	return p.pollSources(ctx, p.chooseSources())
+}
+
+// pollOtherSources moves the node that answered last to the end, because its own map may be stale.
+func (p *mapPoller) pollOtherSources(ctx context.Context) error {
+	addresses := p.chooseSources()
+	err := p.pollSources(ctx, append(addresses[1:], addresses[0]))
+	if source := p.source.Load(); source != nil && *source == addresses[0] {
+		p.sources.Store(nil) // None of the others has answered.
 	}
 	return err
 }
 
-// chooseSources includes the endpoints, since a wrong map can list no reachable node.
-func (p *mapPoller) chooseSources() (addresses []string) {
-	fallbacks := p.fallbacks.Load()
-	if fallbacks == nil {
-		candidates := slices.Clone(p.endpoints)
-		for _, node := range p.store.Current().Nodes() {
-			candidates = append(candidates, node.Address)
-		}
-		shuffleAddresses(candidates)
-		fallbacks = &candidates
-		p.fallbacks.Store(fallbacks)
+func (p *mapPoller) pollSources(ctx context.Context, addresses []string) error {
+	ctx, cancel := context.WithTimeout(ctx, mapPollTimeout)
+	defer cancel()
+	err := p.fetchFromAny(ctx, addresses, pollSchedule, func(ctx context.Context, address string) error {
+		return p.fetchMap(ctx, p.store, address)
+	})
+	if err != nil {
+		p.sources.Store(nil)
 	}
-	if source := p.source.Load(); source != nil {
+	return err
+}
+
+// chooseSources returns the nodes for the next poll, of which source is the first.
+func (p *mapPoller) chooseSources() []string {
+	sources, source := p.sources.Load(), p.source.Load()
+	if sources == nil {
+		sources = new(p.drawSources(source))
+		p.sources.Store(sources)
+	}
+	firstIndex := 0
+	if source != nil {
+		firstIndex = max(slices.Index(*sources, *source), 0)
+	}
+	return slices.Concat((*sources)[firstIndex:], (*sources)[:firstIndex])
+}
+
+// drawSources prefers different racks, since the nodes behind a partition all have a stale map.
+// It includes the endpoints, since a wrong map can list no reachable node.
+func (p *mapPoller) drawSources(source *string) (addresses []string) {
+	candidates, racks := slices.Clone(p.endpoints), make(map[string]string)
+	for _, node := range p.store.Current().Nodes() {
+		candidates, racks[node.Address] = append(candidates, node.Address), node.Rack
+	}
+	shuffleAddresses(candidates)
+	if source != nil {
 		addresses = append(addresses, *source)
 	}
-	for _, candidate := range *fallbacks {
-		if len(addresses) < maxPollSourceCount && !slices.Contains(addresses, candidate) {
-			addresses = append(addresses, candidate)
+	for _, needsNewRack := range []bool{true, false} {
+		for _, candidate := range candidates {
+			isRedundant := func(address string) bool {
+				return address == candidate || needsNewRack && racks[address] == racks[candidate]
+			}
+			if len(addresses) < maxPollSourceCount && !slices.ContainsFunc(addresses, isRedundant) {
+				addresses = append(addresses, candidate)
+			}
 		}
 	}
 	return addresses
@@ -169,22 +188,33 @@ func shuffleAddresses(addresses []string) {
 func (p *mapPoller) requestPoll() { sendSignal(p.pollSignal) }
 
 func (p *mapPoller) run(ctx context.Context) {
+	// failedMap is the map that was current at the latest requestPoll.
+	var failedMap *routing.Map
 	for sourceTime := time.Now(); ; {
+		poll := p.refreshMap
 		select {
 		case <-ctx.Done():
 			return
 		case <-p.pollSignal:
+			if failedMap == p.store.Current() {
+				poll = p.pollOtherSources
+			}
+			failedMap = p.store.Current()
 		case <-time.After(addJitter(mapPollInterval)):
+			failedMap = nil
 		}
 		// After a failure the current map stays in use, and other nodes are polled next.
-		_ = p.refreshMap(ctx)
+		_ = poll(ctx)
 		if time.Since(sourceTime) >= sourceLifetime {
 			sourceTime = time.Now()
 			p.source.Store(nil)
-			p.fallbacks.Store(nil)
+			p.sources.Store(nil)
 		}
 		concurrent.Sleep(ctx, minMapPollInterval)
 	}
 }
 
-func (p *mapPoller) close() { p.pool.Close() }
+func (p *mapPoller) close() {
+	p.pool.Close()
+	p.stopCacheWriter()
+}

@@ -50,6 +50,10 @@ type fakeRegion struct {
 	// attempts holds every call that a leader received.
 	attempts   []*callpb.Call
 	probeCount int
+	// reachesLeaders lets followers forward to their leader, even if the client cannot reach it.
+	reachesLeaders bool
+	// timeOffsets shifts the span time of accounts.
+	timeOffsets map[string]time.Duration
 	// refuse, if set, can fail a call before it is executed.
 	refuse func(*callpb.Call) *cellindexv1.Error
 }
@@ -279,8 +283,15 @@ func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
 			return err
 		}
 		recipient := n.region.findNode(cmp.Or(received.ForwardAddress, n.address))
+		if received.Forward && n.region.reachesLeaders {
+			recipient = n.region.findNode(cmp.Or(n.state.LeaderAddress, n.address))
+		}
 		reply := &callpb.Reply{Id: received.Id, Cell: received.Cell, Hot: recipient.hot, ProxyAddress: n.proxyAddress}
 		recipient.handleCall(received, reply)
+		if reply.Replica != nil && recipient != n {
+			reply.Replica = reply.Replica.CloneVT()
+			reply.Replica.Forwarded = true
+		}
 		if n.losesForwardedReplies && received.ForwardAddress != "" {
 			reply = &callpb.Reply{Id: received.Id, Cell: received.Cell, LeaveProxy: true, ProxyFailed: true}
 			reply.Error = cellindexv1.NewError(cellindexv1.Error_OUTCOME_UNKNOWN, "the replica is unreachable")
@@ -335,7 +346,7 @@ func (n *fakeNode) executeCall(received *callpb.Call, reply *callpb.Reply) (*cel
 			return nil, failure
 		}
 	}
-	reply.SpanTime = int64(time.Since(r.spanTimeOrigin))
+	reply.SpanTime = int64(time.Since(r.spanTimeOrigin) + r.timeOffsets[account])
 	reply.ClockId = uint64(r.spanTimeOrigin.UnixNano())
 	if received.ReportSpan {
 		reply.Span = span.Proto()

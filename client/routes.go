@@ -12,11 +12,17 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 )
 
+// minClockJump exceeds the usual delay of a reply. It identifies another clock if Reply.clock_id is 0.
+const minClockJump = time.Second
+
 // spanOwner is a cell that has answered as the owner of a span.
 type spanOwner struct {
 	cell CellID
 	// clock is that of the latest reply.
 	clock atomic.Pointer[spanClock]
+	// mayBeSplit is set before clock jumps. The keys may then be in several spans with different
+	// clocks, so each call asks for its span, and gets a new spanOwner.
+	mayBeSplit atomic.Bool
 }
 
 // spanClock relates the client's time to the span's, which stands still while its cell has no leader.
@@ -33,9 +39,12 @@ func (c *spanClock) convertTime(clientTime time.Duration) int64 {
 
 func (o *spanOwner) observeTime(reply *callpb.Reply, now time.Duration) {
 	offset := reply.SpanTime - int64(now)
-	if clock := o.clock.Load(); clock != nil && clock.id == reply.ClockId {
-		clock.offset.Store(offset)
-		return
+	if clock := o.clock.Load(); clock != nil {
+		if clock.id == reply.ClockId && time.Duration(offset-clock.offset.Load()).Abs() < minClockJump {
+			clock.offset.Store(offset)
+			return
+		}
+		o.mayBeSplit.Store(true)
 	}
 	clock := &spanClock{id: reply.ClockId}
 	clock.offset.Store(offset)

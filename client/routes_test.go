@@ -2,6 +2,7 @@ package client
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -88,6 +89,24 @@ func TestRouteTable_LatestConfirmationWins(t *testing.T) {
 				actual, _ := table.lookupOwner(newKey(index))
 				require.Equal(t, expected[index], actual)
 			}
+		}
+	})
+}
+
+func TestClient_SeparatesTheClocksOfASplitSpan(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, neighbor := connectAndWrite(t, region, Config{})
+		returned := region.findAccount(1, neighbor)
+		reply := &callpb.Reply{SpanTime: int64(time.Since(region.spanTimeOrigin))}
+		c.routes.confirmOwner(routing.FullSpan, 1, reply, c.now())
+		region.updateState(func() { region.timeOffsets = map[string]time.Duration{returned: 20 * time.Second} })
+		requireGet(t, c, returned, 0)
+		requireGet(t, c, neighbor, 1)
+		requireGet(t, c, returned, 0)
+		for _, account := range []string{neighbor, returned} {
+			_, owner := c.routes.lookupOwner(region.getSpan(account).First)
+			expected := time.Since(region.spanTimeOrigin) + region.timeOffsets[account]
+			require.EqualValues(t, expected, owner.estimateTime(c.now()))
 		}
 	})
 }

@@ -49,6 +49,8 @@ type session struct {
 	throttle throttle
 	limits   rateLimitCache
 	report   resultReport
+	// routeLookups holds the routes whose lookup is in progress.
+	routeLookups map[alternativeRoute]bool
 }
 
 func newSession(client *Client, cell CellID) *session {
@@ -61,6 +63,7 @@ func newSession(client *Client, cell CellID) *session {
 		owners:   ownerSearch{cell: cell, triedRoutes: make(map[alternativeRoute]bool)},
 		throttle: throttle{queued: queued, retryBudget: maxRetryBudget, windows: make(map[string]*accountWindow)},
 	}
+	s.routeLookups = make(map[alternativeRoute]bool)
 	s.search = leaderSearch{client: client, session: s, cell: cell}
 	return s
 }
@@ -145,8 +148,11 @@ func (s *session) withdrawLocked(c *call) {
 // releaseLocked makes dispatchAndUnlock complete c if it is finished, and
 // otherwise forward it to c.cell.
 func (s *session) releaseLocked(c *call) {
-	if c.finished {
+	if c.finished && !c.isRouteLookup {
 		s.report.addCall(c, s.now, s.client.config.ObserveCall)
+		if s.needsRouteLookupLocked(c) {
+			s.startRouteLookupLocked(c)
+		}
 	}
 	c.session.Store(nil)
 	s.calls.remove(c)

@@ -100,6 +100,7 @@ func TestServer_RefusesClientWithMapOfOtherRegion(t *testing.T) {
 	node := startTestNode(t, func(*cell.Call) { t.Error("a call of another region reached the cell") })
 	config := node.newClientConfig(security.RoleFrontend)
 	config.MapCacheFile, config.CallTimeout = filepath.Join(t.TempDir(), "map"), 100*time.Millisecond
+	config.Endpoints = nil // New would replace the cached map with theirs.
 	cache := mapstore.Open(mapstore.Config{File: mapstore.LocalFile(config.MapCacheFile)})
 	require.NoError(t, cache.Set(newTestMap(t, "region-2", node.address)))
 	connected := node.connectClient(config)

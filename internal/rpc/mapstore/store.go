@@ -187,9 +187,14 @@ func (s *Store) writeFile(routingMap *routing.Map) error {
 	if s.config.File == nil {
 		return nil
 	}
+	return WriteMap(s.config.File, routingMap)
+}
+
+// WriteMap stores routingMap in file, in the encoding that Open reads.
+func WriteMap(file File, routingMap *routing.Map) error {
 	content, err := routingMap.Proto().MarshalVT()
 	if err != nil {
 		return err
 	}
-	return s.config.File.WriteContent(content)
+	return file.WriteContent(content)
 }
