@@ -11,8 +11,6 @@ import (
 	"context"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
@@ -48,16 +46,17 @@ type Service struct {
 	// getMap and findCell may return nil.
 	getMap                  func() *routing.Map
 	findCell                func(routing.CellID) *cell.Cell
-	exportSlots, batchSlots *semaphore.Weighted
+	exportSlots, batchSlots *slotPool
 }
 
 // NewService returns a Service. It encodes a batch on each core while one more is being replicated.
 func NewService(getMap func() *routing.Map, findCell func(routing.CellID) *cell.Cell) *Service {
+	batchSlotCount := min(scheduling.GetCoreCount()+1, maxConcurrentBatchCount)
 	return &Service{
 		getMap:      getMap,
 		findCell:    findCell,
-		exportSlots: semaphore.NewWeighted(maxConcurrentExportCount),
-		batchSlots:  semaphore.NewWeighted(int64(min(scheduling.GetCoreCount()+1, maxConcurrentBatchCount))),
+		exportSlots: newSlotPool(maxConcurrentExportCount, maxConcurrentExportCount-1),
+		batchSlots:  newSlotPool(batchSlotCount, batchSlotCount),
 	}
 }
 
@@ -87,7 +86,7 @@ type leaderTask func(ctx context.Context, leader *cell.Leader, key routing.Key) 
 func (s *Service) runAsLeader(
 	ctx context.Context,
 	request bucketRequest,
-	slots *semaphore.Weighted,
+	slots *slotPool,
 	task leaderTask,
 ) error {
 	key, err := s.authorizeBucket(ctx, request)
@@ -102,11 +101,12 @@ func (s *Service) runAsLeader(
 	return hosted.RunAsLeader(ctx, func(ctx context.Context, leader *cell.Leader) error {
 		slotContext, cancel := context.WithTimeout(ctx, slotTimeout)
 		defer cancel()
-		if err := slots.Acquire(slotContext, 1); err != nil {
+		release, err := slots.acquireSlot(slotContext, request.GetAccount())
+		if err != nil {
 			return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 				"other imports or exports have occupied the node for %v", slotTimeout)
 		}
-		defer slots.Release(1)
+		defer release()
 		return task(ctx, leader, key)
 	})
 }
