@@ -127,6 +127,7 @@ func (s *session) buildMessageLocked(c *call, isForLeader bool) *callpb.Call {
 	if c.isObjectRead {
 		message.FollowerReadCount = s.reads.takeUnreportedCount()
 	}
+	s.describeChargeLocked(c, message)
 	if !s.client.config.DisableReadLease {
 		message.SendTime = int64(max(s.now, c.startTime)) // A call can be submitted after s.now was read.
 	}

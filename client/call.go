@@ -12,6 +12,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 const (
@@ -21,10 +22,6 @@ const (
 
 	// maxCallTimeout keeps a timeout within its wire field.
 	maxCallTimeout = 24 * time.Hour
-
-	// passedDeadline is the commit deadline of a mutation whose span time the
-	// client does not know yet. The cell refuses it, and reports the time.
-	passedDeadline = 1
 )
 
 // Callback receives the result of a call. Exactly one of response and err is
@@ -42,12 +39,18 @@ func (c *Client) Start(request *cellindexv1.Request, timeout time.Duration, call
 		c.startBucketListing(request.GetListBuckets(), timeout, callback)
 		return
 	}
-	c.startCall(request, timeout, callback)
+	c.startCall(c.newCall(request, timeout, callback))
 }
 
 // Do makes a call of any method and waits for its result, until ctx ends or,
 // if ctx has no deadline, for Config.CallTimeout.
 func (c *Client) Do(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
+	return c.executeCall(ctx, request, false)
+}
+
+func (c *Client) executeCall(
+	ctx context.Context, request *cellindexv1.Request, isCharged bool,
+) (*cellindexv1.Response, error) {
 	if err := ctx.Err(); err != nil {
 		return nil, &contextError{
 			cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%s: %v", request.Method(), err),
@@ -61,7 +64,9 @@ func (c *Client) Do(ctx context.Context, request *cellindexv1.Request) (*cellind
 		return c.listAccountBuckets(ctx, request.GetListBuckets())
 	}
 	done := make(chan struct{})
-	started := c.startCall(request, c.getTimeout(ctx), func(*cellindexv1.Response, error) { close(done) })
+	started := c.newCall(request, c.getTimeout(ctx), func(*cellindexv1.Response, error) { close(done) })
+	started.isCharged = isCharged
+	c.startCall(started)
 	select {
 	case <-done:
 	case <-ctx.Done():
@@ -125,6 +130,8 @@ type call struct {
 	isMutation, isObjectRead bool
 	// isRouteLookup marks a call of startRouteLookupLocked, which has no caller.
 	isRouteLookup bool
+	// isCharged is true if the rate limits may already have counted the caller's request.
+	isCharged bool
 	// These and the other times are values of Client.now.
 	startTime, expiryTime time.Duration
 
@@ -169,10 +176,8 @@ type call struct {
 	next *call
 }
 
-func (c *Client) startCall(request *cellindexv1.Request, timeout time.Duration, callback Callback) *call {
-	started := c.newCall(request, timeout, callback)
+func (c *Client) startCall(started *call) {
 	c.getSession(started.cell).submitCall(started, started.startTime)
-	return started
 }
 
 func (c *Client) newCall(request *cellindexv1.Request, timeout time.Duration, callback Callback) *call {
@@ -192,7 +197,7 @@ func (c *Client) newCall(request *cellindexv1.Request, timeout time.Duration, ca
 		started.generatedID = NewRequestID()
 	}
 	if started.isMutation && request.CommitDeadline() == 0 {
-		started.commitDeadline = passedDeadline
+		started.commitDeadline = callpb.PassedDeadline
 	}
 	started.cell, started.owner = c.routes.lookupOwner(started.key)
 	started.chosenCell = started.cell
@@ -242,7 +247,7 @@ func (c *call) updateDeadline(routes *routeTable, now time.Duration) (attemptDea
 
 // recordUnknownOutcome notes that the latest attempt may have been executed.
 func (c *call) recordUnknownOutcome() {
-	c.mayCommit = c.isMutation && c.commitDeadline != passedDeadline
+	c.mayCommit = c.isMutation && c.commitDeadline != callpb.PassedDeadline
 }
 
 // summarizeFailure turns the error of the last attempt into that of the call.

@@ -54,6 +54,8 @@ type leaderRoute struct {
 	member *member
 	// state.Forwarded means that member is a follower, which forwards the calls.
 	state *callpb.ReplicaState
+	// startTime is when the session found the route.
+	startTime time.Duration
 }
 
 // leaderSearch finds the leader of one cell. The session's mutex guards it.
@@ -284,7 +286,7 @@ func (l *leaderSearch) handleProbeReply(
 	switch {
 	case order < 0, order == 0 && l.isLeader(m):
 	case state.IsLeader && (order > 0 || isUnreachable || l.leader.state.Forwarded && !state.Forwarded):
-		return &leaderRoute{member: m, state: state}
+		return &leaderRoute{member: m, state: state, startTime: now}
 	case state.LeaderAddress != "" && !state.Forwarded:
 		added := l.addMember(state.LeaderAddress)
 		if added != nil {

@@ -47,10 +47,13 @@ func (c *Client) listAccountBuckets(
 
 	listing := &bucketListing{client: c, request: request}
 	group, ctx := errgroup.WithContext(ctx)
+	chargedCells := make(map[CellID]bool)
 	for _, shard := range c.routes.hasher.AccountSpans(request.Account) {
 		for route := range c.getMap().RoutesIn(shard) {
 			span, _ := shard.Intersect(route.Span)
-			group.Go(func() error { return listing.handleFailure(listing.listSpan(ctx, span)) })
+			isCharged := chargedCells[route.Cell]
+			chargedCells[route.Cell] = true
+			group.Go(func() error { return listing.handleFailure(listing.listSpan(ctx, span, isCharged)) })
 		}
 	}
 	if err := group.Wait(); err != nil {
@@ -61,12 +64,13 @@ func (c *Client) listAccountBuckets(
 
 // listSpan continues until the owners' answers cover span, so a stale map
 // cannot make it omit a bucket.
-func (l *bucketListing) listSpan(ctx context.Context, span routing.Span) error {
+func (l *bucketListing) listSpan(ctx context.Context, span routing.Span, isCharged bool) error {
 	for {
-		page, err := l.client.ListBuckets(ctx, l.buildRequest(span))
+		response, err := l.client.executeCall(ctx, l.buildRequest(span).Envelope(), isCharged)
 		if err != nil {
 			return err
 		}
+		page := response.GetListBuckets()
 		covered, err := routing.ParseSpan(page.GetSpan())
 		if err != nil || covered.First != span.First || !span.Covers(covered) {
 			return cellindexv1.Errorf(
@@ -80,7 +84,7 @@ func (l *bucketListing) listSpan(ctx context.Context, span routing.Span) error {
 		if covered.Last == span.Last {
 			return nil
 		}
-		span.First = covered.Last.Next()
+		span.First, isCharged = covered.Last.Next(), true
 	}
 }
 

@@ -92,7 +92,8 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 	// The leader resolves any failure but its own overload.
 	isHot := leader.load.isHot(s.now) || s.isBusyLocked() || s.client.config.FollowerReads
 	isNew := c.attemptCount == 0 || c.failure.GetReason() == cellindexv1.Error_OVERLOADED
-	isSpread := isHot && isNew && s.reads.unreportedCount < callpb.MaxFollowerReadCount
+	isSpread := isHot && isNew && s.reads.unreportedCount < callpb.MaxFollowerReadCount &&
+		!s.limits.wasRefused(c, s.now)
 	if !isSpread && !s.isSilentLocked(leader) {
 		return leader
 	}
@@ -149,6 +150,7 @@ func (s *session) recordReadLocked(c *call, answerIndex int) {
 	}
 	if !c.deliveries[0].isLeader {
 		s.reads.unreportedCount = min(s.reads.unreportedCount+1, callpb.MaxFollowerReadCount)
+		s.limits.addFollowerRead(c, s.now)
 	}
 }
 

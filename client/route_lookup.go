@@ -39,7 +39,7 @@ func (s *session) startRouteLookupLocked(finished *call) {
 		defer s.dispatchAndUnlock()
 		delete(s.routeLookups, route)
 	})
-	lookup.isRouteLookup, lookup.cell, lookup.chosenCell = true, s.cell, s.cell
+	lookup.isRouteLookup, lookup.isCharged, lookup.cell, lookup.chosenCell = true, true, s.cell, s.cell
 	lookup.next, s.released = s.released, lookup
 }
 

@@ -1,6 +1,9 @@
 package admission
 
-import "time"
+import (
+	"maps"
+	"time"
+)
 
 const (
 	// In a lasting overload, a call may wait for maxQueueDelay behind those of its own account.
@@ -28,7 +31,7 @@ func (b backlog) estimateDelay(growthLimit float64) time.Duration {
 	return time.Duration(float64(b.oldestWait) * min(b.growthFactor, growthLimit))
 }
 
-// delayLimit decides how long a call may wait in the queue of a cell. All accounts share it.
+// delayLimit decides how long a call may wait in the queue of a cell.
 //
 // A stall, an election, cold caches or the copy of a replica leave a backlog that drains by itself.
 // Refusals would spread it unevenly over the clients, and fail calls that the queue would serve in time.
@@ -58,4 +61,32 @@ func (l *delayLimit) admitCall(queued backlog, now, expiryTime time.Time) bool {
 // recordOverload lowers the limit to maxQueueDelay at once.
 func (l *delayLimit) recordOverload(now time.Time) {
 	l.overloadStartTime, l.overloadEndTime = now.Add(-catchUpDuration), now.Add(overloadLifetime)
+}
+
+// delayLimits holds the limit that all accounts of a cell share. A refusal that only the timeout of
+// its call causes says nothing about the cell, and so lowers only a limit of that account.
+type delayLimits struct {
+	shared    delayLimit
+	byAccount map[string]delayLimit
+	// pruneTime is when byAccount is next searched for overloads that have ended.
+	pruneTime time.Time
+}
+
+func (l *delayLimits) admitCall(account string, queued backlog, now, expiryTime time.Time) bool {
+	if !l.shared.admitCall(queued, now, now.Add(2*initialQueueDelay)) {
+		return false
+	}
+	own := l.byAccount[account]
+	if own.admitCall(queued, now, expiryTime) {
+		return true
+	}
+	if l.byAccount == nil {
+		l.byAccount = make(map[string]delayLimit)
+	}
+	if now.After(l.pruneTime) {
+		l.pruneTime = now.Add(overloadLifetime)
+		maps.DeleteFunc(l.byAccount, func(_ string, limit delayLimit) bool { return now.After(limit.overloadEndTime) })
+	}
+	l.byAccount[account] = own
+	return false
 }

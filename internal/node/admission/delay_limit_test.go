@@ -69,3 +69,14 @@ func TestDelayLimit_RecordOverload(t *testing.T) {
 		)
 	}
 }
+
+func TestDelayLimits_ShortTimeoutsLowerOnlyTheLimitOfTheirAccount(t *testing.T) {
+	var limits delayLimits
+	now, queued := time.Now(), backlog{time.Second, 1}
+	for range catchUpDuration / time.Second {
+		require.False(t, limits.admitCall("acme", queued, now, now.Add(time.Second)))
+		now = now.Add(time.Second)
+	}
+	require.True(t, limits.admitCall("globex", queued, now, now.Add(5*time.Second)))
+	require.False(t, limits.admitCall("acme", queued, now, now.Add(5*time.Second)))
+}

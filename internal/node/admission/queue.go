@@ -87,10 +87,10 @@ type Queue[C any] struct {
 	waiting                          *fairqueue.Queue[*Ticket[C]]
 	heldSize, activeSize, activeCost int
 	// refusals are delivered by dispatchAndUnlock.
-	refusals   []refusal[C]
-	closed     bool
-	stats      Stats
-	delayLimit delayLimit
+	refusals    []refusal[C]
+	closed      bool
+	stats       Stats
+	delayLimits delayLimits
 
 	// unitDuration is the moving average of the execution time per unit of cost.
 	unitDuration time.Duration
@@ -188,10 +188,11 @@ func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
 		case q.closed:
 			q.refuseLocked(ticket, errClosed)
 		case queuedCount >= minRefusedBacklog &&
-			!q.delayLimit.admitCall(ticket.describeBacklog(oldest), ticket.ArrivalTime, ticket.ExpiryTime):
+			!q.delayLimits.admitCall(
+				ticket.Account, ticket.describeBacklog(oldest), ticket.ArrivalTime, ticket.ExpiryTime):
 			q.refuseLocked(ticket, errAccountBacklog)
 		case q.heldSize >= maxHeldSize, hasBacklog && q.heldSize >= maxBacklogSize:
-			q.delayLimit.recordOverload(ticket.ArrivalTime)
+			q.delayLimits.shared.recordOverload(ticket.ArrivalTime)
 			q.refuseLocked(ticket, errQueueFull)
 		default:
 			q.heldSize += ticket.Size + callOverhead

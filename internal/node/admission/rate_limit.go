@@ -6,8 +6,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -35,7 +33,7 @@ type rateLimit struct {
 	refusal        *cellindexv1.Error
 
 	mutex    sync.Mutex
-	limiters map[routing.CellID]*rate.Limiter
+	limiters map[routing.CellID]*allowance
 }
 
 // AdmitCall charges call to its bucket and then to its account, so that the excess of a
@@ -80,7 +78,7 @@ func newRateLimit(setting *cellindexv1.RateLimit) *rateLimit {
 		callsPerSecond: setting.CallsPerSecond,
 		refusal: cellindexv1.Errorf(cellindexv1.Error_RATE_LIMITED,
 			"an operator has limited %s to %d calls/s", subject, setting.CallsPerSecond),
-		limiters: make(map[routing.CellID]*rate.Limiter),
+		limiters: make(map[routing.CellID]*allowance),
 	}
 }
 
@@ -95,15 +93,12 @@ func (l *rateLimit) chargeCall(call *callpb.Call) *cellindexv1.Error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	limiter := l.limiters[routing.CellID(call.Cell)]
-	if limiter == nil {
-		limiter = rate.NewLimiter(rate.Limit(l.callsPerSecond), int(l.callsPerSecond))
-		l.limiters[routing.CellID(call.Cell)] = limiter
+	cell := routing.CellID(call.Cell)
+	if l.limiters[cell] == nil {
+		l.limiters[cell] = new(allowance)
 	}
-	if !limiter.Allow() {
+	if !l.limiters[cell].chargeCall(call, float64(l.callsPerSecond), time.Now()) {
 		return l.refusal
 	}
-	// The reads that followers have answered become a debt.
-	limiter.ReserveN(time.Now(), int(min(call.FollowerReadCount, callpb.MaxFollowerReadCount, l.callsPerSecond)))
 	return nil
 }

@@ -4,11 +4,16 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 )
 
 func TestServer_RefusesOnlyTheCallThatExceedsTheBudget(t *testing.T) {
@@ -36,4 +41,68 @@ func TestServer_RefusesOnlyTheCallThatExceedsTheBudget(t *testing.T) {
 	require.Nil(t, exchangeCall(2, newGet(account).Envelope()).Error)
 	held.Release()
 	require.Nil(t, exchangeCall(3, deletion).Error)
+}
+
+func TestRangedGetCostsAsMuchAsItsPageOfParts(t *testing.T) {
+	request := newGet("acme")
+	pageCost := estimateCost((&cellindexv1.ListPartsRequest{}).Envelope())
+	for length, expected := range map[int64]int{0: pageCost, 1 << 40: pageCost, 64 << 20: 1} {
+		request.Range = &cellindexv1.ByteRange{Length: length}
+		require.Equal(t, expected, estimateCost(request.Envelope()), "length=%d", length)
+	}
+}
+
+// openAccountStream connects with a certificate for account. It reads only while the test receives replies.
+func (n *testNode) openAccountStream(account string) (*transport.Stream, replyChannel) {
+	replies := make(replyChannel)
+	dialer := transport.Dialer{Network: n.network, TLS: n.newClientConfig(security.RoleFrontend, account).GetTLS}
+	stream := dialer.OpenStream(n.address, callpb.Protocol, replies)
+	n.t.Cleanup(stream.Close)
+	return stream, replies
+}
+
+func TestServer_RefusesLargeRepliesBeforeTheyOverflowAStream(t *testing.T) {
+	const callCount = 100
+	synctest.Test(t, func(t *testing.T) {
+		node := startTestNodeOn(t, transporttest.NewNetwork(), nil)
+		request := newGet(node.findAccount(1))
+		request.Range = &cellindexv1.ByteRange{Length: 1}
+		stream, replies := node.openAccountStream(request.Account)
+		for range callCount {
+			sent := &callpb.Call{Cell: 1, Request: request.Envelope(), TimeoutMilliseconds: 1000}
+			require.NoError(t, stream.Send(sent))
+		}
+		synctest.Wait()
+		counts := make(map[cellindexv1.Error_Reason]int)
+		for range callCount {
+			select {
+			case reply := <-replies:
+				counts[reply.Error.GetReason()]++
+			case <-stream.Done():
+				require.FailNow(t, "the stream was closed")
+			}
+		}
+		require.Positive(t, counts[cellindexv1.Error_OVERLOADED])
+		require.Positive(t, counts[cellindexv1.Error_REASON_UNSPECIFIED])
+	})
+}
+
+func TestServer_IgnoresAnOverloadReportForAForeignAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startTestNodeOn(t, transporttest.NewNetwork(), nil)
+		account := node.findAccount(1)
+		stream, replies := node.openAccountStream(account)
+		var results callpb.Results
+		results.Add(callpb.NewResult("GetObject", cellindexv1.Error_OVERLOADED, 0))
+		for _, reported := range []string{account, "foreign"} {
+			require.NoError(t, stream.Send(&callpb.Call{
+				Cell: 1, Request: newGet(account).Envelope(), TimeoutMilliseconds: 1000,
+				Results: results, OverloadedAccount: reported,
+			}))
+			require.Nil(t, (<-replies).Error)
+		}
+		time.Sleep(3 * time.Second)
+		actual := node.server.config.Statistics.GetCell(1).Clients.ReportRecent()
+		require.Equal(t, map[string]uint64{account: 1}, actual.OverloadCounts)
+	})
 }

@@ -122,6 +122,10 @@ func (c *call) fail(failure *cellindexv1.Error) {
 
 // sendReply ends the call, which the caller must not use afterwards.
 func (c *call) sendReply(reply *callpb.Reply) {
+	if c.stream.QueuedSize() > maxReadReplyBacklog && !c.message.Request.IsMutation() &&
+		reply.SizeVT() > maxSmallReplySize {
+		reply = &callpb.Reply{Error: errSlowClient, Hot: reply.Hot}
+	}
 	reply.Id, reply.Cell = c.message.Id, c.message.Cell
 	// The client retries the calls of a closed stream, but would wait for a dropped reply.
 	if err := c.stream.Send(reply); err != nil {
@@ -145,6 +149,8 @@ func estimateCost(request *cellindexv1.Request) int {
 		return 1 + len(body.DeleteObjects.Objects)
 	case *cellindexv1.Request_CompleteMultipartUpload:
 		return 1 + len(body.CompleteMultipartUpload.Parts)/listedEntriesPerLookup
+	case *cellindexv1.Request_GetObject:
+		pageSize = index.EstimatePartCount(body.GetObject.GetRange())
 	case *cellindexv1.Request_ListObjects:
 		pageSize = cmp.Or(body.ListObjects.GetMaxKeys(), fullPageSize)
 	case *cellindexv1.Request_ListObjectVersions:

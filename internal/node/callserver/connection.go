@@ -79,6 +79,10 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 	if err := index.Validate(request); err != nil {
 		return cellindexv1.AsError(err)
 	}
+	// This precedes forwarding, after which the caller is a node.
+	if reported := received.message.OverloadedAccount; reported != "" && c.caller.authorizeAccount(reported) != nil {
+		received.message.OverloadedAccount, received.message.Results = "", nil
+	}
 	executor, routingMap := c.server.getExecutor(cellID), c.server.config.Maps.Current()
 	if received.message.ForwardAddress != "" {
 		c.server.forwardToNode(received, routingMap, now)

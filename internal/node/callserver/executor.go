@@ -14,6 +14,13 @@ import (
 // listings are refused: a cell can produce pages faster than a network sends them.
 const maxUnsentReplySize = 4 << 20
 
+// Reads that have already started, or that a proxy has forwarded, can still overflow the stream and so close
+// it. Beyond maxReadReplyBacklog, their replies are replaced with a refusal if they exceed maxSmallReplySize.
+const (
+	maxReadReplyBacklog = 16 << 20
+	maxSmallReplySize   = 4 << 10
+)
+
 var errSlowClient = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 	"over %d MiB of earlier replies wait to be sent to this client", maxUnsentReplySize>>20)
 

@@ -50,9 +50,20 @@ func (f *fakeCell) Submit(calls ...*cell.Call) {
 		if f.observe != nil {
 			f.observe(c)
 		}
-		response := &cellindexv1.GetObjectResponse{Object: &cellindexv1.Object{Key: c.Request.GetGetObject().GetKey()}}
-		c.Completer.CompleteCall(&cell.Result{Response: response.Envelope(), Span: f.span, SpanTime: time.Hour})
+		c.Completer.CompleteCall(&cell.Result{Response: buildResponse(c.Request), Span: f.span, SpanTime: time.Hour})
 	}
+}
+
+// buildResponse answers a ranged GET with 1 MiB.
+func buildResponse(request *cellindexv1.Request) *cellindexv1.Response {
+	if listing := request.GetListBuckets(); listing != nil {
+		return (&cellindexv1.ListBucketsResponse{Span: listing.Span}).Envelope()
+	}
+	response := &cellindexv1.GetObjectResponse{Object: &cellindexv1.Object{Key: request.GetGetObject().GetKey()}}
+	if request.GetGetObject().GetRange() != nil {
+		response.Parts = []*cellindexv1.Part{{Location: make([]byte, 1<<20)}}
+	}
+	return response.Envelope()
 }
 
 // testNode serves two fake cells over loopback TLS.

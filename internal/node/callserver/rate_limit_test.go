@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
@@ -64,5 +65,35 @@ func TestRateLimitsRefuseOnlyTheirScopeAndAreReported(t *testing.T) {
 			refusedCount += int(totals[callpb.NewResult("GetObject", cellindexv1.Error_RATE_LIMITED, 0)])
 		}
 		require.Equal(t, 9000-counts[0]-counts[2]-counts[3], refusedCount, "most were refused in the client")
+	})
+}
+
+func TestRateLimitCountsARequestOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startTestNodeOn(t, transporttest.NewNetwork(), nil)
+		account := node.findAccount(1)
+		moved := routing.SingleKeySpan(node.routingMap.Hasher().Key(account, testBucket))
+		var err error
+		node.routingMap, err = node.routingMap.Apply(
+			routing.Change{SetRoutes: []routing.Route{{Span: moved, Cell: 1, Epoch: 3}}})
+		require.NoError(t, err)
+		node.setRateLimits(&cellindexv1.RateLimit{Account: account, CallsPerSecond: 1})
+		caller := node.connectClient(node.newClientConfig(security.RoleFrontend))
+		_, err = caller.ListBuckets(t.Context(), &cellindexv1.ListBucketsRequest{Account: account})
+		require.NoError(t, err, "the listing has three spans")
+
+		time.Sleep(time.Second)
+		stream, replies := node.openStream()
+		request := &cellindexv1.DeleteObjectRequest{Account: account, Bucket: testBucket, Key: "k"}
+		sendAttempt := func(deadline int64) *cellindexv1.Error {
+			require.NoError(t, stream.Send(&callpb.Call{
+				Cell: 1, Request: request.Envelope(), TimeoutMilliseconds: 1000,
+				RequestId: client.NewRequestID(), CommitDeadline: deadline,
+			}))
+			return (<-replies).Error
+		}
+		require.Nil(t, sendAttempt(callpb.PassedDeadline))
+		require.Nil(t, sendAttempt(int64(time.Hour)))
+		require.Equal(t, cellindexv1.Error_RATE_LIMITED, sendAttempt(int64(time.Hour)).GetReason())
 	})
 }

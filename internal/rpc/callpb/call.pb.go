@@ -105,8 +105,14 @@ type Call struct {
 	// Allows any replica to answer an object read. Other calls need the leader.
 	AllowFollower bool `protobuf:"varint,12,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
 	// The reads that the client has sent to followers since its previous read on the
-	// leader, at most 32. The leader attributes them to this read's bucket.
+	// leader, at most 32. The leader's load statistics attribute them to this read's bucket.
 	FollowerReadCount uint32 `protobuf:"varint,13,opt,name=follower_read_count,json=followerReadCount,proto3" json:"follower_read_count,omitempty"`
+	// The reads of this call's bucket that followers have answered, and no earlier call has
+	// reported. They count against its rate limits.
+	BucketFollowerReadCount uint32 `protobuf:"varint,23,opt,name=bucket_follower_read_count,json=bucketFollowerReadCount,proto3" json:"bucket_follower_read_count,omitempty"`
+	// Charges the call to what its rate limits have recently left unused, if possible. It is set if the
+	// caller's request has been charged already, or has waited for a leader.
+	ChargeUnusedAllowance bool `protobuf:"varint,24,opt,name=charge_unused_allowance,json=chargeUnusedAllowance,proto3" json:"charge_unused_allowance,omitempty"`
 	// With PROBE, if set: a node of any other region answers with an error.
 	RegionId string `protobuf:"bytes,11,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	// Asks a follower to forward the call or probe to its leader.
@@ -254,6 +260,20 @@ func (x *Call) GetFollowerReadCount() uint32 {
 		return x.FollowerReadCount
 	}
 	return 0
+}
+
+func (x *Call) GetBucketFollowerReadCount() uint32 {
+	if x != nil {
+		return x.BucketFollowerReadCount
+	}
+	return 0
+}
+
+func (x *Call) GetChargeUnusedAllowance() bool {
+	if x != nil {
+		return x.ChargeUnusedAllowance
+	}
+	return false
 }
 
 func (x *Call) GetRegionId() string {
@@ -571,7 +591,7 @@ var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xee\x06\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xe3\a\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -588,7 +608,9 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"reportSpan\x12\x1b\n" +
 	"\tsend_time\x18\x0e \x01(\x10R\bsendTime\x12%\n" +
 	"\x0eallow_follower\x18\f \x01(\bR\rallowFollower\x12.\n" +
-	"\x13follower_read_count\x18\r \x01(\rR\x11followerReadCount\x12\x1b\n" +
+	"\x13follower_read_count\x18\r \x01(\rR\x11followerReadCount\x12;\n" +
+	"\x1abucket_follower_read_count\x18\x17 \x01(\rR\x17bucketFollowerReadCount\x126\n" +
+	"\x17charge_unused_allowance\x18\x18 \x01(\bR\x15chargeUnusedAllowance\x12\x1b\n" +
 	"\tregion_id\x18\v \x01(\tR\bregionId\x12\x18\n" +
 	"\aforward\x18\x0f \x01(\bR\aforward\x12'\n" +
 	"\x0fforward_address\x18\x13 \x01(\tR\x0eforwardAddress\x12\x1c\n" +

@@ -38,6 +38,8 @@ func (m *Call) CloneVT() *Call {
 	r.SendTime = m.SendTime
 	r.AllowFollower = m.AllowFollower
 	r.FollowerReadCount = m.FollowerReadCount
+	r.BucketFollowerReadCount = m.BucketFollowerReadCount
+	r.ChargeUnusedAllowance = m.ChargeUnusedAllowance
 	r.RegionId = m.RegionId
 	r.Forward = m.Forward
 	r.ForwardAddress = m.ForwardAddress
@@ -233,6 +235,12 @@ func (this *Call) EqualVT(that *Call) bool {
 	if this.AttemptDeadline != that.AttemptDeadline {
 		return false
 	}
+	if this.BucketFollowerReadCount != that.BucketFollowerReadCount {
+		return false
+	}
+	if this.ChargeUnusedAllowance != that.ChargeUnusedAllowance {
+		return false
+	}
 	if !this.KnownState.EqualVT(that.KnownState) {
 		return false
 	}
@@ -394,6 +402,25 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.ChargeUnusedAllowance {
+		i--
+		if m.ChargeUnusedAllowance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc0
+	}
+	if m.BucketFollowerReadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BucketFollowerReadCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.AttemptDeadline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AttemptDeadline))
@@ -936,6 +963,12 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.AttemptDeadline != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.AttemptDeadline))
+	}
+	if m.BucketFollowerReadCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BucketFollowerReadCount))
+	}
+	if m.ChargeUnusedAllowance {
+		n += 3
 	}
 	if m.KnownState != nil {
 		l = m.KnownState.SizeVT()
@@ -1628,6 +1661,45 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketFollowerReadCount", wireType)
+			}
+			m.BucketFollowerReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketFollowerReadCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 24:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChargeUnusedAllowance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChargeUnusedAllowance = bool(v != 0)
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KnownState", wireType)

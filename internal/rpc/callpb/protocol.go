@@ -10,6 +10,10 @@ const Protocol = "calls"
 // it takes. It is several times the size of the largest valid request.
 const MaxCallSize = 8 << 20
 
+// PassedDeadline is the Call.commit_deadline of a mutation whose span time the
+// client does not know yet. The cell refuses it, and reports the time.
+const PassedDeadline = 1
+
 // MaxFollowerReadCount is the limit of Call.follower_read_count.
 const MaxFollowerReadCount = 32
 
