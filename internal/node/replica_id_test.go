@@ -3,8 +3,11 @@ package node
 import (
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
 func TestLearnerIDIsCreatedInOnlyOneDataDirectory(t *testing.T) {
@@ -29,4 +32,33 @@ func TestLearnerIDIsCreatedInOnlyOneDataDirectory(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestDirectoryOfAnInterruptedInitWaitsForASilentReplica(t *testing.T) {
+	runOnEmptyNodes(t, func(t *testing.T, r *testRegion) {
+		r.c.disk.fault.Store(&writeFault{"cell-001", func() error {
+			time.Sleep(time.Second) // Node b creates its voter meanwhile.
+			return syscall.EIO
+		}})
+		require.ErrorContains(t, r.callInitialize(1), "create cell-001")
+		r.restartOnly()
+		firstDisk := r.b.disk
+		r.b.wipeDisk()
+		r.startAll()
+		require.NoError(t, r.callInitialize(1))
+		r.adoptStoredMap()
+		request := &cellindexv1.CreateBucketRequest{Account: testAccount, Bucket: r.findBucket(testCell)}
+		_, err := r.client.CreateBucket(t.Context(), request)
+		require.NoError(t, err)
+
+		r.writeOnlyToAAndB("key")
+		r.b.disk = firstDisk
+		for range 2 { // At the second start, b has the routing map.
+			r.restartOnly("b", "c", "w", "x", "y")
+			r.requireNoLeaderFor(20 * time.Second)
+		}
+		r.a.start()
+		r.waitUntilHealthy()
+		r.requireKeys(testCell, "key")
+	})
 }

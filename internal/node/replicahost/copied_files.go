@@ -17,12 +17,24 @@ import (
 // enough peers to know of every entry and vote that it may have forgotten, and its voteFloor
 // stays until a leader has caught it up.
 
-const unverifiedCopyDetail = "its files are a copy, or were last used by an earlier release, so it waits for the " +
+const unverifiedCopyDetail = "its files may be an old copy, so it waits for the " +
 	"other replicas of its cell; start their nodes, with an empty data directory if theirs is destroyed"
 
 func (h *Host) computeStorageID(replicaPath string) uint64 {
 	fs := h.config.Directory.FS()
 	return fileid.ComputeID(fs, fs.PathJoin(replicaPath, logName, raftlog.MarkerName))
+}
+
+// clearStorageIDIfUnpublished treats a replica like a copy if the stored routing map lacks its cell. The
+// creation of a cell is repeated until a map lists it, so another data directory may have run under the same ID.
+func (r *hostedReplica) clearStorageIDIfUnpublished() {
+	routingMap := r.host.config.Maps.Current()
+	if r.isSuspect() || (routingMap != nil && routingMap.CellNodes(r.name.Cell) != nil) {
+		return
+	}
+	if err := r.updateManifest(func(manifest *peerpb.ReplicaManifest) { manifest.StorageId = nil }); err != nil {
+		r.logger.Error("failed to record that the replica may be outdated", "error", err)
+	}
 }
 
 // compareStorageID sets isUnverifiedCopy unless the manifest identifies the replica's present files.

@@ -150,8 +150,9 @@ func Open(config Config) (*Host, error) {
 		}
 		stored := h.newHostedReplica(name, manifest)
 		stored.isStored = true
-		stored.compareStorageID()
 		h.addReplica(stored)
+		stored.clearStorageIDIfUnpublished()
+		stored.compareStorageID()
 	}
 	return h, nil
 }
