@@ -1,0 +1,82 @@
+//go:build long
+
+package cell_test
+
+import (
+	"strings"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica/replicatest"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
+)
+
+// newLargestPut returns a request whose stored version has about the largest size that the limits allow.
+func newLargestPut() *cellindexv1.PutObjectRequest {
+	request := &cellindexv1.PutObjectRequest{
+		Account: account, Bucket: bucket, Etag: strings.Repeat("e", 128), Location: make([]byte, 1024),
+		ContentType: strings.Repeat("t", 2048), UserMetadata: map[string]string{},
+	}
+	var characters []string
+	for character := range rune(128) {
+		if character < 'A' || character > 'Z' {
+			characters = append(characters, string(character))
+			request.UserMetadata[string(character)] = ""
+		}
+	}
+	for i := range (2048 - len(characters)) / 2 {
+		request.UserMetadata[characters[i/len(characters)]+characters[i%len(characters)]] = ""
+	}
+	for i := range rune(10) {
+		request.Tags = append(request.Tags, &cellindexv1.Tag{
+			Key: strings.Repeat(string(0x1f600+i), 128), Value: strings.Repeat("\U0001f600", 256),
+		})
+	}
+	return request
+}
+
+// Each deletion replaces a null version and demotes another version, and a move journals those effects.
+func TestLargestDeletionFitsInAMessage(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		template, objects := newLargestPut(), f.newDeletion(bucketKey, 1000, 1024).Request.GetDeleteObjects().Objects
+		setVersioning := func(enabled bool) {
+			f.executeRequest(&cellindexv1.PutBucketVersioningRequest{
+				Account: account, Bucket: bucket, Enabled: enabled,
+			})
+		}
+		for _, isEnabled := range []bool{false, true} {
+			setVersioning(isEnabled)
+			for _, object := range objects {
+				put := &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Location: template.Location}
+				if isEnabled {
+					put = template.CloneVT()
+				}
+				put.Key = object.Key
+				f.executeRequest(put)
+			}
+		}
+		setVersioning(false)
+		require.NoError(t, f.leader.Load().Transitions.StartMove(testMove).Wait(t.Context()))
+		var mutex sync.Mutex
+		largestSize := 0
+		f.SetFilter(func(_, _ *replicatest.Node, message *peerpb.RaftMessage) (rule replicatest.DeliveryRule) {
+			mutex.Lock()
+			defer mutex.Unlock()
+			largestSize = max(largestSize, message.SizeVT())
+			return rule
+		})
+		f.deleteAll(objects)
+		mutex.Lock()
+		defer mutex.Unlock()
+		t.Logf("the largest message has %d bytes", largestSize)
+		require.Greater(t, largestSize, len(objects)*template.SizeVT())
+		require.LessOrEqual(t, largestSize, transport.MaxMessageSize)
+		// On a slow machine, the copies of an entry of 20 MB outlast the election timeout.
+		knownissue.ExpectFailure(t, "large-deletion", largestSize > 20_000_000)
+	})
+}
