@@ -31,8 +31,9 @@ type Callback func(response *cellindexv1.Response, err error)
 
 // Start begins a call and returns without blocking. It needs no goroutine,
 // context or timer. A timeout of 0 means Config.CallTimeout. callback is called
-// exactly once, before Start returns if the call is refused. Until then the
-// caller must not modify request. The client never does.
+// exactly once, before Start returns if the call is refused and the stack has
+// under 512 frames. Until then the caller must not modify request. The client
+// never does.
 func (c *Client) Start(request *cellindexv1.Request, timeout time.Duration, callback Callback) {
 	timeout = cmp.Or(timeout, c.config.CallTimeout)
 	if spansCells(request) {

@@ -57,6 +57,9 @@ func (s *session) acceptSubmissionsLocked() {
 		s.acceptLocked(c)
 		// An undispatched call would count as a backlog against the next.
 		s.dispatchLocked()
+		if c.finished {
+			c.limitCallbackDepth()
+		}
 	}
 }
 
