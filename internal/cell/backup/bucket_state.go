@@ -33,11 +33,26 @@ func (a restoreAttempt) readBucket(
 	if err != nil {
 		return nil, err
 	}
+	mappedCell := routingMap.Lookup(key).Cell
+	state, err := a.followOwners(ctx, region, mappedCell, key, instant)
+	// The map can be from before the backup was last enabled, and name a cell that was removed since.
+	if errors.Is(err, errMissingLog) && mappedCell != a.cell {
+		if state, ownErr := a.followOwners(ctx, region, a.cell, key, instant); !errors.Is(ownErr, ErrNotRestorable) {
+			return state, ownErr
+		}
+	}
+	return state, err
+}
+
+// followOwners is readBucket for a search that begins in the backup of firstCell.
+func (a restoreAttempt) followOwners(
+	ctx context.Context, region *Region, firstCell routing.CellID, key routing.Key, instant time.Time,
+) (*PastState, error) {
 	// inactiveMoves were still incoming at instant, so the copies of their sources were current.
 	var inactiveMoves []ownership.Move
 	visitCounts := map[routing.CellID]int{}
 	refusal := fmt.Errorf("%s is %w: no cell owned the bucket then", formatTime(instant), ErrNotRestorable)
-	for id := routingMap.Lookup(key).Cell; id != routing.ControlCell; {
+	for id := firstCell; id != routing.ControlCell; {
 		// The source of an inactive move needs a second visit.
 		if visitCounts[id]++; visitCounts[id] > 1+min(len(inactiveMoves), 1) {
 			break
@@ -70,9 +85,11 @@ func (a restoreAttempt) readBucket(
 	return nil, refusal
 }
 
+var errMissingLog = errors.New("lacks the log")
+
 func newMissingLogError(instant time.Time, id routing.CellID, endTime time.Time) error {
-	return fmt.Errorf("%s is %w: the backup of %v lacks the log after %s",
-		formatTime(instant), ErrNotRestorable, id, formatTime(endTime))
+	return fmt.Errorf("%s is %w: the backup of %v %w after %s",
+		formatTime(instant), ErrNotRestorable, id, errMissingLog, formatTime(endTime))
 }
 
 // findNextOwner returns the cell that has the data of key according to state, or the control cell.

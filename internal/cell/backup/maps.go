@@ -10,6 +10,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/redact"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
@@ -84,6 +85,8 @@ func (r *Region) ReadNewestMap(ctx context.Context) (*routing.Map, error) {
 		unlisted = slices.DeleteFunc(unlisted, func(id routing.CellID) bool { return listing.CellNodes(id) != nil })
 	}
 	omitCellsOf(newest)
+	state := peerpb.ReadSettings(newest.ControlBackup())
+	unlisted = slices.DeleteFunc(unlisted, func(id routing.CellID) bool { return isRemovedCell(state, id) })
 	for i := len(earlierNames) - 1; i >= 0 && len(unlisted) > 0; i-- {
 		if earlier, err := r.readMap(ctx, earlierNames[i]); err == nil {
 			omitCellsOf(earlier)
@@ -106,6 +109,13 @@ func (r *Region) ReadNewestMap(ctx context.Context) (*routing.Map, error) {
 		return newest, nil
 	}
 	return newest.Apply(addition)
+}
+
+// isRemovedCell reports whether a cell that the map of state lacks can never be added after it.
+// The state of a map has only running operations.
+func isRemovedCell(state *peerpb.ControlState, id routing.CellID) bool {
+	namesCell := func(operation *cellindexv1.Operation) bool { return slices.Contains(operation.Cells, id.String()) }
+	return uint32(id) < state.NextCellId && !slices.ContainsFunc(state.Operations, namesCell)
 }
 
 // readMapAt returns the last intact map that was written before instant, or else the first.

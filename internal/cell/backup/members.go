@@ -115,6 +115,9 @@ func (s *Service) ShipSegment(
 	defer region.Close()
 	next := newSegment(volume, link{request.FirstIndex - 1, request.PreviousHash})
 	err = next.copyEntries(ctx, source.replica, request.LastIndex, region.openCell(routing.CellID(request.Log.CellId)))
+	if errors.Is(err, errGap) {
+		return nil, status.Error(codes.OutOfRange, err.Error())
+	}
 	if err == nil && next.isEmpty() {
 		err = fmt.Errorf("the replica has not applied entry %d", request.FirstIndex)
 	}
@@ -159,7 +162,10 @@ func (s *shipper) copyFromMember(ctx context.Context, next *segment, lastIndex u
 			if err == nil {
 				return nil
 			}
-			failure = fmt.Errorf("upload entry %d from %s: %w", next.FirstIndex, listed.Node, err)
+			// A restarted log can have an entry whose table is deleted.
+			if status.Code(err) != codes.OutOfRange {
+				failure = fmt.Errorf("upload entry %d from %s: %w", next.FirstIndex, listed.Node, err)
+			}
 		}
 	}
 	return failure
