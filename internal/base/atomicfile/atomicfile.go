@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -46,14 +47,12 @@ func WriteChecksummed(fs vfs.FS, path string, content []byte) error {
 }
 
 // ReadChecksummed returns the content that WriteChecksummed stored. The error
-// matches os.ErrNotExist for a missing file and kv.ErrCorruption for a damaged one.
+// matches os.ErrNotExist for a missing file and kv.ErrCorruption for a damaged or unreadable one.
 func ReadChecksummed(fs vfs.FS, path string) ([]byte, error) {
-	file, err := fs.Open(path)
-	if err != nil {
-		return nil, err
+	stored, err := readFile(fs, path)
+	if IsUnreadable(err) {
+		return nil, fmt.Errorf("read %s: %w: %w", path, kv.ErrCorruption, err)
 	}
-	defer file.Close()
-	stored, err := io.ReadAll(file)
 	if err != nil {
 		return nil, err
 	}
@@ -62,6 +61,21 @@ func ReadChecksummed(fs vfs.FS, path string) ([]byte, error) {
 		return nil, fmt.Errorf("read %s: %w", path, err)
 	}
 	return content, nil
+}
+
+func readFile(fs vfs.FS, path string) ([]byte, error) {
+	file, err := fs.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer file.Close()
+	return io.ReadAll(file)
+}
+
+// IsUnreadable reports whether err shows a bad sector or damaged metadata of the file system.
+// A lack of permissions or of resources says nothing about a file.
+func IsUnreadable(err error) bool {
+	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
 }
 
 // ChecksummedFile binds ReadChecksummed and WriteChecksummed to one file.

@@ -46,7 +46,8 @@ func (d *Directory) prepareReplicaDirectories() error {
 	names, err := d.fs.List(d.Path(ReplicasName))
 	for _, name := range names {
 		if strings.HasSuffix(name, temporarySuffix) {
-			err = errors.Join(err, d.fs.RemoveAll(d.Path(ReplicasName, name)))
+			// No replica uses the directory, so a file that cannot be deleted only takes space.
+			_ = d.fs.RemoveAll(d.Path(ReplicasName, name))
 		}
 	}
 	// A killed process may have renamed a directory without syncing the change.

@@ -12,6 +12,9 @@ import (
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 )
 
+// spareSuffix names the replacement of an unreadable slot, which may be impossible to delete.
+const spareSuffix = ".spare"
+
 // ledgerFile stores a ledger in two files that are overwritten in turn, so that
 // a torn write leaves the previous content intact. Unlike a rename, an
 // overwrite costs one sync and needs no free space.
@@ -53,22 +56,26 @@ func openLedgerFile(fs vfs.FS, directory string) (_ *ledgerFile, newest *ledgerC
 			err = errors.Join(err, file.close())
 		}
 	}()
+	var readErr error
 	for i := range file.slots {
-		slot, err := fs.OpenReadWrite(
-			fs.PathJoin(directory, fmt.Sprintf("generation.%d", i)),
-			vfs.WriteCategoryUnspecified,
-		)
+		path := fs.PathJoin(directory, fmt.Sprintf("generation.%d", i))
+		content, err := file.openSlot(fs, i, path)
+		if atomicfile.IsUnreadable(err) {
+			readErr = err
+			content, err = file.openSlot(fs, i, path+spareSuffix)
+		} else if _, statErr := fs.Stat(path + spareSuffix); err == nil && statErr == nil {
+			content, err = file.openNewerSlot(fs, i, path, content)
+		}
 		if err != nil {
 			return nil, nil, err
 		}
-		file.slots[i] = slot
-		encoded, err := io.ReadAll(slot)
-		if err != nil {
-			return nil, nil, err
-		}
-		if content := decodeLedger(encoded); content != nil && (newest == nil || content.isPreferredTo(newest)) {
+		if content != nil && (newest == nil || content.isPreferredTo(newest)) {
 			newest, file.nextSlot = content, 1-i
 		}
+	}
+	// The error can be temporary, and a new ledger would make every replica suspect.
+	if newest == nil && readErr != nil {
+		return nil, nil, readErr
 	}
 	// A killed process may have left the newest content in the page cache only,
 	// and the next write overwrites the other slot.
@@ -76,6 +83,29 @@ func openLedgerFile(fs vfs.FS, directory string) (_ *ledgerFile, newest *ledgerC
 		return nil, nil, err
 	}
 	return file, newest, atomicfile.SyncDirectory(fs, directory)
+}
+
+// openSlot makes the file at path the slot with this index. It returns nil for invalid content.
+func (f *ledgerFile) openSlot(fs vfs.FS, index int, path string) (*ledgerContent, error) {
+	slot, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return nil, err
+	}
+	if previous := f.slots[index]; previous != nil {
+		_ = previous.Close() // It was only read.
+	}
+	f.slots[index] = slot
+	encoded, err := io.ReadAll(slot)
+	return decodeLedger(encoded), err
+}
+
+// openNewerSlot is openSlot for the newer of the file at path, which has original, and its spare.
+func (f *ledgerFile) openNewerSlot(fs vfs.FS, index int, path string, original *ledgerContent) (*ledgerContent, error) {
+	spare, err := f.openSlot(fs, index, path+spareSuffix)
+	if err == nil && spare != nil && (original == nil || spare.isPreferredTo(original)) {
+		return spare, nil
+	}
+	return f.openSlot(fs, index, path)
 }
 
 func (f *ledgerFile) write(content ledgerContent) error {
