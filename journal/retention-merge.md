@@ -16,7 +16,11 @@ delivered although nobody had resumed it.
 **Fix.** `MergeRetention` runs in the cell's leader, the control cell, recoveries and region restores. A merge that changes the newer copy gets a
 new revision, so it also spreads to nodes that compare only revisions.
 
-**Limits.** A node of an earlier release changes a value without its revision; on equal revisions the newer copy still prevails. If both sides of a
-partition name a backup URL, the later prevails and the other backup is not marked as retired.
+**A wrong first version.** A node of an earlier release changes a value without its revision. An independent tester of the fixes showed that an
+earlier `garbage resume` then overrode such a pause (`earlier-resume-prevails`), and that a resume and pause through such a node passed for an
+uninterrupted pause (`mixed-pause-freed`). The revisions now name the update that they describe, and any other update counts for every setting.
 
-**Cost.** One optional field in the settings. **Test:** `TestUpdateKeepsEachSettingThatItHasMissed`.
+**Limit.** If both sides of a partition name a backup URL, the later prevails and the other backup is not marked as retired.
+
+**Cost.** One optional field in the settings. **Tests:** `TestUpdateKeepsEachSettingThatItHasMissed`,
+`TestUpdateThroughAnEarlierReleaseCountsForEverySetting`.

@@ -1,8 +1,6 @@
 package cell
 
 import (
-	"cmp"
-
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -16,12 +14,11 @@ func MergeRetention(first, second *cellindexv1.RetentionSettings) *cellindexv1.R
 	if first == nil || second.GetRevision() > first.Revision {
 		newer, older = second, first
 	}
-	missed := older.GetSettingRevisions()
-	if missed == nil || missed.EqualVT(newer.SettingRevisions) {
+	if older == nil || older.EqualVT(newer) {
 		return newer
 	}
 	merged := newer.CloneVT()
-	revisions := cmp.Or(merged.SettingRevisions, &cellindexv1.SettingRevisions{})
+	missed, revisions := GetSettingRevisions(older), GetSettingRevisions(merged)
 	initialRevisions := revisions.CloneVT()
 	if missed.GarbagePaused > revisions.GarbagePaused {
 		revisions.GarbagePaused, merged.GarbagePaused = missed.GarbagePaused, older.GarbagePaused
@@ -45,8 +42,22 @@ func MergeRetention(first, second *cellindexv1.RetentionSettings) *cellindexv1.R
 		return newer
 	}
 	merged.Revision, merged.SettingRevisions = newer.Revision+1, revisions
+	revisions.DescribedRevision = merged.Revision
 	merged.EarliestRestoreTime = getLaterTime(newer.EarliestRestoreTime, older.EarliestRestoreTime)
 	return merged
+}
+
+// GetSettingRevisions never returns nil. A node of an earlier release does not record which
+// settings it has changed, so its update counts for all. settings may be nil.
+func GetSettingRevisions(settings *cellindexv1.RetentionSettings) *cellindexv1.SettingRevisions {
+	revision := settings.GetRevision()
+	if recorded := settings.GetSettingRevisions(); recorded != nil && recorded.DescribedRevision == revision {
+		return recorded
+	}
+	return &cellindexv1.SettingRevisions{
+		BackupUrl: revision, RestoreWindow: revision, GarbageGracePeriod: revision, GarbagePaused: revision,
+		UploadInterval: revision, DescribedRevision: revision,
+	}
 }
 
 func getLaterTime(first, second *timestamppb.Timestamp) *timestamppb.Timestamp {

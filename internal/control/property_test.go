@@ -101,11 +101,15 @@ func (p *propertyRun) releaseAcceptedNodes(kind cellindexv1.Operation_Kind, node
 		p.releaseNodes(kind, nodes...)
 		return
 	}
-	for _, node := range nodes {
+	for len(nodes) > 0 {
+		id := p.maintenanceIDs[nodes[0]]
+		hasOtherID := func(node string) bool { return p.maintenanceIDs[node] != id }
+		reserved := slices.DeleteFunc(slices.Clone(nodes), hasOtherID)
 		_, err := p.controller.ReleaseNodes(p.t.Context(), &cellindexv1.ReleaseNodesRequest{
-			Kind: kind, Selector: &cellindexv1.NodeSelector{Nodes: []string{node}}, OperationId: p.maintenanceIDs[node],
+			Kind: kind, Selector: &cellindexv1.NodeSelector{Nodes: reserved}, OperationId: id,
 		})
 		require.NoError(p.t, err)
+		nodes = subtract(nodes, reserved)
 	}
 }
 

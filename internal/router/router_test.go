@@ -8,7 +8,6 @@ import (
 	"io"
 	"log/slog"
 	"maps"
-	"math"
 	"net"
 	"net/http"
 	"strings"
@@ -84,7 +83,8 @@ func newCaller(t testing.TB, address string, identity *security.Credentials) *ca
 		handshake = credentials.NewTLS(identity.ClientConfig())
 	}
 	conn, err := grpc.NewClient(address,
-		grpc.WithTransportCredentials(handshake), grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(math.MaxInt32)))
+		grpc.WithTransportCredentials(handshake),
+		grpc.WithDefaultCallOptions(grpc.MaxCallRecvMsgSize(transport.MaxMessageSize)))
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close() })
 	c := &caller{

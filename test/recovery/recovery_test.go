@@ -20,7 +20,8 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 
 func TestOperatorRecoversACellWithThePrintedCommand(t *testing.T) {
 	t.Parallel()
-	region := devtest.Start(t, devcluster.Config{Layout: devcluster.Layout{CellCount: 1}, TLS: true})
+	layout := devcluster.Layout{CellCount: 1, GarbageGracePeriod: time.Hour}
+	region := devtest.Start(t, devcluster.Config{Layout: layout, TLS: true})
 	region.RequireCLI("bucket", "create", "acme/photos")
 	region.RequireCLI("cell", "scrub", "cell-001")
 	refusal := region.RunCLI("cell", "recover", "cell-001", "--discard", "node-2,node-3")
@@ -31,8 +32,7 @@ func TestOperatorRecoversACellWithThePrintedCommand(t *testing.T) {
 	require.Contains(t, region.RequireCLI("status"), "UNAVAILABLE: 0 of 1 cells serve")
 
 	command := getPrintedCommand(t, region, "cell", "recover", "cell-001")
-	require.Equal(t, "cell recover cell-001 --from node-1 --accept-freed-locations --discard=node-2,node-3",
-		strings.Join(command, " "))
+	require.Equal(t, "cell recover cell-001 --from node-1 --discard=node-2,node-3", strings.Join(command, " "))
 	region.RequireCLI(command...)
 
 	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool { return status.Cells[0].HealthyVoterCount == 3 })

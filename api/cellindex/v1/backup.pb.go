@@ -191,8 +191,10 @@ type SettingRevisions struct {
 	GarbageGracePeriod uint64                 `protobuf:"varint,3,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
 	GarbagePaused      uint64                 `protobuf:"varint,4,opt,name=garbage_paused,json=garbagePaused,proto3" json:"garbage_paused,omitempty"`
 	UploadInterval     uint64                 `protobuf:"varint,5,opt,name=upload_interval,json=uploadInterval,proto3" json:"upload_interval,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The revision that these describe. An update through a node of an earlier release leaves it behind.
+	DescribedRevision uint64 `protobuf:"varint,6,opt,name=described_revision,json=describedRevision,proto3" json:"described_revision,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SettingRevisions) Reset() {
@@ -256,6 +258,13 @@ func (x *SettingRevisions) GetGarbagePaused() uint64 {
 func (x *SettingRevisions) GetUploadInterval() uint64 {
 	if x != nil {
 		return x.UploadInterval
+	}
+	return 0
+}
+
+func (x *SettingRevisions) GetDescribedRevision() uint64 {
+	if x != nil {
+		return x.DescribedRevision
 	}
 	return 0
 }
@@ -1096,14 +1105,15 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x12backup_enable_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x10backupEnableTime\x12B\n" +
 	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x12-\n" +
 	"\x12confirmed_revision\x18) \x01(\x04R\x11confirmedRevision\x12K\n" +
-	"\x11setting_revisions\x18< \x01(\v2\x1e.cellindex.v1.SettingRevisionsR\x10settingRevisions\"\xda\x01\n" +
+	"\x11setting_revisions\x18< \x01(\v2\x1e.cellindex.v1.SettingRevisionsR\x10settingRevisions\"\x89\x02\n" +
 	"\x10SettingRevisions\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\x04R\tbackupUrl\x12%\n" +
 	"\x0erestore_window\x18\x02 \x01(\x04R\rrestoreWindow\x120\n" +
 	"\x14garbage_grace_period\x18\x03 \x01(\x04R\x12garbageGracePeriod\x12%\n" +
 	"\x0egarbage_paused\x18\x04 \x01(\x04R\rgarbagePaused\x12'\n" +
-	"\x0fupload_interval\x18\x05 \x01(\x04R\x0euploadInterval\"v\n" +
+	"\x0fupload_interval\x18\x05 \x01(\x04R\x0euploadInterval\x12-\n" +
+	"\x12described_revision\x18\x06 \x01(\x04R\x11describedRevision\"v\n" +
 	"\fSourceBackup\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x127\n" +

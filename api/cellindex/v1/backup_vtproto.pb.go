@@ -69,6 +69,7 @@ func (m *SettingRevisions) CloneVT() *SettingRevisions {
 	r.GarbageGracePeriod = m.GarbageGracePeriod
 	r.GarbagePaused = m.GarbagePaused
 	r.UploadInterval = m.UploadInterval
+	r.DescribedRevision = m.DescribedRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -432,6 +433,9 @@ func (this *SettingRevisions) EqualVT(that *SettingRevisions) bool {
 		return false
 	}
 	if this.UploadInterval != that.UploadInterval {
+		return false
+	}
+	if this.DescribedRevision != that.DescribedRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1002,6 +1006,11 @@ func (m *SettingRevisions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DescribedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DescribedRevision))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.UploadInterval != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UploadInterval))
@@ -1923,6 +1932,9 @@ func (m *SettingRevisions) SizeVT() (n int) {
 	if m.UploadInterval != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UploadInterval))
 	}
+	if m.DescribedRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DescribedRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2832,6 +2844,25 @@ func (m *SettingRevisions) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UploadInterval |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DescribedRevision", wireType)
+			}
+			m.DescribedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DescribedRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,7 +50,7 @@ func (s EarlierState) CheckLocations(ctx context.Context, newest *cellindexv1.Re
 
 func isPausedThroughout(earlier, newest *cellindexv1.RetentionSettings) bool {
 	return earlier.GetGarbagePaused() && newest.GetGarbagePaused() &&
-		earlier.SettingRevisions.GetGarbagePaused() == newest.SettingRevisions.GetGarbagePaused()
+		cell.GetSettingRevisions(earlier).GarbagePaused == cell.GetSettingRevisions(newest).GarbagePaused
 }
 
 // getMinGarbageDelay returns how long all settings from earlier to newest withhold garbage, and whether they
@@ -61,7 +61,7 @@ func getMinGarbageDelay(
 	if newest == nil {
 		return time.Duration(earlier.GarbageGracePeriod), false
 	}
-	before, after := earlier.Retention.GetSettingRevisions(), newest.SettingRevisions
+	before, after := cell.GetSettingRevisions(earlier.Retention), cell.GetSettingRevisions(newest)
 	if before.GetGarbageGracePeriod() == after.GetGarbageGracePeriod() {
 		delay = min(time.Duration(earlier.GarbageGracePeriod), newest.GarbageGracePeriod.AsDuration())
 	}

@@ -85,3 +85,15 @@ func TestAbsentMarksDoNotShowThatNoGarbageWasReleased(t *testing.T) {
 	state := EarlierState{RegionID: "region", Cell: 1, Incarnation: 1}
 	require.Error(t, state.checkMarks(t.Context(), "file://"+t.TempDir(), cell.EntryTime{Cell: time.Hour}))
 }
+
+func TestUpdateThroughAnEarlierReleaseCountsForEverySetting(t *testing.T) {
+	applyUpdates := newUpdater(t)
+	pause, resume := &retentionUpdate{GarbagePaused: new(true)}, &retentionUpdate{GarbagePaused: new(false)}
+	initial := applyUpdates(&cellindexv1.RetentionSettings{}, pause)
+	resumed := applyUpdates(initial, resume)
+	pausedAgain := applyUpdates(initial, resume, pause)
+	pausedAgain.SettingRevisions = initial.SettingRevisions // That release copies them as an unknown field.
+	assert.True(t, cell.MergeRetention(resumed, pausedAgain).GarbagePaused)
+	assert.False(t, isPausedThroughout(initial, pausedAgain))
+	assert.False(t, isPausedThroughout(initial, applyUpdates(pausedAgain, &retentionUpdate{})))
+}

@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell"
 )
 
 // A region that stops withholding the garbage of a backup retires that backup first, because
@@ -81,7 +82,8 @@ func (r *Region) writeRevision(ctx context.Context, kind string, settings *celli
 		return err
 	}
 	if newest := uint64(max(activation, retirement)); newest > settings.Revision {
-		settings.Revision = newest + 1
+		settings.SettingRevisions = cell.GetSettingRevisions(settings)
+		settings.Revision, settings.SettingRevisions.DescribedRevision = newest+1, newest+1
 	}
 	name := revisionName(settings.Revision).String()
 	records := r.root.openSubdirectory(kind)

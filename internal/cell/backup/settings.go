@@ -10,6 +10,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/redact"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
@@ -47,7 +48,7 @@ func UpdateSettings(
 	next := previous.CloneVT()
 	// The clock lets an update prevail over one that only unreachable cells have.
 	next.Revision = max(previous.Revision+1, uint64(now.UnixMicro()))
-	next.SettingRevisions = stampSettings(next, request)
+	next.SettingRevisions = stampSettings(cell.GetSettingRevisions(previous), next.Revision, request)
 	next.GarbageGracePeriod = cmp.Or(request.GarbageGracePeriod, previous.GarbageGracePeriod)
 	next.UploadInterval = cmp.Or(request.UploadInterval, previous.UploadInterval)
 	next.RestoreWindow = cmp.Or(request.RestoreWindow, previous.RestoreWindow, durationpb.New(defaultRestoreWindow))
@@ -80,18 +81,18 @@ func UpdateSettings(
 	return next, nil
 }
 
-// stampSettings gives the revision of settings to each setting that request names.
+// stampSettings gives revision to each setting that request names.
 func stampSettings(
-	settings *cellindexv1.RetentionSettings, request *cellindexv1.UpdateRetentionRequest,
+	previous *cellindexv1.SettingRevisions, revision uint64, request *cellindexv1.UpdateRetentionRequest,
 ) *cellindexv1.SettingRevisions {
 	chooseRevision := func(isNamed bool, previous uint64) uint64 {
 		if isNamed {
-			return settings.Revision
+			return revision
 		}
 		return previous
 	}
-	previous := settings.SettingRevisions
 	return &cellindexv1.SettingRevisions{
+		DescribedRevision:  revision,
 		BackupUrl:          chooseRevision(request.BackupUrl != nil, previous.GetBackupUrl()),
 		RestoreWindow:      chooseRevision(request.RestoreWindow != nil, previous.GetRestoreWindow()),
 		GarbageGracePeriod: chooseRevision(request.GarbageGracePeriod != nil, previous.GetGarbageGracePeriod()),
