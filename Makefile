@@ -46,7 +46,7 @@ test-unit:
 	go test $(TEST_FLAGS) -race -timeout 30m $(UNIT_PACKAGES)
 
 test-synctest:
-	go test -race -timeout 30m -cpu 1 $(SYNCTEST_PACKAGES)
+	go test -race -timeout 30m -cpu 1 $(filter-out $(SIMULATION_PACKAGE),$(SYNCTEST_PACKAGES))
 
 # Each test gets a process, because a simulation keeps few cores busy.
 test-simulation:
