@@ -106,6 +106,9 @@ func (r *Retention) getOrphanDelay(cellTime time.Duration) time.Duration {
 		return 0
 	case progress.CellTime == 0 || r.canRestoreDiscardedState(progress):
 		return indefiniteGarbageDelay
+	case r.isOwnershipBackupPending():
+		// A restore takes a span that this backup lacks from the backup of its source, which can be of any age.
+		return indefiniteGarbageDelay
 	default:
 		windowStart := min(cellTime, progress.CellTime) - settings.RestoreWindow.AsDuration()
 		return cellTime - min(windowStart, progress.ReleasedTime)
@@ -203,11 +206,20 @@ func (r *Retention) HoldGarbage() (release func()) {
 // SetBackupProgress releases the garbage that no restore needs any more.
 func (r *Retention) SetBackupProgress(progress BackupProgress) { r.backup.Store(&progress) }
 
+// isOwnershipBackupPending reports whether the backup is enabled, and lacks an applied change of ownership.
+func (r *Retention) isOwnershipBackupPending() bool {
+	return r.isBackupBefore(time.Duration(r.ownershipChangeTime.Load()))
+}
+
+func (r *Retention) isBackupBefore(cellTime time.Duration) bool {
+	return r.isBackupEnabled() && r.getBackupProgress().CellTime < cellTime
+}
+
 // WaitForOwnershipBackup returns once the backup, if it is enabled, includes every applied
 // change of ownership. Until then, the source of a move has the only restorable copy.
 func (r *Retention) WaitForOwnershipBackup(ctx context.Context) error {
 	changeTime := time.Duration(r.ownershipChangeTime.Load())
-	for r.isBackupEnabled() && r.getBackupProgress().CellTime < changeTime {
+	for r.isBackupBefore(changeTime) {
 		if !concurrent.Sleep(ctx, backupPollInterval) {
 			return fmt.Errorf("the backup of %v has no copy of the span yet: %s",
 				r.cell, cmp.Or(r.getBackupProgress().Status.Problem, "its upload is pending"))

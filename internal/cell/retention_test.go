@@ -17,7 +17,7 @@ func TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem(t *testing.T) {
 	const url, now = "file:///backup", 10 * time.Hour
 	settings := &cellindexv1.RetentionSettings{BackupUrl: url, RestoreWindow: durationpb.New(time.Hour)}
 	var retention Retention
-	retention.initialize(newCellSettings(settings), now)
+	retention.initialize(newCellSettings(settings), now-2*time.Hour)
 	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(now))
 
 	current := retention.GetBackupActivation()
@@ -26,6 +26,8 @@ func TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem(t *testing.T) {
 	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(now))
 	release()
 	require.Equal(t, 3*time.Hour, retention.getOrphanDelay(now))
+	retention.ownershipChangeTime.Store(int64(now))
+	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(now))
 
 	retention.SetBackupProgress(BackupProgress{Activation: current, CellTime: now, ReleasedTime: now - 4*time.Hour})
 	require.Equal(t, 4*time.Hour, retention.getOrphanDelay(now))

@@ -80,16 +80,16 @@ func checkNoFreedLocations(
 	return backup.CheckSources(ctx, retention.EarlierSources)
 }
 
-// checkCopiesOfLostSpans refuses a cell that ends more than window before the others, if any cell is lost.
-// It can hold a span that has since moved to the lost cell, which has then delivered its garbage.
+// checkCopiesOfLostSpans refuses a cell that ends more than window before the others, if another cell has a loss
+// too. It can hold a span that has since moved to that cell, which has then delivered its garbage.
 func checkCopiesOfLostSpans(cells []restoredCell, window time.Duration) error {
-	lostIndex := slices.IndexFunc(cells, restoredCell.isLost)
-	if lostIndex < 0 {
-		return nil
-	}
 	latest := backup.FindLatestEnd(listEnds(cells))
 	for _, end := range cells {
-		if end.Point != nil && end.Loss != nil && latest.Time.Sub(end.Time) > window {
+		if end.Point == nil || end.Loss == nil || latest.Time.Sub(end.Time) <= window {
+			continue
+		}
+		hasOtherLoss := func(other restoredCell) bool { return other.ID != end.ID && other.Loss != nil }
+		if lostIndex := slices.IndexFunc(cells, hasOtherLoss); lostIndex >= 0 {
 			return fmt.Errorf("the state at %s can have an old copy of a span of %v, and %w",
 				end.Loss.Name, cells[lostIndex].ID, backup.ErrRetired)
 		}

@@ -20,8 +20,12 @@ import (
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 )
 
-// FormatVersion is the newest layout that this build reads, and the one that it writes.
-const FormatVersion = 2
+const (
+	// FormatVersion is the newest layout that this build reads. A directory has it after RaiseFormatVersion.
+	FormatVersion = 3
+	// initialFormatVersion is the layout of any other directory, which the previous release can open.
+	initialFormatVersion = 2
+)
 
 // The identity is stored twice, because no peer can restore it.
 var identityFileNames = [...]string{"identity.0", "identity.1"}
@@ -80,9 +84,9 @@ func (d *Directory) loadIdentity(nodeName string) error {
 		)
 	case stored.NodeName != nodeName:
 		return fmt.Errorf("it belongs to node %q, but this node is %q", stored.NodeName, nodeName)
-	case !isIntact || stored.FormatVersion < FormatVersion:
+	case !isIntact || stored.FormatVersion < initialFormatVersion:
 		// An earlier build then refuses the directory, instead of failing on each replica.
-		stored.FormatVersion = FormatVersion
+		stored.FormatVersion = max(stored.FormatVersion, initialFormatVersion)
 		return d.writeIdentity(*stored)
 	}
 	d.identity.Store(stored)
@@ -97,7 +101,7 @@ func (d *Directory) createIdentity(nodeName string) error {
 	if len(names) > 0 {
 		return fmt.Errorf("it holds %d replicas but no identity file", len(names))
 	}
-	return d.writeIdentity(identity{FormatVersion: FormatVersion, NodeName: nodeName})
+	return d.writeIdentity(identity{FormatVersion: initialFormatVersion, NodeName: nodeName})
 }
 
 // readIdentity returns the first valid copy, which is the newest, or nil if no
@@ -162,6 +166,20 @@ func (d *Directory) BindRegion(ctx context.Context, regionID string) error {
 		return d.writeIdentity(next)
 	}
 	return fmt.Errorf("node %s belongs to region %q, not to region %q", next.NodeName, next.RegionID, regionID)
+}
+
+// RaiseFormatVersion durably makes earlier releases refuse the directory. It is idempotent.
+func (d *Directory) RaiseFormatVersion(ctx context.Context) error {
+	if err := d.bindSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer d.bindSlot.Release(1)
+	next := *d.identity.Load()
+	if next.FormatVersion == FormatVersion {
+		return nil
+	}
+	next.FormatVersion = FormatVersion
+	return d.writeIdentity(next)
 }
 
 // FS returns the file system that holds the directory.

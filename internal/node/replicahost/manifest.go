@@ -130,6 +130,7 @@ func (r *hostedReplica) markSuspectOrLog(suspicion *peerpb.Suspicion) {
 // recordMembers keeps the members in the manifest current, so that the next
 // process knows its witnesses before it opens the store.
 func (r *hostedReplica) recordMembers(descriptor *peerpb.CellDescriptor) {
+	r.excludeEarlierReleases(descriptor)
 	recorded := r.getManifest().Cell
 	isChanged := recorded.Incarnation != descriptor.Incarnation ||
 		recorded.ProtocolVersion != descriptor.ProtocolVersion ||

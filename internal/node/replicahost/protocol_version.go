@@ -22,3 +22,14 @@ func (i *instance) raiseProtocol() {
 		i.logger.Warn("failed to raise the protocol version", "error", err)
 	}
 }
+
+// excludeEarlierReleases prevents a rollback of the node once a cell uses this release's protocol version.
+// Earlier releases check only the format version, and would run the replica.
+func (r *hostedReplica) excludeEarlierReleases(descriptor *peerpb.CellDescriptor) {
+	if !descriptor.SupportsProtocol(peerpb.CurrentProtocol) {
+		return
+	}
+	if err := r.host.config.Directory.RaiseFormatVersion(r.host.ctx); err != nil {
+		r.logger.Warn("failed to raise the format version", "error", err)
+	}
+}

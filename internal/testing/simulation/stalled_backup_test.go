@@ -164,3 +164,32 @@ func TestRegionRestoreFollowsAMoveThatEndsBetweenTwoListings(t *testing.T) {
 		p.requireETag("moved")
 	})
 }
+
+func (p restoreProbe) countGarbage() (recordCount int) {
+	for request := (&cellindexv1.FetchGarbageRequest{}); ; {
+		page, err := p.writer.client.FetchGarbage(p.t.Context(), request)
+		require.NoError(p.t, err)
+		if recordCount, request.Cursor = recordCount+len(page.Records), page.NextCursor; len(request.Cursor) == 0 {
+			return recordCount
+		}
+	}
+}
+
+// A restore of the region would take the bucket from the old backup of the source.
+func TestDestinationWithholdsGarbageUntilItsBackupHasTheSpan(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		p.putETag("backed up")
+		p.waitForBackup()
+		p.applyToVoters(p.source, (*Machine).RefuseUploads)
+		p.putETag("not backed up")
+		time.Sleep(3 * restoreWindow)
+		speedUp := p.applyToVoters(p.destination, func(m *Machine) func() { return m.SlowDownUploads(9 * time.Second) })
+		p.startMove()
+		require.Zero(t, p.countGarbage())
+
+		speedUp()
+		time.Sleep(restoreWindow)
+		require.Equal(t, 1, p.countGarbage())
+	})
+}
