@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 	"errors"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -24,6 +25,7 @@ type Importer struct {
 	config           *Config
 	log              tableLog
 	getOwnership     func() *ownership.State
+	readClock        func() time.Duration
 	newRedirect      func(*ownership.State, routing.Key) Result
 	newDiskFullError func() *cellindexv1.Error
 }
@@ -34,6 +36,7 @@ func NewImporter(leader *Leader) *Importer {
 		config:           &leader.cell.config,
 		log:              leader,
 		getOwnership:     leader.applied.Load,
+		readClock:        leader.readClock,
 		newRedirect:      leader.cell.newRedirect,
 		newDiskFullError: leader.cell.newDiskFullError,
 	}
@@ -92,8 +95,11 @@ func (i *Importer) checkImportable(state *ownership.State, key routing.Key) erro
 }
 
 func (i *Importer) newScope(key routing.Key) index.Scope {
-	wallTime := i.config.WallClock()
-	return index.Scope{Key: key, WallTime: wallTime, MinIdentifier: uint64(max(wallTime.UnixMicro(), 0))}
+	wallTime, spanTime := i.config.WallClock(), time.Duration(0)
+	if record := i.getOwnership().FindOwned(key); record != nil {
+		spanTime = i.readClock() + record.TimeOffset
+	}
+	return index.Scope{Key: key, WallTime: wallTime, MinIdentifier: computeMinIdentifier(wallTime, spanTime)}
 }
 
 // waitForImportStep returns nil or a *cellindexv1.Error.

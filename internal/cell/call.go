@@ -78,7 +78,7 @@ type Result struct {
 // block on this replica's disk.
 func (c *Cell) Submit(calls ...*Call) {
 	term, leader := c.TermState(), c.leader.Load()
-	isStoreLocked := term.Serving && leader != nil && c.storeUsers.TryRLock()
+	isStoreLocked := term.Serving && leader != nil && !leader.isRecovering.Load() && c.storeUsers.TryRLock()
 	if !isStoreLocked {
 		c.submitAsFollower(calls)
 		return

@@ -64,7 +64,7 @@ func (s *ContentScanner) addSpanContents(contents *peerpb.CellContents, record o
 		contents.GarbageBytes += garbage.Bytes
 		contents.OldestGarbageAge = max(
 			contents.OldestGarbageAge,
-			int64(s.readClock()+record.TimeOffset-garbage.OldestTime),
+			int64(s.readClock()+record.GetElapsedTimeOffset()-garbage.OldestTime),
 		)
 	}
 	return index.ScanBuckets(view, record.Span, func(bucket index.BucketSummary) { addBucket(contents, bucket) })

@@ -43,6 +43,8 @@ type Leader struct {
 	// applied and loggedTime reflect applied entries only.
 	applied    atomic.Pointer[ownership.State]
 	loggedTime atomic.Int64
+	// isRecovering is true until finishRecovery has succeeded.
+	isRecovering atomic.Bool
 
 	// entry is accessed only by Evaluate and FinishBatch, which never overlap.
 	entry entry
@@ -59,6 +61,7 @@ type Leader struct {
 // entry is the state after the last evaluated command, which may not commit.
 type entry struct {
 	head
+	supportsProtocolV4 bool
 	// isOpen is true from an entry's first command until finishEntry.
 	isOpen     bool
 	state      *ownership.State
@@ -75,7 +78,8 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	var settings peerpb.CellSettings
 	logged, headErr := readHead(reader)
 	state, stateErr := readOwnership(reader)
-	if err := errors.Join(headErr, stateErr, readMessage(reader, settingsKey, &settings)); err != nil {
+	_, isRecovering, recoveryErr := reader.Get(recoveryKey)
+	if err := errors.Join(headErr, stateErr, recoveryErr, readMessage(reader, settingsKey, &settings)); err != nil {
 		return nil, err
 	}
 	if state.Cell != c.config.ID {
@@ -96,6 +100,7 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	l.term, l.endTerm = context.WithCancel(context.Background())
 	l.entry.journal.trackMoves(state)
 	l.applied.Store(state)
+	l.isRecovering.Store(isRecovering)
 	l.leaderParts = newLeaderParts(l, &settings, logged.time)
 	l.loggedTime.Store(int64(logged.time))
 	return l, nil
@@ -143,7 +148,8 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 		Key:                key,
 		Span:               record.Span,
 		Time:               cellTime + record.TimeOffset,
-		GarbageGracePeriod: l.Retention.getGarbageDelay(cellTime) + record.SkippedTime,
+		GarbageGracePeriod: l.Retention.getGarbageDelay(cellTime),
+		SkippedTime:        record.SkippedTime,
 		Offers:             &l.entry.offers,
 	}
 }
@@ -151,8 +157,7 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 // newWriteScope returns the scope of a write in the open entry.
 func (l *Leader) newWriteScope(key routing.Key, record *ownership.Record) index.Scope {
 	scope := l.newScope(key, record, l.entry.time)
-	// Only the wall clock survives the loss of a cell's state. No bucket sustains a write per microsecond.
-	scope.WallTime, scope.MinIdentifier = l.entry.wallTime, uint64(max(l.entry.wallTime.UnixMicro(), 0))
+	scope.WallTime, scope.MinIdentifier = l.entry.wallTime, computeMinIdentifier(l.entry.wallTime, scope.Time)
 	return scope
 }
 
@@ -161,6 +166,7 @@ func (l *Leader) beginEntry() *entry {
 	e := &l.entry
 	if !e.isOpen {
 		e.isOpen, e.head = true, head{e.sequence + 1, l.readClock(), l.cell.config.WallClock()}
+		e.supportsProtocolV4 = l.SupportsProtocol(peerpb.ProtocolV4)
 		e.results.BeginEntry(uint64(e.sequence), e.time)
 	}
 	return e
@@ -174,13 +180,16 @@ func (l *Leader) finishEntry(transaction kv.Transaction) error {
 	e.results.Flush(transaction)
 	l.load.resultCount.Store(int64(e.results.Count()))
 	transaction.Set(headKey, e.encode(e.headBuffer[:0]))
-	e.journal.canSplitRecords = l.SupportsProtocol(peerpb.ProtocolV4)
+	e.journal.canSplitRecords = e.supportsProtocolV4
 	return e.journal.flush(transaction, e.sequence)
 }
 
 // runTasks runs the background work of the term, until the term or ctx ends.
 func (l *Leader) runTasks(ctx context.Context) {
 	defer context.AfterFunc(ctx, l.endTerm)()
+	if l.finishRecovery() != nil {
+		return // No other command is queued, so the term has ended.
+	}
 	var tasks sync.WaitGroup
 	l.Go(&tasks, l.runTicks)
 	l.Go(&tasks, l.runWaitingCalls)

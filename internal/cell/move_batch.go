@@ -137,6 +137,7 @@ func (b *StagedBatch) evaluateEntry(transaction *storage.Transaction, e *entry) 
 			ownership.ErrRefused, move.Destination)
 	}
 	receipt.SourceIncarnation = batch.SourceIncarnation
+	receipt.Times = receipt.ConvertRecords(batch.SourceRecords, batch.SourceTime-e.time)
 	for _, table := range b.tables {
 		transaction.IngestTable(table)
 	}

@@ -28,6 +28,7 @@ func (e *copier) flushBatch() error {
 		From:              batch.To,
 		To:                batch.To,
 		SourceTime:        batch.SourceTime,
+		SourceRecords:     batch.SourceRecords,
 		SourceIncarnation: batch.SourceIncarnation,
 	}
 	return e.send(batch)

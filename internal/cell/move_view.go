@@ -29,7 +29,9 @@ type Batch struct {
 	SourceTime time.Duration
 	// SourceIncarnation is the log to which the sequences of From and To belong.
 	SourceIncarnation ownership.Incarnation
-	Changes           kv.Batch
+	// SourceRecords are the source's records of the span.
+	SourceRecords []ownership.Record
+	Changes       kv.Batch
 	// TableChunk continues a table of the keys from From.Cursor onwards. The batch
 	// that completes the table advances the cursor.
 	TableChunk []byte
@@ -114,11 +116,16 @@ func (v MoveView) CopyRound(from ownership.Progress, limits CopyLimits, digest *
 	if err != nil {
 		return err
 	}
+	state, err := readOwnership(v.view)
+	if err != nil {
+		return err
+	}
 	e := &copier{MoveView: v, limits: limits, digest: digest, send: send, sequence: latest.sequence}
 	e.batch = Batch{
 		From:              from,
 		To:                from,
 		SourceTime:        latest.time,
+		SourceRecords:     state.ListMovedRecords(v.move),
 		SourceIncarnation: ownership.Incarnation(v.reader.getReplica().Descriptor().Incarnation),
 	}
 	return e.copyRound()

@@ -17,6 +17,7 @@ import (
 //	keyspace  suffix          value
 //	head      none            head
 //	state     "ownership"     peerpb.Ownership
+//	state     "recovery"      empty; present until Leader.finishRecovery
 //	state     "settings"      peerpb.CellSettings
 //	state     "writers"       peerpb.BackupWriters
 //	journal   move, sequence  kv.Batch: one entry's writes to an outgoing span; see writeRecord
@@ -31,6 +32,7 @@ const (
 var (
 	headKey          = []byte{headKeyspace}
 	ownershipKey     = append([]byte{stateKeyspace}, "ownership"...)
+	recoveryKey      = append([]byte{stateKeyspace}, "recovery"...)
 	settingsKey      = append([]byte{stateKeyspace}, "settings"...)
 	backupWritersKey = append([]byte{stateKeyspace}, "writers"...)
 )
@@ -64,11 +66,17 @@ func encodeMoveKey(keyspace byte, move ownership.Move) []byte {
 func readReceipt(reader valueReader, move ownership.Move) (ownership.Receipt, error) {
 	var message peerpb.MoveReceipt
 	err := readMessage(reader, encodeMoveKey(receiptKeyspace, move), &message)
+	records, recordsErr := ownership.ParseRecords(message.Records)
+	var times *ownership.CopyTimes
+	if records != nil {
+		times = &ownership.CopyTimes{Records: records}
+	}
 	return ownership.Receipt{
 		Progress:          ownership.ParseProgress(message.Progress),
 		TimeOffset:        time.Duration(message.TimeOffset),
 		SourceIncarnation: ownership.Incarnation(message.SourceIncarnation),
-	}, err
+		Times:             times,
+	}, errors.Join(err, recordsErr)
 }
 
 func writeReceipt(writer kv.Writer, move ownership.Move, receipt ownership.Receipt) error {
@@ -76,6 +84,7 @@ func writeReceipt(writer kv.Writer, move ownership.Move, receipt ownership.Recei
 		Progress:          receipt.Proto(),
 		TimeOffset:        int64(receipt.TimeOffset),
 		SourceIncarnation: uint64(receipt.SourceIncarnation),
+		Records:           ownership.EncodeRecords(receipt.Times.GetRecords()),
 	}
 	return writeMessage(writer, encodeMoveKey(receiptKeyspace, move), message)
 }

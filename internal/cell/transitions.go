@@ -96,6 +96,7 @@ func (e *entry) setState(writer kv.Writer, next *ownership.State) error {
 	if next == e.state {
 		return nil
 	}
+	next = e.resumeSpans(e.state, next)
 	remaining := next.ListMoves()
 	for _, move := range e.state.ListMoves() {
 		if slices.Contains(remaining, move) {

@@ -381,6 +381,7 @@ type SpanRecord struct {
 	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	TimeOffset    int64                  `protobuf:"zigzag64,4,opt,name=time_offset,json=timeOffset,proto3" json:"time_offset,omitempty"`
 	SkippedTime   int64                  `protobuf:"varint,5,opt,name=skipped_time,json=skippedTime,proto3" json:"skipped_time,omitempty"`
+	ResumeTime    int64                  `protobuf:"varint,6,opt,name=resume_time,json=resumeTime,proto3" json:"resume_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -446,6 +447,13 @@ func (x *SpanRecord) GetTimeOffset() int64 {
 func (x *SpanRecord) GetSkippedTime() int64 {
 	if x != nil {
 		return x.SkippedTime
+	}
+	return 0
+}
+
+func (x *SpanRecord) GetResumeTime() int64 {
+	if x != nil {
+		return x.ResumeTime
 	}
 	return 0
 }
@@ -729,6 +737,7 @@ type MoveReceipt struct {
 	Progress          *MoveProgress          `protobuf:"bytes,1,opt,name=progress,proto3" json:"progress,omitempty"`
 	TimeOffset        int64                  `protobuf:"zigzag64,2,opt,name=time_offset,json=timeOffset,proto3" json:"time_offset,omitempty"`
 	SourceIncarnation uint64                 `protobuf:"varint,3,opt,name=source_incarnation,json=sourceIncarnation,proto3" json:"source_incarnation,omitempty"`
+	Records           []*SpanRecord          `protobuf:"bytes,4,rep,name=records,proto3" json:"records,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -782,6 +791,13 @@ func (x *MoveReceipt) GetSourceIncarnation() uint64 {
 		return x.SourceIncarnation
 	}
 	return 0
+}
+
+func (x *MoveReceipt) GetRecords() []*SpanRecord {
+	if x != nil {
+		return x.Records
+	}
+	return nil
 }
 
 // Handoff is the content of a handoff proof.
@@ -1454,7 +1470,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xa2\x01\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xc3\x01\n" +
 	"\n" +
 	"SpanRecord\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x12\n" +
@@ -1462,7 +1478,9 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12\x1f\n" +
 	"\vtime_offset\x18\x04 \x01(\x12R\n" +
 	"timeOffset\x12!\n" +
-	"\fskipped_time\x18\x05 \x01(\x03R\vskippedTime\"\xd0\x01\n" +
+	"\fskipped_time\x18\x05 \x01(\x03R\vskippedTime\x12\x1f\n" +
+	"\vresume_time\x18\x06 \x01(\x03R\n" +
+	"resumeTime\"\xd0\x01\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x16\n" +
@@ -1488,12 +1506,13 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\fMoveProgress\x12\x16\n" +
 	"\x06cursor\x18\x01 \x01(\fR\x06cursor\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12(\n" +
-	"\x10copied_key_count\x18\x03 \x01(\x03R\x0ecopiedKeyCount\"\x9a\x01\n" +
+	"\x10copied_key_count\x18\x03 \x01(\x03R\x0ecopiedKeyCount\"\xd3\x01\n" +
 	"\vMoveReceipt\x12;\n" +
 	"\bprogress\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\bprogress\x12\x1f\n" +
 	"\vtime_offset\x18\x02 \x01(\x12R\n" +
 	"timeOffset\x12-\n" +
-	"\x12source_incarnation\x18\x03 \x01(\x04R\x11sourceIncarnation\"\x8a\x01\n" +
+	"\x12source_incarnation\x18\x03 \x01(\x04R\x11sourceIncarnation\x127\n" +
+	"\arecords\x18\x04 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\x8a\x01\n" +
 	"\aHandoff\x12%\n" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
@@ -1610,27 +1629,28 @@ var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
 	6,  // 10: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
 	0,  // 11: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
 	9,  // 12: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
-	5,  // 13: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
-	20, // 14: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
-	20, // 15: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
-	7,  // 16: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
-	6,  // 17: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
-	13, // 18: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
-	14, // 19: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
-	16, // 20: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
-	8,  // 21: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
-	3,  // 22: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
-	18, // 23: cellindex.peer.v1.CellReport.retention:type_name -> cellindex.v1.RetentionSettings
-	21, // 24: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
-	15, // 25: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
-	17, // 26: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
-	17, // 27: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	20, // 28: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
-	29, // [29:29] is the sub-list for method output_type
-	29, // [29:29] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	5,  // 13: cellindex.peer.v1.MoveReceipt.records:type_name -> cellindex.peer.v1.SpanRecord
+	5,  // 14: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
+	20, // 15: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
+	20, // 16: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
+	7,  // 17: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
+	6,  // 18: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
+	13, // 19: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
+	14, // 20: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
+	16, // 21: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
+	8,  // 22: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
+	3,  // 23: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
+	18, // 24: cellindex.peer.v1.CellReport.retention:type_name -> cellindex.v1.RetentionSettings
+	21, // 25: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
+	15, // 26: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
+	17, // 27: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
+	17, // 28: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
+	20, // 29: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
+	30, // [30:30] is the sub-list for method output_type
+	30, // [30:30] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_cell_proto_init() }

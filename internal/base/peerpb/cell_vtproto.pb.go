@@ -150,6 +150,7 @@ func (m *SpanRecord) CloneVT() *SpanRecord {
 	r.Epoch = m.Epoch
 	r.TimeOffset = m.TimeOffset
 	r.SkippedTime = m.SkippedTime
+	r.ResumeTime = m.ResumeTime
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Span }); ok {
 			r.Span = vtpb.CloneVT()
@@ -274,6 +275,13 @@ func (m *MoveReceipt) CloneVT() *MoveReceipt {
 	r.Progress = m.Progress.CloneVT()
 	r.TimeOffset = m.TimeOffset
 	r.SourceIncarnation = m.SourceIncarnation
+	if rhs := m.Records; rhs != nil {
+		tmpContainer := make([]*SpanRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.Records = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -753,6 +761,9 @@ func (this *SpanRecord) EqualVT(that *SpanRecord) bool {
 	if this.SkippedTime != that.SkippedTime {
 		return false
 	}
+	if this.ResumeTime != that.ResumeTime {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -893,6 +904,23 @@ func (this *MoveReceipt) EqualVT(that *MoveReceipt) bool {
 	}
 	if this.SourceIncarnation != that.SourceIncarnation {
 		return false
+	}
+	if len(this.Records) != len(that.Records) {
+		return false
+	}
+	for i, vx := range this.Records {
+		vy := that.Records[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SpanRecord{}
+			}
+			if q == nil {
+				q = &SpanRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1649,6 +1677,11 @@ func (m *SpanRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ResumeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTime))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.SkippedTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SkippedTime))
 		i--
@@ -1969,6 +2002,18 @@ func (m *MoveReceipt) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Records) > 0 {
+		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.Records[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x22
+		}
 	}
 	if m.SourceIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceIncarnation))
@@ -2803,6 +2848,9 @@ func (m *SpanRecord) SizeVT() (n int) {
 	if m.SkippedTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SkippedTime))
 	}
+	if m.ResumeTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2924,6 +2972,12 @@ func (m *MoveReceipt) SizeVT() (n int) {
 	}
 	if m.SourceIncarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceIncarnation))
+	}
+	if len(m.Records) > 0 {
+		for _, e := range m.Records {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4058,6 +4112,25 @@ func (m *SpanRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ResumeTime", wireType)
+			}
+			m.ResumeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ResumeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4819,6 +4892,40 @@ func (m *MoveReceipt) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 4:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Records", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Records = append(m.Records, &SpanRecord{})
+			if err := m.Records[len(m.Records)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

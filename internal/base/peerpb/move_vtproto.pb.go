@@ -136,6 +136,13 @@ func (m *TransferBatch) CloneVT() *TransferBatch {
 		copy(tmpBytes, rhs)
 		r.TableChunk = tmpBytes
 	}
+	if rhs := m.SourceRecords; rhs != nil {
+		tmpContainer := make([]*SpanRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.SourceRecords = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -566,6 +573,23 @@ func (this *TransferBatch) EqualVT(that *TransferBatch) bool {
 	}
 	if this.SourceIncarnation != that.SourceIncarnation {
 		return false
+	}
+	if len(this.SourceRecords) != len(that.SourceRecords) {
+		return false
+	}
+	for i, vx := range this.SourceRecords {
+		vy := that.SourceRecords[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SpanRecord{}
+			}
+			if q == nil {
+				q = &SpanRecord{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1154,6 +1178,18 @@ func (m *TransferBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.SourceRecords) > 0 {
+		for iNdEx := len(m.SourceRecords) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.SourceRecords[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
 	}
 	if m.SourceIncarnation != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceIncarnation))
@@ -1868,6 +1904,12 @@ func (m *TransferBatch) SizeVT() (n int) {
 	}
 	if m.SourceIncarnation != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SourceIncarnation))
+	}
+	if len(m.SourceRecords) > 0 {
+		for _, e := range m.SourceRecords {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2846,6 +2888,40 @@ func (m *TransferBatch) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceRecords", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.SourceRecords = append(m.SourceRecords, &SpanRecord{})
+			if err := m.SourceRecords[len(m.SourceRecords)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,6 +31,8 @@ type Options struct {
 	Spans []routing.Span
 	// ExtraEffects follow the initial ones.
 	ExtraEffects kv.Batch
+	// WallClockOffset is added to the wall clock of each node.
+	WallClockOffset time.Duration
 	// Lead, if set, is the cell.Config.Lead of each node.
 	Lead func(context.Context, *replicatest.Node, *cell.Leader)
 }
@@ -51,14 +53,14 @@ func Start(t testing.TB, options Options) *ReplicatedCell {
 	c := &ReplicatedCell{replicas: map[*replicatest.Node]*cell.Cell{}}
 	c.Group = replicatest.NewGroup(t, replicatest.Options{
 		CellID:          options.ID,
+		ProtocolVersion: peerpb.CurrentProtocol,
 		InitialEffects:  append(effects, options.ExtraEffects...),
 		NewStateMachine: func(node *replicatest.Node) replica.StateMachine { return c.newReplica(node, options) },
 		Serve: func(ctx context.Context, node *replicatest.Node, running *replica.Replica) {
 			c.GetReplica(node).Serve(ctx, running)
 		},
 	})
-	getNodeVersion := func(string) uint32 { return peerpb.CurrentProtocol }
-	require.NoError(t, c.WaitForLeader().Replica().RaiseProtocol(t.Context(), getNodeVersion))
+	c.WaitForLeader()
 	return c
 }
 
@@ -68,7 +70,7 @@ func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *ce
 		Store:         node.Store(),
 		IsDiskFull:    c.IsDiskFull.Load,
 		IsAnyDiskFull: c.IsDiskFull.Load,
-		WallClock:     time.Now,
+		WallClock:     func() time.Time { return time.Now().Add(options.WallClockOffset) },
 		Logger:        slog.Default(),
 	}
 	if options.Lead != nil {

@@ -150,7 +150,8 @@ type bucketWriter struct {
 
 func (b *bucketWriter) setScope(scope Scope) {
 	b.offers, b.histories = scope.Offers, nil
-	b.spanTime, b.wallTimeMs, b.minIdentifier = scope.Time, scope.WallTime.UnixMilli(), scope.MinIdentifier
+	b.spanTime = scope.Time - scope.SkippedTime
+	b.wallTimeMs, b.minIdentifier = scope.WallTime.UnixMilli(), scope.MinIdentifier
 }
 
 // set writes a value that was appended to valueBuffer.

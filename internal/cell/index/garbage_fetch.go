@@ -73,7 +73,7 @@ func FetchGarbage(
 		view:        view,
 		start:       start,
 		limit:       min(cmp.Or(int(request.MaxRecords), maxPageSize), maxPageSize),
-		dueTime:     scope.Time - scope.GarbageGracePeriod,
+		dueTime:     scope.Time - scope.SkippedTime - scope.GarbageGracePeriod,
 	}
 	owned, _ := requested.Intersect(scope.Span)
 	chunks, err := view.NewIterator(encodeSpanRange(garbageKeyspace, owned))

@@ -118,10 +118,15 @@ func (s *stager) stageBatch(ctx context.Context, batch *peerpb.TransferBatch) (*
 	}
 	ctx, cancel := context.WithTimeout(ctx, stagingTimeout)
 	defer cancel()
+	records, err := ownership.ParseRecords(batch.SourceRecords)
+	if err != nil {
+		return nil, err
+	}
 	return s.leader.Stager.StageBatch(ctx, s.move, cell.Batch{
 		From:              ownership.ParseProgress(batch.From),
 		To:                ownership.ParseProgress(batch.To),
 		SourceTime:        time.Duration(batch.SourceTime),
+		SourceRecords:     records,
 		SourceIncarnation: ownership.Incarnation(batch.SourceIncarnation),
 		Changes:           batch.Changes,
 		TableChunk:        batch.TableChunk,

@@ -82,6 +82,7 @@ func (s *stream) sendBatch(batch cell.Batch) error {
 		From:              batch.From.Proto(),
 		To:                batch.To.Proto(),
 		SourceTime:        int64(batch.SourceTime),
+		SourceRecords:     ownership.EncodeRecords(batch.SourceRecords),
 		Changes:           batch.Changes,
 		TableChunk:        batch.TableChunk,
 		SourceIncarnation: uint64(batch.SourceIncarnation),

@@ -18,6 +18,30 @@ type Receipt struct {
 	TimeOffset time.Duration
 	// SourceIncarnation is the log to which Sequence belongs, or 0 if unknown.
 	SourceIncarnation Incarnation
+	// Times may be nil.
+	Times *CopyTimes
+}
+
+// CopyTimes holds the times of the parts of a copied span, relative to the destination's
+// cell time. They replace the handoff proof if a recovery makes the copy the owner.
+type CopyTimes struct{ Records []Record }
+
+// GetRecords returns nil if t is nil, or if the source has a protocol version before 4.
+func (t *CopyTimes) GetRecords() []Record {
+	if t == nil {
+		return nil
+	}
+	return t.Records
+}
+
+// ConvertRecords returns the Times for the records of the source. batchOffset is the offset of the last batch.
+func (r Receipt) ConvertRecords(sourceRecords []Record, batchOffset time.Duration) *CopyTimes {
+	records := slices.Clone(sourceRecords)
+	for i := range records {
+		records[i].TimeOffset += r.TimeOffset
+		records[i].SkippedTime += r.TimeOffset - batchOffset
+	}
+	return &CopyTimes{records}
 }
 
 // Advance records a batch that turns the copy at from into the copy at to.

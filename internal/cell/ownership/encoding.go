@@ -10,7 +10,7 @@ import (
 
 // Proto returns the stored form of s.
 func (s *State) Proto() *peerpb.Ownership {
-	message := &peerpb.Ownership{Cell: uint32(s.Cell), Records: encodeRecords(s.Records)}
+	message := &peerpb.Ownership{Cell: uint32(s.Cell), Records: EncodeRecords(s.Records)}
 	for _, outgoing := range s.Outgoing {
 		message.Outgoing = append(message.Outgoing, &peerpb.OutgoingMove{
 			Move:          outgoing.Proto(),
@@ -142,7 +142,13 @@ func parseDispute(message *peerpb.Dispute) (Dispute, error) {
 	return Dispute{record, peer, nextPeer, Copy{message.HasData, version}, message.IsOffer}, err
 }
 
-func encodeRecords(records []Record) []*peerpb.SpanRecord {
+// ParseRecords converts the result of EncodeRecords.
+func ParseRecords(messages []*peerpb.SpanRecord) ([]Record, error) {
+	return parseAll(messages, parseRecord)
+}
+
+// EncodeRecords returns the wire form of records.
+func EncodeRecords(records []Record) []*peerpb.SpanRecord {
 	messages := make([]*peerpb.SpanRecord, len(records))
 	for i, record := range records {
 		messages[i] = encodeRecord(record)
@@ -157,6 +163,7 @@ func encodeRecord(record Record) *peerpb.SpanRecord {
 		Epoch:       uint64(record.Epoch),
 		TimeOffset:  int64(record.TimeOffset),
 		SkippedTime: int64(record.SkippedTime),
+		ResumeTime:  int64(record.ResumeTime),
 	}
 }
 
@@ -168,6 +175,7 @@ func parseRecord(message *peerpb.SpanRecord) (Record, error) {
 		Epoch:       routing.Epoch(message.Epoch),
 		TimeOffset:  time.Duration(message.TimeOffset),
 		SkippedTime: time.Duration(message.SkippedTime),
+		ResumeTime:  time.Duration(message.ResumeTime),
 	}, err
 }
 

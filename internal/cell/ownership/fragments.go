@@ -62,6 +62,11 @@ func (t *fragmentTable) addSurvivor(survivor ReplicaState, records []Record) {
 	}
 	for move, receipt := range survivor.Receipts {
 		t.update(move.Span, func(f *fragment) { f.TimeOffset = receipt.TimeOffset })
+		for _, copied := range receipt.Times.GetRecords() {
+			t.update(copied.Span, func(f *fragment) {
+				f.TimeOffset, f.SkippedTime, f.ResumeTime = copied.TimeOffset, copied.SkippedTime, copied.ResumeTime
+			})
+		}
 	}
 }
 

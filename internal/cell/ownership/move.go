@@ -73,6 +73,9 @@ func (s *State) ListMoves() []Move {
 	return moves
 }
 
+// ListMovedRecords returns the records of the span of move.
+func (s *State) ListMovedRecords(move Move) []Record { return s.clipRecords(move.Span) }
+
 // CheckRunning refuses a move that is neither incoming nor outgoing.
 func (s *State) CheckRunning(move Move) error {
 	if !slices.Contains(s.ListMoves(), move) {

@@ -29,7 +29,7 @@ func (h handoff) signMove(move Move) ([]byte, error) {
 	encoded, err := (&peerpb.Handoff{
 		FenceSequence: uint64(h.fenceSequence),
 		SourceTime:    int64(h.sourceTime),
-		Records:       encodeRecords(h.records),
+		Records:       EncodeRecords(h.records),
 	}).MarshalVT()
 	return append(computeMAC(move, encoded), encoded...), err
 }

@@ -34,9 +34,11 @@ type Record struct {
 	Epoch routing.Epoch
 	// TimeOffset is the span's time minus its owner's cell time.
 	TimeOffset time.Duration
-	// SkippedTime is the sum of the forward jumps of the span's time. It extends
-	// the garbage grace period, which a jump would otherwise shorten.
+	// SkippedTime is the sum of the forward jumps of the span's time. Grace
+	// periods and retentions do not count it.
 	SkippedTime time.Duration
+	// ResumeTime is the span time after the last jump of ResumeSpans, or 0.
+	ResumeTime time.Duration
 }
 
 // GetElapsedTimeOffset returns the span's time without its jumps, minus its owner's cell time.

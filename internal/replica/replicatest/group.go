@@ -30,8 +30,9 @@ const (
 type Options struct {
 	CellID routing.CellID
 	// VoterCount defaults to 3.
-	VoterCount     int
-	InitialEffects kv.Batch
+	VoterCount      int
+	InitialEffects  kv.Batch
+	ProtocolVersion uint32
 	// Latency delays every message.
 	Latency     time.Duration
 	GrantLeases bool
@@ -74,6 +75,7 @@ func NewGroup(t testing.TB, options Options) *Group {
 		members[i] = g.AddNode().Member()
 	}
 	descriptor := replica.NewDescriptor(options.CellID, members...)
+	descriptor.ProtocolVersion = options.ProtocolVersion
 	for i, node := range g.Nodes() {
 		node.createFiles(descriptor.Members[i].ReplicaId, descriptor)
 		node.editFiles(func(files replicaFiles) error {

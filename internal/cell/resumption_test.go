@@ -1,0 +1,152 @@
+package cell_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/celltest"
+	"github.com/vokara/cellindex/internal/cell/dedup"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
+)
+
+// planRecovery returns the contents of a cell that is recovered from the present state.
+func (f *fixture) planRecovery(evidence ownership.Evidence) kv.Batch {
+	view := f.WaitForLeader().Store().NewView()
+	defer view.Close()
+	keyspaces := append([]byte{dedup.Keyspace}, cell.OwnershipKeyspaces...)
+	for _, bounds := range index.SpanRanges(routing.FullSpan) {
+		keyspaces = append(keyspaces, bounds.Start[0])
+	}
+	contents, err := kv.ReadKeyspaces(view, keyspaces)
+	require.NoError(f.t, err)
+	survivor, err := cell.ParseReplicaState(contents, 1)
+	require.NoError(f.t, err)
+	recovery, err := ownership.Recover(survivor, evidence)
+	require.NoError(f.t, err)
+	recoveryEffects, err := cell.RecoveryEffects(recovery)
+	require.NoError(f.t, err)
+	return append(contents, recoveryEffects...)
+}
+
+// startRecovered starts a new incarnation of cell id, whose wall clock is off by clockOffset.
+func startRecovered(t *testing.T, id routing.CellID, effects kv.Batch, clockOffset time.Duration) *fixture {
+	options := celltest.Options{ID: id, ExtraEffects: effects, WallClockOffset: clockOffset}
+	f := &fixture{ReplicatedCell: celltest.Start(t, options), t: t}
+	f.WaitUntil("the cell serves", func() bool { return f.readSpanTime(bucketKey) != 0 })
+	return f
+}
+
+func (f *fixture) countDueGarbage() int {
+	fetch := f.newCall(bucketKey, (&cellindexv1.FetchGarbageRequest{Span: testMove.Span.Proto()}).Envelope())
+	return len(f.requireSuccess(fetch).GetFetchGarbage().Records)
+}
+
+func (f *fixture) addGarbage() {
+	rejected := f.newPut(bucketKey, "absent")
+	rejected.Request.GetPutObject().IfMatch = "other"
+	f.requireFailure(rejected, cellindexv1.Error_NO_SUCH_KEY)
+}
+
+func (f *fixture) requireGarbageAfterGracePeriod(expectedCount int) {
+	time.Sleep(celltest.GarbageGracePeriod - 3*time.Second)
+	require.Zero(f.t, f.countDueGarbage())
+	time.Sleep(6 * time.Second)
+	require.Equal(f.t, expectedCount, f.countDueGarbage())
+}
+
+func TestDeadlineStaysPassedAfterRecoveryFromAnOlderState(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		f.addGarbage()
+		put := f.repeatWithDeadline(f.newPut(bucketKey, "a"), 10*time.Second)
+		effects := f.planRecovery(ownership.Evidence{})
+		time.Sleep(5 * time.Minute)
+		reported := f.getBucketTime()
+
+		recovered := startRecovered(t, 1, effects, -time.Hour)
+		require.Greater(t, recovered.getBucketTime(), reported)
+		recovered.requireFailure(put, cellindexv1.Error_OUTCOME_UNKNOWN)
+		recovered.addGarbage()
+		recovered.requireGarbageAfterGracePeriod(2)
+
+		later := recovered.newPut(bucketKey, "a")
+		recovered.powerCycle(time.Hour)
+		recovered.requireSuccess(later)
+	})
+}
+
+// loseWrite takes a minute, in the middle of which it writes. It then recovers the earlier state.
+func (f *fixture) loseWrite(t *testing.T, clockOffset time.Duration) (recovered *fixture, lostID, nextID string) {
+	effects := f.planRecovery(ownership.Evidence{})
+	time.Sleep(30 * time.Second)
+	lostID = f.requireSuccess(f.newPut(bucketKey, "a")).GetPutObject().VersionId
+	time.Sleep(30 * time.Second)
+	recovered = startRecovered(t, 1, effects, clockOffset)
+	return recovered, lostID, recovered.requireSuccess(recovered.newPut(bucketKey, "a")).GetPutObject().VersionId
+}
+
+func TestRecoveryReusesNoVersionIDAlthoughTheClockHasGoneBack(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		recovered, lostID, nextID := f.loseWrite(t, -time.Hour)
+		require.Greater(t, nextID, lostID)
+		_, lostID, nextID = recovered.loseWrite(t, -time.Hour-25*time.Second)
+		require.Greater(t, nextID, lostID)
+	})
+}
+
+func TestSecondRecoveryWithAClockErrorAboveHalfTheInterval(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		recovered, _, _ := f.loseWrite(t, 0)
+		_, lostID, nextID := recovered.loseWrite(t, -55*time.Second)
+		knownissue.ExpectFailure(t, "repeated-recovery-wrong-clock", nextID <= lostID)
+	})
+}
+
+func TestDeadlineStaysPassedWhenASpanReturnsToItsSource(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		m.fenceSource()
+		m.activateDestination(m.handOff())
+		m.source.powerCycle(time.Minute)
+		reported := m.destination.getBucketTime()
+		m.commit(m.source.leader.Load().Transitions.Revoke(testMove, nil))
+		require.Greater(t, m.source.getBucketTime(), reported)
+	})
+}
+
+func TestOutdatedCopyKeepsTheGracePeriodsOfItsSpan(t *testing.T) {
+	for _, timeOffset := range []time.Duration{-30 * time.Second, time.Hour} {
+		t.Run(timeOffset.String(), func(t *testing.T) {
+			runInCell(t, func(t *testing.T, source *fixture) {
+				// The offset is that of a span which has moved before.
+				state := ownership.NewState(1, ownedSpan)
+				state.Records[0].TimeOffset = timeOffset
+				encoded, err := state.Proto().MarshalVT()
+				require.NoError(t, err)
+				leader := source.WaitForLeader().Replica()
+				require.NoError(t, leader.Execute(t.Context(), func(writer kv.Transaction) error {
+					writer.Set([]byte("\x03ownership"), encoded)
+					return nil
+				}))
+				source.powerCycle(0)
+				m := &transfer{t: t, source: source, destination: startFixture(t, 2)}
+				m.commit(source.leader.Load().Transitions.StartMove(testMove))
+				m.commit(m.destination.leader.Load().Transitions.Accept(testMove))
+				m.copyAll()
+				source.powerCycle(time.Minute)
+				source.addGarbage()
+				m.copyAll()
+
+				activated := routing.Route{Span: testMove.Span, Cell: testMove.Destination, Epoch: testMove.Epoch}
+				effects := m.destination.planRecovery(ownership.Evidence{Routes: []routing.Route{activated}})
+				startRecovered(t, 2, effects, 0).requireGarbageAfterGracePeriod(1)
+			})
+		})
+	}
+}

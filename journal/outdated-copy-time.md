@@ -1,0 +1,15 @@
+# An outdated copy without the time of its span
+
+**Found by** [the design of recovery](cell-recovery.md), which accepted it.
+
+**Symptom.** A recovery made the copy of an incoming move the owner. If the bucket had moved before, its garbage was delivered too early or
+too late, by the difference between the ages of two cells.
+
+**Cause.** Only the handoff proof held the span's time offset, and the recovered replica never got it.
+
+**Fix.** Each batch of a move carries the source's records of the span. The destination stores them in its receipt, converted to its own
+cell time, and a recovery uses them.
+
+**Cost.** About 50 bytes per batch for each part of the span.
+
+**Test.** `TestOutdatedCopyKeepsTheGracePeriodsOfItsSpan`.
