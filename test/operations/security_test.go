@@ -59,6 +59,7 @@ func TestSecureRegion(t *testing.T) {
 	t.Run("audit log", region.testAuditLog)
 	t.Run("metrics", region.testMetrics)
 	t.Run("account locate", region.testAccountLocate)
+	t.Run("routing map", region.testRoutingMapContent)
 }
 
 // listExpectedRoles states the policy independently of the table that enforces it.

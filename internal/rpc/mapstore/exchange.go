@@ -11,6 +11,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -36,7 +37,7 @@ func (s *Store) UpdateFor(known routing.Version) *cellindexv1.RoutingMapUpdate {
 
 // GetRoutingMap implements cellindexv1.RoutingServiceServer.
 func (s *Store) GetRoutingMap(
-	_ context.Context,
+	ctx context.Context,
 	request *cellindexv1.GetRoutingMapRequest,
 ) (*cellindexv1.RoutingMapUpdate, error) {
 	if s.Current() == nil {
@@ -45,7 +46,23 @@ func (s *Store) GetRoutingMap(
 			"node has no routing map: it has not been initialized or has not joined a region",
 		)
 	}
-	return s.UpdateFor(routing.ParseVersion(request.GetKnownVersion())), nil
+	update := s.UpdateFor(routing.ParseVersion(request.GetKnownVersion()))
+	if security.IdentifyCaller(ctx).Authorize(security.Observe) != nil {
+		return omitControlBackup(update), nil
+	}
+	return update, nil
+}
+
+// omitControlBackup returns a copy of update without the region's settings and operations.
+func omitControlBackup(update *cellindexv1.RoutingMapUpdate) *cellindexv1.RoutingMapUpdate {
+	public := update.CloneVT()
+	if public.Full != nil {
+		public.Full.ControlBackup = nil
+	}
+	for _, delta := range public.Deltas {
+		delta.ControlBackup = nil
+	}
+	return public
 }
 
 // Refresh asks one node for a newer map and adopts it.
