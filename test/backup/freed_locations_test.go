@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func (f fixture) waitForDelivery(bucket, location string) {
@@ -34,6 +35,10 @@ func TestBackupOfADrillIsRefusedOnceItsSourceHasFreedLocations(t *testing.T) {
 	source.waitForDelivery("photos", "freed")
 	require.ErrorContains(t, tryRegionRestore(t, drillStore.url), "has released the garbage")
 	require.NoError(t, tryRegionRestore(t, drillStore.url, "--accept-freed-locations"))
+
+	require.NoError(t, devcluster.StartAll(drill.Nodes...))
+	drill.WaitUntil(devcluster.IsFullyReplicated)
+	knownissue.ExpectFailure(t, "outdated-drill-promoted", drill.RunCLI("garbage", "resume", "--confirm").ExitCode == 0)
 }
 
 func TestRefusedEnableKeepsABackupRetired(t *testing.T) {
