@@ -42,8 +42,8 @@ running replica, scrubs, and restarts it while another is down. Before the fix t
 | Reading through the page cache | Only where direct I/O is unavailable. A cached page hides damage until a reboot, which may hit all replicas at once. |
 | Pebble's record reader for its manifest | Not built. It cannot tell damage from an append in progress. |
 
-The price is that two replicas with damage in unused blocks now become suspect in the same scrub, and their cell stops. That needs two damaged
-disks within one interval, where before the window had no bound.
+The price was that two replicas with damage in unused blocks became suspect in the same scrub, and their cell stopped.
+[scrub-majority.md](scrub-majority.md) has the fix.
 
 ## Cost
 

@@ -8,6 +8,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -33,10 +34,14 @@ type StagedBatch struct {
 	hasResults bool
 }
 
-// CheckCanReceiveSpans returns an error while a voter is down or behind. Copying would
+// CheckCanReceiveSpans returns an error while a voter is missing, down or behind. Copying would
 // lengthen its way back, and a handoff would leave the span without redundancy.
 func (s *BatchStager) CheckCanReceiveSpans() error {
 	status := s.getReplica().Status()
+	if voterCount := len(status.Cell.ListVoters()); voterCount < peerpb.MinVoterCount {
+		return fmt.Errorf("%w: %v has %d of at least %d voters until its repair ends",
+			ownership.ErrRefused, s.config.ID, voterCount, peerpb.MinVoterCount)
+	}
 	for _, progress := range status.Members {
 		member := status.Cell.FindMember(progress.ReplicaId)
 		if member.IsVoter() && !progress.Healthy {

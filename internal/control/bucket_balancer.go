@@ -101,7 +101,10 @@ func (b *bucketBalancer) reduceUsage(ctx context.Context, observed *status.CellV
 		}
 		b.Logger.Info("a hot bucket gets no cell of its own", "cell", source.ID, "cause", err)
 	}
-	move, found := balancer.PlanBucketMove(source, b.describeIdleCells())
+	candidates := slices.DeleteFunc(b.describeIdleCells(), func(cell balancer.CellLoad) bool {
+		return cell.ID != source.ID && b.findCell(cell.ID).CountLackingVoters() > 0
+	})
+	move, found := balancer.PlanBucketMove(source, candidates)
 	if !found {
 		return nil
 	}

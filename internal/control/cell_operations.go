@@ -15,6 +15,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/balancer"
 	"github.com/vokara/cellindex/internal/control/placement"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 // MaxCellCount is the largest number of data cells in a region.
@@ -157,9 +158,11 @@ func (r *resizer) advanceCellOperation(ctx context.Context, operation *cellindex
 		planMove, isDone, leavingCells = (*balancer.SpanPlanner).PlanEvacuation, (*balancer.SpanPlanner).IsEmpty, cells
 	}
 
-	planner := balancer.NewSpanPlanner(
-		r.routingMap, leavingCells, func(id routing.CellID) bool { return r.canMoveSpans(r.findCell(id)) },
-	)
+	planner := balancer.NewSpanPlanner(r.routingMap, leavingCells, func(id routing.CellID) bool {
+		// A move to a cell that lacks a voter would wait, although another cell could take the span.
+		cell, isCandidate := r.findCell(id), leavingCells != nil && !slices.Contains(leavingCells, id)
+		return r.canMoveSpans(cell) && (!isCandidate || cell.CountLackingVoters() == 0)
+	})
 	slotCount, doneCount := r.mover.countFreeMoveSlots(), 0
 	for _, id := range cells {
 		if isDone(planner, id) && r.canMoveSpans(r.findCell(id)) {
@@ -186,6 +189,8 @@ func (r *resizer) advanceCellOperation(ctx context.Context, operation *cellindex
 			} else if err != nil {
 				r.blockReasons[id.String()] = []string{grpcstatus.Convert(err).Message()}
 			}
+		} else if r.findCell(id) != nil {
+			r.blockReasons[id.String()] = r.explainBlockedCell(r.findCell(id))
 		}
 	}
 	return r.updateState(ctx, func(state *peerpb.ControlState, change *routing.Change) {
@@ -195,4 +200,27 @@ func (r *resizer) advanceCellOperation(ctx context.Context, operation *cellindex
 			updated.State, change.RemovedCells = cellindexv1.Operation_SUCCEEDED, leavingCells
 		}
 	})
+}
+
+// explainBlockedCell returns what a cell for which no move can start waits for, except for a move that advances.
+func (r *resizer) explainBlockedCell(cell *status.CellView) (reasons []string) {
+	switch {
+	case !cell.Status.Serving:
+		return []string{cell.Status.Id + " is not serving"}
+	case r.disputingCells[cell.ID]:
+		return []string{cell.Status.Id + " takes part in a dispute about a span"}
+	case r.canMoveSpans(cell):
+		return []string{cell.Status.Id + " waits for another cell that is healthy and takes part in no move"}
+	}
+	for _, move := range r.state.Moves {
+		if isMovingSpanOf(move, cell) && move.WaitReason != "" {
+			reasons = append(reasons, move.Id+" waits: "+move.WaitReason)
+		}
+	}
+	for _, incoming := range cell.Leader.GetCell().GetIncomingMoves() {
+		if source := r.findCell(routing.CellID(incoming.Source)); source != nil && !source.Status.Serving {
+			reasons = append(reasons, fmt.Sprintf("%s waits for %v, which is not serving", incoming.Id, source.ID))
+		}
+	}
+	return reasons
 }

@@ -97,7 +97,7 @@ func (m *mover) chooseDestination(name string, source routing.CellID, diskBytes 
 	)
 	slices.SortStableFunc(candidates, func(a, b *status.CellView) int {
 		return cmp.Or(
-			countUnhealthyVoters(a)-countUnhealthyVoters(b), cmp.Compare(m.estimateUsage(a), m.estimateUsage(b)),
+			a.CountLackingVoters()-b.CountLackingVoters(), cmp.Compare(m.estimateUsage(a), m.estimateUsage(b)),
 		)
 	})
 	var firstRefusal error
@@ -109,10 +109,6 @@ func (m *mover) chooseDestination(name string, source routing.CellID, diskBytes 
 		firstRefusal = cmp.Or(firstRefusal, refusal)
 	}
 	return 0, cmp.Or(firstRefusal, newRefusal("the region has no other data cell", nil))
-}
-
-func countUnhealthyVoters(cell *status.CellView) int {
-	return len(cell.Status.Voters) - int(cell.Status.HealthyVoterCount)
 }
 
 // estimateUsage adds a cell's load and its future size, as fractions of their limits.

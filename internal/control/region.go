@@ -73,7 +73,9 @@ func (r *region) canMoveSpans(cell *status.CellView) bool {
 	if cell == nil || !cell.Status.Serving || hasMoves(cell) || r.disputingCells[cell.ID] {
 		return false
 	}
-	return !slices.ContainsFunc(r.state.Moves, func(move *cellindexv1.Move) bool {
-		return isMoveRunning(move) && (move.Source == cell.Status.Id || move.Destination == cell.Status.Id)
-	})
+	return !slices.ContainsFunc(r.state.Moves, func(move *cellindexv1.Move) bool { return isMovingSpanOf(move, cell) })
+}
+
+func isMovingSpanOf(move *cellindexv1.Move, cell *status.CellView) bool {
+	return isMoveRunning(move) && (move.Source == cell.Status.Id || move.Destination == cell.Status.Id)
 }

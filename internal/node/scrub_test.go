@@ -120,3 +120,46 @@ func TestScrubExemptsOnlyAJoiningReplica(t *testing.T) {
 		require.False(t, r.scrubCell(testCell).Consistent)
 	})
 }
+
+func TestScrubRebuildsTwoDamagedReplicasInTurn(t *testing.T) {
+	for name, damage := range map[string]struct {
+		subdirectory, suffix string
+		leaderID             uint64
+	}{
+		"logs of the followers":               {"log", ".log", 1},
+		"tables of the followers":             {"store", ".sst", 1},
+		"tables of the leader and a follower": {"store", ".sst", 2},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				require.NoError(t, r.findLeader(testCell).TransferLeadership(t.Context(), damage.leaderID))
+				require.NoError(t, r.putObject(testCell, "before"))
+				r.b.rewriteFiles(damage.subdirectory, damage.suffix, flipFirstByte)
+				r.c.rewriteFiles(damage.subdirectory, damage.suffix, flipFirstByte)
+				require.False(t, r.scrubCell(testCell).Consistent)
+				for range 20 {
+					require.NoError(t, r.putObject(testCell, "after"))
+					time.Sleep(500 * time.Millisecond)
+				}
+				r.waitForRebuild(r.b, testCell)
+				r.waitForRebuild(r.c, testCell)
+				require.True(t, r.scrubCell(testCell).Consistent)
+				r.requireKeys(testCell, "after", "before")
+			})
+		})
+	}
+}
+
+func TestDamagedReplicaRunsWhileTheMajorityNeedsIt(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.c.powerOff()
+		r.b.rewriteFiles("store", ".sst", flipFirstByte)
+		require.False(t, r.scrubCell(testCell).Consistent)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, r.putObject(testCell, "key"))
+		require.Contains(t, r.listProblemCodes(), "cell_damaged")
+
+		r.c.start()
+		r.waitForRebuild(r.b, testCell)
+	})
+}

@@ -115,7 +115,7 @@ func (r *Replica) AdoptTerm(term uint64) {
 
 // CompareDigests has every member scan its store as of one log index and verify its
 // files, and returns their digests. Call it on the leader. A member that finds
-// corruption fails.
+// damage has no digest, and fails unless it has Config.ReportDamage.
 func (r *Replica) CompareDigests(ctx context.Context) (*peerpb.DigestReport, error) {
 	lead, err := r.role.waitForServing(ctx)
 	if err != nil {

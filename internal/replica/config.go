@@ -45,7 +45,10 @@ type Config struct {
 	ScrubLimiter *rate.Limiter
 	// FinishScrub, unless it is nil, is the last step of a scrub that has found no damage.
 	FinishScrub func()
-	Node        NodeConfig
+	// ReportDamage, unless it is nil, receives what a scrub has found, and the replica runs
+	// until its owner calls Fail. It must not block.
+	ReportDamage func(Damage)
+	Node         NodeConfig
 	// Logger may be nil.
 	Logger *slog.Logger
 }

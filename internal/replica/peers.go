@@ -65,6 +65,13 @@ func (s *peerSet) trackMembers() {
 
 func (s *peerSet) recordTick(commitIndex uint64) {
 	s.recentCommits[s.local.tickCount%maxLagTicks] = commitIndex
+	for _, peer := range s.byID {
+		if peer.stalled {
+			peer.stalledTickCount++
+		} else {
+			peer.stalledTickCount = 0
+		}
+	}
 }
 
 func (s *peerSet) isActive(peer *peer) bool {
@@ -97,6 +104,8 @@ type peer struct {
 	lastResponseTick uint64
 	// stalled is the member's own report that its disk makes no progress.
 	stalled bool
+	// stalledTickCount is how long stalled has been true.
+	stalledTickCount uint64
 	// matchIndex is the last entry that the member has synced.
 	matchIndex uint64
 

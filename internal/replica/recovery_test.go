@@ -165,3 +165,13 @@ func TestDigestsRevealDivergence(t *testing.T) {
 		require.Empty(t, report.Digests[3].Digest)
 	})
 }
+
+func TestScrubDoesNotWaitForAStalledDisk(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		defer g.Nodes()[1].Disk().Stall()()
+		report, err := leader.Replica().CompareDigests(newContext(t))
+		require.NoError(t, err)
+		require.Empty(t, report.Digests[1].Digest)
+		require.Equal(t, report.Digests[0].Digest, report.Digests[2].Digest)
+	})
+}

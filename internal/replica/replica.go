@@ -117,6 +117,8 @@ func (r *Replica) getStatusLocked() *peerpb.ReplicaStatus {
 		AppliedIndex:       r.log.appliedIndex,
 		Stalled:            r.isStalledLocked(),
 		DeclinesLeadership: r.speed.isDecliningLeadership(),
+		RunningScrubIndex:  r.scrubber.getRunningIndexLocked(),
+		Damage:             r.scrubber.damage,
 		Counters:           r.local.counters.CloneVT(),
 	}
 	switch lead := r.role.leading; {

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/time/rate"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// digestSilenceTicks is the silence after which a comparison stops waiting for a member.
+	// digestSilenceTicks is the silence or disk stall after which a comparison stops waiting for a member.
 	digestSilenceTicks = 30
 	// digestChunkSize is the number of bytes hashed between two waits for the limiter.
 	digestChunkSize = 64 << 10
@@ -29,19 +30,30 @@ type scrubber struct {
 	outbox   *outbox
 	log      *logView
 	store    *storage.Store
-	// limiter and finishScrub are from Config, and may be nil.
-	limiter     *rate.Limiter
-	finishScrub func()
+	// limiter, finishScrub and reportDamage are from Config, and may be nil.
+	limiter      *rate.Limiter
+	finishScrub  func()
+	reportDamage func(Damage)
 
 	// digest is nil before the first scrub and after a snapshot.
 	digest *digestJob
+	// damage is ReplicaStatus.Damage. executor.mu guards it.
+	damage string
+}
+
+// Damage is a corrupt or unreadable part of a replica's files, which only a scrub has read so far.
+type Damage struct {
+	// ScrubIndex is the log index of that scrub.
+	ScrubIndex uint64
+	// Cause wraps ErrScrubFailed.
+	Cause error
 }
 
 // digestJob is a replica's latest digest. executor.mu guards value.
 type digestJob struct {
 	index  uint64
 	cancel context.CancelFunc
-	// value is nil until the scrub has finished.
+	// value is nil until the scrub has finished, and empty if it has found damage.
 	value []byte
 }
 
@@ -97,7 +109,7 @@ func (s *scrubber) collectDigestsLocked(lead *leadership, report *peerpb.DigestR
 			result.Digest = s.digest.value
 		case peer.digestIndex == report.Index:
 			result.Digest = peer.digest
-		case s.local.ticksSince(peer.lastResponseTick) < digestSilenceTicks:
+		case max(s.local.ticksSince(peer.lastResponseTick), peer.stalledTickCount) < digestSilenceTicks:
 			complete = false
 			s.outbox.sendMessage(&peerpb.RaftMessage{
 				Type:  peerpb.RaftMessage_DIGEST_REQUEST,
@@ -141,7 +153,7 @@ func (s *scrubber) startDigest(index uint64) {
 			defer cancel()
 			value, err := s.runScrub(ctx, snapshot)
 			if err != nil && ctx.Err() == nil {
-				return fmt.Errorf("%w at index %d: %w", ErrScrubFailed, index, err)
+				return s.handleFailure(job, fmt.Errorf("%w at index %d: %w", ErrScrubFailed, index, err))
 			}
 			s.executor.runEvent(func() { job.value = value })
 			return nil
@@ -152,18 +164,35 @@ func (s *scrubber) startDigest(index uint64) {
 	}
 }
 
-// runScrub closes snapshot, and returns its digest if all files are intact.
+// handleFailure returns err if the replica must fail with it.
+func (s *scrubber) handleFailure(job *digestJob, err error) error {
+	if s.reportDamage == nil || !storage.IsDamage(err) {
+		return err
+	}
+	s.executor.runEvent(func() { job.value, s.damage = []byte{}, strings.ToValidUTF8(err.Error(), "?") })
+	s.reportDamage(Damage{job.index, err})
+	return nil
+}
+
+func (s *scrubber) getRunningIndexLocked() uint64 {
+	if s.digest == nil || s.digest.value != nil {
+		return 0
+	}
+	return s.digest.index
+}
+
+// runScrub closes snapshot, and returns its digest if all files are intact. It verifies
+// them first, because the store fails when a scan reads a corrupt block.
 func (s *scrubber) runScrub(ctx context.Context, snapshot *storage.Snapshot) ([]byte, error) {
 	defer snapshot.Close()
-	digest, err := computeDigest(ctx, snapshot, s.limiter)
-	if err != nil {
-		return nil, err
-	}
-	snapshot.Close() // It keeps obsolete tables on the disk.
 	if err := s.store.VerifyFiles(ctx, s.limiter); err != nil {
 		return nil, err
 	}
 	if err := s.log.durable.VerifyFiles(ctx, s.limiter); err != nil {
+		return nil, err
+	}
+	digest, err := computeDigest(ctx, snapshot, s.limiter)
+	if err != nil {
 		return nil, err
 	}
 	if s.finishScrub != nil {

@@ -64,13 +64,14 @@ func (r *Replica) connectRoles() {
 func (r *Replica) connectLog() {
 	config := &r.config
 	r.scrubber = scrubber{
-		executor:    &r.executor,
-		local:       &r.local,
-		outbox:      &r.outbox,
-		log:         &r.log,
-		store:       config.Store,
-		limiter:     config.ScrubLimiter,
-		finishScrub: config.FinishScrub,
+		executor:     &r.executor,
+		local:        &r.local,
+		outbox:       &r.outbox,
+		log:          &r.log,
+		store:        config.Store,
+		limiter:      config.ScrubLimiter,
+		finishScrub:  config.FinishScrub,
+		reportDamage: config.ReportDamage,
 	}
 	r.tables = tableReplicator{
 		executor: &r.executor,

@@ -1,5 +1,8 @@
 package peerpb
 
+// MinVoterCount voters survive the loss of one. A cell has fewer after a recovery.
+const MinVoterCount = 3
+
 // FindMember returns the member with replicaID, or nil.
 func (d *CellDescriptor) FindMember(replicaID uint64) *Member {
 	for _, member := range d.GetMembers() {

@@ -794,8 +794,10 @@ type ReplicaReport struct {
 	UnflushedBytes uint64       `protobuf:"varint,11,opt,name=unflushed_bytes,json=unflushedBytes,proto3" json:"unflushed_bytes,omitempty"`
 	// The replica runs on a copy of its files, which may lack entries that it has acknowledged.
 	IsUnverifiedCopy bool `protobuf:"varint,20,opt,name=is_unverified_copy,json=isUnverifiedCopy,proto3" json:"is_unverified_copy,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The replica is damaged, and may stop without another probe of its peers.
+	IntendsToStop bool `protobuf:"varint,30,opt,name=intends_to_stop,json=intendsToStop,proto3" json:"intends_to_stop,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaReport) Reset() {
@@ -908,6 +910,13 @@ func (x *ReplicaReport) GetUnflushedBytes() uint64 {
 func (x *ReplicaReport) GetIsUnverifiedCopy() bool {
 	if x != nil {
 		return x.IsUnverifiedCopy
+	}
+	return false
+}
+
+func (x *ReplicaReport) GetIntendsToStop() bool {
+	if x != nil {
+		return x.IntendsToStop
 	}
 	return false
 }
@@ -1958,7 +1967,7 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\vcpu_seconds\x18\x03 \x01(\x01R\n" +
 	"cpuSeconds\x12*\n" +
 	"\x11peak_memory_bytes\x18\x04 \x01(\x04R\x0fpeakMemoryBytes\x12\x17\n" +
-	"\aboot_id\x18\x05 \x01(\x06R\x06bootId\"\xbf\x04\n" +
+	"\aboot_id\x18\x05 \x01(\x06R\x06bootId\"\xe7\x04\n" +
 	"\rReplicaReport\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12\x1d\n" +
 	"\n" +
@@ -1974,7 +1983,8 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x05scrub\x18\n" +
 	" \x01(\v2\x1e.cellindex.peer.v1.ScrubReportR\x05scrub\x12'\n" +
 	"\x0funflushed_bytes\x18\v \x01(\x04R\x0eunflushedBytes\x12,\n" +
-	"\x12is_unverified_copy\x18\x14 \x01(\bR\x10isUnverifiedCopy\"@\n" +
+	"\x12is_unverified_copy\x18\x14 \x01(\bR\x10isUnverifiedCopy\x12&\n" +
+	"\x0fintends_to_stop\x18\x1e \x01(\bR\rintendsToStop\"@\n" +
 	"\x05State\x12\f\n" +
 	"\bSTARTING\x10\x00\x12\v\n" +
 	"\aRUNNING\x10\x01\x12\x0f\n" +

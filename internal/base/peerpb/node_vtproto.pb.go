@@ -272,6 +272,7 @@ func (m *ReplicaReport) CloneVT() *ReplicaReport {
 	r.Scrub = m.Scrub.CloneVT()
 	r.UnflushedBytes = m.UnflushedBytes
 	r.IsUnverifiedCopy = m.IsUnverifiedCopy
+	r.IntendsToStop = m.IntendsToStop
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1077,6 +1078,9 @@ func (this *ReplicaReport) EqualVT(that *ReplicaReport) bool {
 		return false
 	}
 	if this.IsUnverifiedCopy != that.IsUnverifiedCopy {
+		return false
+	}
+	if this.IntendsToStop != that.IntendsToStop {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2384,6 +2388,18 @@ func (m *ReplicaReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IntendsToStop {
+		i--
+		if m.IntendsToStop {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IsUnverifiedCopy {
 		i--
@@ -3725,6 +3741,9 @@ func (m *ReplicaReport) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnflushedBytes))
 	}
 	if m.IsUnverifiedCopy {
+		n += 3
+	}
+	if m.IntendsToStop {
 		n += 3
 	}
 	n += len(m.unknownFields)
@@ -6213,6 +6232,26 @@ func (m *ReplicaReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnverifiedCopy = bool(v != 0)
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IntendsToStop", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IntendsToStop = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1101,8 +1101,12 @@ type ReplicaStatus struct {
 	Counters *ReplicaCounters  `protobuf:"bytes,13,opt,name=counters,proto3" json:"counters,omitempty"`
 	// The replica has recently left the leadership for being slow or unreachable.
 	DeclinesLeadership bool `protobuf:"varint,20,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The log index of the scrub that the replica is running, or 0.
+	RunningScrubIndex uint64 `protobuf:"varint,21,opt,name=running_scrub_index,json=runningScrubIndex,proto3" json:"running_scrub_index,omitempty"`
+	// What a scrub has found in the replica's files since it started, or "".
+	Damage        string `protobuf:"bytes,22,opt,name=damage,proto3" json:"damage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReplicaStatus) Reset() {
@@ -1231,6 +1235,20 @@ func (x *ReplicaStatus) GetDeclinesLeadership() bool {
 		return x.DeclinesLeadership
 	}
 	return false
+}
+
+func (x *ReplicaStatus) GetRunningScrubIndex() uint64 {
+	if x != nil {
+		return x.RunningScrubIndex
+	}
+	return 0
+}
+
+func (x *ReplicaStatus) GetDamage() string {
+	if x != nil {
+		return x.Damage
+	}
+	return ""
 }
 
 // MemberProgress is a leader's view of one member.
@@ -1693,7 +1711,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x19\n" +
-	"\blog_term\x18\x06 \x01(\x04R\alogTerm\"\xf7\x04\n" +
+	"\blog_term\x18\x06 \x01(\x04R\alogTerm\"\xbf\x05\n" +
 	"\rReplicaStatus\x125\n" +
 	"\x04cell\x18\x01 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12\x1d\n" +
 	"\n" +
@@ -1711,7 +1729,9 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\astalled\x18\v \x01(\bR\astalled\x12;\n" +
 	"\amembers\x18\f \x03(\v2!.cellindex.peer.v1.MemberProgressR\amembers\x12>\n" +
 	"\bcounters\x18\r \x01(\v2\".cellindex.peer.v1.ReplicaCountersR\bcounters\x12/\n" +
-	"\x13declines_leadership\x18\x14 \x01(\bR\x12declinesLeadership\"/\n" +
+	"\x13declines_leadership\x18\x14 \x01(\bR\x12declinesLeadership\x12.\n" +
+	"\x13running_scrub_index\x18\x15 \x01(\x04R\x11runningScrubIndex\x12\x16\n" +
+	"\x06damage\x18\x16 \x01(\tR\x06damage\"/\n" +
 	"\x04Role\x12\f\n" +
 	"\bFOLLOWER\x10\x00\x12\r\n" +
 	"\tCANDIDATE\x10\x01\x12\n" +

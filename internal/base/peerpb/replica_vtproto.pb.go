@@ -269,6 +269,8 @@ func (m *ReplicaStatus) CloneVT() *ReplicaStatus {
 	r.Stalled = m.Stalled
 	r.Counters = m.Counters.CloneVT()
 	r.DeclinesLeadership = m.DeclinesLeadership
+	r.RunningScrubIndex = m.RunningScrubIndex
+	r.Damage = m.Damage
 	if rhs := m.Members; rhs != nil {
 		tmpContainer := make([]*MemberProgress, len(rhs))
 		for k, v := range rhs {
@@ -832,6 +834,12 @@ func (this *ReplicaStatus) EqualVT(that *ReplicaStatus) bool {
 		return false
 	}
 	if this.DeclinesLeadership != that.DeclinesLeadership {
+		return false
+	}
+	if this.RunningScrubIndex != that.RunningScrubIndex {
+		return false
+	}
+	if this.Damage != that.Damage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1694,6 +1702,22 @@ func (m *ReplicaStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Damage) > 0 {
+		i -= len(m.Damage)
+		copy(dAtA[i:], m.Damage)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Damage)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
+	if m.RunningScrubIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RunningScrubIndex))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
 	if m.DeclinesLeadership {
 		i--
 		if m.DeclinesLeadership {
@@ -2432,6 +2456,13 @@ func (m *ReplicaStatus) SizeVT() (n int) {
 	}
 	if m.DeclinesLeadership {
 		n += 3
+	}
+	if m.RunningScrubIndex != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RunningScrubIndex))
+	}
+	l = len(m.Damage)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4515,6 +4546,57 @@ func (m *ReplicaStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DeclinesLeadership = bool(v != 0)
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RunningScrubIndex", wireType)
+			}
+			m.RunningScrubIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RunningScrubIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Damage", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Damage = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

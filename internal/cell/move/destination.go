@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
@@ -28,10 +29,7 @@ func (w *worker) runDestination(ctx context.Context) {
 
 func (w *worker) followDecision(ctx context.Context) error {
 	recoveryCount := w.barrier.getRecoveryCount()
-	sendRequest := func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.MoveDecision, error) {
-		return source.GetMoveDecision(ctx, w.move.Proto())
-	}
-	decision, err := callLeader(ctx, w.config, w.move.Source, sendRequest)
+	decision, err := w.fetchDecision(ctx)
 	switch {
 	case err != nil:
 		return err
@@ -44,6 +42,34 @@ func (w *worker) followDecision(ctx context.Context) error {
 	default:
 		return nil
 	}
+}
+
+func (w *worker) fetchDecision(ctx context.Context) (*peerpb.MoveDecision, error) {
+	if isOrphaned(w.move, w.config.GetMap()) {
+		return &peerpb.MoveDecision{Canceled: true}, nil
+	}
+	sendRequest := func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.MoveDecision, error) {
+		return source.GetMoveDecision(ctx, w.move.Proto())
+	}
+	return callLeader(ctx, w.config, w.move.Source, sendRequest)
+}
+
+// isOrphaned reports whether routingMap, which may be nil, proves that the source of move was removed
+// after it had given the span to other cells. The epoch rules out a map that predates the source.
+func isOrphaned(move ownership.Move, routingMap *routing.Map) (isProven bool) {
+	if routingMap == nil {
+		return false
+	}
+	if _, hasSource := routingMap.Cell(move.Source); hasSource {
+		return false
+	}
+	for route := range routingMap.RoutesIn(move.Span) {
+		if route.Cell == move.Destination {
+			return false
+		}
+		isProven = isProven || route.Epoch >= move.Epoch
+	}
+	return isProven
 }
 
 // AcceptMove implements peerpb.TransferServiceServer.

@@ -30,6 +30,7 @@ import (
 // Service over gRPC, on simulated time. Cell 1 starts with every key.
 type region struct {
 	lacksBandwidth atomic.Bool
+	routingMap     atomic.Pointer[routing.Map]
 	t              *testing.T
 	config         Config
 	cells          map[routing.CellID]*celltest.ReplicatedCell
@@ -57,11 +58,12 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 func startRegion(t *testing.T) *region {
 	nodeNames := []string{"node-1", "node-2", "node-3"}
 	r := &region{t: t, cells: map[routing.CellID]*celltest.ReplicatedCell{}, nodes: map[string]*fakeNode{}}
-	network, routingMap := transporttest.NewNetwork(), celltest.NewRoutingMap(t)
+	r.routingMap.Store(celltest.NewRoutingMap(t))
+	network := transporttest.NewNetwork()
 	pool := transport.NewPool(transport.Dialer{Network: network})
 	t.Cleanup(func() { pool.Close() })
 	r.config = Config{
-		GetMap: func() *routing.Map { return routingMap },
+		GetMap: r.routingMap.Load,
 		Pool:   pool,
 		Caller: peer.NewCaller(pool),
 		WaitForBandwidth: func(ctx context.Context, size int) error {

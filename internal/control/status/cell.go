@@ -27,9 +27,6 @@ const (
 	stateUnreachable  = "unreachable"
 )
 
-// minVoterCount voters survive the loss of one. A cell has fewer after a recovery.
-const minVoterCount = 3
-
 var stoppedStates = map[peerpb.ReplicaReport_State]string{
 	peerpb.ReplicaReport_STARTING:    stateStarting,
 	peerpb.ReplicaReport_QUARANTINED: stateQuarantined,
@@ -59,9 +56,9 @@ func observeCell(
 	cell routing.Cell, replicaCount int, replicas map[string]*peerpb.ReplicaReport, nodeReports Reports,
 ) *CellView {
 	c := &CellView{ID: cell.ID, Replicas: replicas, mappedNodes: cell.Nodes, nodeReports: nodeReports}
-	c.expectedVoterCount = max(replicaCount, minVoterCount)
+	c.expectedVoterCount = max(replicaCount, peerpb.MinVoterCount)
 	if cell.ID == routing.ControlCell {
-		c.expectedVoterCount = minVoterCount // A region may have fewer control nodes than replicaCount.
+		c.expectedVoterCount = peerpb.MinVoterCount // A region may have fewer control nodes than replicaCount.
 	}
 	for _, report := range replicas {
 		if descriptor := report.Status.GetCell(); descriptor.IsNewerThan(c.Descriptor) {

@@ -102,6 +102,8 @@ func findCellProblems(cells []*CellView) (problems []*cellindexv1.Problem) {
 				cell.Status.Id,
 				"its replicas hold different data, and no majority agrees",
 			))
+		case describeDamage(cell) != "":
+			problems = append(problems, newProblem(degraded, "cell_damaged", cell.Status.Id, describeDamage(cell)))
 		case cell.ID != routing.ControlCell && len(cell.Status.Voters) < cell.expectedVoterCount:
 			message := fmt.Sprintf(
 				"has %s, expected %d",
@@ -112,6 +114,17 @@ func findCellProblems(cells []*CellView) (problems []*cellindexv1.Problem) {
 		}
 	}
 	return problems
+}
+
+// describeDamage returns "" unless a running replica of cell has damaged files.
+func describeDamage(cell *CellView) string {
+	var descriptions []string
+	for _, node := range cell.Status.Voters {
+		if damage := cell.Replicas[node].GetStatus().GetDamage(); damage != "" {
+			descriptions = append(descriptions, fmt.Sprintf("its replica on %s awaits a rebuild: %s", node, damage))
+		}
+	}
+	return strings.Join(descriptions, "; ")
 }
 
 func describeVoters(cell *CellView) string {

@@ -16,3 +16,8 @@ func (c *CellView) FindVoterWithoutData() string {
 func (c *CellView) CountSpareVoters() int {
 	return int(c.Status.HealthyVoterCount) - placement.CountMajority(len(c.Status.Voters))
 }
+
+// CountLackingVoters returns how many of the voters that the cell should have are missing or unhealthy.
+func (c *CellView) CountLackingVoters() int {
+	return max(len(c.Status.Voters), c.expectedVoterCount) - int(c.Status.HealthyVoterCount)
+}

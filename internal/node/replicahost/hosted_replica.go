@@ -88,6 +88,7 @@ type instance struct {
 	// storeUsers is acquired by whoever uses store from outside the run.
 	storeUsers *semaphore.Weighted
 	snapshots  *snapshotState
+	damage     *damageState
 }
 
 // maxStoreUserCount only needs to exceed the number of concurrent RPCs.
@@ -164,6 +165,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		IsAnyDiskFull: func() bool { return r.fullDiskStatus.Load() != nil },
 		Logger:        r.logger,
 	})
+	damage := newDamageState()
 	started, err := replica.Start(replica.Config{
 		ReplicaID:    manifest.ReplicaId,
 		Descriptor:   manifest.Cell,
@@ -174,6 +176,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		ScrubLimiter: r.host.scrubs.readLimiter,
 		Node:         r.host.config.Replicas,
 		FinishScrub:  r.rewriteManifest,
+		ReportDamage: damage.recordDamage,
 		Logger:       r.logger,
 	})
 	if err != nil {
@@ -189,13 +192,15 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 
 	isAdmitted := r.waitForAdmission(started)
 	if isAdmitted {
-		r.serveInstance(application, started, files.store)
+		r.serveInstance(application, started, files.store, damage)
 	}
 	return started.Err()
 }
 
 // serveInstance connects a started replica to its peers and clients until it fails or must stop.
-func (r *hostedReplica) serveInstance(application Application, started *replica.Replica, store *storage.Store) {
+func (r *hostedReplica) serveInstance(
+	application Application, started *replica.Replica, store *storage.Store, damage *damageState,
+) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	ctx, cancel := context.WithCancel(r.runContext)
@@ -204,9 +209,10 @@ func (r *hostedReplica) serveInstance(application Application, started *replica.
 		return
 	}
 	storeUsers := semaphore.NewWeighted(maxStoreUserCount)
-	running := &instance{r, ctx, started, store, time.Now(), storeUsers, newSnapshotState()}
+	running := &instance{r, ctx, started, store, time.Now(), storeUsers, newSnapshotState(), damage}
 	r.publishInstance(running)
 	helpers.Go(running.runScrubs)
+	helpers.Go(running.stopAfterDamage)
 	helpers.Go(running.shareTables)
 	helpers.Go(running.monitorDiskUsage)
 	helpers.Go(running.preloadMetadata)

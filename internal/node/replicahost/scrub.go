@@ -47,8 +47,8 @@ func newScrubLimits(config Config) *scrubLimits {
 }
 
 // ScrubCell has every replica of a cell that this node leads hash its store at one
-// log index and verify its files. A replica becomes suspect if it finds corruption,
-// or if its digest differs from that of a majority of the voters.
+// log index and verify its files. A replica becomes suspect if its digest differs from that
+// of a majority of the voters, or if it finds corruption and the cell can spare it.
 func (h *Host) ScrubCell(ctx context.Context, cell routing.CellID) (*peerpb.DigestReport, error) {
 	running := h.network.findInstance(cell)
 	if running == nil {

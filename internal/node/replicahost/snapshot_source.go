@@ -82,7 +82,7 @@ func (i *instance) listSnapshotSources(
 	delays[header.From] = math.MaxInt64
 	delays[previousID] = -1
 	slices.SortStableFunc(sources, func(a, b uint64) int { return cmp.Compare(delays[a], delays[b]) })
-	return sources, nil
+	return i.preferIntactSources(header.Cell, sources), nil
 }
 
 // fetchPreviousSource fails unless the recipient runs, so that no follower flushes in vain.
