@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"cmp"
+
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -124,17 +126,32 @@ func (e *copier) copyResults(bounds kv.Range) (err error) {
 	if err := e.copyJournal(); err != nil {
 		return err
 	}
-	visitRow := func(key, page []byte) error {
-		e.batch.CopiedSize += len(key) + len(page)
-		share, err := dedup.FilterPage(nil, page, e.move.Span)
-		if len(share) > 0 {
-			e.batch.Changes.Set(key, share)
+	e.batch.To.Cursor = string(bounds.End)
+	scannedSize := 0
+	err = kv.Scan(e.view.NewPacedReader(copyUrgency), bounds, func(key, page []byte) error {
+		if scannedSize >= e.limits.BatchSize || e.batch.CopiedSize >= e.limits.TableSize {
+			e.batch.To.Cursor = string(key)
+			return kv.ErrStopScan
 		}
-		return err
-	}
-	e.batch.To.Cursor, err = e.scanKeys(bounds, min(e.limits.BatchSize, e.limits.TableSize), visitRow)
+		scannedSize += len(key) + len(page)
+		return e.copyResultPage(key, page)
+	})
 	if err != nil {
 		return err
 	}
 	return e.flushBatch()
+}
+
+// copyResultPage counts neither other spans' results nor those of live writes as copied. New
+// pages sort last, so a cursor that is paced for them might never reach the end.
+func (e *copier) copyResultPage(key, page []byte) error {
+	share, err := dedup.FilterPage(nil, page, e.move.Span)
+	if len(share) == 0 {
+		return err
+	}
+	e.batch.Changes.Set(key, share)
+	if !dedup.IsWrittenAfter(key, uint64(cmp.Or(e.limits.StartSequence, e.sequence))) {
+		e.batch.CopiedSize += len(key) + len(share)
+	}
+	return err
 }

@@ -35,8 +35,8 @@ type Batch struct {
 	// TableChunk continues a table of the keys from From.Cursor onwards. The batch
 	// that completes the table advances the cursor.
 	TableChunk []byte
-	// CopiedSize is the size of the keys and values that the source has read at its
-	// cursor for this batch. The destination does not use it.
+	// CopiedSize is the size of the span's keys and values at the cursor that count against
+	// the rate limit. The destination does not use it.
 	CopiedSize int
 }
 
@@ -45,6 +45,8 @@ type Batch struct {
 type CopyLimits struct {
 	// BatchSize limits each batch, and TableSize the table. Both are positive.
 	BatchSize, TableSize int
+	// The retry results of entries after StartSequence belong to live writes. 0 means the view's sequence.
+	StartSequence ownership.Sequence
 }
 
 // MoveReader reads the spans of a cell's moves, and trims their journals.

@@ -62,6 +62,12 @@ func scanPage(page []byte, visit func(item)) error {
 	return nil
 }
 
+// IsWrittenAfter reports whether key is that of a page from an entry after the recent one at sequence.
+func IsWrittenAfter(key []byte, sequence uint64) bool {
+	id, err := parsePageKey(key)
+	return err == nil && int32(id.sequence-uint32(sequence)) > 0
+}
+
 // FilterPage appends to buffer the results of page whose routing key is in span.
 // They form a page again.
 func FilterPage(buffer, page []byte, span routing.Span) ([]byte, error) {

@@ -1,6 +1,7 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -45,6 +46,8 @@ type sender struct {
 	verifier       verifier
 	convergence    convergence
 	checkpointTime time.Time
+	// startSequence is that of the first round, or 0 before it.
+	startSequence ownership.Sequence
 }
 
 // transferSpan returns nil once the handoff is applied. It can fail with the span fenced.
@@ -194,6 +197,7 @@ func (s *sender) copyView() error {
 	}
 	// A round copies a second's worth of the rate limit, because it holds its view meanwhile.
 	limits := cell.CopyLimits{BatchSize: maxBatchSize, TableSize: int(min(s.limiter.Limit(), maxTableSize))}
+	limits.StartSequence = s.startSequence
 	changeBatchCount := 0
 	err = view.CopyRound(s.stream.sent, limits, digest, func(batch cell.Batch) error {
 		if len(batch.Changes) > 0 {
@@ -207,6 +211,7 @@ func (s *sender) copyView() error {
 	if err := errors.Join(err, s.convergence.recordRound(changeBatchCount)); err != nil {
 		return err
 	}
+	s.startSequence = cmp.Or(s.startSequence, s.stream.sent.Sequence)
 	return s.verifier.requestDigests(view, digest)
 }
 

@@ -39,8 +39,9 @@ func TestJournalIsTrimmedWhileRetryResultsAreCopied(t *testing.T) {
 			}))
 			return oldest
 		}
-		// The writer adds retry results faster than this rate.
+		// At this rate, the retry results of 10 s outlast the test.
 		w, move := r.startWriter(bucketKey), bucketMove
+		time.Sleep(10 * time.Second)
 		move.BytesPerSecond = 500
 		r.reconcileMove(move, "")
 		time.Sleep(time.Second)

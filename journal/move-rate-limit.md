@@ -1,0 +1,16 @@
+# A move with a rate limit never ended
+
+An independent tester of the control plane moved 10 objects at 16 KiB/s while another bucket of the cell took a few hundred
+writes per second. The move copied nothing for as long as the load lasted.
+
+**Cause.** The cursor first passes the retry results of the whole cell, and every page counted against the limit. New pages sort
+last, so the cursor never overtook them. The moved bucket's own writes had the same effect.
+
+**Fix.** Only the span's results from before the attempt count. A round still scans at most one batch of pages, and yields to calls.
+
+Skipping the new pages would lose them, because the journal covers only the keys that are behind the cursor when they are written.
+
+**Cost.** The retry results of live writes, about 70 bytes each, exceed the limit as the writes themselves do.
+
+**Tests.** `internal/cell/move/rate_limit_test.go`. `TestJournalIsTrimmedWhileRetryResultsAreCopied` relied on the bug to stay among
+the retry results, and now writes them before the move.
