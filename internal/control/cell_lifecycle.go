@@ -112,7 +112,7 @@ func (r *resizer) removeUnusedCells(ctx context.Context) error {
 }
 
 // deleteRemovedCells asks nodes to delete their replicas of cells that have left
-// the map. A node refuses unless its replica owns nothing. It is asked only once it and
+// the map. A node deletes only a replica that owns nothing. It is asked only once it and
 // a quorum hold that map, or a recovered control cell could list a cell that has no replicas.
 func (r *resizer) deleteRemovedCells(ctx context.Context) error {
 	if r.mapQuorumErr != nil {

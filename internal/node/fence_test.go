@@ -74,7 +74,8 @@ func TestDiscardedMajorityOfARemovedCellIsArchived(t *testing.T) {
 		})
 		require.NoError(t, err)
 		require.NoError(t, r.a.node.maps.Set(withoutCell))
-		_, _ = service.DeleteCell(t.Context(), request) // It then finds no running replica to delete.
+		_, err = service.DeleteCell(t.Context(), request)
+		require.NoError(t, err)
 		r.a.waitForArchive()
 	})
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -218,20 +219,20 @@ func (s *nodeService) DeleteCell(
 	}
 	cell := routing.CellID(request.CellId)
 	running := s.node.cells.Load(cell)
+	var contentErr error
 	if running != nil {
-		if err := running.CheckEmpty(); err != nil {
-			return nil, status.Error(codes.FailedPrecondition, err.Error())
-		}
+		contentErr = running.CheckEmpty()
 	}
 	if routingMap := s.node.maps.Current(); routingMap == nil || routingMap.CellNodes(cell) != nil {
-		return nil, status.Errorf(codes.FailedPrecondition,
-			"%s holds no routing map without %s", s.node.self.Name, cell)
+		mapErr := fmt.Errorf("%s holds no routing map without %s", s.node.self.Name, cell)
+		return nil, status.Error(codes.FailedPrecondition, cmp.Or(contentErr, mapErr).Error())
 	}
 	if err := s.node.host.ArchiveSuspectReplicas(cell); err != nil {
 		return nil, err
 	}
-	if running == nil {
-		return nil, status.Errorf(codes.FailedPrecondition, "%s has no running replica on %s", cell, s.node.self.Name)
+	if running == nil || contentErr != nil {
+		// The replica waits for peers that are deleted, or has missed the cell's last moves.
+		return &peerpb.DeleteCellResponse{}, s.node.host.ArchiveLeaderlessReplica(cell)
 	}
 	return &peerpb.DeleteCellResponse{}, s.node.host.DeleteReplicas(cell)
 }

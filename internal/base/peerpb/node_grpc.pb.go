@@ -53,7 +53,8 @@ type NodeServiceClient interface {
 	// CompareReplicas scrubs a cell. Only the leader accepts it.
 	CompareReplicas(ctx context.Context, in *CompareReplicasRequest, opts ...grpc.CallOption) (*DigestReport, error)
 	// DeleteCell deletes the node's replica of a removed cell. It is refused unless
-	// the replica runs, owns no span and takes part in no move. A suspect replica is archived.
+	// the replica runs, owns no span and takes part in no move. A suspect replica is archived, and
+	// so is one that has no leader and is not known to be empty.
 	DeleteCell(ctx context.Context, in *DeleteCellRequest, opts ...grpc.CallOption) (*DeleteCellResponse, error)
 }
 
@@ -159,7 +160,8 @@ type NodeServiceServer interface {
 	// CompareReplicas scrubs a cell. Only the leader accepts it.
 	CompareReplicas(context.Context, *CompareReplicasRequest) (*DigestReport, error)
 	// DeleteCell deletes the node's replica of a removed cell. It is refused unless
-	// the replica runs, owns no span and takes part in no move. A suspect replica is archived.
+	// the replica runs, owns no span and takes part in no move. A suspect replica is archived, and
+	// so is one that has no leader and is not known to be empty.
 	DeleteCell(context.Context, *DeleteCellRequest) (*DeleteCellResponse, error)
 	mustEmbedUnimplementedNodeServiceServer()
 }

@@ -3,6 +3,7 @@ package replicahost
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -154,6 +155,19 @@ func (h *Host) ArchiveSuspectReplicas(cell routing.CellID) error {
 		}
 	}
 	return nil
+}
+
+// ArchiveLeaderlessReplica is for a removed cell. It refuses a replica that can still catch up.
+func (h *Host) ArchiveLeaderlessReplica(cell routing.CellID) error {
+	r := h.findCurrentReplica(cell)
+	if r == nil {
+		return nil
+	}
+	isServing := func(peer probeResult) bool { return peer.report.GetStatus().GetServing() }
+	if slices.ContainsFunc(r.probeNodes(r.listPeers()), isServing) || !r.isReplayed() || !r.isLeaderless() {
+		return fmt.Errorf("the replica of %s on %s is starting or has a leader", cell, h.config.Self.Name)
+	}
+	return r.retire(archiveDirectory)
 }
 
 // DeleteReplicas deletes the node's replicas of a cell that holds no data.
