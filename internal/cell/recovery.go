@@ -69,9 +69,9 @@ func (t Transitions) Revoke(move ownership.Move, rivals []ownership.Dispute) *Pr
 }
 
 // Resolve proposes ownership.State.Resolve.
-func (t Transitions) Resolve(dispute ownership.Dispute, peer *ownership.State) *Proposal {
+func (t Transitions) Resolve(dispute ownership.Dispute, peer *ownership.State, others ...*ownership.State) *Proposal {
 	return t.proposeEntry(func(transaction kv.Transaction, e *entry) error {
-		next, relinquished, err := e.state.Resolve(dispute, peer)
+		next, relinquished, err := e.state.Resolve(dispute, peer, others...)
 		if err != nil {
 			return err
 		}

@@ -17,7 +17,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
-	"github.com/vokara/cellindex/internal/control/recovery"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
@@ -157,7 +156,7 @@ func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellin
 	if err := c.source.CheckGarbage(state, c.settings); err != nil && !c.request.AcceptFreedLocations {
 		return nil, newRefusal(err.Error(), nil)
 	}
-	plan, _, err := recovery.Region{Pool: l.Pool, Map: l.routingMap, Cells: l.cells}.PlanRestoration(ctx, c.source)
+	plan, _, err := l.newRecoveryRegion().PlanRestoration(ctx, c.source)
 	if err != nil {
 		return nil, err
 	}
@@ -189,7 +188,7 @@ func (c *cellRestoration) stageStores(ctx context.Context, config Config) error 
 
 // startCell plans again, because replicas can return and moves can end while the stores are staged.
 func (c *cellRestoration) startCell(ctx context.Context, l *leader) (*cellindexv1.CellRecoveryPlan, error) {
-	observed := recovery.Region{Pool: l.Pool, Map: l.routingMap, Cells: l.cells}
+	observed := l.newRecoveryRegion()
 	plan, effects, err := observed.PlanRestoration(ctx, c.source)
 	if err != nil {
 		return nil, err

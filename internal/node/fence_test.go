@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // recoverWithoutAAndB leaves a and b powered off, and c the only voter.
@@ -96,6 +97,8 @@ func TestPartitionedMajorityIsArchivedWithItsWritesWhenItReturns(t *testing.T) {
 		require.NoError(t, err)
 
 		r.c.powerOff()
+		r.connectClient()
+		knownissue.ExpectFailure(t, "old-replicas-serve", r.putObject(testCell, "discarded") == nil)
 		setPartitioned(false)
 		r.a.waitForState(testCell, peerpb.ReplicaReport_SUSPECT)
 		r.b.waitForState(testCell, peerpb.ReplicaReport_SUSPECT)
@@ -119,5 +122,24 @@ func TestRecoveryIsRefusedWhileTheMajorityRunsAtAddressesThatTheMapLacks(t *test
 		}
 		_, err := r.recoverCell("a", "b")
 		require.ErrorContains(t, err, "a answers at a:2")
+	})
+}
+
+func TestRecoveryFromAFencedReplicaWaitsForACellThatCanOwnItsSpans(t *testing.T) {
+	runInRegion(t, 2, func(t *testing.T, r *testRegion) {
+		time.Sleep(time.Second)
+		r.a.powerOff()
+		require.NoError(t, r.b.node.host.DeleteReplicas(destinationCell))
+		require.NoError(t, r.c.node.host.DeleteReplicas(destinationCell))
+		r.w.node.fences.Merge(t.Context(), &peerpb.Fence{CellId: uint32(testCell), Incarnation: 2})
+		_, err := r.recoverCell("a", "c")
+		require.ErrorContains(t, err, "cell-002 has no reachable replica")
+
+		r.a.wipeDisk()
+		r.a.start()
+		time.Sleep(5 * time.Second)
+		_, err = r.recoverCell("a", "c")
+		require.NoError(t, err)
+		require.NoError(t, r.putObject(testCell, "key"))
 	})
 }

@@ -45,6 +45,7 @@ func (n *Node) registerServices() error {
 	n.runOnExit(movePool.Close)
 	n.moves = move.NewService(move.Config{
 		GetMap:           n.maps.Current,
+		Fences:           n.fences,
 		Pool:             movePool,
 		Caller:           peer.NewCaller(movePool),
 		WaitForBandwidth: func(ctx context.Context, size int) error { return n.shipping.WaitToSend(ctx, size) },

@@ -2,12 +2,14 @@ package move
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
@@ -51,7 +53,7 @@ func (t *term) resolveDisputes(peer routing.CellID) {
 
 // advanceDispute revokes an open move of the peer or, if there is none, commits the owner.
 func (t *term) advanceDispute(dispute ownership.Dispute) error {
-	peerState, err := t.fetchOwnership(&peerpb.GetOwnershipRequest{Cell: uint32(dispute.Peer)})
+	peerState, err := t.fetchCellState(dispute.Peer)
 	if err != nil {
 		return err
 	}
@@ -78,14 +80,19 @@ func (t *term) advanceDispute(dispute ownership.Dispute) error {
 }
 
 func (t *term) commitResolution(state *ownership.State, dispute ownership.Dispute, peerState *ownership.State) error {
-	_, relinquished, err := state.Resolve(dispute, peerState)
+	routes := slices.Collect(t.config.GetMap().RoutesIn(dispute.Span))
+	others, err := state.ReadThirdCells(dispute.Span, peerState, routes, t.listRecoveredCells(), t.fetchCellState)
+	if err != nil {
+		return err
+	}
+	_, relinquished, err := state.Resolve(dispute, peerState, others...)
 	if err == nil && len(relinquished) > 0 {
 		err = t.prepareDeletion(dispute.Peer)
 	}
 	if err != nil {
 		return err
 	}
-	if err := t.leader.Transitions.Resolve(dispute, peerState).Wait(t.ctx); err != nil {
+	if err := t.leader.Transitions.Resolve(dispute, peerState, others...).Wait(t.ctx); err != nil {
 		return err
 	}
 	t.config.Logger.Info("resolved a disputed span", "cell", state.Cell, "span", dispute.Span, "peer", dispute.Peer)
@@ -98,6 +105,19 @@ func (t *term) prepareDeletion(peer routing.CellID) error {
 		return err
 	}
 	return t.leader.Transitions.ArchiveStore(t.ctx)
+}
+
+func (t *term) listRecoveredCells() (cells []routing.CellID) {
+	for _, mapped := range t.config.GetMap().DataCells() {
+		if t.config.Fences.GetIncarnation(mapped.ID) > 0 {
+			cells = append(cells, mapped.ID)
+		}
+	}
+	return cells
+}
+
+func (t *term) fetchCellState(id routing.CellID) (*ownership.State, error) {
+	return t.fetchOwnership(&peerpb.GetOwnershipRequest{Cell: uint32(id)})
 }
 
 func (t *term) fetchOwnership(request *peerpb.GetOwnershipRequest) (*ownership.State, error) {
@@ -150,12 +170,32 @@ func (s *Service) RevokeMove(
 		if err != nil {
 			return nil, err
 		}
+		recoveryCount := t.barrier.getRecoveryCount()
+		if err := t.confirmDisputes(move, rivals); err != nil {
+			return nil, err
+		}
 		if state, _ := t.leader.Ownership(); state.CheckIncoming(move) == nil {
 			if err := t.leader.Transitions.ArchiveStore(t.ctx); err != nil {
 				return nil, err
 			}
 		}
-		return &peerpb.RevokeMoveResponse{}, t.leader.Transitions.Revoke(move, rivals).Wait(ctx)
+		return &peerpb.RevokeMoveResponse{}, t.barrier.commitDeletion(ctx, recoveryCount, func() *cell.Proposal {
+			return t.leader.Transitions.Revoke(move, rivals)
+		})
 	}
 	return handleRequest(ctx, s, request.Cell, request.Move, handler)
+}
+
+// confirmDisputes fails unless the other cell of move still has disputes. Its
+// request can have been delayed past its next loss and recovery.
+func (t *term) confirmDisputes(move ownership.Move, disputes []ownership.Dispute) error {
+	sender := move.Source
+	if state, _ := t.leader.Ownership(); state.Cell == sender {
+		sender = move.Destination
+	}
+	senderState, err := t.fetchCellState(sender)
+	if err == nil && !slices.Equal(senderState.Disputes, disputes) {
+		err = fmt.Errorf("%w: the disputes of %v have changed since its request", ownership.ErrRefused, sender)
+	}
+	return err
 }

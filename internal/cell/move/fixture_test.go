@@ -21,6 +21,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell/celltest"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
@@ -64,6 +65,7 @@ func startRegion(t *testing.T) *region {
 	t.Cleanup(func() { pool.Close() })
 	r.config = Config{
 		GetMap: r.routingMap.Load,
+		Fences: fence.Open(fence.Config{}),
 		Pool:   pool,
 		Caller: peer.NewCaller(pool),
 		WaitForBandwidth: func(ctx context.Context, size int) error {

@@ -16,6 +16,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
@@ -29,6 +30,7 @@ var errNoRoutingMap = errors.New("the node has no routing map")
 type Config struct {
 	// GetMap supplies the addresses of other cells. It may return nil.
 	GetMap func() *routing.Map
+	Fences *fence.Store
 	Pool   *transport.Pool
 	Caller *peer.Caller
 	// WaitForBandwidth paces the copied bytes together with the node's other copies.

@@ -21,12 +21,7 @@ func (s *State) Assign(assignment Assignment) (*State, error) {
 		return nil, err
 	}
 	next := s.clone()
-	next.Disputes = nil
-	for _, dispute := range s.Disputes {
-		for _, dispute.Span = range dispute.Span.Subtract(assignment.Span) {
-			next.Disputes = append(next.Disputes, dispute)
-		}
-	}
+	next.deleteDisputes(assignment.Span)
 	// Each record and dispute keeps the time of its span.
 	assign := func(record Record) Record {
 		record.Cell, record.Epoch = assignment.Cell, assignment.Epoch

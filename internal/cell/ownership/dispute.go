@@ -87,7 +87,10 @@ func (s *State) revokeIncoming(move Move, receipt Receipt, competitors []Dispute
 // The highest epoch wins. If peer disputes the same keys, both cells compare the
 // same two epochs, so only the winner decides and the other waits for its record.
 // A winner first offers the keys to a peer that has a newer copy.
-func (s *State) Resolve(dispute Dispute, peer *State) (next *State, relinquished []routing.Span, err error) {
+// others is the result of ReadThirdCells.
+func (s *State) Resolve(
+	dispute Dispute, peer *State, others ...*State,
+) (next *State, relinquished []routing.Span, err error) {
 	if !slices.Contains(s.Disputes, dispute) {
 		return nil, nil, newRefusal("%v does not dispute span %v", s.Cell, dispute.Span)
 	}
@@ -113,7 +116,7 @@ func (s *State) Resolve(dispute Dispute, peer *State) (next *State, relinquished
 		switch record := dispute.merge(competitor.Record); {
 		case record.Cell == peer.Cell:
 			return nil, nil, newRefusal("%v must first resolve its dispute of span %v", peer.Cell, competitor.Span)
-		case record.Cell == s.Cell && competitor.Peer == s.Cell && dispute.prefersCopy(competitor.Copy, record.Epoch):
+		case record.Cell == s.Cell && dispute.prefersCopy(competitor.Copy, record.Epoch):
 			next.addDispute(
 				Dispute{Record: record.passTo(peer.Cell), Peer: peer.Cell, Copy: dispute.Copy, IsOffer: true},
 			)
@@ -122,21 +125,20 @@ func (s *State) Resolve(dispute Dispute, peer *State) (next *State, relinquished
 		}
 	}
 	next.awaitThirdCells(dispute)
+	next.awaitNewestCopies(dispute, append([]*State{peer}, others...))
 	relinquished, err = next.listRelinquished(dispute, peer)
 	return next, relinquished, err
 }
 
-// awaitThirdCells continues a resolved dispute where a third cell can have a newer
-// copy than s, or is a later owner that can have lost its own.
-func (s *State) awaitThirdCells(resolved Dispute) {
-	for _, record := range s.clipRecords(resolved.Span) {
-		switch {
-		case record.Cell == s.Cell && resolved.NextPeer != noCell:
-			s.addDispute(Dispute{Record: record, Peer: resolved.NextPeer, Copy: resolved.Copy})
-		case record.Cell != s.Cell && record.Cell != resolved.Peer && resolved.HasData:
-			s.addDispute(Dispute{Record: record, Peer: record.Cell, Copy: resolved.Copy})
+// deleteDisputes replaces Disputes by a new slice without the keys of span.
+func (s *State) deleteDisputes(span routing.Span) {
+	var disputes []Dispute
+	for _, dispute := range s.Disputes {
+		for _, dispute.Span = range dispute.Span.Subtract(span) {
+			disputes = append(disputes, dispute)
 		}
 	}
+	s.Disputes = disputes
 }
 
 // prefersCopy reports whether the peer's copy is the newest. Only one of latestEpoch,

@@ -25,11 +25,19 @@ type fragment struct {
 	isStoredByServingCell bool
 	// isRelevant means that clients or other cells may ask the recovered cell about the span.
 	isRelevant bool
+	// isFenced means that a later incarnation, without the survivor's copy, can have offered the span.
+	isFenced bool
 }
 
 // setOwner also ends any offer, whose outcome the new owner supersedes.
 func (f *fragment) setOwner(cell routing.CellID, epoch routing.Epoch) {
 	f.Cell, f.Epoch, f.IsOffer = cell, epoch, false
+}
+
+// clearClaims keeps the copy and the time of the span.
+func (f *fragment) clearClaims() {
+	f.setOwner(noCell, 0)
+	f.Peer, f.NextPeer, f.survivorEpoch, f.isFenced = noCell, noCell, 0, true
 }
 
 // fragmentTable collects what a recovery knows.
@@ -83,7 +91,7 @@ func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
 				// A stopped replica can lack an offer that its cell has made or accepted.
 				canBeOffered := (dispute.Cell == state.Cell && !dispute.HasData) || (dispute.Cell == self && !f.HasData)
 				f.isRelevant = true
-				if canBeOffered && f.Peer == noCell && f.survivorEpoch <= dispute.Epoch {
+				if (canBeOffered || f.isFenced) && f.Peer == noCell && f.survivorEpoch <= dispute.Epoch {
 					f.Peer = state.Cell
 				}
 			})
@@ -165,11 +173,15 @@ func (t *fragmentTable) addOtherCopies(evidence Evidence) {
 	}
 	for _, state := range states {
 		for _, stored := range state.listCompleteCopies() {
-			t.update(stored.span, func(f *fragment) {
-				if stored.isNewerThan(f.newestCopy, f.Epoch) {
-					f.copyHolder, f.newestCopy = state.Cell, stored.Copy
-				}
-			})
+			t.addCopy(state.Cell, stored)
 		}
 	}
+}
+
+func (t *fragmentTable) addCopy(holder routing.CellID, stored spanCopy) {
+	t.update(stored.span, func(f *fragment) {
+		if stored.isNewerThan(f.newestCopy, f.Epoch) {
+			f.copyHolder, f.newestCopy = holder, stored.Copy
+		}
+	})
 }

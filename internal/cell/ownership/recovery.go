@@ -18,6 +18,20 @@ type ReplicaState struct {
 	// Sequence is the last that the replica has of Incarnation.
 	Incarnation Incarnation
 	Sequence    Sequence
+	// IsFenced means that the cell may have had a later incarnation, which can have overruled any claim in State.
+	IsFenced bool
+}
+
+// dropFencedClaims reduces a fenced replica to its complete copies, as disputes that name no owner or peer.
+func (s ReplicaState) dropFencedClaims() ReplicaState {
+	if !s.IsFenced {
+		return s
+	}
+	reduced := NewState(s.Cell)
+	for _, stored := range s.listCompleteCopies() {
+		reduced.Disputes = append(reduced.Disputes, Dispute{Record: Record{Span: stored.span}, Copy: stored.Copy})
+	}
+	return ReplicaState{State: reduced}
 }
 
 // Evidence is what the rest of a region knows, collected while the cell to be
@@ -30,11 +44,12 @@ type Evidence struct {
 	// The owned spans and the moves of Stopped only help to choose the peer of a
 	// dispute, because they can come from entries that were never committed.
 	Stopped []ReplicaState
-	// Unreachable lists the stopped cells that have no readable replica, but can return with one.
+	// Unreachable lists the stopped cells that have no readable replica of their latest incarnation,
+	// but can return with one.
 	Unreachable []routing.CellID
 }
 
-// UnreachableCellError refuses the recovery of a cell that knows no span, or would
+// UnreachableCellError refuses the recovery of a cell that knows no span, is fenced, or would
 // own one without its data. A dispute passes a span on without the routing map, so
 // the unreachable cell can hold the only record of it.
 type UnreachableCellError struct {
@@ -68,10 +83,17 @@ func Recover(survivor ReplicaState, evidence Evidence) (Recovery, error) {
 	if err != nil {
 		return Recovery{}, err
 	}
+	evidence.Stopped = slices.Clone(evidence.Stopped)
+	for i, stopped := range evidence.Stopped {
+		evidence.Stopped[i] = stopped.dropFencedClaims()
+	}
 	var table fragmentTable
 	table.addSurvivor(survivor, records)
+	if survivor.IsFenced {
+		table.update(routing.FullSpan, (*fragment).clearClaims)
+	}
 	table.addOwners(survivor.Cell, evidence)
-	table.addMoves(survivor.Cell, evidence.listMoves(survivor.State))
+	table.addMoves(survivor.Cell, evidence.listMoves(survivor.dropFencedClaims().State))
 	table.addRevocableMoves(survivor.Cell, evidence)
 	table.addUnconfirmedMoves(survivor.Cell, evidence.Stopped)
 	table.addOtherCopies(evidence)
@@ -81,7 +103,8 @@ func Recover(survivor ReplicaState, evidence Evidence) (Recovery, error) {
 		fragments,
 		func(f fragment) bool { return f.Cell == survivor.Cell && !f.HasData },
 	)
-	if len(evidence.Unreachable) > 0 && (ownsEmptySpan || len(records)+len(survivor.Disputes) == 0) {
+	knowsNoSpan := survivor.IsFenced || len(records)+len(survivor.Disputes) == 0
+	if len(evidence.Unreachable) > 0 && (ownsEmptySpan || knowsNoSpan) {
 		return Recovery{}, &UnreachableCellError{survivor.Cell, evidence.Unreachable[0]}
 	}
 

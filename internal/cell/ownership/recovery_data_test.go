@@ -45,21 +45,6 @@ func (r *modelReplica) getCopies(span routing.Span) []keyCopy {
 
 func getModelKey(keyIndex int) routing.Key { return routing.Key{15: byte(keyIndex)} }
 
-// getUsableCopy returns the copy in holder that can make up for a loss in another cell. Awaited cells
-// are chosen at a recovery, so there is none while an earlier dispute of the key involves a third cell.
-func (m *regionModel) getUsableCopy(holder *recoverableCell, keyIndex int, lost routing.CellID) keyCopy {
-	for _, c := range m.cells {
-		for _, dispute := range slices.Concat(c.Disputes, c.getReachableReplica().Disputes) {
-			involvesThirdCell := c != holder || dispute.Peer != lost
-			if involvesThirdCell && c.Cell != lost && holder.Cell != lost &&
-				dispute.Span.Contains(getModelKey(keyIndex)) {
-				return keyCopy{}
-			}
-		}
-	}
-	return holder.getReachableReplica().copies[keyIndex]
-}
-
 func (c *recoverableCell) getReachableReplica() *modelReplica {
 	return cmp.Or(c.survivor, &c.modelReplica)
 }
@@ -81,7 +66,7 @@ func (m *regionModel) updateCopies(c *recoverableCell, next *State) {
 		if next.FindOwned(key) != nil && !next.IsFenced(routing.SingleKeySpan(key)) {
 			m.checkInvariant(!stored.isPartial, "%v serves a partial copy of key %d", c, i)
 			m.checkInvariant(
-				stored.latest != nil || c.isPlannedEmpty(key) || m.isExempt[i],
+				stored.latest != nil || c.isPlannedEmpty(key),
 				"%v serves key %d empty, which its plan did not show",
 				c,
 				i,
@@ -98,7 +83,8 @@ func (c *recoverableCell) isPlannedEmpty(key routing.Key) bool {
 	})
 }
 
-// deleteCopies requires that another cell stores each deleted write that is not lost.
+// deleteCopies requires that another cell stores each deleted write that is not lost. The copy of a fenced
+// replica can have diverged from the others, so that no choice keeps every write outside an archive.
 func (m *regionModel) deleteCopies(c *recoverableCell, spans ...routing.Span) {
 	deleted := c.copies
 	for _, span := range spans {
@@ -107,7 +93,8 @@ func (m *regionModel) deleteCopies(c *recoverableCell, spans ...routing.Span) {
 	for i := range deleted {
 		selectCopy := func(other *recoverableCell) keyCopy { return other.copies[i] }
 		for _, write := range m.listMissingWrites(deleted[i], selectCopy) {
-			m.checkInvariant(write.isLost || m.isExempt[i], "%v deletes the last copy of a write to key %d", c, i)
+			m.checkInvariant(write.isLost || m.keepsFencedReplicas,
+				"%v deletes the last copy of a write to key %d", c, i)
 		}
 	}
 }
@@ -115,7 +102,7 @@ func (m *regionModel) deleteCopies(c *recoverableCell, spans ...routing.Span) {
 // recordLoss follows the replacement of destroyed by another replica of its cell.
 func (m *regionModel) recordLoss(destroyed modelReplica) {
 	for i, stored := range destroyed.copies {
-		selectCopy := func(c *recoverableCell) keyCopy { return m.getUsableCopy(c, i, destroyed.Cell) }
+		selectCopy := func(c *recoverableCell) keyCopy { return c.getReachableReplica().copies[i] }
 		for _, write := range m.listMissingWrites(stored, selectCopy) {
 			write.isLost = true
 		}
@@ -148,14 +135,6 @@ func (m *regionModel) checkSettledCopies() {
 				i,
 			)
 		}
-	}
-}
-
-// exemptKeys allows the loss of any write to span. The message that ends a move
-// says that its sender has the data, which is false if it outlasts the sender's loss and recovery.
-func (m *regionModel) exemptKeys(span routing.Span) {
-	for i := range m.isExempt {
-		m.isExempt[i] = m.isExempt[i] || span.Contains(getModelKey(i))
 	}
 }
 

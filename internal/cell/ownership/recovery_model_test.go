@@ -33,7 +33,9 @@ type regionModel struct {
 	stopPeriod, controlPeriod int
 	// violation is the first violation of an invariant on data.
 	violation error
-	isExempt  [modelKeyCount]bool
+	// keepsFencedReplicas lets a survivor be of any incarnation.
+	keepsFencedReplicas bool
+	claimsDisputedKeys  bool
 }
 
 type recoverableCell struct {
@@ -49,6 +51,8 @@ type recoverableCell struct {
 	isUnreachable, isDestroyed bool
 	// attemptCount numbers the attempts to resolve disputes. Only the latest can commit.
 	attemptCount int
+	// barrierToken changes with each leader, and at the recovery of a cell with which this one has a move.
+	barrierToken int
 }
 
 func newRegionModel(seed uint64) *regionModel {
@@ -73,7 +77,11 @@ func (c *recoverableCell) isServing() bool { return c.survivor == nil }
 
 func (m *regionModel) startIncarnation(c *recoverableCell, survivor modelReplica, recovery Recovery) {
 	survivor.State, survivor.Incarnation = NewState(recovery.State.Cell), c.Incarnation+1
-	*c = recoverableCell{model: m, modelReplica: survivor, attemptCount: c.attemptCount, plan: recovery.Spans}
+	c.model, c.modelReplica, c.plan = m, survivor, recovery.Spans
+	c.survivor, c.isUnreachable, c.isDestroyed = nil, false, false
+	if !m.keepsFencedReplicas {
+		c.history = nil
+	}
 	m.deleteCopies(c, recovery.PartialCopies...)
 	c.commit(recovery.State, nil)
 }
@@ -88,7 +96,7 @@ func (c *recoverableCell) commit(next *State, err error) bool {
 		for _, move := range next.Incoming {
 			receipts[move] = c.Receipts[move]
 		}
-		c.ReplicaState = ReplicaState{next, receipts, c.Incarnation, c.Sequence + 1}
+		c.ReplicaState = ReplicaState{next, receipts, c.Incarnation, c.Sequence + 1, false}
 		c.history, c.Receipts = append(c.history, c.modelReplica), maps.Clone(receipts)
 		c.model.trace = append(c.model.trace, func() string { return fmt.Sprint("  commit ", *next) })
 	}
@@ -192,7 +200,7 @@ func (m *regionModel) advanceMoves(c *recoverableCell) {
 		case outgoing.Phase == HandedOff:
 			isActivated := peer.commit(peer.Activate(move, outgoing.Proof, peer.Receipts[move], 0))
 			if isActivated {
-				m.sendEnd(c, move, func() (*State, error) { return c.Finish(move) })
+				m.sendEnd(c, func() (*State, error) { return c.Finish(move) })
 			}
 		case outgoing.Phase == Fenced:
 			c.commit(c.HandOff(move, Progress{Cursor: EndCursor, Sequence: outgoing.FenceSequence}, 0))
@@ -210,16 +218,30 @@ func (m *regionModel) advanceMoves(c *recoverableCell) {
 	}
 }
 
-// sendEnd sends the message with which recipient ends move.
-func (m *regionModel) sendEnd(recipient *recoverableCell, move Move, transition func() (*State, error)) {
-	sender := m.getCell(move.getPeer(recipient.Cell))
-	incarnation := sender.Incarnation
+// sendEnd sends the message with which recipient ends a move, behind its recovery barrier.
+func (m *regionModel) sendEnd(recipient *recoverableCell, transition func() (*State, error)) {
+	token := recipient.barrierToken
 	m.send(func() {
-		if sender.Incarnation != incarnation && recipient.isServing() && slices.Contains(recipient.ListMoves(), move) {
-			m.exemptKeys(move.Span)
+		if recipient.barrierToken == token {
+			recipient.commit(transition())
 		}
-		recipient.commit(transition())
 	})
+}
+
+func (m *regionModel) listRecoveredCells() (cells []routing.CellID) {
+	for _, c := range m.cells {
+		if c.Incarnation > 1 {
+			cells = append(cells, c.Cell)
+		}
+	}
+	return cells
+}
+
+func (m *regionModel) readState(id routing.CellID) (*State, error) {
+	if !m.getCell(id).isServing() {
+		return nil, errors.New("the cell is stopped")
+	}
+	return m.getCell(id).State, nil
 }
 
 func (m *regionModel) advanceDisputes(c *recoverableCell) {
@@ -231,10 +253,16 @@ func (m *regionModel) advanceDisputes(c *recoverableCell) {
 		}
 		peerState, disputes, attemptNumber := peer.State, c.Disputes, c.attemptCount
 		for _, move := range peerState.ListOpenMoves(c.Cell, dispute) {
-			m.sendEnd(peer, move, func() (*State, error) { return peer.Revoke(move, peer.Receipts[move], disputes...) })
+			m.sendEnd(peer, func() (*State, error) { return peer.Revoke(move, peer.Receipts[move], disputes...) })
+		}
+		others, err := c.ReadThirdCells(
+			dispute.Span, peerState, m.getRoutes(dispute.Span), m.listRecoveredCells(), m.readState,
+		)
+		if err != nil {
+			continue
 		}
 		m.send(func() {
-			next, relinquished, err := c.Resolve(dispute, peerState)
+			next, relinquished, err := c.Resolve(dispute, peerState, others...)
 			if err == nil && c.isServing() && c.attemptCount == attemptNumber {
 				m.deleteCopies(c, relinquished...)
 				c.commit(next, nil)
@@ -250,9 +278,13 @@ func (m *regionModel) stopCell(c *recoverableCell) {
 		survivors := append(slices.Clip(c.history), modelReplica{ReplicaState: ReplicaState{State: NewState(c.Cell)}})
 		position := m.random.IntN(len(survivors))
 		c.survivor, c.isUnreachable = &survivors[position], position == len(c.history)
+		c.survivor.IsFenced = !c.isUnreachable && c.survivor.Incarnation < c.Incarnation
+		c.isUnreachable = c.isUnreachable || c.survivor.IsFenced
+		c.barrierToken++
 		stopped := *c
 		m.trace = append(m.trace, func() string {
-			return fmt.Sprintf("stop %v\n  leaving %v", *stopped.State, *stopped.survivor.State)
+			return fmt.Sprintf("stop %v\n  leaving %v, fenced: %v",
+				*stopped.State, *stopped.survivor.State, stopped.survivor.IsFenced)
 		})
 	}
 }
@@ -280,6 +312,9 @@ func (m *regionModel) restartCell(c *recoverableCell) {
 	for _, other := range m.cells {
 		// An attempt does not outlast both the loss and the recovery of a cell.
 		other.attemptCount++
+		if slices.ContainsFunc(other.ListMoves(), func(move Move) bool { return move.involvesCell(c.Cell) }) {
+			other.barrierToken++
+		}
 	}
 	mustCommit(recovery.State, err)
 	m.trace = append(m.trace, func() string { return fmt.Sprint("recover ", c.Cell, " with routes ", evidence.Routes) })
@@ -418,4 +453,39 @@ func runRecoveryModels(t *testing.T, seedCount uint64) {
 func TestEachKeyHasOneOwnerAfterRandomRecoveries(t *testing.T) {
 	t.Parallel()
 	runRecoveryModels(t, 500)
+}
+
+// newHarshModel returns a model with frequent stops or a lagging map, and its step count.
+func newHarshModel(seed uint64) (m *regionModel, stepCount int) {
+	m = newRegionModel(seed)
+	m.stopPeriod, m.controlPeriod = []int{20, 12, 30}[seed%3], []int{1, 5, 30}[seed/3%3]
+	return m, 100 + int(seed%400)
+}
+
+func runFencedReplicaModels(t *testing.T, seedCount uint64) {
+	for seed := range seedCount {
+		requireValidHarshRun(t, seed, true)
+	}
+}
+
+func requireValidHarshRun(t *testing.T, seed uint64, keepsFencedReplicas bool) {
+	m, stepCount := newHarshModel(seed)
+	m.keepsFencedReplicas = keepsFencedReplicas
+	if err := m.run(stepCount); err != nil {
+		t.Fatalf("seed %d: %v\n%s", seed, err, m.formatTrace())
+	}
+}
+
+func TestEachKeyHasOneOwnerAfterRecoveriesFromFencedReplicas(t *testing.T) {
+	t.Parallel()
+	runFencedReplicaModels(t, 3000)
+	// In these, a lagging replica hides that its cell has accepted an offer.
+	requireValidHarshRun(t, 256_763, true)
+	requireValidHarshRun(t, 267_503, true)
+}
+
+func TestDisputeKeepsTheCopyOfACellThatAwaitsAThirdCell(t *testing.T) {
+	for _, seed := range []uint64{28_838, 97_814, 181_841, 188_984} {
+		requireValidHarshRun(t, seed, false)
+	}
 }

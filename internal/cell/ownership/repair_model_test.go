@@ -53,11 +53,13 @@ func (m *regionModel) repairSpans() error {
 }
 
 // addFalseClaim gives a cell the record or dispute that a forgotten activation leaves behind, which is
-// too rare to wait for. A dispute trusts its peer's records, so the key must have none.
+// too rare to wait for. A dispute trusts its peer's records, so the key must have none unless claimsDisputedKeys.
 func (m *regionModel) addFalseClaim(route routing.Route) (isAdded bool) {
 	c, claimed := m.cells[m.random.IntN(len(m.cells))], m.cells[m.random.IntN(len(m.cells))]
 	claim := Record{Span: route.Span, Cell: claimed.Cell, Epoch: route.Epoch + routing.Epoch(m.random.IntN(3))}
-	isDisputed := slices.ContainsFunc(m.cells, func(c *recoverableCell) bool { return c.IsDisputed(claim.Span) })
+	isDisputed := slices.ContainsFunc(m.cells, func(other *recoverableCell) bool {
+		return other.IsDisputed(claim.Span) && (other == c || !m.claimsDisputedKeys)
+	})
 	if isDisputed || c == claimed || c.FindOwned(claim.Span.First) != nil ||
 		c.checkNewMove(Move{Span: claim.Span, Epoch: claim.Epoch}) != nil {
 		return false

@@ -3,8 +3,7 @@ package ownership
 import "slices"
 
 // Revert returns the recovery that replaces the data of current by that of archived, an earlier
-// state of the same cell. Recover must not do that, because it assumes that the survivor is
-// of the last incarnation. Revert changes no owner, and is refused if it would have to.
+// state of the same cell. Unlike Recover, it changes no owner, and is refused if it would have to.
 func Revert(current, archived *State) (Recovery, error) {
 	for _, state := range []*State{current, archived} {
 		if len(state.ListMoves())+len(state.Disputes) > 0 {

@@ -27,7 +27,8 @@ const NewestArchive = "newest"
 func (r Region) recoverArchive(
 	ctx context.Context, id routing.CellID, request *cellindexv1.RecoverCellRequest,
 ) (*cellindexv1.CellRecoveryPlan, error) {
-	recovery, err := r.planArchiveRecovery(ctx, id, request)
+	fence := r.Fences.GetIncarnation(id)
+	recovery, err := r.planArchiveRecovery(ctx, id, fence, request)
 	if err != nil || request.DryRun {
 		return recovery.summary, err
 	}
@@ -47,7 +48,7 @@ func (r Region) recoverArchive(
 	// The cell can have changed its spans until now.
 	request = request.CloneVT()
 	request.SourceNode, request.Archive = recovery.source.node.Name, recovery.source.Archive
-	recovery, err = r.planArchiveRecovery(ctx, id, request)
+	recovery, err = r.planArchiveRecovery(ctx, id, fence, request)
 	if err != nil {
 		return nil, fmt.Errorf("the replicas of %s are archived, so recover it from one of them: %s",
 			id, grpcstatus.Convert(err).Message())
@@ -56,12 +57,13 @@ func (r Region) recoverArchive(
 	return r.startIncarnation(ctx, recovery)
 }
 
+// planArchiveRecovery takes the fence that the cell had before this recovery.
 func (r Region) planArchiveRecovery(
-	ctx context.Context, id routing.CellID, request *cellindexv1.RecoverCellRequest,
+	ctx context.Context, id routing.CellID, fence uint64, request *cellindexv1.RecoverCellRequest,
 ) (plan, error) {
 	node, archive := request.SourceNode, request.Archive
 	s := r.inspectRegion(ctx, id)
-	s.fence = r.Fences.GetIncarnation(id)
+	s.fence = fence
 	archives := r.inspectDirectories(ctx, id, r.Map.Nodes(), peerpb.HostServiceClient.InspectArchives)
 	s.copies = slices.Concat(s.copies, archives.copies)
 	archives.copies = slices.DeleteFunc(archives.copies, func(c replicaCopy) bool {
@@ -82,7 +84,8 @@ func (r Region) planArchiveRecovery(
 	err := errors.Join(archivedErr, currentErr)
 	switch {
 	case err != nil:
-	case compareCompleteness(latest, source) == 0:
+	case compareCompleteness(latest, source) == 0 || s.isFenced(latest):
+		archived.IsFenced = s.isFenced(source)
 		recovery.effects, err = r.correctOwnership(ctx, archived, recovery.summary)
 	default:
 		recovery.effects, err = revertOwnership(current.State, archived.State)

@@ -37,6 +37,10 @@ type cellInventory struct {
 	backupEnd *peerpb.RestorePoint
 }
 
+func (s cellInventory) isFenced(c replicaCopy) bool {
+	return c.Manifest.Cell.GetIncarnation() < s.fence
+}
+
 func (s cellInventory) listReachableNodes() []routing.Node {
 	return slices.Collect(maps.Values(s.reachableNodes))
 }

@@ -125,8 +125,8 @@ func (r Region) fetchFinalOwnership(ctx context.Context, id routing.CellID) (*ow
 	return ownership.ParseState(message)
 }
 
-// readStoppedCell returns the state of the most complete replica. If there is none
-// that it can read, it returns an empty state, and whether a replica can still return.
+// readStoppedCell returns the state of the most complete replica, or an empty one. isUnreachable
+// means that it has read no replica of the latest incarnation, and that one can still return.
 func (r Region) readStoppedCell(
 	ctx context.Context,
 	stopped *status.CellView,
@@ -135,9 +135,11 @@ func (r Region) readStoppedCell(
 		return stopped.Replicas[node.Name] == nil && !slices.Contains(r.Map.CellNodes(stopped.ID), node)
 	})
 	inventory := r.inspectNodes(ctx, stopped.ID, nodes)
+	inventory.fence = r.Fences.GetIncarnation(stopped.ID)
 	if source, found := inventory.findMostCompleteCopy(""); found {
 		if state, err := source.parseState(stopped.ID); err == nil {
-			return state, false
+			state.IsFenced = inventory.isFenced(source)
+			return state, state.IsFenced && inventory.canReplicaReturn()
 		}
 	}
 	return newEmptyState(stopped.ID), inventory.canReplicaReturn()

@@ -57,6 +57,7 @@ func (r Region) RecoverCell(
 	if err != nil {
 		return nil, err
 	}
+	survivor.IsFenced = s.isFenced(recovery.source)
 	recovery.effects, err = r.correctOwnership(ctx, survivor, recovery.summary)
 	if err != nil {
 		return nil, err

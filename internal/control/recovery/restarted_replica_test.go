@@ -16,6 +16,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 )
@@ -49,7 +50,9 @@ func startRegion(t *testing.T, host peerpb.HostServiceServer) Region {
 	t.Cleanup(server.Stop)
 	pool := transport.NewPool(transport.Dialer{Network: network})
 	t.Cleanup(pool.Close)
-	return Region{Pool: pool, Map: routingMap, Cells: status.ObserveCells(routingMap, nil)}
+	return Region{
+		Pool: pool, Fences: fence.Open(fence.Config{}), Map: routingMap, Cells: status.ObserveCells(routingMap, nil),
+	}
 }
 
 func TestRecoveryReadsAReplicaThatStartedAfterTheStatusReport(t *testing.T) {

@@ -23,7 +23,9 @@ func (r Region) PlanRestoration(
 		return nil, nil, err
 	}
 	summary.BackupTime, summary.AffectedBuckets = timestamppb.New(source.Time), source.Buckets
-	effects, err := r.correctOwnership(ctx, source.Ownership, summary)
+	survivor := source.Ownership
+	survivor.IsFenced = source.Point.GetIncarnation() < r.Fences.GetIncarnation(survivor.Cell)
+	effects, err := r.correctOwnership(ctx, survivor, summary)
 	return summary, effects, err
 }
 

@@ -143,7 +143,7 @@ func describeDisputes(disputes []*peerpb.Dispute) string {
 		peers = append(peers, routing.CellID(dispute.Peer).String())
 	}
 	slices.Sort(peers)
-	return fmt.Sprintf("was recovered, and awaits %s to determine the owner of %s",
+	return fmt.Sprintf("was recovered, and awaits %s to determine the owner of %s; every recovered cell must serve too",
 		strings.Join(slices.Compact(peers), ", "), english.Plural(len(disputes), "span", ""))
 }
 

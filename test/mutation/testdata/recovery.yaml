@@ -83,3 +83,28 @@ FencedControlCellLeads:
   original: newestEpoch > r.controlEpoch()
   replacement: 'false'
   tests: TestLeaderStopsWhenAnyNodeHasALaterControlEpoch
+
+RecoveryTrustsFencedReplica:
+  package: internal/control/recovery
+  original: survivor.IsFenced = s.isFenced(recovery.source)
+  replacement: ''
+  test_package: internal/node
+  tests: TestRecoveryFromAFencedReplicaWaitsForACellThatCanOwnItsSpans
+
+RecoveryKeepsFencedClaims:
+  package: internal/cell/ownership
+  original: table.update(routing.FullSpan, (*fragment).clearClaims)
+  replacement: ''
+  tests: TestEachKeyHasOneOwnerAfterRecoveriesFromFencedReplicas
+
+DisputeIgnoresThirdCells:
+  package: internal/cell/ownership
+  original: f.copyHolder != noCell && f.copyHolder != resolved.Peer
+  replacement: 'false'
+  tests: TestDisputeKeepsTheCopyOfACellThatAwaitsAThirdCell
+
+RevocationIsNotConfirmed:
+  package: internal/cell/move
+  original: t.confirmDisputes(move, rivals)
+  replacement: error(nil)
+  tests: TestRevocationFromALostCellDoesNotEndAMove
