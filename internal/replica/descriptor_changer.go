@@ -82,6 +82,10 @@ func (d *descriptorChanger) applyDescriptorLocked(index uint64, next *peerpb.Cel
 	d.local.descriptor.Store(next)
 	if lead != nil {
 		lead.trackMembersLocked()
+		lead.exitedJoint = nil
+		if membership.IsJoint(previous) && !membership.IsJoint(next) {
+			lead.exitedJoint = previous
+		}
 	}
 	for _, change := range membership.DiffMembers(previous, next) {
 		d.raft.ApplyConfChange(change)

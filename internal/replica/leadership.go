@@ -51,6 +51,8 @@ type leadership struct {
 	descriptorSlot, digestSlot *semaphore.Weighted
 	// reconciling is true while a goroutine runs reconcileDescriptor.
 	reconciling bool
+	// exitedJoint is the joint descriptor to which a power loss could return a majority, or nil.
+	exitedJoint *peerpb.CellDescriptor
 }
 
 // runEvent is like executor.runEvent, but skips event and returns false if the leadership has ended.

@@ -190,3 +190,29 @@ func TestDescriptorFollowsChangedAddress(t *testing.T) {
 		g.RequireEqualDigests()
 	})
 }
+
+func TestReportedThirdVoterSurvivesAPowerLossWithoutAnyOneVoter(t *testing.T) {
+	for stoppedIndex := range 3 {
+		t.Run(fmt.Sprint("without replica ", stoppedIndex+1), func(t *testing.T) {
+			runGroup(t, replicatest.Options{VoterCount: 2}, func(t *testing.T, g *group, leader *node) {
+				const promotionVersion = 4
+				r := leader.Replica()
+				g.SetFilter(func(_, _ *node, _ *peerpb.RaftMessage) deliveryRule {
+					return deliveryRule{Drop: r.Descriptor().Version == promotionVersion}
+				})
+				startReplacement(t, leader, 0, g.AddNode())
+				g.WaitUntil("the step is applied", func() bool { return r.Descriptor().Version == promotionVersion })
+				g.SetFilter(nil)
+				g.WaitUntil("the step is reported", func() bool { return r.Status().Cell.Version == promotionVersion })
+
+				for _, n := range g.Nodes() {
+					n.Crash()
+				}
+				for _, n := range g.ListOthers(g.Nodes()[stoppedIndex]) {
+					n.Restart()
+				}
+				putValues(t, g.WaitForLeader(), "key", 1)
+			})
+		})
+	}
+}

@@ -23,7 +23,8 @@ type reconciler struct {
 // startIfNeededLocked runs reconcileDescriptor if the leader has work for it.
 func (r *reconciler) startIfNeededLocked(lead *leadership) {
 	needsChange := func(member *peerpb.Member) bool { return r.needsChangeLocked(lead, member) }
-	if !lead.serving || lead.reconciling || !slices.ContainsFunc(r.local.descriptor.Load().Members, needsChange) {
+	hasWork := lead.exitedJoint != nil || slices.ContainsFunc(r.local.descriptor.Load().Members, needsChange)
+	if !lead.serving || lead.reconciling || !hasWork {
 		return
 	}
 	lead.reconciling = true
@@ -76,6 +77,9 @@ func (r *reconciler) isCaughtUpLearnerLocked(lead *leadership, member *peerpb.Me
 // return them to a joint configuration whose old voter has deleted its data.
 func (r *reconciler) reconcileDescriptor(lead *leadership) error {
 	for {
+		if err := persistJointExit(lead); err != nil {
+			return err
+		}
 		current := r.local.descriptor.Load()
 		isReplaced := current.Replacement.GetOldReplicaId() == r.local.id
 		isOutgoing := current.FindMember(r.local.id).GetRole() == peerpb.Member_OUTGOING_VOTER
@@ -87,6 +91,21 @@ func (r *reconciler) reconcileDescriptor(lead *leadership) error {
 			return err
 		}
 	}
+}
+
+// persistJointExit commits an empty entry if lead.exitedJoint is set. A commit index is synced only with
+// a later entry, so a majority would otherwise restart in the joint configuration and need its old voters.
+func persistJointExit(lead *leadership) error {
+	var joint *peerpb.CellDescriptor
+	lead.runEvent(func() { joint = lead.exitedJoint })
+	if joint == nil {
+		return nil
+	}
+	if _, err := lead.commitSystemEntry(lead.ctx, &peerpb.SystemEntry{}, nil); err != nil {
+		return err
+	}
+	lead.runEvent(func() { lead.exitedJoint = nil })
+	return nil
 }
 
 // advanceMembership is the descriptorEdit for one step.

@@ -125,6 +125,9 @@ func (r *Replica) getStatusLocked() *peerpb.ReplicaStatus {
 	case lead != nil:
 		status.Role = peerpb.ReplicaStatus_LEADER
 		status.Serving = lead.serving
+		if lead.exitedJoint != nil {
+			status.Cell = lead.exitedJoint
+		}
 		for _, member := range status.Cell.Members {
 			status.Members = append(status.Members, r.getProgressLocked(lead, member.ReplicaId))
 		}
