@@ -11,7 +11,7 @@ No witness had seen a later generation, and the restart gate waits only 0.5 s fo
 ## Fix
 
 The content of the copy equals that of a disk after a power loss, but its inode number, creation time or disk serial does not. The manifest
-records a hash of those for `log/synced`, the one file that every sync changes and nothing replaces. With another hash, or none, the gate has no
+records a hash of those for `log/synced`, the one file that every sync changes and nothing replaces. With another hash, the gate has no
 timeout. It opens once the silent voters and the copies together form no majority, or once no voter is silent. The vote floor then lasts
 until a leader has caught the replica up; the ordinary floor would fall when the peer with the write stops again.
 
@@ -19,8 +19,8 @@ Making every copy suspect was rejected, because a region that is migrated by cop
 
 ## Cost
 
-Of three voters, a copied one serves only after both others have answered. The same holds once for each replica after the upgrade,
-and at every start on a file system without stable inode numbers.
+Of three voters, a copied one serves only after both others have answered. The same holds
+at every start on a file system without stable inode numbers.
 
 ## What no design can fix
 

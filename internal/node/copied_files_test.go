@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
@@ -50,6 +52,35 @@ func TestCopyKeepsItsVoteFloorWhenTheReplicaWithTheWriteStopsAgain(t *testing.T)
 		r.a.start()
 		r.waitUntilHealthy()
 		r.requireKeys(testCell, "key")
+	})
+}
+
+// deleteStorageID stops the node and leaves the manifest that protocol version 3 writes.
+func (m *testMachine) deleteStorageID() {
+	m.powerOff()
+	t, path, manifest := m.region.t, testReplicaPath+"/manifest", &peerpb.ReplicaManifest{}
+	content, err := atomicfile.ReadChecksummed(m.disk, path)
+	require.NoError(t, err)
+	require.NoError(t, manifest.UnmarshalVT(content))
+	manifest.StorageId = nil
+	content, err = manifest.MarshalVT()
+	require.NoError(t, err)
+	require.NoError(t, atomicfile.WriteChecksummed(m.disk, path, content))
+}
+
+func TestUpgradedReplicaRestartsWithoutOneRackAndRecordsItsStorageID(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.restartOnly()
+		r.b.deleteStorageID()
+		r.restartOnly("b", "c")
+		require.NoError(t, r.putObject(testCell, "first-key"))
+
+		r.restartOnly("a", "b", "c", "w")
+		r.waitUntilHealthy()
+		r.restartOnly()
+		r.b.disk = r.b.disk.copyFiles()
+		r.restartOnly("b", "c")
+		r.requireNoLeaderFor(30 * time.Second)
 	})
 }
 

@@ -1,6 +1,7 @@
 package replicahost
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -20,9 +21,24 @@ import (
 const unverifiedCopyDetail = "its files may be an old copy, so it waits for the " +
 	"other replicas of its cell; start their nodes, with an empty data directory if theirs is destroyed"
 
+// These values of StorageId match no files, so their replicas wait like copies.
+const (
+	unpublishedStorageID uint64 = math.MaxUint64 - iota
+	// copiedStorageID marks files that were copied before they had a StorageId.
+	copiedStorageID
+)
+
+// hasComputedStorageID reports whether the StorageId of manifest is a result of computeStorageID.
+func hasComputedStorageID(manifest *peerpb.ReplicaManifest) bool {
+	return manifest.StorageId != nil && *manifest.StorageId < copiedStorageID
+}
+
+func (h *Host) getMarkerPath(replicaPath string) string {
+	return h.config.Directory.FS().PathJoin(replicaPath, logName, raftlog.MarkerName)
+}
+
 func (h *Host) computeStorageID(replicaPath string) uint64 {
-	fs := h.config.Directory.FS()
-	return fileid.ComputeID(fs, fs.PathJoin(replicaPath, logName, raftlog.MarkerName))
+	return fileid.ComputeID(h.config.Directory.FS(), h.getMarkerPath(replicaPath))
 }
 
 // clearStorageIDIfUnpublished treats a replica like a copy if the stored routing map lacks its cell. The
@@ -32,21 +48,25 @@ func (r *hostedReplica) clearStorageIDIfUnpublished() {
 	if r.isSuspect() || (routingMap != nil && routingMap.CellNodes(r.name.Cell) != nil) {
 		return
 	}
-	if err := r.updateManifest(func(manifest *peerpb.ReplicaManifest) { manifest.StorageId = nil }); err != nil {
-		r.logger.Error("failed to record that the replica may be outdated", "error", err)
-	}
+	r.writeStorageID(unpublishedStorageID)
 }
 
-// compareStorageID sets isUnverifiedCopy unless the manifest identifies the replica's present files.
+// compareStorageID sets isUnverifiedCopy if the manifest identifies other files than the present ones.
+// A manifest of protocol version 3 or earlier has no StorageId. Only the file times can then reveal a copy.
 func (r *hostedReplica) compareStorageID() {
-	expected, path := r.getManifest().StorageId, r.host.config.Directory.ReplicaPath(r.name)
-	r.isUnverifiedCopy.Store(expected == nil || *expected != r.host.computeStorageID(path))
+	fs, path := r.host.config.Directory.FS(), r.host.config.Directory.ReplicaPath(r.name)
+	isUpgraded := r.getManifest().StorageId == nil && !r.isSuspect()
+	if isUpgraded && fileid.IsModifiedBeforeCreation(fs, r.host.getMarkerPath(path)) {
+		r.writeStorageID(copiedStorageID)
+	}
+	expected := r.getManifest().StorageId
+	r.isUnverifiedCopy.Store(expected != nil && *expected != r.host.computeStorageID(path))
 }
 
 // HasCopiedReplicas implements gossip.Host.
 func (h *Host) HasCopiedReplicas() bool {
 	return slices.ContainsFunc(h.listReplicas(), func(r *hostedReplica) bool {
-		return r.isUnverifiedCopy.Load() && r.getManifest().StorageId != nil && !r.isSuspect()
+		return r.isUnverifiedCopy.Load() && hasComputedStorageID(r.getManifest()) && !r.isSuspect()
 	})
 }
 
@@ -113,9 +133,12 @@ func (i *instance) verifyCopy() {
 }
 
 func (r *hostedReplica) recordStorageID() {
-	storageID := r.host.computeStorageID(r.host.config.Directory.ReplicaPath(r.name))
-	if err := r.updateManifest(func(manifest *peerpb.ReplicaManifest) { manifest.StorageId = &storageID }); err != nil {
-		r.logger.Error("failed to record that the replica's files are current", "error", err)
-	}
+	r.writeStorageID(r.host.computeStorageID(r.host.config.Directory.ReplicaPath(r.name)))
 	r.isUnverifiedCopy.Store(false)
+}
+
+func (r *hostedReplica) writeStorageID(storageID uint64) {
+	if err := r.updateManifest(func(manifest *peerpb.ReplicaManifest) { manifest.StorageId = &storageID }); err != nil {
+		r.logger.Error("failed to record the replica's storage ID", "error", err)
+	}
 }

@@ -20,7 +20,7 @@ func (h *Host) ExpectLogMarks(ledger *witness.Ledger) {
 	for _, r := range h.listReplicas() {
 		if manifest := r.getManifest(); r.isSuspect() {
 			r.deleteLogMark()
-		} else if manifest.StorageId == nil {
+		} else if !hasComputedStorageID(manifest) {
 			ledger.ImportLogMark(newLogMark(manifest.Cell, manifest.ReplicaId, 0))
 		}
 	}

@@ -164,6 +164,10 @@ func (i *instance) openGate() bool {
 	if !i.gate.isClosed.Load() {
 		return true
 	}
+	// This follows admission, which has synced the log mark that ExpectLogMarks imports only without a StorageId.
+	if i.getManifest().StorageId == nil && !i.isUnverifiedCopy.Load() {
+		i.recordStorageID()
+	}
 	peers := i.waitForPeers()
 	if i.ctx.Err() != nil {
 		return false

@@ -5,6 +5,7 @@ package fileid
 import (
 	"fmt"
 	"syscall"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -33,12 +34,23 @@ func ComputeInodeID(fs vfs.FS, path string) uint64 {
 // it. A copy can get the inode number of a deleted original.
 func ComputeID(fs vfs.FS, path string) uint64 {
 	id := ComputeInodeID(fs, path)
+	creationTime, found := getCreationTime(path)
+	if id == 0 || !found {
+		return id
+	}
+	return xxhash.Sum64(fmt.Append(nil, id, creationTime.Unix(), creationTime.Nanosecond()))
+}
+
+// IsModifiedBeforeCreation reports whether the modification time of path precedes its
+// creation time, as it does in a copy that preserves file times.
+func IsModifiedBeforeCreation(fs vfs.FS, path string) bool {
+	info, err := fs.Stat(path)
+	creationTime, found := getCreationTime(path)
+	return err == nil && found && info.ModTime().Before(creationTime)
+}
+
+func getCreationTime(path string) (creationTime time.Time, found bool) {
 	var status unix.Statx_t
-	if id == 0 || unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status) != nil {
-		return id
-	}
-	if status.Mask&unix.STATX_BTIME == 0 {
-		return id
-	}
-	return xxhash.Sum64(fmt.Append(nil, id, status.Btime.Sec, status.Btime.Nsec))
+	err := unix.Statx(unix.AT_FDCWD, path, 0, unix.STATX_BTIME, &status)
+	return time.Unix(status.Btime.Sec, int64(status.Btime.Nsec)), err == nil && status.Mask&unix.STATX_BTIME != 0
 }

@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -20,4 +21,14 @@ func TestIDSurvivesAWriteAndARenameButNotACopy(t *testing.T) {
 
 	require.NoError(t, vfs.Copy(vfs.Default, second, first))
 	require.NotEqual(t, expected, ComputeID(vfs.Default, first))
+}
+
+func TestPreservedModificationTimeRevealsACopy(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, []byte("content"), 0o600))
+	require.False(t, IsModifiedBeforeCreation(vfs.Default, path))
+
+	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
+	_, hasCreationTime := getCreationTime(path)
+	require.Equal(t, hasCreationTime, IsModifiedBeforeCreation(vfs.Default, path))
 }
