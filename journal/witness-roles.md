@@ -23,7 +23,7 @@ informed witness in the rack of the old copy.
 
 ## Cost
 
-Where the control cell runs on data nodes, the loss of those nodes and of a rack can now delay the restart of a cell that has a bare
+Where the control cell runs on data nodes, the loss of those nodes and of a rack can now [prevent the restart](control-on-data-nodes-restart.md) of a cell that has a bare
 majority. The map gets one more version after `init` or an upgrade. Until then, the members of the control cell that host no data cell are skipped.
 
 ## Tests

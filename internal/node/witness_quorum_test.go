@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func runWithSpares(t *testing.T, names []string, test func(*testing.T, *testRegion)) {
@@ -52,6 +53,33 @@ func TestSilentDataNodesOfTheControlCellCountAsWitnesses(t *testing.T) {
 
 		r.findMachine("b2").start()
 		r.b.waitForState(testCell, peerpb.ReplicaReport_SUSPECT)
+	})
+}
+
+// Nodes b and c cannot distinguish this run from a rollback of b in place, after which they must wait.
+func TestRacksOfTwoNodesRestartOnceTheirWitnessesAnswer(t *testing.T) {
+	runWithSpares(t, []string{"a2", "b2", "c2"}, func(t *testing.T, r *testRegion) {
+		state := &peerpb.ControlState{ControlOnlyNodes: &peerpb.NodeSet{Names: []string{"w"}}}
+		r.publishControlCell(state, "a2", "b2", "c2")
+		r.restartOnly("b", "c")
+		err := r.putObject(testCell, "key")
+		isWaiting := r.b.findReplica(testCell).State == peerpb.ReplicaReport_STARTING
+		knownissue.ExpectFailure(t, "restart without witnesses", err != nil && isWaiting)
+
+		for _, name := range []string{"b2", "c2"} {
+			r.findMachine(name).wipeDisk()
+			r.findMachine(name).start()
+		}
+		require.NoError(t, r.putObject(testCell, "key"))
+	})
+}
+
+func TestRacksOfThreeNodesRestartWithoutOneRackAndTheDataNodesOfTheControlCell(t *testing.T) {
+	runInLargeRegion(t, func(t *testing.T, r *testRegion) {
+		state := &peerpb.ControlState{ControlOnlyNodes: &peerpb.NodeSet{Names: []string{"w"}}}
+		r.publishControlCell(state, "a2", "b2", "c2")
+		r.restartOnly("a", "a3", "b", "b3")
+		require.NoError(t, r.putObject(testCell, "key"))
 	})
 }
 
