@@ -20,7 +20,7 @@ import (
 
 // MinReplicaCount is the size of the smallest complete cell. The control cell has as
 // many voters as the data cells.
-const MinReplicaCount = 3
+const MinReplicaCount = peerpb.MinReplicaCount
 
 const leadershipPollInterval = 100 * time.Millisecond
 

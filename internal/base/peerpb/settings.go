@@ -2,6 +2,9 @@ package peerpb
 
 import "github.com/vokara/cellindex/internal/base/routing"
 
+// MinReplicaCount is the lowest valid ControlState.ReplicaCount.
+const MinReplicaCount = 3
+
 // ReadSettings decodes the control backup of a routing map for readers that can work
 // without it. The result is empty if the backup is absent or malformed.
 func ReadSettings(controlBackup []byte) *ControlState {

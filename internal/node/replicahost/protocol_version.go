@@ -14,8 +14,13 @@ func (h *Host) getProtocolVersion(node string) uint32 {
 	return h.config.Peers.GetProtocolVersion(node)
 }
 
-// raiseProtocol runs on the leader.
+// raiseProtocol runs on the leader. A cell that lacks voters keeps its version, because only
+// nodes of that version may be available for them.
 func (i *instance) raiseProtocol() {
+	descriptor := i.replica.Descriptor()
+	if descriptor.SupportsProtocol(peerpb.CurrentProtocol) || !i.host.hasAllVoters(descriptor) {
+		return
+	}
 	ctx, cancel := context.WithTimeout(i.ctx, repairTimeout)
 	defer cancel()
 	if err := i.replica.RaiseProtocol(ctx, i.host.getProtocolVersion); err != nil {
@@ -32,4 +37,12 @@ func (r *hostedReplica) excludeEarlierReleases(descriptor *peerpb.CellDescriptor
 	if err := r.host.config.Directory.RaiseFormatVersion(r.host.ctx); err != nil {
 		r.logger.Warn("failed to raise the format version", "error", err)
 	}
+}
+
+func (h *Host) hasAllVoters(descriptor *peerpb.CellDescriptor) bool {
+	expected := peerpb.MinReplicaCount
+	if routingMap := h.config.Maps.Current(); routingMap != nil {
+		expected = max(expected, int(peerpb.ReadSettings(routingMap.ControlBackup()).ReplicaCount))
+	}
+	return len(descriptor.ListVoters()) >= expected
 }
