@@ -126,6 +126,9 @@ func (h *Host) getCurrentManifest(cell routing.CellID) *peerpb.ReplicaManifest {
 func (h *Host) createReplica(
 	descriptor *peerpb.CellDescriptor, replicaID uint64, storePath string, initialize func(*replicaFiles) error,
 ) error {
+	if err := h.checkFence(descriptor); err != nil {
+		return err
+	}
 	directory := h.config.Directory
 	name := datadir.ReplicaName{Cell: routing.CellID(descriptor.CellId), Sequence: 1}
 	if current := h.findCurrentReplica(name.Cell); current != nil {

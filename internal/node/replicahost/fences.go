@@ -3,7 +3,11 @@ package replicahost
 import (
 	"fmt"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // StopFencedReplicas stops each replica whose incarnation is below its cell's fence. It performs no I/O.
@@ -14,6 +18,17 @@ func (h *Host) StopFencedReplicas() {
 			r.requestInspection()
 		}
 	}
+}
+
+// checkFence precedes the start of a new replica. It requires directorySlot, so an inspection
+// that follows a fence sees every replica that can have run below it.
+func (h *Host) checkFence(descriptor *peerpb.CellDescriptor) error {
+	cell := routing.CellID(descriptor.GetCellId())
+	if fence := h.config.Fences.GetIncarnation(cell); descriptor.GetIncarnation() < fence {
+		return status.Errorf(codes.Aborted, "incarnation %d of %s is below its fence %d: a later recovery has begun",
+			descriptor.GetIncarnation(), cell, fence)
+	}
+	return nil
 }
 
 func (r *hostedReplica) isFenced() bool {

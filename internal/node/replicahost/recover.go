@@ -121,6 +121,9 @@ func (h *Host) RecoverReplica(
 }
 
 func (h *Host) recoverSource(ctx context.Context, cell routing.CellID, request *peerpb.RecoverReplicaRequest) error {
+	if err := h.checkFence(request.Cell); err != nil {
+		return err
+	}
 	if request.FromArchive {
 		if err := h.restoreArchive(ctx, datadir.ReplicaName{Cell: cell, Sequence: request.Sequence}); err != nil {
 			return err
