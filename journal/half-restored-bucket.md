@@ -16,6 +16,10 @@ expiry.
 **Options.** Skipping the check alone would fail at the first delivery or expiry. A leader that resumes by itself could
 overwrite keys hours after the operator gave up.
 
+**A regression.** An independent tester of the fix found that the hold outlived its backup (`restore-hold-never-ends`):
+after `backup disable`, another URL or a restore of the region, the bucket never delivered garbage again. A hold now
+counts only while the backup of its time is enabled. `TestRestoreThatCannotFinishWithholdsNoGarbage` shows that.
+
 **Cost.** One upload per restore, one listing per expiry, and one read per bucket in a page of garbage. An abandoned
 restore keeps garbage and backup files until a restore of that bucket finishes. If the store refuses the file, the
 restore proceeds, and has only the expiry's margin of one snapshot.

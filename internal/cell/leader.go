@@ -149,6 +149,7 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 		Span:               record.Span,
 		Time:               cellTime + record.TimeOffset,
 		GarbageGracePeriod: l.Retention.getGarbageDelay(cellTime),
+		BackupStartTime:    l.Retention.getBackupStartTime(),
 		SkippedTime:        record.SkippedTime,
 		Offers:             &l.entry.offers,
 	}

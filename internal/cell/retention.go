@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -77,6 +78,14 @@ func (r *Retention) storeSettings(settings *peerpb.CellSettings) {
 }
 
 func (r *Retention) isBackupEnabled() bool { return r.Settings().GetBackupUrl() != "" }
+
+// getBackupStartTime returns a time after every state if the backup is disabled.
+func (r *Retention) getBackupStartTime() time.Time {
+	if activation := r.GetBackupActivation(); activation.URL != "" {
+		return activation.enableTime
+	}
+	return time.Unix(0, math.MaxInt64)
+}
 
 // GetBackupActivation changes even if the backup is disabled and enabled again between two calls.
 func (r *Retention) GetBackupActivation() BackupActivation {

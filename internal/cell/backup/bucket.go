@@ -189,7 +189,7 @@ func checkRestoreTime(settings *cellindexv1.RetentionSettings, instant, now time
 	switch window := settings.GetRestoreWindow().AsDuration(); {
 	case settings.GetBackupUrl() == "":
 		reason = "backup is disabled"
-	case isUnfinished:
+	case isUnfinished && !instant.Before(settings.BackupEnableTime.AsTime()):
 		return nil
 	case instant.After(now):
 		reason = "it is after the cell's current time, " + formatTime(now)

@@ -52,7 +52,8 @@ type garbageFetch struct {
 	start recordID
 	limit int
 	// Chunks up to dueTime have passed their grace period.
-	dueTime time.Duration
+	dueTime         time.Duration
+	backupStartTime time.Time
 	// owner is that of the last record.
 	owner     bucketID
 	ownerText string
@@ -69,11 +70,12 @@ func FetchGarbage(
 		return nil, err
 	}
 	fetch := garbageFetch{
-		GarbagePage: GarbagePage{revision: scope.Revision},
-		view:        view,
-		start:       start,
-		limit:       min(cmp.Or(int(request.MaxRecords), maxPageSize), maxPageSize),
-		dueTime:     scope.Time - scope.SkippedTime - scope.GarbageGracePeriod,
+		GarbagePage:     GarbagePage{revision: scope.Revision},
+		view:            view,
+		start:           start,
+		limit:           min(cmp.Or(int(request.MaxRecords), maxPageSize), maxPageSize),
+		dueTime:         scope.Time - scope.SkippedTime - scope.GarbageGracePeriod,
+		backupStartTime: scope.BackupStartTime,
 	}
 	owned, _ := requested.Intersect(scope.Span)
 	chunks, err := view.NewIterator(encodeSpanRange(garbageKeyspace, owned))
@@ -177,7 +179,7 @@ func (f *garbageFetch) isChunkDue(routingKey routing.Key, encoded []byte) (bool,
 	if len(f.records) > 0 && f.records[len(f.records)-1].id.routingKey == routingKey {
 		return true, nil
 	}
-	if isHeld, err := hasRestoreHold(f.view, routingKey); isHeld || err != nil {
+	if isHeld, err := hasRestoreHold(f.view, routingKey, f.backupStartTime); isHeld || err != nil {
 		return false, err
 	}
 	isWithheld, err := hasIncompleteImport(f.view, routingKey)

@@ -24,12 +24,12 @@ func encodeRestoreHoldKey(routingKey routing.Key) []byte {
 }
 
 // hasRestoreHold reports whether the bucket withholds its garbage, so that its restore can finish.
-func hasRestoreHold(reader kv.Reader, routingKey routing.Key) (bool, error) {
+func hasRestoreHold(reader kv.Reader, routingKey routing.Key, backupStartTime time.Time) (bool, error) {
 	if _, found, err := reader.Get(encodeRestoreHoldKey(routingKey)); !found {
 		return false, err
 	}
 	record, err := readRestoreRecord(reader, routingKey)
-	return record.Result == nil, err
+	return record.Result == nil && !record.targetTime.Before(backupStartTime), err
 }
 
 // IsRestoreUnfinished reports whether the last restore of a bucket has targetTime, and lacks its last step.

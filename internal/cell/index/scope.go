@@ -29,6 +29,8 @@ type Scope struct {
 	MinIdentifier uint64
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
 	GarbageGracePeriod time.Duration
+	// BackupStartTime precedes every restorable state. A restore to an earlier time withholds nothing.
+	BackupStartTime time.Time
 	// Mutations add to Offers. It may be nil if no garbage is fetched.
 	Offers *OfferLog
 	// Rejection, if set, is the result of a mutation. Its offered location becomes garbage.
