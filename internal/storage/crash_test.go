@@ -4,6 +4,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -11,6 +12,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage/crashlog"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 const crashDirectoryVariable = "STORAGE_TEST_CRASH_DIRECTORY"
@@ -63,6 +65,8 @@ func crashProcess(t *testing.T, crashCount int, crash func(*testing.T, *Engine, 
 		output, err := child.CombinedOutput()
 		require.Error(t, err)
 		require.Contains(t, string(output), "injected panic")
+		knownissue.ExpectFailure(t, "storage-panic",
+			child.ProcessState.ExitCode() == 2 && strings.Contains(string(output), "panic: injected panic"))
 	}
 	return directory
 }

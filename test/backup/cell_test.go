@@ -17,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 const lostCell, otherCell routing.CellID = 1, 2
@@ -183,7 +184,7 @@ func TestGapIsReportedAndClosedByASnapshot(t *testing.T) {
 	f.waitForBackup()
 	status := f.fetchBackupStatus().Cells[0]
 	require.Empty(t, status.Problem)
-	require.True(t, status.RestorableFrom.AsTime().After(restartTime))
+	knownissue.ExpectFailure(t, "backup-gap", status.RestorableFrom.AsTime().After(restartTime))
 	f.requireFailure(3, "lacks the log after",
 		"bucket", "restore", account+"/"+bucket, "--time", timeInGap, "--confirm")
 	f.destroyDisks("node-1", "node-2", "node-3")

@@ -1,0 +1,119 @@
+package simulation
+
+import (
+	"errors"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
+)
+
+func (p restoreProbe) fetchLocation() string {
+	request := &cellindexv1.GetObjectRequest{Account: bulkName, Bucket: bulkName, Key: key}
+	response, err := p.NewClient(bulkName).GetObject(p.t.Context(), request)
+	require.NoError(p.t, err)
+	return string(response.Object.Location)
+}
+
+func TestKnownIssueRestoreFromARolledBackStoreReferencesDeliveredGarbage(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p, earlierStore := startRestoreProbe(region, restoreWindow), t.TempDir()
+		p.putETag("freed")
+		p.waitForBackup()
+		synctest.Wait()
+		require.NoError(t, os.CopyFS(earlierStore, os.DirFS(p.store.directory)))
+		p.putETag("current")
+		region.WaitUntil("the garbage is delivered", func(*cellindexv1.RegionStatus) bool {
+			return p.countGarbage() == 1
+		})
+		p.wipeRegion()
+		require.NoError(t, errors.Join(os.RemoveAll(p.store.directory), os.Rename(earlierStore, p.store.directory)))
+
+		region.pool = region.newPool(region.newEndpoint("operator")) // Its connections have gone silent.
+		_, err := cellindexv1.NewBootstrapServiceClient(region.Connect(region.Machines[0])).InitializeRegion(
+			t.Context(),
+			&cellindexv1.InitializeRegionRequest{Addresses: region.listAddresses(), BackupUrl: p.store.getURL()},
+		)
+		require.NoError(t, err)
+		knownissue.ExpectFailure(t, "store-rollback", p.fetchLocation() == "freed")
+	})
+}
+
+func TestKnownIssueMoveDoesNotFinishWhileTheStoreIsFull(t *testing.T) {
+	Run(t, Config{CellCount: 2}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		acceptUploads := p.applyToVoters(p.destination, (*Machine).RefuseUploads)
+		p.startMove()
+		time.Sleep(2 * time.Minute)
+		p.putETag("served")
+		listed, err := cellindexv1.NewMoveServiceClient(region.ConnectToControl()).ListMoves(t.Context(),
+			&cellindexv1.ListMovesRequest{})
+		require.NoError(t, err)
+		knownissue.ExpectFailure(t, "move-waits-for-store",
+			len(listed.Moves) == 1 && strings.Contains(listed.Moves[0].WaitReason, errStoreFull.Error()))
+
+		acceptUploads()
+		p.waitForOperations()
+	})
+}
+
+func TestKnownIssueRestoreReadsADiscardedIncarnationOfAFormerOwner(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		p.putETag("before the recovery")
+		p.waitForBackup()
+		heal := p.isolateMachines(region.WaitForVoters(p.source)[:2]...)
+		p.recoverCell(p.source)
+		// An attempt on a connection to the isolated leader would have an unknown outcome.
+		p.writer.client = region.NewClient(bulkName)
+		afterRecovery := p.putETag("after the recovery")
+		p.putETag("latest")
+		time.Sleep(20 * time.Second)
+		heal()
+		region.WaitUntilHealthy()
+		p.waitForBackup()
+		p.startMove()
+		p.waitForOperations()
+		require.ErrorContains(t, p.restoreBucket(afterRecovery), "was recovered at")
+
+		// A recovery by an earlier release writes no such file.
+		starts := p.listBlobs("incarnations", p.source.String(), "*")
+		require.Len(t, starts, 1)
+		require.NoError(t, os.Remove(starts[0]))
+		require.NoError(t, p.restoreBucket(afterRecovery))
+		knownissue.ExpectFailure(t, "discarded-side-restore", p.fetchLocation() == "before the recovery")
+	})
+}
+
+func TestKnownIssueInterruptedRestoreWithoutAHoldCannotFinish(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		instant := p.putETag("earlier")
+		p.writer.startBurst()()
+		p.waitForBackup()
+		initialCount, request, backups := p.countObjects(), p.newRestoreRequest(instant), p.connectToBackups()
+		acceptUploads := p.applyToVoters(p.source, (*Machine).RefuseUploads)
+		speedUp := p.applyToVoters(p.source, func(m *Machine) func() { return m.SlowDownSyncs(100 * time.Millisecond) })
+		go func() { _, _ = backups.RestoreBucket(t.Context(), request) }()
+		for p.countObjects() == initialCount {
+			require.Less(t, time.Since(instant), restoreWindow)
+		}
+		speedUp()
+		PowerOff(region.Machines...)
+		acceptUploads()
+		region.StartAll()
+		time.Sleep(8 * restoreWindow)
+
+		err := p.restoreBucket(instant)
+		objectCount := p.countObjects()
+		t.Logf("the repeated restore left %d of %d objects: %v", objectCount, initialCount, err)
+		isRefused := err != nil && strings.Contains(err.Error(), "the backup of cell-001 starts at")
+		knownissue.ExpectFailure(t, "restore-without-hold", isRefused && 1 < objectCount && objectCount < initialCount)
+	})
+}

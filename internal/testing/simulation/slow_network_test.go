@@ -1,0 +1,108 @@
+package simulation
+
+import (
+	"context"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/testing/faultnet"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
+)
+
+// countFailedPuts starts putCount PUTs of 2 KB, one per interval, and waits for their results.
+func (w bulkWriter) countFailedPuts(putCount int, interval time.Duration) int {
+	var pending sync.WaitGroup
+	var failedCount atomic.Int64
+	metadata := map[string]string{"padding": strings.Repeat("m", 2000)}
+	pending.Add(putCount)
+	for range putCount {
+		request := &cellindexv1.PutObjectRequest{
+			Account: bulkName, Bucket: bulkName, Key: key, Etag: bulkName, UserMetadata: metadata,
+		}
+		w.client.Start(request.Envelope(), client.DefaultCallTimeout, func(_ *cellindexv1.Response, err error) {
+			if err != nil {
+				failedCount.Add(1)
+			}
+			pending.Done()
+		})
+		time.Sleep(interval)
+	}
+	pending.Wait()
+	return int(failedCount.Load())
+}
+
+func TestKnownIssueLongRoundTripsBetweenNodesPreventAFailover(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		const putCount, interval = 300, 100 * time.Millisecond
+		writer, hosts := newBulkWriter(region), ListHosts(region.DataMachines()...)
+		require.Zero(t, writer.countFailedPuts(10, interval))
+		leader := region.WaitForVoters(faultedCell)[0]
+		region.DegradeLinks(ListLinks(hosts, hosts), faultnet.Conditions{Jitter: 2 * time.Second})
+		leader.Kill()
+		failedCount := writer.countFailedPuts(putCount, interval)
+		t.Logf("%d of %d PUTs failed", failedCount, putCount)
+		knownissue.ExpectFailure(t, "slow-network", failedCount > 0)
+	})
+}
+
+// throttledNetwork limits the writes of each connection to address to bytesPerSecond.
+type throttledNetwork struct {
+	client.Network
+	address        string
+	bytesPerSecond int
+}
+
+func (n throttledNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
+	connection, err := n.Network.Dial(ctx, address)
+	if err != nil || address != n.address {
+		return connection, err
+	}
+	return throttledConnection{connection, n.bytesPerSecond}, nil
+}
+
+type throttledConnection struct {
+	net.Conn
+	bytesPerSecond int
+}
+
+func (c throttledConnection) Write(data []byte) (writtenSize int, _ error) {
+	const packetSize = 1500
+	for packet := range slices.Chunk(data, packetSize) {
+		time.Sleep(time.Duration(len(packet)) * time.Second / time.Duration(c.bytesPerSecond))
+		if _, err := c.Conn.Write(packet); err != nil {
+			return writtenSize, err
+		}
+		writtenSize += len(packet)
+	}
+	return writtenSize, nil
+}
+
+func TestKnownIssueLeaderWithLittleInboundBandwidthKeepsLeading(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		const putCount, interval, bytesPerSecond = 3000, 10 * time.Millisecond, 50_000
+		newBulkWriter(region)
+		voters := region.WaitForVoters(faultedCell)
+		countFailures := func(throttled *Machine) int {
+			network := throttledNetwork{region.newEndpoint(bulkName), throttled.getAddress(), bytesPerSecond}
+			connected, err := client.New(t.Context(),
+				client.Config{Endpoints: region.listAddresses(), Network: network, Logger: region.logger})
+			require.NoError(t, err)
+			defer connected.Close()
+			return bulkWriter{connected}.countFailedPuts(putCount, interval)
+		}
+		require.Zero(t, countFailures(voters[1]))
+		failedCount := countFailures(voters[0])
+		t.Logf("%d of %d PUTs failed", failedCount, putCount)
+		knownissue.ExpectFailure(t, "slow-leader-link",
+			failedCount > 0 && region.WaitForVoters(faultedCell)[0] == voters[0])
+	})
+}
