@@ -26,7 +26,7 @@ func (c *Controller) RecreateCell(
 		if err != nil {
 			return nil, err
 		}
-		plan, spanEffects, err := l.newRecoveryRegion().PlanRecreation(ctx, lost.ID, request)
+		restart, err := l.newRecoveryRegion().PlanRecreation(ctx, lost.ID, request)
 		if err != nil {
 			return nil, err
 		}
@@ -34,6 +34,7 @@ func (c *Controller) RecreateCell(
 		if err := l.refreshObservation(ctx); err != nil {
 			return nil, err
 		}
+		plan := restart.Summary
 		if plan.Voters, err = l.placeLostCell(lost.ID); err != nil {
 			return nil, newRefusal(err.Error(), nil)
 		}
@@ -42,7 +43,7 @@ func (c *Controller) RecreateCell(
 			return plan, err
 		}
 		placed := routing.Cell{ID: lost.ID, Nodes: plan.Voters}
-		plan.Incarnation, err = l.startIncarnation(ctx, placed, nil, append(effects, spanEffects...))
+		plan.Incarnation, err = l.startIncarnation(ctx, restart, placed, nil, append(effects, restart.Effects...))
 		plan.Applied = true
 		return plan, err
 	})
@@ -68,14 +69,15 @@ func (l *leader) placeLostCell(id routing.CellID) ([]string, error) {
 // startIncarnation publishes the new nodes before it creates their replicas,
 // because an old replica that returns finds the new incarnation through the map.
 func (l *leader) startIncarnation(
-	ctx context.Context, cell routing.Cell, stagedStore *peerpb.RestorePoint, effects kv.Batch,
+	ctx context.Context, restart recovery.Restart,
+	cell routing.Cell, stagedStore *peerpb.RestorePoint, effects kv.Batch,
 ) (incarnation uint64, err error) {
 	// The guard knows the nodes of cell only once they are published.
 	if len(subtract(cell.Nodes, l.listAcceptingDataNodes())) > 0 {
 		return 0, errPlacementOutdated
 	}
 	incarnation = max(deriveIncarnation(l.routingMap.Version().Next()), l.Fences.GetIncarnation(cell.ID)+1)
-	if err := l.newRecoveryRegion().FenceCell(ctx, l.listReachableNodes(), cell.ID, incarnation); err != nil {
+	if err := l.newRecoveryRegion().FenceRestart(ctx, restart, incarnation); err != nil {
 		return 0, err
 	}
 	err = l.updateState(ctx, func(_ *peerpb.ControlState, change *routing.Change) {

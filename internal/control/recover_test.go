@@ -11,6 +11,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/controltest"
+	"github.com/vokara/cellindex/internal/control/recovery"
 )
 
 func TestRecoveredControlCellFencesCellsAndImportsPermits(t *testing.T) {
@@ -111,7 +112,8 @@ func TestLostCellDoesNotStartOnANodeThatWasReservedSinceItsPlan(t *testing.T) {
 		require.NoError(t, err)
 		r.requireAccepted(maintenance, (*voters)[0])
 		_, err = runCommand(t.Context(), r.controller, func(ctx context.Context, l *leader) (*uint64, error) {
-			incarnation, err := l.startIncarnation(ctx, routing.Cell{ID: 1, Nodes: *voters}, nil, nil)
+			placed := routing.Cell{ID: 1, Nodes: *voters}
+			incarnation, err := l.startIncarnation(ctx, recovery.Restart{}, placed, nil, nil)
 			return &incarnation, err
 		})
 		require.ErrorContains(t, err, "a planned node has become reserved")

@@ -156,15 +156,15 @@ func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellin
 	if err := c.source.CheckGarbage(state, c.settings); err != nil && !c.request.AcceptFreedLocations {
 		return nil, newRefusal(err.Error(), nil)
 	}
-	plan, _, err := l.newRecoveryRegion().PlanRestoration(ctx, c.source)
+	restart, err := l.newRecoveryRegion().PlanRestoration(ctx, c.source)
 	if err != nil {
 		return nil, err
 	}
 	if c.voters, err = l.placeLostCell(c.id); err != nil {
 		return nil, newRefusal(err.Error(), nil)
 	}
-	plan.Voters = c.voters
-	return plan, nil
+	restart.Summary.Voters = c.voters
+	return restart.Summary, nil
 }
 
 // stageStores has each voter read the backup, so that the cell starts fully replicated.
@@ -188,15 +188,16 @@ func (c *cellRestoration) stageStores(ctx context.Context, config Config) error 
 
 // startCell plans again, because replicas can return and moves can end while the stores are staged.
 func (c *cellRestoration) startCell(ctx context.Context, l *leader) (*cellindexv1.CellRecoveryPlan, error) {
-	observed := l.newRecoveryRegion()
-	plan, effects, err := observed.PlanRestoration(ctx, c.source)
+	restart, err := l.newRecoveryRegion().PlanRestoration(ctx, c.source)
 	if err != nil {
 		return nil, err
 	}
+	plan, effects := restart.Summary, restart.Effects
 	if err := cell.WriteRecoveredRetention(&effects, l.findRetention(), c.source.Time); err != nil {
 		return nil, err
 	}
 	plan.Voters, plan.Applied = c.voters, true
-	plan.Incarnation, err = l.startIncarnation(ctx, routing.Cell{ID: c.id, Nodes: c.voters}, c.source.Point, effects)
+	placed := routing.Cell{ID: c.id, Nodes: c.voters}
+	plan.Incarnation, err = l.startIncarnation(ctx, restart, placed, c.source.Point, effects)
 	return plan, err
 }

@@ -32,19 +32,10 @@ func (r Region) recoverArchive(
 	if err != nil || request.DryRun {
 		return recovery.summary, err
 	}
-	if err := checkDiscardedNodes(recovery.summary, request.DiscardedNodes); err != nil {
+	if err := r.archiveCell(ctx, recovery, request); err != nil {
 		return nil, err
 	}
 	incarnation := recovery.descriptor.Incarnation
-	if err := r.FenceCell(ctx, recovery.reachableNodes, id, incarnation); err != nil {
-		return nil, err
-	}
-	// A replica that misses this call is archived when it learns of the new incarnation.
-	peer.CallAll(ctx, r.Pool, r.Map.Nodes(), inspectionTimeout, func(
-		ctx context.Context, node routing.Node, connection *grpc.ClientConn,
-	) (*peerpb.ArchiveReplicasResponse, error) {
-		return peerpb.NewHostServiceClient(connection).ArchiveReplicas(ctx, r.newTarget(node, id))
-	})
 	// The cell can have changed its spans until now.
 	request = request.CloneVT()
 	request.SourceNode, request.Archive = recovery.source.node.Name, recovery.source.Archive
@@ -55,6 +46,25 @@ func (r Region) recoverArchive(
 	}
 	recovery.descriptor.Incarnation, recovery.summary.Incarnation = incarnation, incarnation
 	return r.startIncarnation(ctx, recovery)
+}
+
+// archiveCell checks request, fences the cell for recovery, and has every node archive its replicas.
+func (r Region) archiveCell(ctx context.Context, recovery plan, request *cellindexv1.RecoverCellRequest) error {
+	if err := checkDiscardedNodes(recovery.summary, request.DiscardedNodes); err != nil {
+		return err
+	}
+	s := recovery.inventory
+	s.mayBeServing = true
+	if err := r.fenceCell(ctx, s, recovery.descriptor.Incarnation); err != nil {
+		return err
+	}
+	// A replica that misses this call is archived when it learns of the new incarnation.
+	peer.CallAll(ctx, r.Pool, r.Map.Nodes(), inspectionTimeout, func(
+		ctx context.Context, node routing.Node, connection *grpc.ClientConn,
+	) (*peerpb.ArchiveReplicasResponse, error) {
+		return peerpb.NewHostServiceClient(connection).ArchiveReplicas(ctx, r.newTarget(node, s.cell))
+	})
+	return nil
 }
 
 // planArchiveRecovery takes the fence that the cell had before this recovery.

@@ -16,15 +16,65 @@ import (
 var ErrRoutesChanged = grpcstatus.Error(codes.Aborted,
 	"the routes of the cell have changed during its recovery: repeat the command")
 
-// FenceCell stores incarnation as the fence of cell id on most nodes, of which it asks
-// reachable. The incarnation may start only if it succeeds.
-func (r Region) FenceCell(ctx context.Context, reachable []routing.Node, id routing.CellID, incarnation uint64) error {
-	mapVersions := r.Fences.Raise(ctx, r.Pool, r.Map.RegionID(), reachable, id, incarnation)
+// FenceRestart is like fenceCell, for the cell of restart.
+func (r Region) FenceRestart(ctx context.Context, restart Restart, incarnation uint64) error {
+	return r.fenceCell(ctx, restart.inventory, incarnation)
+}
+
+// fenceCell stores incarnation as the cell's fence on most nodes. The incarnation may start
+// only if it succeeds, which shows that the fence has stopped no state that s lacks.
+func (r Region) fenceCell(ctx context.Context, s cellInventory, incarnation uint64) error {
+	// The checks before the fence leave the result of a concurrent recovery running.
+	id := s.cell
+	if err := r.checkUnchanged(ctx, s); err != nil {
+		return err
+	}
+	if actual := r.Fences.GetIncarnation(id); actual != s.fence {
+		return grpcstatus.Errorf(codes.Aborted, "the fence of %s is %d, expected %d: "+
+			"repeat the command, unless another recovery has succeeded", id, actual, s.fence)
+	}
+	mapVersions := r.Fences.Raise(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), id, incarnation)
 	if 2*len(mapVersions) <= r.Map.NodeCount() {
 		return grpcstatus.Errorf(codes.Aborted,
 			"%d of %d nodes have stored incarnation %d of %s for this command, expected more than half: repeat it",
 			len(mapVersions), r.Map.NodeCount(), incarnation, id)
 	}
+	if err := r.checkUnchanged(ctx, s); err != nil {
+		return err
+	}
+	return r.checkRoutes(ctx, id, mapVersions)
+}
+
+// checkUnchanged inspects the nodes of planned again.
+func (r Region) checkUnchanged(ctx context.Context, planned cellInventory) error {
+	current := r.inspectNodes(ctx, planned.cell, planned.listReachableNodes())
+	for node := range planned.reachableNodes {
+		if _, isReachable := current.reachableNodes[node]; !isReachable {
+			return grpcstatus.Errorf(codes.Aborted,
+				"%s has become unreachable during the recovery of %s: repeat the command", node, planned.cell)
+		}
+	}
+	for _, c := range current.copies {
+		if !planned.coversCopy(c) {
+			return grpcstatus.Errorf(codes.Aborted, "%s has reached incarnation %d and index %d of %s since it was "+
+				"inspected: run 'cellindex cell recover %s', unless the cell serves",
+				c.node.Name, c.Manifest.Cell.GetIncarnation(), c.LastIndex, planned.cell, planned.cell)
+		}
+	}
+	return nil
+}
+
+// coversCopy reports whether a plan that is based on s accounts for the writes of c.
+func (s cellInventory) coversCopy(c replicaCopy) bool {
+	if c.Manifest.Cell.GetIncarnation() > s.findNewestDescriptor().GetIncarnation() {
+		return false
+	}
+	latest, found := s.findMostCompleteCopy("")
+	return s.mayBeServing || c.LastIndex == 0 || (found && compareCompleteness(c, latest) <= 0)
+}
+
+// checkRoutes takes the map version that each node had when it stored the fence of cell id.
+func (r Region) checkRoutes(ctx context.Context, id routing.CellID, mapVersions map[string]routing.Version) error {
 	// A move starts only if half of the nodes have stored its announcement before the fence.
 	holder := slices.MaxFunc(slices.Collect(maps.Keys(mapVersions)), func(a, b string) int {
 		return mapVersions[a].Compare(mapVersions[b])

@@ -31,8 +31,10 @@ type cellInventory struct {
 	reachableNodes map[string]routing.Node
 	// copies is sorted by node and sequence.
 	copies []replicaCopy
-	// fence is the latest incarnation that a recovery has proposed. copies can lack it.
+	// fence is the latest incarnation that a recovery had proposed before the inspection. copies can lack it.
 	fence uint64
+	// mayBeServing is set if the replicas are to be archived and inspected again, so their logs may grow.
+	mayBeServing bool
 	// backupEnd is set if the cell is to be restored from its backup.
 	backupEnd *peerpb.RestorePoint
 }
@@ -81,6 +83,7 @@ type inspectMethod func(
 func (r Region) inspectDirectories(
 	ctx context.Context, cell routing.CellID, nodes []routing.Node, inspect inspectMethod,
 ) cellInventory {
+	fence := r.Fences.GetIncarnation(cell)
 	inspections := peer.CallAll(
 		ctx,
 		r.Pool,
@@ -96,7 +99,9 @@ func (r Region) inspectDirectories(
 		},
 	)
 	mapped, _ := r.Map.Cell(cell)
-	result := cellInventory{cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}}
+	result := cellInventory{
+		cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}, fence: fence,
+	}
 	for _, node := range nodes {
 		if response := inspections[node.Name]; response != nil {
 			result.reachableNodes[node.Name] = node

@@ -135,7 +135,6 @@ func (r Region) readStoppedCell(
 		return stopped.Replicas[node.Name] == nil && !slices.Contains(r.Map.CellNodes(stopped.ID), node)
 	})
 	inventory := r.inspectNodes(ctx, stopped.ID, nodes)
-	inventory.fence = r.Fences.GetIncarnation(stopped.ID)
 	if source, found := inventory.findMostCompleteCopy(""); found {
 		if state, err := source.parseState(stopped.ID); err == nil {
 			state.IsFenced = inventory.isFenced(source)

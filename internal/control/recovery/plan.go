@@ -72,22 +72,31 @@ type plan struct {
 	source     replicaCopy
 	descriptor *peerpb.CellDescriptor
 	// effects correct the ownership of source.
-	effects        kv.Batch
-	reachableNodes []routing.Node
+	effects   kv.Batch
+	inventory cellInventory
+}
+
+// chooseSource chooses among the copies on node, or among all if node is empty.
+func (s cellInventory) chooseSource(node string) (replicaCopy, error) {
+	source, found := s.findMostCompleteCopy(node)
+	if !found {
+		return source, fmt.Errorf("%s has no readable replica on %s", s.cell, cmp.Or(node, "any reachable node"))
+	}
+	return source, nil
 }
 
 // planRecovery chooses the source, from sourceNode unless that is empty.
 func (s cellInventory) planRecovery(sourceNode string) (plan, error) {
-	source, found := s.findMostCompleteCopy(sourceNode)
-	if !found {
-		return plan{}, fmt.Errorf("%s has no readable replica on %s", s.cell, cmp.Or(sourceNode, "any reachable node"))
+	source, err := s.chooseSource(sourceNode)
+	if err != nil {
+		return plan{}, err
 	}
-	current := s.findNewestDescriptor()
-	if intact := s.listIntactVoters(current); len(intact) > len(current.ListVoters())/2 {
+	if s.hasIntactMajority() && !s.hasFencedMajority() {
+		current := s.findNewestDescriptor()
 		return plan{}, fmt.Errorf(
 			"%s needs no recovery: the replicas on %s are a majority of its %d voters, and none is suspect",
 			s.cell,
-			strings.Join(intact, ", "),
+			strings.Join(s.listIntactVoters(current), ", "),
 			len(current.ListVoters()),
 		)
 	}
@@ -111,7 +120,7 @@ func (s cellInventory) newPlan(source replicaCopy) plan {
 		}
 	}
 	summary.DiscardedNodes = sortAndCompact(summary.DiscardedNodes)
-	return plan{summary: summary, source: source, descriptor: descriptor, reachableNodes: s.listReachableNodes()}
+	return plan{summary: summary, source: source, descriptor: descriptor, inventory: s}
 }
 
 // planRecreation discards the replicas on the mapped nodes. It refuses while a replica that the
@@ -172,11 +181,20 @@ func (s cellInventory) findNewestDescriptor() (newest *peerpb.CellDescriptor) {
 	return newest
 }
 
+func (s cellInventory) hasIntactMajority() bool {
+	current := s.findNewestDescriptor()
+	return current != nil && len(s.listIntactVoters(current)) > len(current.ListVoters())/2
+}
+
+func (c replicaCopy) isIntactVoter(current *peerpb.CellDescriptor) bool {
+	return c.Manifest.Suspicion == nil && c.Manifest.Cell.Incarnation == current.Incarnation &&
+		current.FindMember(c.Manifest.ReplicaId).IsVoter()
+}
+
 // listIntactVoters returns the nodes whose voters run, or may once they have restarted.
 func (s cellInventory) listIntactVoters(current *peerpb.CellDescriptor) (nodes []string) {
 	for _, c := range s.copies {
-		if c.Manifest.Suspicion == nil && c.Manifest.Cell.Incarnation == current.Incarnation &&
-			current.FindMember(c.Manifest.ReplicaId).IsVoter() {
+		if c.isIntactVoter(current) {
 			nodes = append(nodes, c.node.Name)
 		}
 	}

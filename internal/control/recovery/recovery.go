@@ -42,7 +42,6 @@ func (r Region) RecoverCell(
 		return r.recoverArchive(ctx, id, request)
 	}
 	s := r.inspectRegion(ctx, id)
-	s.fence = r.Fences.GetIncarnation(id)
 	recovery, err := s.planRecovery(request.SourceNode)
 	if err != nil {
 		return nil, newRefusal("%v", err)
@@ -53,25 +52,34 @@ func (r Region) RecoverCell(
 	if err := r.checkLeaderless(ctx, s); err != nil {
 		return nil, err
 	}
-	survivor, err := recovery.source.parseState(id)
-	if err != nil {
-		return nil, err
-	}
-	survivor.IsFenced = s.isFenced(recovery.source)
-	recovery.effects, err = r.correctOwnership(ctx, survivor, recovery.summary)
-	if err != nil {
-		return nil, err
-	}
-	if err := r.protectLocations(ctx, s, &recovery, request); err != nil || request.DryRun {
+	if err := r.addEffects(ctx, &recovery, request); err != nil || request.DryRun {
 		return recovery.summary, err
+	}
+	if s.hasFencedMajority() {
+		return r.recoverFencedMajority(ctx, recovery, request)
 	}
 	if err := checkDiscardedNodes(recovery.summary, request.DiscardedNodes); err != nil {
 		return nil, err
 	}
-	if err := r.FenceCell(ctx, recovery.reachableNodes, id, recovery.descriptor.Incarnation); err != nil {
+	if err := r.fenceCell(ctx, s, recovery.descriptor.Incarnation); err != nil {
 		return nil, err
 	}
 	return r.startIncarnation(ctx, recovery)
+}
+
+// addEffects corrects the ownership and the retention settings of the source.
+func (r Region) addEffects(ctx context.Context, recovery *plan, request *cellindexv1.RecoverCellRequest) error {
+	s := recovery.inventory
+	survivor, err := recovery.source.parseState(s.cell)
+	if err != nil {
+		return err
+	}
+	survivor.IsFenced = s.isFenced(recovery.source)
+	recovery.effects, err = r.correctOwnership(ctx, survivor, recovery.summary)
+	if err != nil {
+		return err
+	}
+	return r.protectLocations(ctx, s, recovery, request)
 }
 
 func (r Region) startIncarnation(ctx context.Context, recovery plan) (*cellindexv1.CellRecoveryPlan, error) {
@@ -96,36 +104,44 @@ func (r Region) startIncarnation(ctx context.Context, recovery plan) (*cellindex
 	return summary, nil
 }
 
-// PlanRecreation checks request. It returns the plan, which lacks the incarnation
-// and the voters, and the effects that give the result of cell.InitialEffects its spans.
+// Restart is the plan of an incarnation that keeps no replica.
+type Restart struct {
+	// Summary lacks the incarnation and the voters.
+	Summary *cellindexv1.CellRecoveryPlan
+	// Effects correct the ownership of the initial state.
+	Effects   kv.Batch
+	inventory cellInventory
+}
+
+// PlanRecreation checks request. The initial state is the result of cell.InitialEffects.
 func (r Region) PlanRecreation(
 	ctx context.Context,
 	id routing.CellID,
 	request *cellindexv1.RecreateCellRequest,
-) (*cellindexv1.CellRecoveryPlan, kv.Batch, error) {
-	summary, err := r.planWithoutReplicas(ctx, id, nil)
+) (Restart, error) {
+	restart, err := r.planWithoutReplicas(ctx, id, nil)
 	if err != nil {
-		return nil, nil, err
+		return Restart{}, err
 	}
-	effects, err := r.correctOwnership(ctx, newEmptyState(id), summary)
+	restart.Effects, err = r.correctOwnership(ctx, newEmptyState(id), restart.Summary)
 	if err == nil && !request.DryRun {
-		err = checkDiscardedNodes(summary, request.DiscardedNodes)
+		err = checkDiscardedNodes(restart.Summary, request.DiscardedNodes)
 	}
-	return summary, effects, err
+	return restart, err
 }
 
 // planWithoutReplicas refuses unless the cell has lost its majority, and every replica that reaches backupEnd.
 // backupEnd is nil for a cell that restarts empty.
 func (r Region) planWithoutReplicas(
 	ctx context.Context, id routing.CellID, backupEnd *peerpb.RestorePoint,
-) (*cellindexv1.CellRecoveryPlan, error) {
+) (Restart, error) {
 	s := r.inspectRegion(ctx, id)
 	s.backupEnd = backupEnd
 	summary, err := s.planRecreation()
 	if err != nil {
-		return nil, newRefusal("%v", err)
+		return Restart{}, newRefusal("%v", err)
 	}
-	return summary, r.checkLoss(ctx, s, summary)
+	return Restart{Summary: summary, inventory: s}, r.checkLoss(ctx, s, summary)
 }
 
 func checkDiscardedNodes(summary *cellindexv1.CellRecoveryPlan, requested []string) error {

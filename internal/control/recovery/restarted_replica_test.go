@@ -44,6 +44,9 @@ func startRegion(t *testing.T, host peerpb.HostServiceServer) Region {
 	require.NoError(t, err)
 	network, server := transporttest.NewNetwork(), grpc.NewServer()
 	peerpb.RegisterHostServiceServer(server, host)
+	if node, isNode := host.(peerpb.NodeServiceServer); isNode {
+		peerpb.RegisterNodeServiceServer(server, node)
+	}
 	listener, err := network.Listen("node-1:1")
 	require.NoError(t, err)
 	go func() { _ = server.Serve(listener) }()

@@ -1,0 +1,185 @@
+package recovery
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/backup"
+)
+
+// scriptedHost has at most one replica of cell 1, which ignores fences.
+type scriptedHost struct {
+	peerpb.UnimplementedHostServiceServer
+	peerpb.UnimplementedNodeServiceServer
+	mutex              sync.Mutex
+	replicas, archives []*peerpb.ReplicaInspection
+	beforeInspection   func()
+	hasFence           bool
+	archiveErr         error
+	recovered          *peerpb.RecoverReplicaRequest
+}
+
+func (h *scriptedHost) InspectReplicas(context.Context, *peerpb.HostTarget) (*peerpb.InspectReplicasResponse, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.beforeInspection()
+	return (&peerpb.InspectReplicasResponse{Replicas: h.replicas}).CloneVT(), nil
+}
+
+func (h *scriptedHost) InspectArchives(context.Context, *peerpb.HostTarget) (*peerpb.InspectReplicasResponse, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	return &peerpb.InspectReplicasResponse{Replicas: h.archives}, nil
+}
+
+func (h *scriptedHost) ArchiveReplicas(context.Context, *peerpb.HostTarget) (*peerpb.ArchiveReplicasResponse, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if h.archiveErr == nil {
+		h.replicas[0].Archive = "cell-001.2"
+		h.replicas, h.archives = nil, append(h.archives, h.replicas...)
+	}
+	return &peerpb.ArchiveReplicasResponse{}, h.archiveErr
+}
+
+func (h *scriptedHost) ExchangeFences(
+	_ context.Context, request *peerpb.ExchangeFencesRequest,
+) (*peerpb.ExchangeFencesResponse, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.hasFence = true
+	return &peerpb.ExchangeFencesResponse{Fences: request.Fences, IsDurable: true}, nil
+}
+
+// ProbeReplica reports a leader if the replica is the only voter.
+func (h *scriptedHost) ProbeReplica(context.Context, *peerpb.HostTarget) (*peerpb.ProbeReplicaResponse, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	status := &peerpb.ReplicaStatus{Cell: h.replicas[0].Manifest.Cell}
+	if len(status.Cell.Members) == 1 {
+		status.LeaderReplicaId = 1
+	}
+	return &peerpb.ProbeReplicaResponse{Replica: &peerpb.ReplicaReport{Status: status}}, nil
+}
+
+func (h *scriptedHost) RecoverReplica(
+	_ context.Context, request *peerpb.RecoverReplicaRequest,
+) (*peerpb.RecoverReplicaResponse, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.recovered = request
+	return &peerpb.RecoverReplicaResponse{}, nil
+}
+
+// newInspection returns voter 1 of cell 1.
+func newInspection(t *testing.T, incarnation, lastIndex, voterCount uint64) []*peerpb.ReplicaInspection {
+	state, err := cell.InitialEffects(1, time.Hour, routing.FullSpan)
+	require.NoError(t, err)
+	descriptor := &peerpb.CellDescriptor{CellId: 1, Incarnation: incarnation}
+	for index := range voterCount {
+		descriptor.Members = append(descriptor.Members, &peerpb.Member{ReplicaId: index + 1, Node: "node-1"})
+	}
+	manifest := &peerpb.ReplicaManifest{ReplicaId: 1, Cell: descriptor}
+	return []*peerpb.ReplicaInspection{{Sequence: 2, Manifest: manifest, LastIndex: lastIndex, State: state}}
+}
+
+func recoverTestCell(ctx context.Context, region Region) error {
+	region.WallClock = time.Now
+	_, err := region.RecoverCell(ctx, 1, &cellindexv1.RecoverCellRequest{AcceptFreedLocations: true})
+	return err
+}
+
+func fenceForRestoration(ctx context.Context, region Region) error {
+	restart, err := region.PlanRestoration(ctx, &backup.PastState{
+		Ownership: newEmptyState(1), End: backup.End{Point: &peerpb.RestorePoint{Incarnation: 1, LastIndex: 20}},
+	})
+	if err != nil {
+		return err
+	}
+	return region.FenceRestart(ctx, restart, 1000)
+}
+
+func fenceForRecreation(ctx context.Context, region Region) error {
+	restart, err := region.PlanRecreation(ctx, 1, &cellindexv1.RecreateCellRequest{DiscardedNodes: []string{"node-1"}})
+	if err != nil {
+		return err
+	}
+	return region.FenceRestart(ctx, restart, 1000)
+}
+
+func TestRecoveryDiscardsNoReplicaThatStartedAfterItsInspection(t *testing.T) {
+	for name, command := range map[string]func(context.Context, Region) error{
+		"recover": recoverTestCell, "restore": fenceForRestoration, "recreate": fenceForRecreation,
+	} {
+		for _, timing := range []string{"never", "before the fence", "during the fence"} {
+			t.Run(name+"/"+timing, func(t *testing.T) {
+				host, concurrent, inspectionCount := &scriptedHost{}, newInspection(t, 2, 11, 1), 0
+				if name != "recreate" {
+					host.replicas = newInspection(t, 1, 10, 3)
+				}
+				host.beforeInspection = func() {
+					inspectionCount++
+					if (timing == "before the fence" && inspectionCount > 1) || (timing != "never" && host.hasFence) {
+						host.replicas = concurrent
+					}
+				}
+				region := startRegion(t, host)
+				err := command(t.Context(), region)
+				if timing == "never" {
+					require.NoError(t, err)
+					return
+				}
+				require.Equal(t, codes.Aborted, grpcstatus.Code(err), err)
+				require.Nil(t, host.recovered)
+				require.Equal(t, timing == "during the fence", host.hasFence)
+			})
+		}
+	}
+}
+
+func TestRestorationYieldsToAFenceThatRoseDuringItsInspection(t *testing.T) {
+	host := &scriptedHost{}
+	region := startRegion(t, host)
+	host.beforeInspection = func() { region.Fences.Merge(t.Context(), &peerpb.Fence{CellId: 1, Incarnation: 2}) }
+	require.ErrorContains(t, fenceForRestoration(t.Context(), region), "the fence of cell-001 is 2, expected 0")
+	require.EqualValues(t, 2, region.Fences.GetIncarnation(1))
+}
+
+// startFencedMajority returns a cell that appends an entry before each inspection, although it is fenced.
+func startFencedMajority(t *testing.T) (*scriptedHost, Region) {
+	host := &scriptedHost{replicas: newInspection(t, 1, 10, 1), archives: newInspection(t, 1, 5, 1)}
+	host.archives[0].Sequence, host.archives[0].Archive = 1, "cell-001.1"
+	host.beforeInspection = func() {
+		for _, replica := range host.replicas {
+			replica.LastIndex++
+		}
+	}
+	region := startRegion(t, host)
+	region.Fences.Merge(t.Context(), &peerpb.Fence{CellId: 1, Incarnation: 2})
+	return host, region
+}
+
+func TestRecoveryKeepsEveryWriteOfAMajorityThatIgnoresItsFence(t *testing.T) {
+	host, region := startFencedMajority(t)
+	require.NoError(t, recoverTestCell(t.Context(), region))
+	require.True(t, host.recovered.FromArchive)
+	require.Equal(t, host.archives[1].LastIndex, host.recovered.LastIndex)
+	require.EqualValues(t, 3, host.recovered.Cell.Incarnation)
+}
+
+func TestRecoveryFailsUnlessTheFencedMajorityHasStopped(t *testing.T) {
+	host, region := startFencedMajority(t)
+	host.archiveErr = context.DeadlineExceeded
+	require.ErrorContains(t, recoverTestCell(t.Context(), region), "node-1 has no readable archive")
+	require.Nil(t, host.recovered)
+}
