@@ -87,7 +87,9 @@ func (c *checker) checkBackup(ctx context.Context) error {
 		return !newest.snapshot.isAfter(name.position)
 	})
 	stored.snapshots = append(stored.snapshots, newest.snapshot)
-	return c.checkHistory(ctx, stored, getWindowStart(s.leader.Retention.Settings(), newest.lastTime))
+	// The reported window ends before a listed segment whose mark is not written yet.
+	windowEnd := min(newest.lastTime, newWallTime(expected.lastTime.Wall))
+	return c.checkHistory(ctx, stored, getWindowStart(s.leader.Retention.Settings(), windowEnd))
 }
 
 // checkHistory checks the intervals before the last snapshot of stored, and publishes the latest damage.
