@@ -81,6 +81,9 @@ func (s *Service) AcceptMove(ctx context.Context, request *peerpb.Move) (*peerpb
 		if err := t.leader.Stager.CheckCanReceiveSpans(); err != nil {
 			return nil, err
 		}
+		if err := t.leader.Retention.CheckBackupStarted(); err != nil {
+			return nil, status.Error(backupPendingCode, err.Error())
+		}
 		view := t.leader.Moves.OpenView(move)
 		defer view.Close()
 		progress, err := view.ReadProgress()
@@ -91,6 +94,7 @@ func (s *Service) AcceptMove(ctx context.Context, request *peerpb.Move) (*peerpb
 
 const (
 	// backupPendingCode answers an activation that has committed, but is not in the backup after backupWaitTimeout.
+	// It also answers AcceptMove until the backup has a restorable state.
 	backupPendingCode = codes.Aborted
 	// backupWaitTimeout ends before the source takes the silence for a failure of the network.
 	backupWaitTimeout = callAttemptTimeout / 2

@@ -146,8 +146,12 @@ type backupRun struct {
 	tenants []*tenant
 }
 
+func newBackupRun(region *Region) *backupRun {
+	return &backupRun{injector: newInjector(region, nil), store: newBackupStore(region.t)}
+}
+
 func enableBackup(region *Region) *backupRun {
-	r := &backupRun{injector: newInjector(region, nil), store: newBackupStore(region.t)}
+	r := newBackupRun(region)
 	_, err := cellindexv1.NewBackupServiceClient(region.ConnectToControl()).UpdateRetention(region.t.Context(),
 		&cellindexv1.UpdateRetentionRequest{
 			BackupUrl: new(r.store.getURL()), RestoreWindow: durationpb.New(restoreWindow),

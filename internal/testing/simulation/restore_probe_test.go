@@ -23,10 +23,15 @@ type restoreProbe struct {
 // separateCells is a region whose two cells share no machine.
 var separateCells = Config{CellCount: 2, NodeCount: 6}
 
-func startRestoreProbe(region *Region, window time.Duration) restoreProbe {
-	p := restoreProbe{backupRun: enableBackup(region), writer: bulkWriter{region.NewClient(bulkName)}}
+func newRestoreProbe(run *backupRun) restoreProbe {
+	p := restoreProbe{backupRun: run, writer: bulkWriter{run.NewClient(bulkName)}}
 	p.source = p.writer.client.Locate(bulkName, bulkName)
 	p.destination = 3 - p.source
+	return p
+}
+
+func startRestoreProbe(region *Region, window time.Duration) restoreProbe {
+	p := newRestoreProbe(enableBackup(region))
 	p.setWindow(window)
 	p.waitForBackup()
 	return p
