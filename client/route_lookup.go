@@ -43,12 +43,12 @@ func (s *session) startRouteLookupLocked(finished *call) {
 	lookup.next, s.released = s.released, lookup
 }
 
-// buildLookupRequest returns nil for AcknowledgeGarbage, which follows a read of the same span.
+// buildLookupRequest returns nil for the calls of a collector, because a copy of either would have effects.
 func buildLookupRequest(c *call) *cellindexv1.Request {
 	switch _, spanScoped := c.request.StartKey(); {
 	case !spanScoped:
 		return (&cellindexv1.GetBucketRequest{Account: c.account, Bucket: c.request.Bucket()}).Envelope()
-	case c.isMutation:
+	case c.isMutation, c.request.GetFetchGarbage() != nil:
 		return nil
 	}
 	return c.request.CloneVT()

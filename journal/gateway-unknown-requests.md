@@ -40,3 +40,7 @@ parts again, up to three times.
 
 `TestOperations` in `examples/s3gateway`: `RefusedRequests`, `PresignedHeaders`, `FormUploads`, `ReadConditions`,
 `CopiedDeleteMarker` and `MultipartChecksums`.
+
+**A regression.** An independent tester of the fix found that `cp`, `mv` and `modify` of s3cmd got 501 (`gateway-refuses-s3cmd`).
+It sends `x-amz-metadata-directive` when it creates an upload, and repeats response headers. These have no effect in S3, and are
+now accepted. `TestHeadersOfS3cmdAreAccepted` covers it.

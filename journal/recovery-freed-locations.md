@@ -22,6 +22,10 @@ now works beside readable replicas if they are no majority and the backup ends a
 **Wrong guess.** `ParseEntryTime` returns the first head record of a batch. An inspected replica has its store's record first and its log's after
 it, so every survivor looked as old as its last flush.
 
+**A gap.** An independent tester of the fix resumed a paused leader, which appended one entry with the current time, and then passed for recent
+(`paused-leader-freed`). Only committed entries count now, so a survivor on an earlier release always needs the flag.
+`TestUncommittedEntryDoesNotShowThatASurvivorIsRecent` covers it. The plan's time of the first lost write still comes from the last entry.
+
 **Cost.** Without a backup, a recovery more than one grace period after the survivor's last entry needs the flag, even if nothing was freed. The
 age compares two nodes' wall clocks. **Tests:** `TestBackupReplacesASurvivorThatReferencesFreedLocations`,
 `TestOnlyUnchangedSettingsProtectAnEarlierState`.

@@ -10,9 +10,13 @@
 
 **Cause.** The lookup of results returned this rejection itself, before the checks of the deadline and outside the evaluation.
 
-**Fix.** It is now a rejection like any other: it follows those checks, releases the offered location unless the key references it, and is
+**Fix.** It is now a rejection like any other: it follows those checks, and is
 retained. It is stored under a hash of the ID and the fields, so a caller that uses one ID for everything does not slow the lookups.
+
+**The fix of the leak failed.** It released the offered location unless the request's key referenced it. An independent tester of the fix
+repeated a PUT with only another key, and the location of the first PUT was freed (`reused-id-frees-live-location`). That is worse than a leak, so
+the release is undone. A retained result would need a hash of its location to tell the two cases apart.
 
 **Cost.** A second probe of the leader's hash table for each first attempt.
 
-**Tests.** `TestRejectionOfAReusedRequestIDIsFinalAndReleasesTheLocation`, `TestLateRetryIsNotRejectedForALaterUseOfItsRequestID`.
+**Tests.** `TestRejectionOfAReusedRequestIDIsFinalAndFreesNoReferencedLocation`, `TestLateRetryIsNotRejectedForALaterUseOfItsRequestID`.

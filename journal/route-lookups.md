@@ -17,3 +17,7 @@ thresholds to each timeout would not have helped a caller that cancels its calls
 
 **Tests.** `TestClient_LeavesALostCellAlthoughEveryCallEndsEarly`, `TestClient_ConfirmsARouteOnWhichAFollowerAnswered`,
 `TestClient_ForwardsShortWritesAlthoughFollowersAnswerReads`.
+
+**A regression.** An independent tester of the fix found that the lookup repeated a failed `FetchGarbage`, which then delivered
+records to nobody (`route-lookup-delivers-garbage`). That call now starts no lookup, so a collector needs a timeout of seconds to
+correct a route. `TestRouteLookupDeliversNoGarbage` covers it.

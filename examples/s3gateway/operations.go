@@ -48,6 +48,8 @@ const (
 	copyHeaders          = "x-amz-copy-source x-amz-copy-source-if-match x-amz-copy-source-if-none-match " +
 		"x-amz-copy-source-if-modified-since x-amz-copy-source-if-unmodified-since x-amz-source-expected-bucket-owner"
 	listingParameters = "prefix delimiter encoding-type"
+	// responseHeaders have no effect in a request. s3cmd repeats them from a HEAD.
+	responseHeaders = "x-amz-tagging-count x-amz-mp-parts-count x-amz-request-id x-amz-id-2"
 )
 
 var (
@@ -55,7 +57,8 @@ var (
 	significantHeaders = parseNames("x-amz-* if-* range content-range")
 	// commonHeaders are checked by versitygw, describe the client, or waive a restriction that no bucket has.
 	commonHeaders = parseNames("x-amz-date x-amz-content-sha256 x-amz-security-token x-amz-expected-bucket-owner",
-		"x-amz-user-agent x-amz-api-version x-amz-te x-amz-request-payer x-amz-bypass-governance-retention")
+		"x-amz-user-agent x-amz-api-version x-amz-te x-amz-request-payer x-amz-bypass-governance-retention",
+		responseHeaders)
 	// commonParameters include those of Signature Version 2, for which versitygw has a specific error.
 	commonParameters = parseNames("X-Amz-Algorithm X-Amz-Credential X-Amz-Date X-Amz-Expires X-Amz-SignedHeaders",
 		"X-Amz-Signature X-Amz-Security-Token X-Amz-Content-Sha256 AWSAccessKeyId Signature Expires")
@@ -111,7 +114,8 @@ var operations = []operation{
 	{"CompleteMultipartUpload", http.MethodPost, objectResource, parseNames("uploadId"), nil,
 		parseNames(etagConditionHeaders, checksumHeaders, "x-amz-mp-object-size")},
 	{"CreateMultipartUpload", http.MethodPost, objectResource, parseNames("uploads"), nil,
-		parseNames(attributeHeaders, "x-amz-checksum-algorithm x-amz-checksum-type x-amz-sdk-checksum-algorithm")},
+		parseNames(attributeHeaders, "x-amz-checksum-algorithm x-amz-checksum-type x-amz-sdk-checksum-algorithm",
+			"x-amz-metadata-directive")},
 	{"PutObjectTagging", http.MethodPut, objectResource, parseNames("tagging"), versionParameters, documentHeaders},
 	{"UploadPartCopy", http.MethodPut, objectResource, parseNames("uploadId partNumber", copySourceHeader), nil,
 		parseNames(copyHeaders, "x-amz-copy-source-range")},

@@ -15,6 +15,8 @@ type Inspection struct {
 	LastTerm, LastIndex uint64
 	// State holds writes that reproduce the inspected keyspaces as of LastIndex.
 	State kv.Batch
+	// CommittedStateSize is the length of the prefix of State that is known to be committed.
+	CommittedStateSize int
 }
 
 // Inspect reads keyspaces, which must be small, as if every entry of log had been
@@ -26,6 +28,7 @@ func Inspect(log *raftlog.Log, store *storage.Store, keyspaces []byte) (inspecti
 	if err != nil {
 		return inspection, err
 	}
+	inspection.CommittedStateSize = len(inspection.State)
 	if !containsEntry(log, appliedIndex, appliedTerm) {
 		inspection.LastTerm, inspection.LastIndex = appliedTerm, appliedIndex
 		return inspection, nil
@@ -35,8 +38,17 @@ func Inspect(log *raftlog.Log, store *storage.Store, keyspaces []byte) (inspecti
 	if err != nil {
 		return inspection, err
 	}
+	commitIndex := log.HardState().GetCommit()
 	err = scanLog(log, appliedIndex+1, inspection.LastIndex, func(entries []*raftpb.Entry) error {
-		return copyEffects(&inspection.State, entries, keyspaces)
+		for i, entry := range entries {
+			if err := copyEffects(&inspection.State, entries[i:i+1], keyspaces); err != nil {
+				return err
+			}
+			if entry.GetIndex() <= commitIndex {
+				inspection.CommittedStateSize = len(inspection.State)
+			}
+		}
+		return nil
 	})
 	return inspection, err
 }

@@ -713,9 +713,11 @@ type ReplicaInspection struct {
 	// The name of the directory, if it is in the archive.
 	Archive string `protobuf:"bytes,7,opt,name=archive,proto3" json:"archive,omitempty"`
 	// Absent if the buckets cannot be read.
-	Content       *v1.AffectedBuckets `protobuf:"bytes,8,opt,name=content,proto3" json:"content,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Content *v1.AffectedBuckets `protobuf:"bytes,8,opt,name=content,proto3" json:"content,omitempty"`
+	// The length of the prefix of state that is known to be committed.
+	CommittedStateSize uint64 `protobuf:"varint,60,opt,name=committed_state_size,json=committedStateSize,proto3" json:"committed_state_size,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ReplicaInspection) Reset() {
@@ -802,6 +804,13 @@ func (x *ReplicaInspection) GetContent() *v1.AffectedBuckets {
 		return x.Content
 	}
 	return nil
+}
+
+func (x *ReplicaInspection) GetCommittedStateSize() uint64 {
+	if x != nil {
+		return x.CommittedStateSize
+	}
+	return 0
 }
 
 type ArchiveReplicasResponse struct {
@@ -1395,7 +1404,7 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\"\x1a\n" +
 	"\x18ReportDivergenceResponse\"[\n" +
 	"\x17InspectReplicasResponse\x12@\n" +
-	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\"\xb3\x02\n" +
+	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\"\xe5\x02\n" +
 	"\x11ReplicaInspection\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\bmanifest\x18\x02 \x01(\v2\".cellindex.peer.v1.ReplicaManifestR\bmanifest\x12\x1d\n" +
@@ -1406,7 +1415,8 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12\x14\n" +
 	"\x05state\x18\x06 \x01(\fR\x05state\x12\x18\n" +
 	"\aarchive\x18\a \x01(\tR\aarchive\x127\n" +
-	"\acontent\x18\b \x01(\v2\x1d.cellindex.v1.AffectedBucketsR\acontent\"\x19\n" +
+	"\acontent\x18\b \x01(\v2\x1d.cellindex.v1.AffectedBucketsR\acontent\x120\n" +
+	"\x14committed_state_size\x18< \x01(\x04R\x12committedStateSize\"\x19\n" +
 	"\x17ArchiveReplicasResponse\"F\n" +
 	"\x13CheckStoppedRequest\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingNodeR\x05nodes\"\x83\x02\n" +

@@ -289,6 +289,7 @@ func (m *ReplicaInspection) CloneVT() *ReplicaInspection {
 	r.LastTerm = m.LastTerm
 	r.LastIndex = m.LastIndex
 	r.Archive = m.Archive
+	r.CommittedStateSize = m.CommittedStateSize
 	if rhs := m.State; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -879,6 +880,9 @@ func (this *ReplicaInspection) EqualVT(that *ReplicaInspection) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Content, that.Content) {
+		return false
+	}
+	if this.CommittedStateSize != that.CommittedStateSize {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1859,6 +1863,13 @@ func (m *ReplicaInspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.CommittedStateSize != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedStateSize))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe0
+	}
 	if m.Content != nil {
 		if vtmsg, ok := interface{}(m.Content).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -2722,6 +2733,9 @@ func (m *ReplicaInspection) SizeVT() (n int) {
 			l = proto.Size(m.Content)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CommittedStateSize != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedStateSize))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4710,6 +4724,25 @@ func (m *ReplicaInspection) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 60:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommittedStateSize", wireType)
+			}
+			m.CommittedStateSize = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommittedStateSize |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

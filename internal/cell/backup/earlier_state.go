@@ -22,13 +22,17 @@ type EarlierState struct {
 	RegionID    string
 	Cell        routing.CellID
 	Incarnation uint64
-	// Writes reproduce the cell.OwnershipKeyspaces of the replica.
+	// Writes reproduce the cell.OwnershipKeyspaces as of a committed entry. An uncommitted one
+	// proves nothing, because a replaced leader can append it long after its successor's entries.
 	Writes kv.Batch
 }
 
 // CheckLocations returns nil only if it can show that the cell has delivered no garbage of an entry
 // after s. newest are the last known settings of the region, or nil if they were never changed.
 func (s EarlierState) CheckLocations(ctx context.Context, newest *cellindexv1.RetentionSettings, now time.Time) error {
+	if len(s.Writes) == 0 {
+		return errors.New("its node runs an earlier release, which does not report the committed state")
+	}
 	lastEntry, timeErr := cell.ParseLastEntryTime(s.Writes)
 	settings, settingsErr := cell.ParseSettings(s.Writes)
 	if err := errors.Join(timeErr, settingsErr); err != nil {

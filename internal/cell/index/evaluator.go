@@ -63,7 +63,8 @@ func (e *Evaluator) Evaluate(
 	if errors.Is(err, kv.ErrScanLimit) {
 		return nil, e.newLongScanError(bucket, request, false)
 	}
-	if isRejection(err) {
+	// The earlier request with a reused ID can have stored the same location under another key.
+	if isRejection(err) && scope.Rejection == nil {
 		bucket.discardOffer(offered, request.BucketID())
 	}
 	bucket.flushReleases()

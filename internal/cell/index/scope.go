@@ -33,7 +33,7 @@ type Scope struct {
 	BackupStartTime time.Time
 	// Mutations add to Offers. It may be nil if no garbage is fetched.
 	Offers *OfferLog
-	// Rejection, if set, is the result of a mutation. Its offered location becomes garbage.
+	// Rejection, if set, is the result of a mutation. Its offered location is not released.
 	Rejection error
 	// Lookahead is nil, or that of the mutation's last LongScanError after its Read.
 	Lookahead *Lookahead

@@ -98,6 +98,7 @@ func (h *Host) inspectFiles(files *replicaFiles, span routing.Span, inspection *
 		return err
 	}
 	inspection.LastTerm, inspection.LastIndex, inspection.State = result.LastTerm, result.LastIndex, result.State
+	inspection.CommittedStateSize = uint64(result.CommittedStateSize)
 	err = replica.ReadWithLog(files.log, files.store, h.config.ContentKeyspaces, func(reader kv.Reader) (err error) {
 		inspection.Content, err = h.config.DescribeContent(reader, span)
 		return err

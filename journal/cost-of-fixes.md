@@ -1,0 +1,14 @@
+# What the fixes cost on the request path
+
+`BenchmarkUnbatchedCalls` and `BenchmarkSaturation` of `test/requestpath` ran alternately on 2a452cb and 4eafd7d, three times each, on an otherwise
+idle virtual machine with 32 AMD EPYC cores. No call failed.
+
+| Measure | 2a452cb | With the fixes |
+|---|---|---|
+| Saturation, calls/s | 244,099, 283,848, 293,432 | 277,169, 301,343, 269,992 |
+| Saturation, CPU per call | 44.8, 38.9, 37.3 µs | 38.4, 36.7, 39.8 µs |
+| Unbatched, CPU per call | 182, 180, 170 µs | 166, 166, 175 µs |
+| Unbatched, GET p99 | 6.6, 4.4, 4.8 ms | 3.9, 4.8, 4.1 ms |
+| Unbatched, PUT p99 | 10.8, 7.9, 8.0 ms | 6.7, 8.4, 6.4 ms |
+
+Every pair of ranges overlaps, so these runs show no cost. They have no backup, move, import or failover; the entry of each fix gives its cost there.
