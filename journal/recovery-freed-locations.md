@@ -20,7 +20,7 @@ now works beside readable replicas if they are no majority and the backup ends a
 | Refuse the dry run too, as the restores do | Rejected: the operator needs the plan to choose between the replica and the backup |
 
 **Wrong guess.** `ParseEntryTime` returns the first head record of a batch. An inspected replica has its store's record first and its log's after
-it, so every survivor looked as old as its last flush.
+it, so every survivor looked as old as its last flush. A cell without any write has no time at all, and first needed the flag too.
 
 **A gap.** An independent tester of the fix resumed a paused leader, which appended one entry with the current time, and then passed for recent
 (`paused-leader-freed`). Only committed entries count now, so a survivor on an earlier release always needs the flag.

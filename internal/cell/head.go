@@ -61,6 +61,9 @@ type EntryTime struct {
 	Wall time.Time
 }
 
+// IsInitial reports whether t is that of a new cell, which has evaluated no command.
+func (t EntryTime) IsInitial() bool { return t.Cell == initialTime && t.Wall.IsZero() }
+
 // ReadEntryTime returns the time of the last entry that reader includes.
 func ReadEntryTime(reader kv.Reader) (EntryTime, error) {
 	latest, err := readHead(reader)

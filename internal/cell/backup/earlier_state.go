@@ -38,7 +38,7 @@ func (s EarlierState) CheckLocations(ctx context.Context, newest *cellindexv1.Re
 	if err := errors.Join(timeErr, settingsErr); err != nil {
 		return err
 	}
-	if isPausedThroughout(settings.Retention, newest) {
+	if lastEntry.IsInitial() || isPausedThroughout(settings.Retention, newest) {
 		return nil
 	}
 	delay, hasBackup := getMinGarbageDelay(settings, newest)

@@ -97,3 +97,9 @@ func TestUpdateThroughAnEarlierReleaseCountsForEverySetting(t *testing.T) {
 	assert.False(t, isPausedThroughout(initial, pausedAgain))
 	assert.False(t, isPausedThroughout(initial, applyUpdates(pausedAgain, &retentionUpdate{})))
 }
+
+func TestInitialStateReferencesNoLocation(t *testing.T) {
+	initial, err := cell.InitialEffects(1, time.Second)
+	require.NoError(t, err)
+	require.NoError(t, EarlierState{Writes: initial}.CheckLocations(t.Context(), nil, time.Now()))
+}
