@@ -170,23 +170,59 @@ func (r *region) checkRecovery(ctx context.Context) error {
 	return r.checkMajorityLost(replicas)
 }
 
-// checkMajorityLost takes the control cell's replicas by node name.
+// checkMajorityLost takes the control cell's replicas by node name. An election needs a majority in
+// both halves of a joint configuration.
 func (r *region) checkMajorityLost(replicas map[string]*peerpb.ReplicaReport) error {
-	voters, intactCount := r.findCell(routing.ControlCell).Status.Voters, 0
-	for _, name := range voters {
-		if report := replicas[name]; report != nil && report.State <= peerpb.ReplicaReport_RUNNING &&
-			report.Incarnation >= max(r.controlEpoch(), r.Fences.GetIncarnation(routing.ControlCell)) {
-			intactCount++
+	voters := r.listControlVoters(replicas)
+	var intactCount, voterCount int
+	for _, excludedRole := range []peerpb.Member_Role{peerpb.Member_INCOMING_VOTER, peerpb.Member_OUTGOING_VOTER} {
+		intactCount, voterCount = 0, 0
+		for _, voter := range voters {
+			if voter.Role == excludedRole {
+				continue
+			}
+			if voterCount++; r.isControlVoterIntact(voter, replicas[voter.Node]) {
+				intactCount++
+			}
+		}
+		if intactCount <= voterCount/2 {
+			return nil
 		}
 	}
-	if intactCount > len(voters)/2 {
-		return newRefusal(
-			fmt.Sprintf("%d of the control cell's %d voters are intact, so it recovers by itself",
-				intactCount, len(voters)),
-			nil,
-		)
+	return newRefusal(
+		fmt.Sprintf("%d of the control cell's %d voters are intact, so it recovers by itself", intactCount, voterCount),
+		nil,
+	)
+}
+
+// listControlVoters uses the newest descriptor, or the routing map if no replica runs.
+func (r *region) listControlVoters(replicas map[string]*peerpb.ReplicaReport) (voters []*peerpb.Member) {
+	controlCell := r.findCell(routing.ControlCell)
+	newest := controlCell.Descriptor
+	for _, report := range replicas {
+		descriptor := report.GetStatus().GetCell()
+		if r.isControlReplicaIntact(report) && descriptor.IsNewerThan(newest) {
+			newest = descriptor
+		}
 	}
-	return nil
+	if newest != nil {
+		return newest.ListVoters()
+	}
+	for _, name := range controlCell.Status.Voters {
+		voters = append(voters, &peerpb.Member{Node: name})
+	}
+	return voters
+}
+
+// isControlVoterIntact is false if the voter's node runs another replica, such as the learner that replaces it.
+// A starting replica counts, because it can have a newer descriptor in which it votes.
+func (r *region) isControlVoterIntact(voter *peerpb.Member, report *peerpb.ReplicaReport) bool {
+	return r.isControlReplicaIntact(report) && (report.Status == nil || report.ReplicaId == voter.ReplicaId)
+}
+
+func (r *region) isControlReplicaIntact(report *peerpb.ReplicaReport) bool {
+	return report != nil && report.State <= peerpb.ReplicaReport_RUNNING &&
+		report.Incarnation >= max(r.controlEpoch(), r.Fences.GetIncarnation(routing.ControlCell))
 }
 
 // recoverState completes the backup in the routing map, which can be outdated, from the reports.
