@@ -124,3 +124,126 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [real-machines](real-machines.md) | The first runs of the test region | Frame pacing, by [request-path](request-path.md); leader balancing by calls per second, by [load-balancing](load-balancing.md) |
 | [hot-cell](hot-cell.md) | The hottest cell on 1-core nodes | Frame pacing, by [request-path](request-path.md), and then by [proxies](proxies.md) |
 | [deep](deep.md) | A region with more data than memory, in which every node is saturated | The rule that defers appends and limits read rounds under congestion, by [quorum-reads](quorum-reads.md); the rate of copies, by [copy-pacing](copy-pacing.md) |
+
+## Bugs
+
+| Entry | Subject |
+|---|---|
+| [absent-log-marks](absent-log-marks.md) | A replica without a log mark was trusted |
+| [anonymous-release](anonymous-release.md) | `maintenance end` released another operator's reservation |
+| [audit-log](audit-log.md) | The audit log recorded too much and too little |
+| [backup-evidence-limits](backup-evidence-limits.md) | Losses that left no evidence in the store |
+| [bucket-restore-no-fallback](bucket-restore-no-fallback.md) | A bucket restore did not avoid a damaged snapshot |
+| [cell-remove-drops-backup-tail](cell-remove-drops-backup-tail.md) | A removal deleted a log that the backup lacked |
+| [certificate-limits](certificate-limits.md) | Certificates granted more than their issuer meant |
+| [changes-without-a-map-quorum](changes-without-a-map-quorum.md) | Recoveries missed changes from the small side of a partition |
+| [client-shares-span-clock](client-shares-span-clock.md) | A client used one clock for two spans |
+| [clone-of-stopped-region](clone-of-stopped-region.md) | A clone of a stopped region made its original suspect |
+| [concurrent-recoveries](concurrent-recoveries.md) | A restore discarded the result of a concurrent recovery |
+| [control-on-data-nodes-restart](control-on-data-nodes-restart.md) | Two of six data nodes do not restart a cell |
+| [control-recovery-counted-a-learner](control-recovery-counted-a-learner.md) | A control recovery that counted a learner as a voter |
+| [copied-files](copied-files.md) | A copy from the last second lost acknowledged writes |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes cost on the request path |
+| [discarded-state-garbage](discarded-state-garbage.md) | A restore to a discarded state referenced freed locations |
+| [drained-nodes](drained-nodes.md) | Drains whose result did not hold |
+| [drill-backups](drill-backups.md) | The backup of a drill restored freed locations |
+| [dropped-request-input](dropped-request-input.md) | Parts of a request were dropped without an error |
+| [excluded-recovery-states](excluded-recovery-states.md) | States that the recovery model excluded |
+| [export-slots](export-slots.md) | One account held every export slot |
+| [failed-reads-as-damage](failed-reads-as-damage.md) | A failed read passed for damage |
+| [fenced-majority](fenced-majority.md) | An interrupted recovery could not be completed during an upgrade |
+| [follower-truncates-unshipped-log](follower-truncates-unshipped-log.md) | A follower dropped entries that the backup lacked |
+| [forged-overload-report](forged-overload-report.md) | A client could report another account as overloading |
+| [full-budget-closes-stream](full-budget-closes-stream.md) | A request beyond the budget closed a shared stream |
+| [full-digest-timeout](full-digest-timeout.md) | A move that repeated its last digest |
+| [full-store](full-store.md) | A full store could not be emptied |
+| [garbage-starvation](garbage-starvation.md) | Writes that kept a garbage page from its delivery |
+| [gateway-certificate-rotation](gateway-certificate-rotation.md) | A change of authority stopped the gateway |
+| [gateway-collector-stall](gateway-collector-stall.md) | One lost cell stalled the gateway's collector |
+| [gateway-empty-directory](gateway-empty-directory.md) | A gateway on an empty directory leaked the pending garbage |
+| [gateway-unknown-requests](gateway-unknown-requests.md) | The gateway took unknown requests for a plain PUT or DELETE |
+| [gateway-wrong-results](gateway-wrong-results.md) | Wrong results of supported gateway requests |
+| [grace-period-overflow](grace-period-overflow.md) | A pause released garbage under a very long grace period |
+| [guard-connectivity](guard-connectivity.md) | The guard let a leader stop whose followers were partitioned |
+| [half-restored-bucket](half-restored-bucket.md) | An interrupted restore could not finish |
+| [hung-store-threads](hung-store-threads.md) | Threads blocked in a hung backup directory |
+| [idle-clone-shares-backup](idle-clone-shares-backup.md) | An isolated clone did not notice its new directories |
+| [import-batch-memory](import-batch-memory.md) | An import batch of millions of small versions |
+| [import-race](import-race.md) | Mutations evaluated without an ingested table |
+| [import-retry](import-retry.md) | A retried import undid acknowledged deletions |
+| [init-existing-region](init-existing-region.md) | A refused `init` made empty nodes join an existing region |
+| [init-picks-other-region](init-picks-other-region.md) | A failed listing hid a region |
+| [intermittent-tests](intermittent-tests.md) | Tests that failed now and then |
+| [invalid-error-texts](invalid-error-texts.md) | An error page of the backup store made nodes look dead |
+| [keyless-deliveries](keyless-deliveries.md) | A delivered location of format 1 was accepted again |
+| [late-commit-after-outage](late-commit-after-outage.md) | A generated deadline that outlasted its call |
+| [later-deadline](later-deadline.md) | A repetition whose deadline outlived the result |
+| [learner-id-reuse](learner-id-reuse.md) | One learner ID was created in two data directories |
+| [limited-callers](limited-callers.md) | A viewer or one account could stop other callers |
+| [location-evidence](location-evidence.md) | Locations that break the API's conditions |
+| [lost-cell-fills-router](lost-cell-fills-router.md) | The calls of a lost cell filled a router's budget |
+| [map-cache](map-cache.md) | The map cache could stop a router |
+| [missed-cell-removal](missed-cell-removal.md) | A node that missed `cell remove` was never ready again |
+| [missing-last-segment](missing-last-segment.md) | A missing last log segment went undetected |
+| [missing-segment-before-restore](missing-segment-before-restore.md) | No check covered the log before a recovery or a gap |
+| [move-backlog-memory](move-backlog-memory.md) | Large entries in the journal of a move |
+| [move-before-first-snapshot](move-before-first-snapshot.md) | A move into a cell whose backup had no snapshot |
+| [move-buffer-growth](move-buffer-growth.md) | Scan buffers of a move that grew exponentially |
+| [move-destination-voters](move-destination-voters.md) | Moves ignored a destination's missing voters |
+| [move-journal-from-effects](move-journal-from-effects.md) | A write that the journal of a move lacked |
+| [move-rate-limit](move-rate-limit.md) | A move with a rate limit never ended |
+| [move-retention](move-retention.md) | Results that a move dropped after an outage of its source |
+| [moved-control-leader](moved-control-leader.md) | A control leader could not publish its own new address |
+| [name-takeover](name-takeover.md) | A duplicate took the name of a restarting node |
+| [nodes-file-headers](nodes-file-headers.md) | `--nodes-file` omitted listed nodes |
+| [orphaned-move](orphaned-move.md) | A destination kept a canceled move for good |
+| [outdated-copy-time](outdated-copy-time.md) | An outdated copy without the time of its span |
+| [partitioned-majority-serves](partitioned-majority-serves.md) | A discarded majority serves behind a partition |
+| [power-loss-after-repair](power-loss-after-repair.md) | A power loss returned a repaired cell to its joint configuration |
+| [ranged-get-replies](ranged-get-replies.md) | Ranged GETs exhausted nodes and closed streams |
+| [rate-limit-accounting](rate-limit-accounting.md) | Rate limits refused calls within the limit |
+| [recover-late-commit](recover-late-commit.md) | Span time and IDs after a recovery |
+| [recovered-source-drops-copy](recovered-source-drops-copy.md) | A recovered source deleted the only copy in any backup |
+| [recovery-and-node-addresses](recovery-and-node-addresses.md) | `cell recover` took an address for a node |
+| [recovery-freed-locations](recovery-freed-locations.md) | `cell recover` brought back freed locations |
+| [recovery-raises-protocol](recovery-raises-protocol.md) | A cell recovered during an upgrade stayed on one replica |
+| [recovery-retention](recovery-retention.md) | A recovered cell started with its survivor's retention settings |
+| [reenabled-backups](reenabled-backups.md) | An intact backup stalled, or was refused |
+| [refused-enable](refused-enable.md) | A refused `backup enable` reactivated a retired backup |
+| [refused-imports](refused-imports.md) | Refused and canceled imports had lasting effects |
+| [region-restore-freed-after-handoff](region-restore-freed-after-handoff.md) | A destination freed what only its source's backup referenced |
+| [region-restore-without-a-span](region-restore-without-a-span.md) | One span without a copy blocked the restore of a region |
+| [rejected-after-commit](rejected-after-commit.md) | `REJECTED` for a committed write |
+| [rejected-bucket-deletion](rejected-bucket-deletion.md) | A rejected DeleteBucket deleted completion records and aliases |
+| [repeated-voter-creation](repeated-voter-creation.md) | A repeated creation gave one voter ID to two data directories |
+| [restore-across-clock-jump](restore-across-clock-jump.md) | A short clock jump ended a replay early |
+| [restore-after-handoff](restore-after-handoff.md) | A restore returned the state at a handoff |
+| [restore-from-discarded-side](restore-from-discarded-side.md) | A restore read the log of discarded replicas |
+| [restore-placement](restore-placement.md) | A restored cell started on reserved nodes |
+| [result-quota](result-quota.md) | Retained results that stopped other accounts |
+| [resumed-init](resumed-init.md) | An interrupted init did not resume correctly |
+| [retention-merge](retention-merge.md) | A retention command reverted the settings that it had missed |
+| [reused-request-id](reused-request-id.md) | The rejection of a reused request ID |
+| [rollback-after-upgrade](rollback-after-upgrade.md) | An earlier release ran a replica of a later protocol |
+| [route-lookups](route-lookups.md) | A client with short timeouts never corrected its route |
+| [scans-in-evaluation](scans-in-evaluation.md) | Mutations that scanned inside their log entry |
+| [scrub-majority](scrub-majority.md) | A scrub stopped a cell that had an intact replica |
+| [scrub-stalled-disk](scrub-stalled-disk.md) | `cell scrub` hung on a stalled disk |
+| [shared-setting-names](shared-setting-names.md) | `backup verify` read the cell count of `init` as a list of cells |
+| [short-timeout-delay-limit](short-timeout-delay-limit.md) | One short timeout lowered every account's delay limit |
+| [slow-task-election-loop](slow-task-election-loop.md) | A slow task that every leader repeated |
+| [span-time-goes-back](span-time-goes-back.md) | Span time that went back at a failover |
+| [stale-map-source](stale-map-source.md) | A client kept polling a partitioned node |
+| [stale-result](stale-result.md) | An expired result that answered a new request |
+| [stalled-request-bodies](stalled-request-bodies.md) | Stalled requests held a server's budget |
+| [start-recursion](start-recursion.md) | A callback that repeated a refused call |
+| [status-window-too-short](status-window-too-short.md) | A backup status that omitted the start of the restore window |
+| [stuck-learners](stuck-learners.md) | A failed disk on a running node blocked drains and repairs |
+| [unfenced-control-cell](unfenced-control-cell.md) | `control recover` did not fence the old control cell |
+| [unfenced-incarnations](unfenced-incarnations.md) | Discarded incarnations served again |
+| [unreachable-leader-delay](unreachable-leader-delay.md) | Forwarding began after 1.2 s instead of 600 ms |
+| [unread-replies](unread-replies.md) | Unread gRPC replies were buffered without a bound |
+| [unreadable-files](unreadable-files.md) | One unreadable file kept a node from starting |
+| [unusable-exports](unusable-exports.md) | Exports that destroyed a file or could not be imported |
+| [upgrade-rack-loss](upgrade-rack-loss.md) | An upgraded replica was taken for a copy |
+| [witness-roles](witness-roles.md) | The witness quorum confused node roles |
