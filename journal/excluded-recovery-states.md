@@ -34,3 +34,7 @@ No format has changed.
 
 `TestRevocationFromALostCellDoesNotEndAMove`, `TestDisputeKeepsTheCopyOfACellThatAwaitsAThirdCell`,
 `TestEachKeyHasOneOwnerAfterRecoveriesFromFencedReplicas`, `TestRecoveryFromAFencedReplicaWaitsForACellThatCanOwnItsSpans`.
+
+**An open regression.** An independent tester of the fix showed that the wait for every recovered cell lets one cell's outage fail another's
+disputed bucket (`dispute-awaits-unrelated-cell`). The fix stays, because it prevents lost writes. A durable record that a recovered cell has
+no dispute left would end the wait.

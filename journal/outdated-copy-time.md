@@ -13,3 +13,7 @@ cell time, and a recovery uses them.
 **Cost.** About 50 bytes per batch for each part of the span.
 
 **Test.** `TestOutdatedCopyKeepsTheGracePeriodsOfItsSpan`.
+
+**A second path.** An independent tester of the fix recreated the source of a move, and got garbage after 5.8 s of 40
+(`recreate-shortens-grace`). The destination took the time from the source's new record. It now uses its receipt there too, as
+`TestRevokedCopyKeepsItsTimeIfTheSourceWasRecreated` shows.

@@ -32,3 +32,7 @@ nothing else survives the loss of every replica. A cell makes no jump before pro
 
 **Tests.** `TestDeadlineStaysPassedAfterRecoveryFromAnOlderState`, `TestDeadlineStaysPassedWhenASpanReturnsToItsSource`,
 `TestRecoveryReusesNoVersionIDAlthoughTheClockHasGoneBack`. `TestSecondRecoveryWithAClockErrorAboveHalfTheInterval` is an expected failure.
+
+**An open regression.** An independent tester of the fix found `import-refused-after-recovery`. An import compares write IDs from the wall clock
+with the IDs of delivered garbage, which are now decades ahead, so every version looks old. Converting them by the current span time would accept
+freed locations after a second jump. The bucket needs to record the wall time of its last delivered garbage.

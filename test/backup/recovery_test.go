@@ -60,6 +60,7 @@ func TestBackupReplacesASurvivorThatReferencesFreedLocations(t *testing.T) {
 	f.waitForDelivery(bucket, "freed")
 
 	f.requireFailure(3, "has released its garbage until", f.loseMajority(survivor, lostVoters)...)
+	require.Contains(t, f.RunCLI("cell", "recover", lostCell.String()).Stdout, " --accept-freed-locations --discard=")
 	f.restoreCell(lostCell)
 	request := &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: "key"}
 	response, err := f.client.GetObject(t.Context(), request)

@@ -44,6 +44,24 @@ func (r Receipt) ConvertRecords(sourceRecords []Record, batchOffset time.Duratio
 	return &CopyTimes{records}
 }
 
+// applyTimes splits a record of a recovered source into parts that have the times of the copy.
+// Those of record count only if r has none, because a recreated source has lost them.
+func (r Receipt) applyTimes(record Record) (parts []Record) {
+	if len(r.Times.GetRecords()) == 0 {
+		record.TimeOffset += r.TimeOffset
+		return []Record{record}
+	}
+	for _, copied := range r.Times.Records {
+		if span, overlaps := copied.Span.Intersect(record.Span); overlaps {
+			part := record
+			part.Span, part.TimeOffset = span, copied.TimeOffset
+			part.SkippedTime, part.ResumeTime = copied.SkippedTime, copied.ResumeTime
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
 // Advance records a batch that turns the copy at from into the copy at to.
 // Comparing from makes batches of any number of senders safe in any order.
 func (r Receipt) Advance(from, to Progress, sourceTime, now time.Duration) (Receipt, error) {

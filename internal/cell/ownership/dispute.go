@@ -73,9 +73,10 @@ func (s *State) revokeIncoming(move Move, receipt Receipt, competitors []Dispute
 				spans = subtractSpan(spans, record.Span)
 			}
 		}
-		competitor.TimeOffset += receipt.TimeOffset
 		for _, competitor.Span = range spans {
-			next.addDispute(Dispute{Record: competitor.Record, Peer: move.Source, Copy: imported})
+			for _, record := range receipt.applyTimes(competitor.Record) {
+				next.addDispute(Dispute{Record: record, Peer: move.Source, Copy: imported})
+			}
 		}
 	}
 	return next, nil

@@ -1,0 +1,34 @@
+package ownership
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
+)
+
+func TestRevokedCopyKeepsItsTimeIfTheSourceWasRecreated(t *testing.T) {
+	move := Move{ID: "move", Span: routing.FullSpan, Source: 1, Destination: 2, Epoch: 3}
+	destination := NewState(2)
+	destination.Incoming = []Move{move}
+	recreated := Record{Span: move.Span, Cell: 1, Epoch: 2}
+	copied := recreated
+	copied.TimeOffset, copied.SkippedTime = -time.Hour, time.Minute
+	receipt := Receipt{Progress: Progress{Cursor: EndCursor}, Times: &CopyTimes{[]Record{copied}}}
+
+	next, err := destination.Revoke(move, receipt, Dispute{Record: recreated, Peer: 2})
+	require.NoError(t, err)
+	require.Len(t, next.Disputes, 1)
+	require.Equal(t, copied, next.Disputes[0].Record)
+}
+
+func TestKnownIssueDisputeWaitsForACellThatNeverHadItsSpan(t *testing.T) {
+	outage := errors.New("the cell is down")
+	_, err := NewState(1).ReadThirdCells(routing.FullSpan, NewState(2), nil, []routing.CellID{3},
+		func(routing.CellID) (*State, error) { return nil, outage })
+	knownissue.ExpectFailure(t, "dispute-awaits-unrelated-cell", errors.Is(err, outage))
+}
