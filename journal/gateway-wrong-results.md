@@ -11,5 +11,15 @@ An independent tester of clients found four cases. The tests are subtests of `Te
 
 **Cost.** A copy onto itself writes its bytes up to three times, and then fails with 503.
 
-**Limit.** `PutObject` has no condition other than the ETag. A copy onto itself can therefore still undo a concurrent
-change of only the tags or metadata.
+## Tags and metadata during a copy onto itself
+
+The ETag was `PutObject`'s only condition, so the first fix still let the copy undo a concurrent change of only the tags
+or the metadata. No sequence of existing calls avoids that: a check before or after the write leaves the same window,
+and `UpdateObjectLocation` cannot change metadata. `PutObject` now takes `if_match_write_id` and `if_match_tags`. The
+gateway sets each only if the copy takes that part from its source, so copies that replace both never conflict.
+
+`SelfCopyKeepsConcurrentTags` and `SelfCopyKeepsConcurrentMetadata` failed without the conditions.
+`TestPutConditionsDetectAChangeOfOnlyTagsOrMetadata` covers the index.
+
+**Cost.** Two fields in the API; the log is unchanged. A node of 2a452cb answers them with `NOT_IMPLEMENTED`, so gateways
+are upgraded after nodes, as the changelog says.

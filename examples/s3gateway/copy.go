@@ -16,7 +16,7 @@ import (
 
 const maxCopyAttemptCount = 3
 
-var errSourceReplaced = errors.New("the object was replaced during its copy onto itself")
+var errSourceReplaced = errors.New("the object was changed during its copy onto itself")
 
 // findCopySource returns the version that an x-amz-copy-source header names.
 func (g *gateway) findCopySource(
@@ -85,6 +85,7 @@ func (g *gateway) attemptCopy(
 		if err := requireUnchangedETag(request, source.Etag); err != nil {
 			return output, err
 		}
+		requireUnchangedAttributes(request, source.Object, input)
 	}
 	content, err := g.openContent(ctx, source, 0, source.Size)
 	if err != nil {
@@ -131,6 +132,18 @@ func requireUnchangedETag(request *cellindexv1.PutObjectRequest, etag string) er
 	}
 	request.IfMatch, request.IfNoneMatch = *quoteETag(etag), ""
 	return nil
+}
+
+// requireUnchangedAttributes makes request depend on the metadata and the tags that it takes from source.
+func requireUnchangedAttributes(
+	request *cellindexv1.PutObjectRequest, source *cellindexv1.Object, input s3response.CopyObjectInput,
+) {
+	if input.MetadataDirective != types.MetadataDirectiveReplace {
+		request.IfMatchWriteId = &source.WriteId
+	}
+	if input.TaggingDirective != types.TaggingDirectiveReplace {
+		request.IfMatchTags = &cellindexv1.TagList{Tags: source.Tags}
+	}
 }
 
 func hasFailedIfMatch(err error) bool {

@@ -30,7 +30,8 @@ func TestOperations(t *testing.T) {
 		"MultipartChecksums": testMultipartChecksums, "FormUploads": testFormUploads,
 		"ConcurrentSelfCopy": testConcurrentSelfCopy, "SelfCopyConditions": testSelfCopyConditions,
 		"ConditionOnDeleteMarker": testConditionOnDeleteMarker, "QuotedETag": testQuotedETag,
-		"KnownIssueSelfCopyRevertsTags": testKnownIssueSelfCopyRevertsTags,
+		"SelfCopyKeepsConcurrentTags":     testSelfCopyKeepsConcurrentTags,
+		"SelfCopyKeepsConcurrentMetadata": testSelfCopyKeepsConcurrentMetadata,
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := *shared

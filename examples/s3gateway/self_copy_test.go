@@ -8,17 +8,21 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/testing/knownissue"
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
 )
 
-// runDuringSelfCopy creates the key "k", and runs write once its copy from source has started.
-func (h *harness) runDuringSelfCopy(source string, write func()) {
+func newMetadataReplacement(source string) s3.CopyObjectInput {
+	return s3.CopyObjectInput{CopySource: &source, MetadataDirective: types.MetadataDirectiveReplace}
+}
+
+// runDuringSelfCopy creates the key "k", and runs write once the copy of input to that key has started.
+func (h *harness) runDuringSelfCopy(input s3.CopyObjectInput, write func()) {
+	input.Bucket, input.Key = testBucket, new("k")
 	requireResult(h.putObject("k", strings.Repeat("old", 16<<20), s3.PutObjectInput{}))(h.t)
 	copyResult := make(chan error, 1)
 	go func() {
-		_, err := h.s3.CopyObject(h.t.Context(), &s3.CopyObjectInput{
-			Bucket: testBucket, Key: new("k"), CopySource: &source, MetadataDirective: types.MetadataDirectiveReplace,
-		})
+		_, err := h.s3.CopyObject(h.t.Context(), &input)
 		copyResult <- err
 	}()
 	h.waitUntil("the copy starts", func() bool { return h.countFiles(incomingDirectory)+len(copyResult) > 0 })
@@ -29,20 +33,40 @@ func (h *harness) runDuringSelfCopy(source string, write func()) {
 // testConcurrentSelfCopy expects "new" after either order of the copy and the PUT.
 func testConcurrentSelfCopy(t *testing.T, h *harness) {
 	for _, source := range []string{"photos/k", "photos/k?versionId=null"} {
-		h.runDuringSelfCopy(source, func() { requireResult(h.putObject("k", "new", s3.PutObjectInput{}))(t) })
+		h.runDuringSelfCopy(newMetadataReplacement(source), func() {
+			requireResult(h.putObject("k", "new", s3.PutObjectInput{}))(t)
+		})
 		require.Equal(t, "new", requireResult(h.readObject("k", s3.GetObjectInput{Range: new("bytes=0-2")}))(t))
 	}
 }
 
-func testKnownIssueSelfCopyRevertsTags(t *testing.T, h *harness) {
-	h.runDuringSelfCopy("photos/k", func() {
+// testSelfCopyKeepsConcurrentTags expects the tag after either order of the copy and the tagging.
+func testSelfCopyKeepsConcurrentTags(t *testing.T, h *harness) {
+	h.runDuringSelfCopy(newMetadataReplacement("photos/k"), func() {
 		tagging := &types.Tagging{TagSet: []types.Tag{{Key: new("a"), Value: new("b")}}}
 		input := &s3.PutObjectTaggingInput{Bucket: testBucket, Key: new("k"), Tagging: tagging}
 		requireResult(h.s3.PutObjectTagging(t.Context(), input))(t)
 	})
 	input := &s3.GetObjectTaggingInput{Bucket: testBucket, Key: new("k")}
-	tagCount := len(requireResult(h.s3.GetObjectTagging(t.Context(), input))(t).TagSet)
-	knownissue.ExpectIntermittentFailure(t, "gateway-self-copy-reverts-tags", tagCount == 0, tagCount == 1)
+	require.Len(t, requireResult(h.s3.GetObjectTagging(t.Context(), input))(t).TagSet, 1)
+}
+
+// testSelfCopyKeepsConcurrentMetadata writes the same bytes with other metadata, so the ETag does not change.
+func testSelfCopyKeepsConcurrentMetadata(t *testing.T, h *harness) {
+	copyInput := s3.CopyObjectInput{CopySource: new("photos/k"), StorageClass: types.StorageClassStandardIa}
+	index := requireResult(client.New(t.Context(), client.Config{Endpoints: h.region.Endpoints}))(t)
+	defer index.Close()
+	h.runDuringSelfCopy(copyInput, func() {
+		// A PUT through the gateway would take as long as the copy.
+		request := &cellindexv1.GetObjectRequest{Account: testAccount, Bucket: *testBucket, Key: "k"}
+		current := requireResult(index.GetObject(t.Context(), request))(t).Object
+		requireResult(index.PutObject(t.Context(), &cellindexv1.PutObjectRequest{
+			Account: testAccount, Bucket: *testBucket, Key: "k", ContentType: "text/html",
+			Size: current.Size, Etag: current.Etag, Location: current.Location,
+		}))(t)
+	})
+	input := &s3.HeadObjectInput{Bucket: testBucket, Key: new("k")}
+	require.Equal(t, "text/html", *requireResult(h.s3.HeadObject(t.Context(), input))(t).ContentType)
 }
 
 func testSelfCopyConditions(t *testing.T, h *harness) {

@@ -547,10 +547,14 @@ type PutObjectRequest struct {
 	ContentType    string          `protobuf:"bytes,12,opt,name=content_type,json=contentType,proto3" json:"content_type,omitempty"`
 	SystemMetadata *SystemMetadata `protobuf:"bytes,13,opt,name=system_metadata,json=systemMetadata,proto3" json:"system_metadata,omitempty"`
 	// Names are stored in lower case.
-	UserMetadata  map[string]string `protobuf:"bytes,14,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	Tags          []*Tag            `protobuf:"bytes,15,rep,name=tags,proto3" json:"tags,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UserMetadata map[string]string `protobuf:"bytes,14,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	Tags         []*Tag            `protobuf:"bytes,15,rep,name=tags,proto3" json:"tags,omitempty"`
+	// These are compared with the current version, like if_match. All that are set must match.
+	// They let a copy of a key onto itself depend on the metadata and the tags that it has read.
+	IfMatchWriteId *int64   `protobuf:"varint,16,opt,name=if_match_write_id,json=ifMatchWriteId,proto3,oneof" json:"if_match_write_id,omitempty"`
+	IfMatchTags    *TagList `protobuf:"bytes,17,opt,name=if_match_tags,json=ifMatchTags,proto3" json:"if_match_tags,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *PutObjectRequest) Reset() {
@@ -688,6 +692,65 @@ func (x *PutObjectRequest) GetTags() []*Tag {
 	return nil
 }
 
+func (x *PutObjectRequest) GetIfMatchWriteId() int64 {
+	if x != nil && x.IfMatchWriteId != nil {
+		return *x.IfMatchWriteId
+	}
+	return 0
+}
+
+func (x *PutObjectRequest) GetIfMatchTags() *TagList {
+	if x != nil {
+		return x.IfMatchTags
+	}
+	return nil
+}
+
+// TagList is the tags of a version, in their stored order.
+type TagList struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Tags          []*Tag                 `protobuf:"bytes,1,rep,name=tags,proto3" json:"tags,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TagList) Reset() {
+	*x = TagList{}
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TagList) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TagList) ProtoMessage() {}
+
+func (x *TagList) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TagList.ProtoReflect.Descriptor instead.
+func (*TagList) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *TagList) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
 type PutObjectResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	VersionId      string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
@@ -700,7 +763,7 @@ type PutObjectResponse struct {
 
 func (x *PutObjectResponse) Reset() {
 	*x = PutObjectResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +775,7 @@ func (x *PutObjectResponse) String() string {
 func (*PutObjectResponse) ProtoMessage() {}
 
 func (x *PutObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +788,7 @@ func (x *PutObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObjectResponse.ProtoReflect.Descriptor instead.
 func (*PutObjectResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutObjectResponse) GetVersionId() string {
@@ -760,7 +823,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -772,7 +835,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -785,7 +848,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ByteRange) GetOffset() int64 {
@@ -822,7 +885,7 @@ type GetObjectRequest struct {
 
 func (x *GetObjectRequest) Reset() {
 	*x = GetObjectRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -834,7 +897,7 @@ func (x *GetObjectRequest) String() string {
 func (*GetObjectRequest) ProtoMessage() {}
 
 func (x *GetObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -847,7 +910,7 @@ func (x *GetObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectRequest.ProtoReflect.Descriptor instead.
 func (*GetObjectRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetObjectRequest) GetAccount() string {
@@ -916,7 +979,7 @@ type GetObjectResponse struct {
 
 func (x *GetObjectResponse) Reset() {
 	*x = GetObjectResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +991,7 @@ func (x *GetObjectResponse) String() string {
 func (*GetObjectResponse) ProtoMessage() {}
 
 func (x *GetObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1004,7 @@ func (x *GetObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectResponse.ProtoReflect.Descriptor instead.
 func (*GetObjectResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetObjectResponse) GetObject() *Object {
@@ -981,7 +1044,7 @@ type DeleteObjectRequest struct {
 
 func (x *DeleteObjectRequest) Reset() {
 	*x = DeleteObjectRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +1056,7 @@ func (x *DeleteObjectRequest) String() string {
 func (*DeleteObjectRequest) ProtoMessage() {}
 
 func (x *DeleteObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +1069,7 @@ func (x *DeleteObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectRequest.ProtoReflect.Descriptor instead.
 func (*DeleteObjectRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *DeleteObjectRequest) GetAccount() string {
@@ -1098,7 +1161,7 @@ type DeleteObjectResponse struct {
 
 func (x *DeleteObjectResponse) Reset() {
 	*x = DeleteObjectResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1173,7 @@ func (x *DeleteObjectResponse) String() string {
 func (*DeleteObjectResponse) ProtoMessage() {}
 
 func (x *DeleteObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1186,7 @@ func (x *DeleteObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectResponse.ProtoReflect.Descriptor instead.
 func (*DeleteObjectResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteObjectResponse) GetVersionId() string {
@@ -1157,7 +1220,7 @@ type DeleteObjectsRequest struct {
 
 func (x *DeleteObjectsRequest) Reset() {
 	*x = DeleteObjectsRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1169,7 +1232,7 @@ func (x *DeleteObjectsRequest) String() string {
 func (*DeleteObjectsRequest) ProtoMessage() {}
 
 func (x *DeleteObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1182,7 +1245,7 @@ func (x *DeleteObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteObjectsRequest) GetAccount() string {
@@ -1249,7 +1312,7 @@ type ObjectIdentifier struct {
 
 func (x *ObjectIdentifier) Reset() {
 	*x = ObjectIdentifier{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1261,7 +1324,7 @@ func (x *ObjectIdentifier) String() string {
 func (*ObjectIdentifier) ProtoMessage() {}
 
 func (x *ObjectIdentifier) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1274,7 +1337,7 @@ func (x *ObjectIdentifier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectIdentifier.ProtoReflect.Descriptor instead.
 func (*ObjectIdentifier) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ObjectIdentifier) GetKey() string {
@@ -1329,7 +1392,7 @@ type DeleteObjectsResponse struct {
 
 func (x *DeleteObjectsResponse) Reset() {
 	*x = DeleteObjectsResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1341,7 +1404,7 @@ func (x *DeleteObjectsResponse) String() string {
 func (*DeleteObjectsResponse) ProtoMessage() {}
 
 func (x *DeleteObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1354,7 +1417,7 @@ func (x *DeleteObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{14}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteObjectsResponse) GetResults() []*DeleteResult {
@@ -1380,7 +1443,7 @@ type DeleteResult struct {
 
 func (x *DeleteResult) Reset() {
 	*x = DeleteResult{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1455,7 @@ func (x *DeleteResult) String() string {
 func (*DeleteResult) ProtoMessage() {}
 
 func (x *DeleteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1468,7 @@ func (x *DeleteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResult.ProtoReflect.Descriptor instead.
 func (*DeleteResult) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{15}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *DeleteResult) GetKey() string {
@@ -1460,7 +1523,7 @@ type PutObjectTaggingRequest struct {
 
 func (x *PutObjectTaggingRequest) Reset() {
 	*x = PutObjectTaggingRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1472,7 +1535,7 @@ func (x *PutObjectTaggingRequest) String() string {
 func (*PutObjectTaggingRequest) ProtoMessage() {}
 
 func (x *PutObjectTaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1485,7 +1548,7 @@ func (x *PutObjectTaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObjectTaggingRequest.ProtoReflect.Descriptor instead.
 func (*PutObjectTaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{16}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *PutObjectTaggingRequest) GetAccount() string {
@@ -1553,7 +1616,7 @@ type PutObjectTaggingResponse struct {
 
 func (x *PutObjectTaggingResponse) Reset() {
 	*x = PutObjectTaggingResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[17]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1565,7 +1628,7 @@ func (x *PutObjectTaggingResponse) String() string {
 func (*PutObjectTaggingResponse) ProtoMessage() {}
 
 func (x *PutObjectTaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[17]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1578,7 +1641,7 @@ func (x *PutObjectTaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObjectTaggingResponse.ProtoReflect.Descriptor instead.
 func (*PutObjectTaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{17}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *PutObjectTaggingResponse) GetVersionId() string {
@@ -1600,7 +1663,7 @@ type GetObjectTaggingRequest struct {
 
 func (x *GetObjectTaggingRequest) Reset() {
 	*x = GetObjectTaggingRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[18]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1612,7 +1675,7 @@ func (x *GetObjectTaggingRequest) String() string {
 func (*GetObjectTaggingRequest) ProtoMessage() {}
 
 func (x *GetObjectTaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[18]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1625,7 +1688,7 @@ func (x *GetObjectTaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectTaggingRequest.ProtoReflect.Descriptor instead.
 func (*GetObjectTaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{18}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *GetObjectTaggingRequest) GetAccount() string {
@@ -1666,7 +1729,7 @@ type GetObjectTaggingResponse struct {
 
 func (x *GetObjectTaggingResponse) Reset() {
 	*x = GetObjectTaggingResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[19]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1741,7 @@ func (x *GetObjectTaggingResponse) String() string {
 func (*GetObjectTaggingResponse) ProtoMessage() {}
 
 func (x *GetObjectTaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[19]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1754,7 @@ func (x *GetObjectTaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectTaggingResponse.ProtoReflect.Descriptor instead.
 func (*GetObjectTaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{19}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *GetObjectTaggingResponse) GetVersionId() string {
@@ -1734,7 +1797,7 @@ type UpdateObjectLocationRequest struct {
 
 func (x *UpdateObjectLocationRequest) Reset() {
 	*x = UpdateObjectLocationRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[20]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1746,7 +1809,7 @@ func (x *UpdateObjectLocationRequest) String() string {
 func (*UpdateObjectLocationRequest) ProtoMessage() {}
 
 func (x *UpdateObjectLocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[20]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1759,7 +1822,7 @@ func (x *UpdateObjectLocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObjectLocationRequest.ProtoReflect.Descriptor instead.
 func (*UpdateObjectLocationRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{20}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *UpdateObjectLocationRequest) GetAccount() string {
@@ -1848,7 +1911,7 @@ type UpdateObjectLocationResponse struct {
 
 func (x *UpdateObjectLocationResponse) Reset() {
 	*x = UpdateObjectLocationResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[21]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1923,7 @@ func (x *UpdateObjectLocationResponse) String() string {
 func (*UpdateObjectLocationResponse) ProtoMessage() {}
 
 func (x *UpdateObjectLocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[21]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1936,7 @@ func (x *UpdateObjectLocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObjectLocationResponse.ProtoReflect.Descriptor instead.
 func (*UpdateObjectLocationResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{21}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *UpdateObjectLocationResponse) GetVersionId() string {
@@ -1901,7 +1964,7 @@ type ListObjectsRequest struct {
 
 func (x *ListObjectsRequest) Reset() {
 	*x = ListObjectsRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[22]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1913,7 +1976,7 @@ func (x *ListObjectsRequest) String() string {
 func (*ListObjectsRequest) ProtoMessage() {}
 
 func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[22]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1926,7 +1989,7 @@ func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{22}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ListObjectsRequest) GetAccount() string {
@@ -1994,7 +2057,7 @@ type ListObjectsResponse struct {
 
 func (x *ListObjectsResponse) Reset() {
 	*x = ListObjectsResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[23]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2006,7 +2069,7 @@ func (x *ListObjectsResponse) String() string {
 func (*ListObjectsResponse) ProtoMessage() {}
 
 func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[23]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2019,7 +2082,7 @@ func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{23}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListObjectsResponse) GetObjects() []*ObjectSummary {
@@ -2073,7 +2136,7 @@ type ListObjectVersionsRequest struct {
 
 func (x *ListObjectVersionsRequest) Reset() {
 	*x = ListObjectVersionsRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[24]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2085,7 +2148,7 @@ func (x *ListObjectVersionsRequest) String() string {
 func (*ListObjectVersionsRequest) ProtoMessage() {}
 
 func (x *ListObjectVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[24]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2098,7 +2161,7 @@ func (x *ListObjectVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListObjectVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{24}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListObjectVersionsRequest) GetAccount() string {
@@ -2164,7 +2227,7 @@ type ListObjectVersionsResponse struct {
 
 func (x *ListObjectVersionsResponse) Reset() {
 	*x = ListObjectVersionsResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[25]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2176,7 +2239,7 @@ func (x *ListObjectVersionsResponse) String() string {
 func (*ListObjectVersionsResponse) ProtoMessage() {}
 
 func (x *ListObjectVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[25]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2189,7 +2252,7 @@ func (x *ListObjectVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectVersionsResponse.ProtoReflect.Descriptor instead.
 func (*ListObjectVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{25}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ListObjectVersionsResponse) GetVersions() []*ObjectSummary {
@@ -2284,7 +2347,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\tis_latest\x18\b \x01(\bR\bisLatest\x12#\n" +
 	"\rdelete_marker\x18\t \x01(\bR\fdeleteMarker\x12\x19\n" +
 	"\bwrite_id\x18\n" +
-	" \x01(\x03R\awriteId\"\xe7\x04\n" +
+	" \x01(\x03R\awriteId\"\xe8\x05\n" +
 	"\x10PutObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2302,10 +2365,15 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\fcontent_type\x18\f \x01(\tR\vcontentType\x12E\n" +
 	"\x0fsystem_metadata\x18\r \x01(\v2\x1c.cellindex.v1.SystemMetadataR\x0esystemMetadata\x12U\n" +
 	"\ruser_metadata\x18\x0e \x03(\v20.cellindex.v1.PutObjectRequest.UserMetadataEntryR\fuserMetadata\x12%\n" +
-	"\x04tags\x18\x0f \x03(\v2\x11.cellindex.v1.TagR\x04tags\x1a?\n" +
+	"\x04tags\x18\x0f \x03(\v2\x11.cellindex.v1.TagR\x04tags\x12.\n" +
+	"\x11if_match_write_id\x18\x10 \x01(\x03H\x00R\x0eifMatchWriteId\x88\x01\x01\x129\n" +
+	"\rif_match_tags\x18\x11 \x01(\v2\x15.cellindex.v1.TagListR\vifMatchTags\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"w\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x14\n" +
+	"\x12_if_match_write_id\"0\n" +
+	"\aTagList\x12%\n" +
+	"\x04tags\x18\x01 \x03(\v2\x11.cellindex.v1.TagR\x04tags\"w\n" +
 	"\x11PutObjectResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12(\n" +
@@ -2468,7 +2536,7 @@ func file_api_cellindex_v1_object_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_object_proto_rawDescData
 }
 
-var file_api_cellindex_v1_object_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_api_cellindex_v1_object_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
 var file_api_cellindex_v1_object_proto_goTypes = []any{
 	(*Object)(nil),                       // 0: cellindex.v1.Object
 	(*SystemMetadata)(nil),               // 1: cellindex.v1.SystemMetadata
@@ -2476,52 +2544,55 @@ var file_api_cellindex_v1_object_proto_goTypes = []any{
 	(*Part)(nil),                         // 3: cellindex.v1.Part
 	(*ObjectSummary)(nil),                // 4: cellindex.v1.ObjectSummary
 	(*PutObjectRequest)(nil),             // 5: cellindex.v1.PutObjectRequest
-	(*PutObjectResponse)(nil),            // 6: cellindex.v1.PutObjectResponse
-	(*ByteRange)(nil),                    // 7: cellindex.v1.ByteRange
-	(*GetObjectRequest)(nil),             // 8: cellindex.v1.GetObjectRequest
-	(*GetObjectResponse)(nil),            // 9: cellindex.v1.GetObjectResponse
-	(*DeleteObjectRequest)(nil),          // 10: cellindex.v1.DeleteObjectRequest
-	(*DeleteObjectResponse)(nil),         // 11: cellindex.v1.DeleteObjectResponse
-	(*DeleteObjectsRequest)(nil),         // 12: cellindex.v1.DeleteObjectsRequest
-	(*ObjectIdentifier)(nil),             // 13: cellindex.v1.ObjectIdentifier
-	(*DeleteObjectsResponse)(nil),        // 14: cellindex.v1.DeleteObjectsResponse
-	(*DeleteResult)(nil),                 // 15: cellindex.v1.DeleteResult
-	(*PutObjectTaggingRequest)(nil),      // 16: cellindex.v1.PutObjectTaggingRequest
-	(*PutObjectTaggingResponse)(nil),     // 17: cellindex.v1.PutObjectTaggingResponse
-	(*GetObjectTaggingRequest)(nil),      // 18: cellindex.v1.GetObjectTaggingRequest
-	(*GetObjectTaggingResponse)(nil),     // 19: cellindex.v1.GetObjectTaggingResponse
-	(*UpdateObjectLocationRequest)(nil),  // 20: cellindex.v1.UpdateObjectLocationRequest
-	(*UpdateObjectLocationResponse)(nil), // 21: cellindex.v1.UpdateObjectLocationResponse
-	(*ListObjectsRequest)(nil),           // 22: cellindex.v1.ListObjectsRequest
-	(*ListObjectsResponse)(nil),          // 23: cellindex.v1.ListObjectsResponse
-	(*ListObjectVersionsRequest)(nil),    // 24: cellindex.v1.ListObjectVersionsRequest
-	(*ListObjectVersionsResponse)(nil),   // 25: cellindex.v1.ListObjectVersionsResponse
-	nil,                                  // 26: cellindex.v1.Object.UserMetadataEntry
-	nil,                                  // 27: cellindex.v1.PutObjectRequest.UserMetadataEntry
-	(*Error)(nil),                        // 28: cellindex.v1.Error
+	(*TagList)(nil),                      // 6: cellindex.v1.TagList
+	(*PutObjectResponse)(nil),            // 7: cellindex.v1.PutObjectResponse
+	(*ByteRange)(nil),                    // 8: cellindex.v1.ByteRange
+	(*GetObjectRequest)(nil),             // 9: cellindex.v1.GetObjectRequest
+	(*GetObjectResponse)(nil),            // 10: cellindex.v1.GetObjectResponse
+	(*DeleteObjectRequest)(nil),          // 11: cellindex.v1.DeleteObjectRequest
+	(*DeleteObjectResponse)(nil),         // 12: cellindex.v1.DeleteObjectResponse
+	(*DeleteObjectsRequest)(nil),         // 13: cellindex.v1.DeleteObjectsRequest
+	(*ObjectIdentifier)(nil),             // 14: cellindex.v1.ObjectIdentifier
+	(*DeleteObjectsResponse)(nil),        // 15: cellindex.v1.DeleteObjectsResponse
+	(*DeleteResult)(nil),                 // 16: cellindex.v1.DeleteResult
+	(*PutObjectTaggingRequest)(nil),      // 17: cellindex.v1.PutObjectTaggingRequest
+	(*PutObjectTaggingResponse)(nil),     // 18: cellindex.v1.PutObjectTaggingResponse
+	(*GetObjectTaggingRequest)(nil),      // 19: cellindex.v1.GetObjectTaggingRequest
+	(*GetObjectTaggingResponse)(nil),     // 20: cellindex.v1.GetObjectTaggingResponse
+	(*UpdateObjectLocationRequest)(nil),  // 21: cellindex.v1.UpdateObjectLocationRequest
+	(*UpdateObjectLocationResponse)(nil), // 22: cellindex.v1.UpdateObjectLocationResponse
+	(*ListObjectsRequest)(nil),           // 23: cellindex.v1.ListObjectsRequest
+	(*ListObjectsResponse)(nil),          // 24: cellindex.v1.ListObjectsResponse
+	(*ListObjectVersionsRequest)(nil),    // 25: cellindex.v1.ListObjectVersionsRequest
+	(*ListObjectVersionsResponse)(nil),   // 26: cellindex.v1.ListObjectVersionsResponse
+	nil,                                  // 27: cellindex.v1.Object.UserMetadataEntry
+	nil,                                  // 28: cellindex.v1.PutObjectRequest.UserMetadataEntry
+	(*Error)(nil),                        // 29: cellindex.v1.Error
 }
 var file_api_cellindex_v1_object_proto_depIdxs = []int32{
 	1,  // 0: cellindex.v1.Object.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	26, // 1: cellindex.v1.Object.user_metadata:type_name -> cellindex.v1.Object.UserMetadataEntry
+	27, // 1: cellindex.v1.Object.user_metadata:type_name -> cellindex.v1.Object.UserMetadataEntry
 	2,  // 2: cellindex.v1.Object.tags:type_name -> cellindex.v1.Tag
 	1,  // 3: cellindex.v1.PutObjectRequest.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	27, // 4: cellindex.v1.PutObjectRequest.user_metadata:type_name -> cellindex.v1.PutObjectRequest.UserMetadataEntry
+	28, // 4: cellindex.v1.PutObjectRequest.user_metadata:type_name -> cellindex.v1.PutObjectRequest.UserMetadataEntry
 	2,  // 5: cellindex.v1.PutObjectRequest.tags:type_name -> cellindex.v1.Tag
-	7,  // 6: cellindex.v1.GetObjectRequest.range:type_name -> cellindex.v1.ByteRange
-	0,  // 7: cellindex.v1.GetObjectResponse.object:type_name -> cellindex.v1.Object
-	3,  // 8: cellindex.v1.GetObjectResponse.parts:type_name -> cellindex.v1.Part
-	13, // 9: cellindex.v1.DeleteObjectsRequest.objects:type_name -> cellindex.v1.ObjectIdentifier
-	15, // 10: cellindex.v1.DeleteObjectsResponse.results:type_name -> cellindex.v1.DeleteResult
-	28, // 11: cellindex.v1.DeleteResult.error:type_name -> cellindex.v1.Error
-	2,  // 12: cellindex.v1.PutObjectTaggingRequest.tags:type_name -> cellindex.v1.Tag
-	2,  // 13: cellindex.v1.GetObjectTaggingResponse.tags:type_name -> cellindex.v1.Tag
-	4,  // 14: cellindex.v1.ListObjectsResponse.objects:type_name -> cellindex.v1.ObjectSummary
-	4,  // 15: cellindex.v1.ListObjectVersionsResponse.versions:type_name -> cellindex.v1.ObjectSummary
-	16, // [16:16] is the sub-list for method output_type
-	16, // [16:16] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	6,  // 6: cellindex.v1.PutObjectRequest.if_match_tags:type_name -> cellindex.v1.TagList
+	2,  // 7: cellindex.v1.TagList.tags:type_name -> cellindex.v1.Tag
+	8,  // 8: cellindex.v1.GetObjectRequest.range:type_name -> cellindex.v1.ByteRange
+	0,  // 9: cellindex.v1.GetObjectResponse.object:type_name -> cellindex.v1.Object
+	3,  // 10: cellindex.v1.GetObjectResponse.parts:type_name -> cellindex.v1.Part
+	14, // 11: cellindex.v1.DeleteObjectsRequest.objects:type_name -> cellindex.v1.ObjectIdentifier
+	16, // 12: cellindex.v1.DeleteObjectsResponse.results:type_name -> cellindex.v1.DeleteResult
+	29, // 13: cellindex.v1.DeleteResult.error:type_name -> cellindex.v1.Error
+	2,  // 14: cellindex.v1.PutObjectTaggingRequest.tags:type_name -> cellindex.v1.Tag
+	2,  // 15: cellindex.v1.GetObjectTaggingResponse.tags:type_name -> cellindex.v1.Tag
+	4,  // 16: cellindex.v1.ListObjectsResponse.objects:type_name -> cellindex.v1.ObjectSummary
+	4,  // 17: cellindex.v1.ListObjectVersionsResponse.versions:type_name -> cellindex.v1.ObjectSummary
+	18, // [18:18] is the sub-list for method output_type
+	18, // [18:18] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_object_proto_init() }
@@ -2530,17 +2601,18 @@ func file_api_cellindex_v1_object_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_error_proto_init()
-	file_api_cellindex_v1_object_proto_msgTypes[10].OneofWrappers = []any{}
-	file_api_cellindex_v1_object_proto_msgTypes[13].OneofWrappers = []any{}
-	file_api_cellindex_v1_object_proto_msgTypes[22].OneofWrappers = []any{}
-	file_api_cellindex_v1_object_proto_msgTypes[24].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[11].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[23].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[25].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_object_proto_rawDesc), len(file_api_cellindex_v1_object_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   29,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

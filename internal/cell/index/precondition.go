@@ -2,6 +2,7 @@ package index
 
 import (
 	"cmp"
+	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -58,21 +59,46 @@ func (e *entry) checkWriteConditions(key, ifMatch, ifNoneMatch string) error {
 	return e.checkIfNoneMatch(key, ifNoneMatch, cellindexv1.Error_PRECONDITION_FAILED)
 }
 
-func (e *entry) checkDeleteConditions(requested *deletion) error {
-	checkAttribute := func(name string, expected *int64, actual int64) error {
-		if expected == nil {
-			return nil
-		}
-		err := e.checkIsObject(requested.key, requested.versionID, cellindexv1.Error_NO_SUCH_KEY)
-		if err != nil || actual == *expected {
-			return err
-		}
-		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
-			"key %s has %s %d, but if_match_%s is %d", quoteValue(requested.key), name, actual, name, *expected)
+// checkAttribute evaluates the condition if_match_NAME, unless expected is nil.
+func (e *entry) checkAttribute(key, versionID, name string, expected *int64, actual int64) error {
+	if expected == nil {
+		return nil
 	}
+	if err := e.checkIsObject(key, versionID, cellindexv1.Error_NO_SUCH_KEY); err != nil || actual == *expected {
+		return err
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+		"key %s has %s %d, but if_match_%s is %d", quoteValue(key), name, actual, name, *expected)
+}
+
+// checkIfMatchTags evaluates the condition if_match_tags, unless expected is nil.
+func (e *entry) checkIfMatchTags(key string, expected *cellindexv1.TagList) error {
+	if expected == nil {
+		return nil
+	}
+	if err := e.checkIsObject(key, "", cellindexv1.Error_NO_SUCH_KEY); err != nil {
+		return err
+	}
+	actual, err := decodeAttributes(e.attributes)
+	if err != nil || slices.EqualFunc(actual.tags, expected.Tags, (*cellindexv1.Tag).EqualVT) {
+		return err
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+		"key %s has other tags than if_match_tags", quoteValue(key))
+}
+
+func (e *entry) checkPutConditions(request *cellindexv1.PutObjectRequest) error {
 	return cmp.Or(
-		e.checkIfMatch(requested.key, requested.versionID, requested.ifMatch),
-		checkAttribute("size", requested.ifSize, e.size),
-		checkAttribute("last_modified_ms", requested.ifLastModifiedMs, e.lastModifiedMs),
-		checkAttribute("write_id", requested.ifWriteID, int64(e.writeID())))
+		e.checkWriteConditions(request.Key, request.IfMatch, request.IfNoneMatch),
+		e.checkAttribute(request.Key, "", "write_id", request.IfMatchWriteId, int64(e.writeID())),
+		e.checkIfMatchTags(request.Key, request.IfMatchTags))
+}
+
+func (e *entry) checkDeleteConditions(requested *deletion) error {
+	key, versionID := requested.key, requested.versionID
+	return cmp.Or(
+		e.checkIfMatch(key, versionID, requested.ifMatch),
+		e.checkAttribute(key, versionID, "size", requested.ifSize, e.size),
+		e.checkAttribute(key, versionID, "last_modified_ms", requested.ifLastModifiedMs, e.lastModifiedMs),
+		e.checkAttribute(key, versionID, "write_id", requested.ifWriteID, int64(e.writeID())))
 }

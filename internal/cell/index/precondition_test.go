@@ -91,3 +91,20 @@ func TestConditionalDeleteOfVersionComparesThatVersion(t *testing.T) {
 	h.requireRejection(pb.Error_NO_SUCH_VERSION, request)
 	require.Equal(t, "v2(B)", h.format())
 }
+
+func TestPutConditionsDetectAChangeOfOnlyTagsOrMetadata(t *testing.T) {
+	f := newFixture(t)
+	noTags, tags := &pb.TagList{}, &pb.TagList{Tags: []*pb.Tag{{Key: "a", Value: "b"}}}
+	f.requireRejection(pb.Error_NO_SUCH_KEY, &pb.PutObjectRequest{Key: "k", IfMatchTags: noTags})
+	f.requireRejection(pb.Error_NO_SUCH_KEY, &pb.PutObjectRequest{Key: "k", IfMatchWriteId: new(int64(0))})
+
+	firstID := f.executeRequest(&pb.PutObjectRequest{Key: "k"}).GetPutObject().WriteId
+	f.executeRequest(&pb.PutObjectTaggingRequest{Key: "k", Tags: tags.Tags})
+	f.requireRejection(pb.Error_PRECONDITION_FAILED,
+		&pb.PutObjectRequest{Key: "k", IfMatchWriteId: &firstID, IfMatchTags: noTags})
+	f.executeRequest(&pb.PutObjectRequest{Key: "k", IfMatchWriteId: &firstID, IfMatchTags: tags})
+
+	f.requireRejection(pb.Error_PRECONDITION_FAILED,
+		&pb.PutObjectRequest{Key: "k", IfMatchWriteId: &firstID, IfMatchTags: noTags})
+	f.executeRequest(&pb.PutObjectRequest{Key: "k", IfMatchTags: noTags})
+}

@@ -14,7 +14,7 @@ func (b *bucketWriter) putObject(request *cellindexv1.PutObjectRequest) (*cellin
 	if err != nil {
 		return nil, err
 	}
-	if err := latest.checkWriteConditions(request.Key, request.IfMatch, request.IfNoneMatch); err != nil {
+	if err := latest.checkPutConditions(request); err != nil {
 		return nil, err
 	}
 	requested := attributes{request.ContentType, request.SystemMetadata, request.UserMetadata, request.Tags}

@@ -68,7 +68,11 @@ func checkNoUnknownFields(encoded []byte) error {
 
 // checkNestedFields is checkNoUnknownFields for the message in field, which may be nil.
 func checkNestedFields(field string, message proto.Message) error {
-	err := checkNoUnknownFields(message.ProtoReflect().GetUnknown())
+	return qualifyMessageField(field, checkNoUnknownFields(message.ProtoReflect().GetUnknown()))
+}
+
+// qualifyMessageField prefixes field to the text of err, which may be nil.
+func qualifyMessageField(field string, err error) error {
 	if err == nil {
 		return nil
 	}
@@ -89,6 +93,7 @@ func checkBucketRequest(request *cellindexv1.Request) error {
 			checkSize("location", len(m.Location), 0, maxLocationSize),
 			checkWriteConditions(m.IfMatch, m.IfNoneMatch),
 			checkAttributes(attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags}),
+			checkTagCondition(m.IfMatchTags),
 		)
 	case *cellindexv1.Request_DeleteObject:
 		m := body.DeleteObject

@@ -261,6 +261,14 @@ func checkTags(tags []*cellindexv1.Tag) error {
 	return nil
 }
 
+func checkTagCondition(condition *cellindexv1.TagList) error {
+	if condition == nil {
+		return nil
+	}
+	const field = "if_match_tags"
+	return cmp.Or(checkNestedFields(field, condition), qualifyMessageField(field, checkTags(condition.Tags)))
+}
+
 func findTagViolation(tag *cellindexv1.Tag, earlier []*cellindexv1.Tag) string {
 	key, value := tag.GetKey(), tag.GetValue()
 	switch keyLength, valueLength := utf8.RuneCountInString(key), utf8.RuneCountInString(value); {
