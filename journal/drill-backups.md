@@ -13,6 +13,15 @@ an earlier release made has no such time, and needs `--accept-freed-locations` o
 The first version took an empty listing for "nothing released". An independent tester of the fixes passed it by deleting the source's backup
 (`drill-source-deleted`). Each cell of the source's map now needs a mark, as `TestSourceWithoutMarksMayHaveFreedLocations` shows.
 
-**Still open.** `garbage resume --confirm` promotes such a copy without this check.
+**Promotion.** `garbage resume --confirm` accepted such a copy (`outdated-drill-promoted`), and retired the source's intact backup. It now makes
+the same check first. Three cases needed more:
 
-**Cost.** One listing per cell of each source. **Test:** `TestBackupOfADrillIsRefusedOnceItsSourceHasFreedLocations`.
+| Case | Decision |
+|---|---|
+| The command fails after it has retired the source, and is repeated | A retirement names its region, and a paused region ignores its own |
+| The source disables its backup, frees locations, and enables it again | No mark records that, so every retirement since the copy counts |
+| A window of seconds, and idle cells that end further apart | Without a loss, the copy's time includes what the marks had released then |
+
+**Cost.** One listing per cell of each source. The flag is also needed, although nothing may be freed, if the source's store is lost, its backup
+has no marks, or a cell was restored with a loss of more than one window. **Tests:** `TestBackupOfADrillIsRefusedOnceItsSourceHasFreedLocations`,
+`TestRetirementOfASourceCountsUnlessItEndedBeforeTheCopyOrIsTheCopysOwn`.

@@ -39,7 +39,8 @@ func newGarbageResumeCommand(env *environment) *cobra.Command {
 		Short: "Undo a pause",
 		Long: `Deliver garbage records again. A region that 'init --from-backup' created shares
 locations with its source, so there the command exits 3 without --confirm. With it,
-the command retires the backup of the source.`,
+the command retires the backup of the source. If the source may since have freed
+locations that this region references, it also requires --accept-freed-locations.`,
 		Example: "  cellindex garbage resume",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -49,6 +50,7 @@ the command retires the backup of the source.`,
 	command.Flags().BoolVar(&request.SourceRegionRetired, "confirm", false,
 		"State that the region from whose backup this one was created will never serve again")
 	addAbandonStoreFlag(command, request)
+	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	return command
 }
 

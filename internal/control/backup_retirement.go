@@ -32,19 +32,35 @@ func (r *region) retireBackups(ctx context.Context, current, proposed *cellindex
 	case r.hasDivergedBackup():
 		err = errors.New("the backup cannot be marked as retired, because another copy of the region writes it")
 	default:
-		err = retireBackup(ctx, current.BackupUrl, r.routingMap.RegionID(), proposed)
+		err = r.retireBackup(ctx, current.BackupUrl, r.routingMap.RegionID(), proposed)
 	}
 	if current.SourceBackupUrl != proposed.SourceBackupUrl {
 		for _, source := range backup.ListSources(current) {
-			err = errors.Join(err, retireBackup(ctx, source.Url, source.RegionId, proposed))
+			err = errors.Join(err, r.retireBackup(ctx, source.Url, source.RegionId, proposed))
 		}
 	}
 	return err
 }
 
-func retireBackup(ctx context.Context, url, regionID string, settings *cellindexv1.RetentionSettings) error {
+// checkPromotion refuses to resume the garbage of a restored region whose sources may have freed its locations.
+// That would free them a second time, and retire the only backup without such locations.
+func (r *region) checkPromotion(ctx context.Context, current, proposed *cellindexv1.RetentionSettings) error {
+	if current.SourceBackupUrl == proposed.SourceBackupUrl {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, sourceCheckTimeout)
+	defer cancel()
+	if err := backup.CheckSources(ctx, backup.ListSources(current), r.routingMap.RegionID()); err != nil {
+		return newRefusal(err.Error()+", or restore the region again from its source's backup", nil)
+	}
+	return nil
+}
+
+func (r *region) retireBackup(
+	ctx context.Context, url, regionID string, settings *cellindexv1.RetentionSettings,
+) error {
 	err := updateStore(ctx, url, regionID, func(ctx context.Context, stored *backup.Region) error {
-		return stored.RecordRetirement(ctx, settings)
+		return stored.RecordRetirement(ctx, settings, r.routingMap.RegionID())
 	})
 	if err != nil {
 		return fmt.Errorf("the backup at %s cannot be marked as retired: %w", redact.URL(url), err)

@@ -22,6 +22,8 @@ const (
 	retentionTimeout = 5 * time.Second
 	// storeCheckTimeout limits a command's wait for the backup store.
 	storeCheckTimeout = 10 * time.Second
+	// sourceCheckTimeout covers one listing for each cell of the largest region.
+	sourceCheckTimeout = 2 * storeCheckTimeout
 )
 
 // BackupService implements cellindexv1.BackupServiceServer.
@@ -134,6 +136,11 @@ func (s BackupService) attemptUpdate(
 	}
 	if losses := backup.ListLosses(previous, settings, s.WallClock()); len(losses) > 0 && !request.Confirmed {
 		return nil, newConfirmationRefusal(previous, settings, losses)
+	}
+	if !request.AcceptFreedLocations {
+		if err := r.checkPromotion(ctx, previous, settings); err != nil {
+			return nil, err
+		}
 	}
 	if err := s.updateStores(ctx, r, request, previous, settings); err != nil {
 		return nil, err

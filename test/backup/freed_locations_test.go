@@ -8,7 +8,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func (f fixture) waitForDelivery(bucket, location string) {
@@ -38,7 +37,9 @@ func TestBackupOfADrillIsRefusedOnceItsSourceHasFreedLocations(t *testing.T) {
 
 	require.NoError(t, devcluster.StartAll(drill.Nodes...))
 	drill.WaitUntil(devcluster.IsFullyReplicated)
-	knownissue.ExpectFailure(t, "outdated-drill-promoted", drill.RunCLI("garbage", "resume", "--confirm").ExitCode == 0)
+	fixture{Region: drill, t: t}.requireFailure(3, "has released the garbage", "garbage", "resume", "--confirm")
+	source.RequireCLI("backup", "verify")
+	drill.RequireCLI("garbage", "resume", "--confirm", "--accept-freed-locations")
 }
 
 func TestRefusedEnableKeepsABackupRetired(t *testing.T) {

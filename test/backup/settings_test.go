@@ -236,7 +236,7 @@ func TestRetirementOfARunningBackupIsAProblemUntilItIsEnabledAgain(t *testing.T)
 	defer stored.Close()
 	// A "backup disable" leaves this if it reaches no cell, on a node whose clock is ahead.
 	unapplied := &cellindexv1.RetentionSettings{Revision: uint64(time.Now().Add(time.Hour).UnixMicro())}
-	require.NoError(t, stored.RecordRetirement(t.Context(), unapplied))
+	require.NoError(t, stored.RecordRetirement(t.Context(), unapplied, ""))
 	f.RequireCLI("limit", "set", "acme", "5000") // A new routing map ends the check interval.
 	f.WaitUntil(hasProblem("backup_failing"))
 	require.Contains(t, f.RunCLI("backup", "status").Stdout, "marked as retired")

@@ -38,7 +38,7 @@ type RetentionSettings struct {
 	// The region from whose backup this one was created, until garbage is resumed.
 	SourceRegionId  string `protobuf:"bytes,7,opt,name=source_region_id,json=sourceRegionId,proto3" json:"source_region_id,omitempty"`
 	SourceBackupUrl string `protobuf:"bytes,20,opt,name=source_backup_url,json=sourceBackupUrl,proto3" json:"source_backup_url,omitempty"`
-	// The earliest end of a cell in the state that was copied from that region.
+	// The copied state can reference a location for which that region released garbage after this time.
 	SourceCopyTime *timestamppb.Timestamp `protobuf:"bytes,61,opt,name=source_copy_time,json=sourceCopyTime,proto3" json:"source_copy_time,omitempty"`
 	// The sources of that region, if it had not resumed garbage either. They reference the same locations.
 	EarlierSources []*SourceBackup `protobuf:"bytes,22,rep,name=earlier_sources,json=earlierSources,proto3" json:"earlier_sources,omitempty"`
@@ -50,8 +50,10 @@ type RetentionSettings struct {
 	// The last revision that confirmed backup_url, and so let copied data directories continue that backup.
 	ConfirmedRevision uint64            `protobuf:"varint,41,opt,name=confirmed_revision,json=confirmedRevision,proto3" json:"confirmed_revision,omitempty"`
 	SettingRevisions  *SettingRevisions `protobuf:"bytes,60,opt,name=setting_revisions,json=settingRevisions,proto3" json:"setting_revisions,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set only in a stored retirement: the region whose update wrote it.
+	RetiringRegionId string `protobuf:"bytes,62,opt,name=retiring_region_id,json=retiringRegionId,proto3" json:"retiring_region_id,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *RetentionSettings) Reset() {
@@ -180,6 +182,13 @@ func (x *RetentionSettings) GetSettingRevisions() *SettingRevisions {
 		return x.SettingRevisions
 	}
 	return nil
+}
+
+func (x *RetentionSettings) GetRetiringRegionId() string {
+	if x != nil {
+		return x.RetiringRegionId
+	}
+	return ""
 }
 
 // SettingRevisions has, for each field of RetentionSettings, the revision of the last update that named it.
@@ -343,9 +352,11 @@ type UpdateRetentionRequest struct {
 	// Required if the update has losses. The refusal has a RetentionPlan as its detail.
 	Confirmed bool `protobuf:"varint,20,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// Proceed even if a backup that the update retires cannot be marked as retired.
-	AbandonStore  bool `protobuf:"varint,21,opt,name=abandon_store,json=abandonStore,proto3" json:"abandon_store,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	AbandonStore bool `protobuf:"varint,21,opt,name=abandon_store,json=abandonStore,proto3" json:"abandon_store,omitempty"`
+	// Resume garbage even if a source may have freed locations that this region references.
+	AcceptFreedLocations bool `protobuf:"varint,22,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *UpdateRetentionRequest) Reset() {
@@ -430,6 +441,13 @@ func (x *UpdateRetentionRequest) GetConfirmed() bool {
 func (x *UpdateRetentionRequest) GetAbandonStore() bool {
 	if x != nil {
 		return x.AbandonStore
+	}
+	return false
+}
+
+func (x *UpdateRetentionRequest) GetAcceptFreedLocations() bool {
+	if x != nil {
+		return x.AcceptFreedLocations
 	}
 	return false
 }
@@ -1089,7 +1107,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbf\x06\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x06\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -1105,7 +1123,8 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x12backup_enable_time\x18\x15 \x01(\v2\x1a.google.protobuf.TimestampR\x10backupEnableTime\x12B\n" +
 	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x12-\n" +
 	"\x12confirmed_revision\x18) \x01(\x04R\x11confirmedRevision\x12K\n" +
-	"\x11setting_revisions\x18< \x01(\v2\x1e.cellindex.v1.SettingRevisionsR\x10settingRevisions\"\x89\x02\n" +
+	"\x11setting_revisions\x18< \x01(\v2\x1e.cellindex.v1.SettingRevisionsR\x10settingRevisions\x12,\n" +
+	"\x12retiring_region_id\x18> \x01(\tR\x10retiringRegionId\"\x89\x02\n" +
 	"\x10SettingRevisions\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\x04R\tbackupUrl\x12%\n" +
@@ -1117,7 +1136,7 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\fSourceBackup\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x127\n" +
-	"\tcopy_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bcopyTime\"\xd4\x03\n" +
+	"\tcopy_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bcopyTime\"\x8a\x04\n" +
 	"\x16UpdateRetentionRequest\x12\"\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tH\x00R\tbackupUrl\x88\x01\x01\x12@\n" +
@@ -1127,7 +1146,8 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x122\n" +
 	"\x15source_region_retired\x18\x05 \x01(\bR\x13sourceRegionRetired\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12#\n" +
-	"\rabandon_store\x18\x15 \x01(\bR\fabandonStoreB\r\n" +
+	"\rabandon_store\x18\x15 \x01(\bR\fabandonStore\x124\n" +
+	"\x16accept_freed_locations\x18\x16 \x01(\bR\x14acceptFreedLocationsB\r\n" +
 	"\v_backup_urlB\x11\n" +
 	"\x0f_garbage_paused\"\x9f\x01\n" +
 	"\rRetentionPlan\x129\n" +

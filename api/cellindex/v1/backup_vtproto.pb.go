@@ -41,6 +41,7 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 	r.UploadInterval = (*durationpb.Duration)((*durationpb1.Duration)(m.UploadInterval).CloneVT())
 	r.ConfirmedRevision = m.ConfirmedRevision
 	r.SettingRevisions = m.SettingRevisions.CloneVT()
+	r.RetiringRegionId = m.RetiringRegionId
 	if rhs := m.EarlierSources; rhs != nil {
 		tmpContainer := make([]*SourceBackup, len(rhs))
 		for k, v := range rhs {
@@ -111,6 +112,7 @@ func (m *UpdateRetentionRequest) CloneVT() *UpdateRetentionRequest {
 	r.SourceRegionRetired = m.SourceRegionRetired
 	r.Confirmed = m.Confirmed
 	r.AbandonStore = m.AbandonStore
+	r.AcceptFreedLocations = m.AcceptFreedLocations
 	if rhs := m.BackupUrl; rhs != nil {
 		tmpVal := *rhs
 		r.BackupUrl = &tmpVal
@@ -404,6 +406,9 @@ func (this *RetentionSettings) EqualVT(that *RetentionSettings) bool {
 	if !(*timestamppb1.Timestamp)(this.SourceCopyTime).EqualVT((*timestamppb1.Timestamp)(that.SourceCopyTime)) {
 		return false
 	}
+	if this.RetiringRegionId != that.RetiringRegionId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -498,6 +503,9 @@ func (this *UpdateRetentionRequest) EqualVT(that *UpdateRetentionRequest) bool {
 		return false
 	}
 	if this.AbandonStore != that.AbandonStore {
+		return false
+	}
+	if this.AcceptFreedLocations != that.AcceptFreedLocations {
 		return false
 	}
 	if !(*durationpb1.Duration)(this.UploadInterval).EqualVT((*durationpb1.Duration)(that.UploadInterval)) {
@@ -837,6 +845,15 @@ func (m *RetentionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.RetiringRegionId) > 0 {
+		i -= len(m.RetiringRegionId)
+		copy(dAtA[i:], m.RetiringRegionId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.RetiringRegionId)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
 	if m.SourceCopyTime != nil {
 		size, err := (*timestamppb1.Timestamp)(m.SourceCopyTime).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -1138,6 +1155,18 @@ func (m *UpdateRetentionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.AcceptFreedLocations {
+		i--
+		if m.AcceptFreedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if m.AbandonStore {
 		i--
@@ -1907,6 +1936,10 @@ func (m *RetentionSettings) SizeVT() (n int) {
 		l = (*timestamppb1.Timestamp)(m.SourceCopyTime).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.RetiringRegionId)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1989,6 +2022,9 @@ func (m *UpdateRetentionRequest) SizeVT() (n int) {
 		n += 3
 	}
 	if m.AbandonStore {
+		n += 3
+	}
+	if m.AcceptFreedLocations {
 		n += 3
 	}
 	if m.UploadInterval != nil {
@@ -2702,6 +2738,38 @@ func (m *RetentionSettings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RetiringRegionId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.RetiringRegionId = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3255,6 +3323,26 @@ func (m *UpdateRetentionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AbandonStore = bool(v != 0)
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptFreedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptFreedLocations = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UploadInterval", wireType)

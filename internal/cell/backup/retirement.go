@@ -8,6 +8,7 @@ import (
 	"strconv"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/redact"
 	"github.com/vokara/cellindex/internal/cell"
 )
 
@@ -19,7 +20,7 @@ const (
 )
 
 // ErrRetired is wrapped by the error for a state whose garbage was released.
-var ErrRetired = errors.New("can reference freed locations; a restore requires --accept-freed-locations")
+var ErrRetired = errors.New("can reference freed locations; using it requires --accept-freed-locations")
 
 // ListSources returns the backups whose locations a restored region with settings still shares, oldest first.
 func ListSources(settings *cellindexv1.RetentionSettings) []*cellindexv1.SourceBackup {
@@ -33,21 +34,22 @@ func ListSources(settings *cellindexv1.RetentionSettings) []*cellindexv1.SourceB
 }
 
 // CheckSources fails if one of sources is retired or unreadable, or has released later garbage. It or another
-// copy of it may then have freed the locations that it shares with a restored region.
-func CheckSources(ctx context.Context, sources []*cellindexv1.SourceBackup) error {
+// copy of it may then have freed the locations that it shares with a restored region. pausedRegionID, unless
+// it is empty, is a region that has delivered no garbage, so its own retirements are from failed updates.
+func CheckSources(ctx context.Context, sources []*cellindexv1.SourceBackup, pausedRegionID string) error {
 	for _, source := range sources {
 		stored, err := OpenRegion(source.Url, source.RegionId)
 		if err == nil {
-			_, err = stored.FindFirstRestorableRevision(ctx)
+			err = stored.checkNotRetiredSince(ctx, source.CopyTime, pausedRegionID)
 			if err == nil {
 				err = stored.checkReleasedGarbage(ctx, source.CopyTime)
 			}
 			stored.Close()
 		}
 		if errors.Is(err, ErrRetired) {
-			return fmt.Errorf("the backup is of a restored copy, and its source %w", err)
+			return fmt.Errorf("the state is of a restored copy, and its source %w", err)
 		} else if err != nil {
-			return fmt.Errorf("the backup is of a restored copy, whose source %s is unreadable (%w), so it %w",
+			return fmt.Errorf("the state is of a restored copy, whose source %s is unreadable (%w), so it %w",
 				source.RegionId, err, ErrRetired)
 		}
 	}
@@ -66,17 +68,21 @@ func parseRevisionName(text string) (revisionName, error) {
 
 // RecordActivation states that the backup is in use from the revision of settings on.
 func (r *Region) RecordActivation(ctx context.Context, settings *cellindexv1.RetentionSettings) error {
-	return r.writeRevision(ctx, activationsDirectory, settings)
+	return r.writeRevision(ctx, activationsDirectory, settings, "")
 }
 
-// RecordRetirement states that settings release the garbage of the backup.
-func (r *Region) RecordRetirement(ctx context.Context, settings *cellindexv1.RetentionSettings) error {
-	return r.writeRevision(ctx, retirementsDirectory, settings)
+// RecordRetirement states that the settings of the region retiringRegionID release the garbage of the backup.
+func (r *Region) RecordRetirement(
+	ctx context.Context, settings *cellindexv1.RetentionSettings, retiringRegionID string,
+) error {
+	return r.writeRevision(ctx, retirementsDirectory, settings, retiringRegionID)
 }
 
 // writeRevision raises settings.Revision above any higher one in the store. A failed update or
 // another region can have left that, and it would prevail.
-func (r *Region) writeRevision(ctx context.Context, kind string, settings *cellindexv1.RetentionSettings) error {
+func (r *Region) writeRevision(
+	ctx context.Context, kind string, settings *cellindexv1.RetentionSettings, retiringRegionID string,
+) error {
 	activation, retirement, err := r.findNewestRevisions(ctx)
 	if err != nil {
 		return err
@@ -86,8 +92,9 @@ func (r *Region) writeRevision(ctx context.Context, kind string, settings *celli
 		settings.Revision, settings.SettingRevisions.DescribedRevision = newest+1, newest+1
 	}
 	name := revisionName(settings.Revision).String()
-	records := r.root.openSubdirectory(kind)
-	if err := records.writeMessage(ctx, name, RedactSettings(settings)); err != nil {
+	records, record := r.root.openSubdirectory(kind), RedactSettings(settings)
+	record.RetiringRegionId = retiringRegionID
+	if err := records.writeMessage(ctx, name, record); err != nil {
 		return err
 	}
 	return records.openMirror().writeEmptyBlob(ctx, name)
@@ -127,7 +134,11 @@ func (r *Region) FindFirstRestorableRevision(ctx context.Context) (uint64, error
 	}
 	// The revisions are equal after a change between two URLs of one store.
 	if activation < retirement {
-		return 0, fmt.Errorf("region %s has retired its backup at %s, which %w", r.id, r.url, ErrRetired)
+		return 0, r.newRetirementError()
 	}
 	return uint64(retirement), nil
+}
+
+func (r *Region) newRetirementError() error {
+	return fmt.Errorf("region %s has retired its backup at %s, which %w", r.id, redact.URL(r.url), ErrRetired)
 }

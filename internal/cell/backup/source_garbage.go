@@ -2,16 +2,67 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 const maxConcurrentMarkListings = 32
+
+// checkNotRetiredSince fails if r is retired, or has been since copyTime: no mark records the garbage of that period.
+// It ignores the retirements by pausedRegionID.
+func (r *Region) checkNotRetiredSince(
+	ctx context.Context, copyTime *timestamppb.Timestamp, pausedRegionID string,
+) error {
+	records := r.root.openSubdirectory(retirementsDirectory)
+	retirements, retirementsErr := listMirroredNames(ctx, records, parseRevisionName)
+	activations, err := listMirroredNames(ctx, r.root.openSubdirectory(activationsDirectory), parseRevisionName)
+	if err := errors.Join(retirementsErr, err); err != nil {
+		return err
+	}
+	// A revision is at least the Unix time of its update in microseconds.
+	copyRevision := revisionName(copyTime.AsTime().UnixMicro())
+	for _, retirement := range retirements {
+		// The revisions are equal after a change between two URLs of one store.
+		nextIndex, isSameStore := slices.BinarySearch(activations, retirement)
+		if isSameStore || (nextIndex < len(activations) && retirement < copyRevision) {
+			continue
+		}
+		var record cellindexv1.RetentionSettings
+		err := records.readMessage(ctx, retirement.String(), &record)
+		if err != nil || pausedRegionID == "" || record.RetiringRegionId != pausedRegionID {
+			return r.newRetirementError()
+		}
+	}
+	return nil
+}
+
+// FindCopyTime returns the RetentionSettings.SourceCopyTime of a region that starts from ends, or nil if every
+// cell is lost. Idle cells end at different times, so without a loss it includes what their marks have released.
+func FindCopyTime(ends []End) *timestamppb.Timestamp {
+	hasLoss := slices.ContainsFunc(ends, func(end End) bool { return end.Loss != nil })
+	earliestEnd, releasedTime := endOfTime, wallTime(0)
+	for _, end := range ends {
+		if end.Point != nil {
+			earliestEnd = min(earliestEnd, newWallTime(end.Time))
+			releasedTime = max(releasedTime, end.mark.releasedTime)
+		}
+	}
+	switch {
+	case earliestEnd == endOfTime:
+		return nil
+	case hasLoss:
+		return timestamppb.New(earliestEnd.toTime())
+	default:
+		return timestamppb.New(max(earliestEnd, releasedTime).toTime())
+	}
+}
 
 // checkReleasedGarbage fails if a cell of r has released garbage that is newer than copyTime, at which
 // another region copied r's state. An absent copyTime precedes every release.

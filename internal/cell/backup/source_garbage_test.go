@@ -5,8 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 func TestSourceWithoutMarksMayHaveFreedLocations(t *testing.T) {
@@ -14,9 +16,38 @@ func TestSourceWithoutMarksMayHaveFreedLocations(t *testing.T) {
 	region, err := OpenRegion(sources[0].Url, sources[0].RegionId)
 	require.NoError(t, err)
 	require.NoError(t, region.root.store.Prepare(t.Context()))
-	require.ErrorIs(t, CheckSources(t.Context(), sources), ErrRetired)
+	require.ErrorIs(t, CheckSources(t.Context(), sources, ""), ErrRetired)
 	require.NoError(t, region.Initialize(t.Context(), newTestMap(t), time.Now()))
-	require.ErrorIs(t, CheckSources(t.Context(), sources), ErrRetired)
+	require.ErrorIs(t, CheckSources(t.Context(), sources, ""), ErrRetired)
 	require.NoError(t, region.openCell(1).marks.writeEmptyBlob(t.Context(), mark{position: position{1, 1}}.String()))
-	require.NoError(t, CheckSources(t.Context(), sources))
+	require.NoError(t, CheckSources(t.Context(), sources, ""))
+}
+
+func TestRetirementOfASourceCountsUnlessItEndedBeforeTheCopyOrIsTheCopysOwn(t *testing.T) {
+	ctx, region := t.Context(), &Region{root: newRootDirectory(newTestBackup(t).store)}
+	newSettings := func(revision uint64) *cellindexv1.RetentionSettings {
+		return &cellindexv1.RetentionSettings{Revision: revision}
+	}
+	earlyCopy, lateCopy := timestamppb.New(time.UnixMicro(5)), timestamppb.New(time.UnixMicro(25))
+	require.NoError(t, region.RecordRetirement(ctx, newSettings(10), "source"))
+	require.ErrorIs(t, region.checkNotRetiredSince(ctx, lateCopy, "drill"), ErrRetired)
+	require.NoError(t, region.RecordActivation(ctx, newSettings(20)))
+	require.ErrorIs(t, region.checkNotRetiredSince(ctx, earlyCopy, "drill"), ErrRetired)
+	require.NoError(t, region.checkNotRetiredSince(ctx, lateCopy, "drill"))
+
+	require.NoError(t, region.RecordRetirement(ctx, newSettings(30), "drill"))
+	require.NoError(t, region.checkNotRetiredSince(ctx, lateCopy, "drill"))
+	require.ErrorIs(t, region.checkNotRetiredSince(ctx, lateCopy, "sibling"), ErrRetired)
+	require.ErrorIs(t, region.checkNotRetiredSince(ctx, lateCopy, ""), ErrRetired)
+}
+
+func TestCopyTimeIncludesTheReleasedGarbageOnlyWithoutALoss(t *testing.T) {
+	ends := []End{
+		{Point: &peerpb.RestorePoint{}, Time: time.Unix(0, 10), mark: mark{releasedTime: 9}},
+		{Point: &peerpb.RestorePoint{}, Time: time.Unix(0, 13), mark: mark{releasedTime: 12}},
+	}
+	require.EqualValues(t, 12, FindCopyTime(ends).Nanos)
+	ends[0].Loss = &Loss{}
+	require.EqualValues(t, 10, FindCopyTime(ends).Nanos)
+	require.Nil(t, FindCopyTime([]End{{Loss: &Loss{}}}))
 }

@@ -144,7 +144,7 @@ func (v *Verifier) VerifyRegion(ctx context.Context) error {
 		return err
 	}
 	settings := peerpb.ReadSettings(v.routingMap.ControlBackup()).Retention
-	if err := CheckSources(ctx, ListSources(settings)); err != nil {
+	if err := CheckSources(ctx, ListSources(settings), ""); err != nil {
 		return err
 	}
 	if err := v.verifySpans(ctx); err != nil {

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -38,18 +37,8 @@ func newRestoredRetention(
 	newest.BackupUrl, newest.GarbagePaused, newest.GarbageGracePeriod = "", true, durationpb.New(gracePeriod)
 	newest.EarlierSources = backup.ListSources(newest)
 	newest.SourceRegionId, newest.SourceBackupUrl = source.RegionID(), backupURL
-	newest.SourceCopyTime = findEarliestEnd(cells)
+	newest.SourceCopyTime = backup.FindCopyTime(listEnds(cells))
 	return newest, nil
-}
-
-// findEarliestEnd returns nil if every cell is lost.
-func findEarliestEnd(cells []restoredCell) (earliest *timestamppb.Timestamp) {
-	for _, restored := range cells {
-		if restored.Point != nil && (earliest == nil || restored.Time.Before(earliest.AsTime())) {
-			earliest = timestamppb.New(restored.Time)
-		}
-	}
-	return earliest
 }
 
 // checkNoFreedLocations refuses staged cells whose garbage some region may have released.
@@ -77,7 +66,7 @@ func checkNoFreedLocations(
 	if err := checkCopiesOfLostSpans(cells, retention.RestoreWindow.AsDuration()); err != nil {
 		return err
 	}
-	return backup.CheckSources(ctx, retention.EarlierSources)
+	return backup.CheckSources(ctx, retention.EarlierSources, "")
 }
 
 // checkCopiesOfLostSpans refuses a cell that ends more than window before the others, if another cell has a loss
