@@ -144,6 +144,9 @@ func ConvertError(err error) *cellindexv1.Error {
 		return cellindexv1.NewError(cellindexv1.Error_OUTCOME_UNKNOWN, err.Error())
 	case errors.Is(err, replica.ErrOverloaded):
 		return cellindexv1.NewError(cellindexv1.Error_OVERLOADED, err.Error())
+	case errors.Is(err, replica.ErrEntryTooLarge):
+		return cellindexv1.Errorf(cellindexv1.Error_INVALID_ARGUMENT,
+			"%v; split the request, or finish the upgrade of the cell's nodes", err)
 	default:
 		return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, err.Error())
 	}

@@ -12,8 +12,6 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
-	"github.com/vokara/cellindex/internal/rpc/transport"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // newLargestPut returns a request whose stored version has about the largest size that the limits allow.
@@ -41,7 +39,7 @@ func newLargestPut() *cellindexv1.PutObjectRequest {
 }
 
 // Each deletion replaces a null version and demotes another version, and a move journals those effects.
-func TestLargestDeletionFitsInAMessage(t *testing.T) {
+func TestLargestDeletionTravelsInSmallMessages(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		template, objects := newLargestPut(), f.newDeletion(bucketKey, 1000, 1024).Request.GetDeleteObjects().Objects
 		setVersioning := func(enabled bool) {
@@ -63,20 +61,19 @@ func TestLargestDeletionFitsInAMessage(t *testing.T) {
 		setVersioning(false)
 		require.NoError(t, f.leader.Load().Transitions.StartMove(testMove).Wait(t.Context()))
 		var mutex sync.Mutex
-		largestSize := 0
+		largestSize, entrySize := 0, 0
 		f.SetFilter(func(_, _ *replicatest.Node, message *peerpb.RaftMessage) (rule replicatest.DeliveryRule) {
 			mutex.Lock()
 			defer mutex.Unlock()
 			largestSize = max(largestSize, message.SizeVT())
+			entrySize = max(entrySize, int(message.GetPart().GetEntrySize()))
 			return rule
 		})
 		f.deleteAll(objects)
 		mutex.Lock()
 		defer mutex.Unlock()
-		t.Logf("the largest message has %d bytes", largestSize)
-		require.Greater(t, largestSize, len(objects)*template.SizeVT())
-		require.LessOrEqual(t, largestSize, transport.MaxMessageSize)
-		// On a slow machine, the copies of an entry of 20 MB outlast the election timeout.
-		knownissue.ExpectFailure(t, "large-deletion", largestSize > 20_000_000)
+		t.Logf("the entry has %d bytes, and the largest message %d", entrySize, largestSize)
+		require.Less(t, largestSize, 1<<20)
+		require.Greater(t, entrySize, len(objects)*template.SizeVT())
 	})
 }

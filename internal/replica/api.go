@@ -146,7 +146,8 @@ func (r *Replica) ReportDisconnected(address string) {
 			switch {
 			case id == r.local.id || r.outbox.getAddress(id) != address:
 			case r.role.leading != nil:
-				r.role.leading.peers.byID[id].isDisconnected = true
+				peer := r.role.leading.peers.byID[id]
+				peer.isDisconnected, peer.transfer = true, nil
 				r.raft.ReportUnreachable(id)
 			case id == r.raft.leaderID():
 				r.raft.dropLeader()

@@ -36,6 +36,9 @@ func (a *applier) applyCommitted(entries []*raftpb.Entry, responses []*raftpb.Me
 		a.executor.runEvent(func() { a.reportAppliedLocked(responses) })
 		return nil
 	}
+	if extraTicks := countExtraStallTicks(entries); extraTicks > 0 {
+		a.timer.extendTask(extraTicks)
+	}
 	if err := applyEntries(a.store, entries, a); err != nil {
 		return err
 	}
@@ -70,8 +73,7 @@ func (a *applier) applyCommitted(entries []*raftpb.Entry, responses []*raftpb.Me
 // beginServing allows BeginTerm twice the time of an aborted one. All replicas load the same state,
 // so with a fixed limit they could pass on the leadership without end.
 func (a *applier) beginServing(lead *leadership) error {
-	a.executor.loop.PrepareToBlock()
-	restartTimer := func() { a.executor.runEvent(func() { a.timer.restartLocked(2 * a.abortedStartTicks) }) }
+	restartTimer := func() { a.timer.extendTask(2 * a.abortedStartTicks) }
 	restartTimer()
 	startTime := time.Now()
 	if err := a.term.beginTerm(lead, restartTimer); err != nil {

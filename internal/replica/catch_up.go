@@ -22,7 +22,7 @@ type catchUpReader struct {
 // startReadLocked reads the next entries that a lagging member needs, and has
 // raft send them. Their acknowledgement starts the next read.
 func (c *catchUpReader) startReadLocked(lead *leadership, peer *peer) {
-	if lead == nil || peer.catchingUp {
+	if lead == nil || peer.catchingUp || peer.transfer != nil {
 		return
 	}
 	var low uint64

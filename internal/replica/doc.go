@@ -46,6 +46,8 @@
 //
 //	logWriter          appends and syncs
 //	logTruncator       retention of entries
+//	entryPartSender    large entries to other members, in parts
+//	entryAssembler     the parts of a large entry from the leader
 //	catchUpReader      old entries for lagging members
 //	historyChecker     detection of replicas that have lost synced entries
 //	tableReplicator    the files of ingested tables
@@ -118,6 +120,9 @@
 //   - A received append is cut before the first entry whose table is missing
 //     (tableReplicator.admitEntriesLocked).
 //     TestEntryCommitsOnlyOnceAMajorityHasItsTable.
+//   - The append of a large entry is sent in parts, and later appends to that member wait for them
+//     (entryPartSender.interceptAppend).
+//     TestLargeEntryOnSlowLinksCausesNoElection, TestTransferOfALargeEntrySurvivesMessageFaults.
 //   - After a system entry, the local message MsgBeat is stepped as if the log writer had
 //     sent it (raftNode.broadcastHeartbeat).
 //     TestFollowersApplyASystemEntryBeforeTheNextTick.

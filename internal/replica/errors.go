@@ -16,6 +16,8 @@ var (
 	ErrOutcomeUnknown = errors.New("outcome unknown")
 	// ErrOverloaded reports that a command was not queued.
 	ErrOverloaded = errors.New("proposal queue is full")
+	// ErrEntryTooLarge reports that the effects of a command were discarded, because no member could receive them.
+	ErrEntryTooLarge = errors.New("log entry is too large")
 	// ErrRefused reports that a request would endanger the cell's majority or
 	// break a placement rule. Nothing was changed.
 	ErrRefused = membership.ErrRefused

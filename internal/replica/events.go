@@ -93,6 +93,7 @@ func (r *Replica) tickLocked(heartbeatDue bool) {
 	r.local.tickCount++
 	r.committed.recordTick()
 	r.reads.recordTick()
+	r.assembler.recordTick()
 	r.writer.scheduleTruncationLocked()
 	switch {
 	case r.role.leading != nil:
@@ -105,6 +106,7 @@ func (r *Replica) tickLocked(heartbeatDue bool) {
 
 func (r *Replica) tickLeaderLocked(lead *leadership, heartbeatDue bool) {
 	lead.peers.recordTick(r.raft.commitIndex())
+	r.partSender.recordTick(&lead.peers)
 	r.reconciler.startIfNeededLocked(lead)
 	r.transfers.transferIfStalledLocked(lead)
 	r.transfers.transferIfSlowLocked(lead)

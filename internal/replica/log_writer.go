@@ -39,9 +39,10 @@ type logWriter struct {
 	// writtenSize counts the entry bytes since truncation was last due.
 	writtenSize   int
 	truncationDue bool
-	// busy is true while work is queued or running. The running work began at startTick.
-	busy      bool
-	startTick uint64
+	// busy is true while work is queued or running. The running work began at startTick,
+	// and may take extraTicks longer than logStallTicks.
+	busy                  bool
+	startTick, extraTicks uint64
 }
 
 // logWrite is one MsgStorageAppend.
@@ -58,7 +59,7 @@ type logWrite struct {
 func (w *logWriter) isBusyLocked() bool { return w.busy }
 
 func (w *logWriter) isStalledLocked() bool {
-	return w.busy && w.local.ticksSince(w.startTick) >= logStallTicks
+	return w.busy && w.local.ticksSince(w.startTick) >= logStallTicks+w.extraTicks
 }
 
 func (w *logWriter) queueWriteLocked(message *raftpb.Message, hardState *raftpb.HardState, mustSync bool) {
@@ -82,7 +83,7 @@ func (w *logWriter) queueWriteLocked(message *raftpb.Message, hardState *raftpb.
 
 func (w *logWriter) wakeWorkerLocked() {
 	if !w.busy {
-		w.busy, w.startTick = true, w.local.tickCount
+		w.busy, w.startTick, w.extraTicks = true, w.local.tickCount, 0
 		w.executor.postTask(w.startWrites)
 	}
 }
@@ -97,13 +98,20 @@ func (w *logWriter) scheduleTruncationLocked() {
 // startWrites makes all queued writes durable with one sync.
 func (w *logWriter) startWrites() error {
 	var writes []logWrite
-	truncationDue := false
+	truncationDue, hasLargeEntry := false, false
 	isRunning := w.executor.runEvent(func() {
 		writes, w.queue, w.queuedSize = w.queue, nil, 0
 		truncationDue, w.truncationDue = w.truncationDue, false
+		for _, write := range writes {
+			w.extraTicks += countExtraStallTicks(write.entries)
+		}
+		hasLargeEntry = w.extraTicks > 0
 	})
 	if !isRunning {
 		return nil
+	}
+	if hasLargeEntry {
+		w.executor.loop.PrepareToBlock()
 	}
 	startTime := time.Now()
 	if err := w.appendWrites(writes); err != nil {

@@ -13,6 +13,7 @@ import (
 type machineTerm struct {
 	store        *storage.Store
 	stateMachine StateMachine
+	timer        *stallTimer
 
 	// lead is the leadership for which BeginTerm was called and EndTerm was not.
 	lead *leadership
@@ -30,6 +31,7 @@ func (t *machineTerm) beginTerm(lead *leadership, reportProgress func()) error {
 		return fmt.Errorf("begin term %d: %w", lead.term, err)
 	}
 	t.lead, t.overlay = lead, t.store.NewOverlay()
+	t.overlay.SetProgressHandler(maxWholeEntrySize, func() { t.timer.extendTask(0) })
 	return nil
 }
 

@@ -20,6 +20,15 @@ func (r *Replica) receiveMessageLocked(message *peerpb.RaftMessage) {
 		r.receiveFromLeaderLocked(message)
 	case peerpb.RaftMessage_APPEND_RESPONSE, peerpb.RaftMessage_HEARTBEAT_RESPONSE:
 		r.receiveFromFollowerLocked(message)
+	case peerpb.RaftMessage_APPEND_PART:
+		if assembled := r.assembler.receivePart(message); assembled != nil {
+			r.receiveMessageLocked(assembled)
+		}
+	case peerpb.RaftMessage_APPEND_PART_RESPONSE:
+		peer := r.role.observeResponseLocked(message)
+		if peer != nil {
+			r.partSender.receiveResponse(peer, message)
+		}
 	case peerpb.RaftMessage_VOTE, peerpb.RaftMessage_PRE_VOTE:
 		r.election.receiveVoteRequest(message)
 	case peerpb.RaftMessage_VOTE_RESPONSE, peerpb.RaftMessage_PRE_VOTE_RESPONSE:
@@ -117,7 +126,10 @@ func (r *Replica) sendRaftLocked(source *raftpb.Message) {
 	message := &r.outbox.message
 	encodeMessage(message, source)
 	switch message.Type {
-	case peerpb.RaftMessage_APPEND, peerpb.RaftMessage_HEARTBEAT:
+	case peerpb.RaftMessage_APPEND:
+		r.sendAppendLocked(message)
+		return
+	case peerpb.RaftMessage_HEARTBEAT:
 		r.annotateLeaderMessageLocked(message)
 	case peerpb.RaftMessage_APPEND_RESPONSE, peerpb.RaftMessage_HEARTBEAT_RESPONSE:
 		message.Stalled = r.isStalledLocked()
@@ -128,6 +140,17 @@ func (r *Replica) sendRaftLocked(source *raftpb.Message) {
 	case peerpb.RaftMessage_PRE_VOTE_RESPONSE:
 		r.election.preparePreVoteResponse(message)
 	}
+	r.outbox.sendMessage(message)
+}
+
+// sendAppendLocked sends message now, in parts, or after the parts of an earlier entry.
+func (r *Replica) sendAppendLocked(message *peerpb.RaftMessage) {
+	if r.role.leadsInTermLocked(message.Term) {
+		if peer := r.role.leading.peers.byID[message.To]; peer != nil && r.partSender.interceptAppend(peer, message) {
+			return
+		}
+	}
+	r.annotateLeaderMessageLocked(message)
 	r.outbox.sendMessage(message)
 }
 

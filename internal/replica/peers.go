@@ -119,6 +119,8 @@ type peer struct {
 
 	// probeAllowed is true while raft handles a response that calls for a probe.
 	probeAllowed bool
+	// transfer is non-nil while a large entry is being sent.
+	transfer *entryTransfer
 	// catchingUp is true while entries are read from disk for the member.
 	catchingUp bool
 	// snapshotIndex is a lower bound for the index of the latest snapshot sent

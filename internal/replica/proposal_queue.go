@@ -48,6 +48,10 @@ func (q *proposalQueue) isIngesting() bool {
 		slices.ContainsFunc(q.proposed, (*proposal).hasTables)
 }
 
+func (q *proposalQueue) hasLargeEntry() bool {
+	return slices.ContainsFunc(q.proposed, func(p *proposal) bool { return isLargeEntry(p.effects) })
+}
+
 func (q *proposalQueue) addCommands(commands ...Command) { q.queued = append(q.queued, commands...) }
 
 // hasBatch limits the entries that are evaluated and not yet applied.

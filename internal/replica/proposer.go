@@ -20,7 +20,7 @@ const (
 	maxBatchCommandCount = 192
 	maxBatchSize         = 1 << 20
 	maxBatchDuration     = 250 * time.Millisecond
-	// maxFunctionEffectsSize keeps an entry that no message could carry out of the log.
+	// maxFunctionEffectsSize rejects a function before its effects reach the leader-only state.
 	maxFunctionEffectsSize = 16 << 20
 )
 
@@ -107,6 +107,13 @@ func (p *proposer) canEvaluateLocked() bool {
 // fit in the entry return to the front of the queue.
 func (p *proposer) evaluateBatch(lead *leadership, commands []Command) {
 	effects, count := p.evaluateOrFail(commands)
+	descriptor := p.local.descriptor.Load()
+	if maxSize := getMaxEntrySize(descriptor); len(effects) > maxSize {
+		p.discardEntry(lead, commands, count-1, fmt.Errorf(
+			"%w: the effects have %d bytes, expected at most %d under protocol version %d",
+			ErrEntryTooLarge, len(effects), maxSize, descriptor.ProtocolVersion))
+		return
+	}
 	accepted := false
 	p.executor.runEvent(func() {
 		if !lead.ended {
@@ -117,6 +124,20 @@ func (p *proposer) evaluateBatch(lead *leadership, commands []Command) {
 	})
 	if !accepted {
 		completeCommands(commands, p.local.newNotLeaderError())
+	}
+}
+
+// discardEntry fails the command at causeIndex with cause. It ends the term, because the leader-only
+// state reflects the discarded effects.
+func (p *proposer) discardEntry(lead *leadership, commands []Command, causeIndex int, cause error) {
+	p.local.logger.Error("ending the term", "term", lead.term, "error", cause)
+	lead.runEvent(func() { p.raft.adoptTerm(lead.term + 1) })
+	for i, command := range commands {
+		if i == causeIndex {
+			command.Complete(cause)
+		} else {
+			command.Complete(p.local.newNotLeaderError())
+		}
 	}
 }
 

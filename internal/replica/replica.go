@@ -38,6 +38,8 @@ type Replica struct {
 	// The log and copies of the store.
 	scrubber       scrubber
 	tables         tableReplicator
+	partSender     entryPartSender
+	assembler      entryAssembler
 	catchUp        catchUpReader
 	snapshotSender snapshotSender
 	snapshots      snapshotReceiver

@@ -1,6 +1,10 @@
 package replica
 
-import "github.com/vokara/cellindex/internal/base/kv"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+)
 
 const (
 	// machineStallTicks is how long a task may make no progress before the disk counts as stalled. It
@@ -10,10 +14,23 @@ const (
 	maxExtraStallTicks = 600
 	// progressSize is the number of scanned bytes that count as progress.
 	progressSize = 8 << 20
+	// minWrittenSizePerTick is the rate below which writing or applying a large entry counts as a stall.
+	minWrittenSizePerTick = 512 << 10
 )
+
+// countExtraStallTicks returns the additional time that the large ones among entries may take on any replica.
+func countExtraStallTicks(entries []*raftpb.Entry) (ticks uint64) {
+	for _, entry := range entries {
+		if isLargeEntry(entry.Data) {
+			ticks += uint64(len(entry.Data) / minWrittenSizePerTick)
+		}
+	}
+	return ticks
+}
 
 // stallTimer decides when the running task of the machineWorker counts as a stalled disk.
 type stallTimer struct {
+	executor              *executor
 	local                 *localState
 	startTick, extraTicks uint64
 }
@@ -21,6 +38,12 @@ type stallTimer struct {
 // restartLocked makes the timer expire after machineStallTicks plus extraTicks.
 func (t *stallTimer) restartLocked(extraTicks uint64) {
 	t.startTick, t.extraTicks = t.local.tickCount, min(extraTicks, maxExtraStallTicks)
+}
+
+// extendTask restarts the timer of a long task, which it moves off the loop. It runs without executor.mu.
+func (t *stallTimer) extendTask(extraTicks uint64) {
+	t.executor.loop.PrepareToBlock()
+	t.executor.runEvent(func() { t.restartLocked(extraTicks) })
 }
 
 func (t *stallTimer) isExpiredLocked() bool {

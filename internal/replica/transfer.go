@@ -121,6 +121,10 @@ func (t *transferrer) transferIfStalledLocked(lead *leadership) {
 }
 
 func (t *transferrer) transferIfSlowLocked(lead *leadership) {
+	// The parts of a large entry lengthen the round trips of any leader.
+	if lead.proposals.hasLargeEntry() {
+		return
+	}
 	now := time.Now()
 	delay, sharesNode := t.speed.publishLeaderDelay(lead, now), t.speed.sharesNodeWithHotReplica()
 	// Congestion explains a delay, unless the cause is known to be local.

@@ -80,6 +80,8 @@ func (r *Replica) connectLog() {
 		network:  config.Network,
 		files:    config.Store.Tables(),
 	}
+	r.partSender = entryPartSender{local: &r.local, outbox: &r.outbox, sendAppend: r.sendAppendLocked}
+	r.assembler = entryAssembler{local: &r.local, outbox: &r.outbox, raft: &r.raft, log: &r.log}
 	r.catchUp = catchUpReader{executor: &r.executor, raft: &r.raft, log: &r.log, tables: config.Store.Tables()}
 	r.snapshotSender = snapshotSender{
 		executor: &r.executor,
@@ -147,7 +149,8 @@ func (r *Replica) connectStateMachine() {
 		committed: &r.committed,
 		writeSets: make(writeSetCache),
 	}
-	r.machineTerm = machineTerm{store: config.Store, stateMachine: config.StateMachine}
+	timer := &stallTimer{executor: &r.executor, local: &r.local}
+	r.machineTerm = machineTerm{store: config.Store, stateMachine: config.StateMachine, timer: timer}
 	r.proposer = proposer{
 		executor: &r.executor,
 		local:    &r.local,
@@ -157,7 +160,7 @@ func (r *Replica) connectStateMachine() {
 		store:    config.Store,
 	}
 	r.applier = applier{
-		timer:        &stallTimer{local: &r.local},
+		timer:        timer,
 		executor:     &r.executor,
 		raft:         &r.raft,
 		role:         &r.role,
@@ -171,7 +174,7 @@ func (r *Replica) connectStateMachine() {
 	}
 	r.machine = machineWorker{
 		executor:  &r.executor,
-		timer:     r.applier.timer,
+		timer:     timer,
 		role:      &r.role,
 		term:      &r.machineTerm,
 		committed: &r.committed,

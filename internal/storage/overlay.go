@@ -21,10 +21,19 @@ type Overlay struct {
 	// layers holds the unapplied transactions, oldest first, and then the open one.
 	layers []*Transaction
 	free   []*Transaction
+
+	// reportProgress may be nil. See SetProgressHandler.
+	reportProgress func()
+	progressSize   int
 }
 
 // NewOverlay returns an empty overlay.
 func (s *Store) NewOverlay() *Overlay { return &Overlay{store: s, seed: maphash.MakeSeed()} }
+
+// SetProgressHandler makes each transaction call handler whenever its effects have grown by size bytes.
+func (o *Overlay) SetProgressHandler(size int, handler func()) {
+	o.progressSize, o.reportProgress = size, handler
+}
 
 // Begin opens a transaction. At most one is open at a time.
 func (o *Overlay) Begin() *Transaction {
@@ -35,7 +44,7 @@ func (o *Overlay) Begin() *Transaction {
 		t = &Transaction{overlay: o, latest: map[uint64]int{}}
 		t.scanned.transaction = t
 	}
-	t.isOpen = true
+	t.isOpen, t.reportedSize = true, 0
 	o.layers = append(o.layers, t)
 	return t
 }
@@ -69,6 +78,8 @@ type Transaction struct {
 	// offsets lists all writes in order.
 	offsets []int
 	scanned scannedWrites
+	// reportedSize is the size of effects at the last call of Overlay.reportProgress.
+	reportedSize int
 }
 
 // Set implements kv.Writer.
@@ -84,6 +95,10 @@ func (t *Transaction) Delete(key []byte) {
 }
 
 func (t *Transaction) indexNextWrite(key []byte) {
+	if o := t.overlay; o.reportProgress != nil && len(t.effects)-t.reportedSize >= o.progressSize {
+		t.reportedSize = len(t.effects)
+		o.reportProgress()
+	}
 	t.latest[maphash.Bytes(t.overlay.seed, key)] = len(t.effects)
 	t.offsets = append(t.offsets, len(t.effects))
 }

@@ -104,6 +104,10 @@ const (
 	RaftMessage_PING_RESPONSE RaftMessage_Type = 71
 	// A follower cannot connect to the leader's address, and asks for a transfer.
 	RaftMessage_LEADER_UNREACHABLE RaftMessage_Type = 72
+	// From protocol version 4, an APPEND of one large entry travels as these. Each has a part of the entry's data.
+	RaftMessage_APPEND_PART RaftMessage_Type = 82
+	// It repeats the index, and rejects a part that does not continue the received data.
+	RaftMessage_APPEND_PART_RESPONSE RaftMessage_Type = 83
 )
 
 // Enum value maps for RaftMessage_Type.
@@ -128,6 +132,8 @@ var (
 		70: "PING",
 		71: "PING_RESPONSE",
 		72: "LEADER_UNREACHABLE",
+		82: "APPEND_PART",
+		83: "APPEND_PART_RESPONSE",
 	}
 	RaftMessage_Type_value = map[string]int32{
 		"UNSPECIFIED":          0,
@@ -149,6 +155,8 @@ var (
 		"PING":                 70,
 		"PING_RESPONSE":        71,
 		"LEADER_UNREACHABLE":   72,
+		"APPEND_PART":          82,
+		"APPEND_PART_RESPONSE": 83,
 	}
 )
 
@@ -278,7 +286,7 @@ func (x ReplicaStatus_Role) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaStatus_Role.Descriptor instead.
 func (ReplicaStatus_Role) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // CellDescriptor is the replicated membership state of one cell.
@@ -638,8 +646,10 @@ type RaftMessage struct {
 	RoundTripNanoseconds int64 `protobuf:"varint,33,opt,name=round_trip_nanoseconds,json=roundTripNanoseconds,proto3" json:"round_trip_nanoseconds,omitempty"`
 	// In HEARTBEAT_RESPONSE: the sender has recently left the leadership for being slow or unreachable.
 	DeclinesLeadership bool `protobuf:"varint,34,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// In APPEND_PART and APPEND_PART_RESPONSE.
+	Part          *EntryPart `protobuf:"bytes,35,opt,name=part,proto3" json:"part,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -840,6 +850,75 @@ func (x *RaftMessage) GetDeclinesLeadership() bool {
 	return false
 }
 
+func (x *RaftMessage) GetPart() *EntryPart {
+	if x != nil {
+		return x.Part
+	}
+	return nil
+}
+
+// EntryPart locates some bytes in the data of a log entry.
+type EntryPart struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// In a response, the number of bytes that have been received.
+	Offset        uint64 `protobuf:"varint,1,opt,name=offset,proto3" json:"offset,omitempty"`
+	EntrySize     uint64 `protobuf:"varint,2,opt,name=entry_size,json=entrySize,proto3" json:"entry_size,omitempty"`
+	EntryChecksum uint32 `protobuf:"fixed32,3,opt,name=entry_checksum,json=entryChecksum,proto3" json:"entry_checksum,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *EntryPart) Reset() {
+	*x = EntryPart{}
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *EntryPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*EntryPart) ProtoMessage() {}
+
+func (x *EntryPart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use EntryPart.ProtoReflect.Descriptor instead.
+func (*EntryPart) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *EntryPart) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *EntryPart) GetEntrySize() uint64 {
+	if x != nil {
+		return x.EntrySize
+	}
+	return 0
+}
+
+func (x *EntryPart) GetEntryChecksum() uint32 {
+	if x != nil {
+		return x.EntryChecksum
+	}
+	return 0
+}
+
 // RaftEntry is a log entry whose index follows from its position in a message.
 type RaftEntry struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -853,7 +932,7 @@ type RaftEntry struct {
 
 func (x *RaftEntry) Reset() {
 	*x = RaftEntry{}
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -865,7 +944,7 @@ func (x *RaftEntry) String() string {
 func (*RaftEntry) ProtoMessage() {}
 
 func (x *RaftEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -878,7 +957,7 @@ func (x *RaftEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaftEntry.ProtoReflect.Descriptor instead.
 func (*RaftEntry) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RaftEntry) GetTerm() uint64 {
@@ -916,7 +995,7 @@ type SystemEntry struct {
 
 func (x *SystemEntry) Reset() {
 	*x = SystemEntry{}
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -928,7 +1007,7 @@ func (x *SystemEntry) String() string {
 func (*SystemEntry) ProtoMessage() {}
 
 func (x *SystemEntry) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -941,7 +1020,7 @@ func (x *SystemEntry) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SystemEntry.ProtoReflect.Descriptor instead.
 func (*SystemEntry) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SystemEntry) GetAction() isSystemEntry_Action {
@@ -1006,7 +1085,7 @@ type SnapshotHeader struct {
 
 func (x *SnapshotHeader) Reset() {
 	*x = SnapshotHeader{}
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1018,7 +1097,7 @@ func (x *SnapshotHeader) String() string {
 func (*SnapshotHeader) ProtoMessage() {}
 
 func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1031,7 +1110,7 @@ func (x *SnapshotHeader) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotHeader.ProtoReflect.Descriptor instead.
 func (*SnapshotHeader) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotHeader) GetCell() *CellDescriptor {
@@ -1111,7 +1190,7 @@ type ReplicaStatus struct {
 
 func (x *ReplicaStatus) Reset() {
 	*x = ReplicaStatus{}
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1123,7 +1202,7 @@ func (x *ReplicaStatus) String() string {
 func (*ReplicaStatus) ProtoMessage() {}
 
 func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1136,7 +1215,7 @@ func (x *ReplicaStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaStatus.ProtoReflect.Descriptor instead.
 func (*ReplicaStatus) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplicaStatus) GetCell() *CellDescriptor {
@@ -1274,7 +1353,7 @@ type MemberProgress struct {
 
 func (x *MemberProgress) Reset() {
 	*x = MemberProgress{}
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1286,7 +1365,7 @@ func (x *MemberProgress) String() string {
 func (*MemberProgress) ProtoMessage() {}
 
 func (x *MemberProgress) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1299,7 +1378,7 @@ func (x *MemberProgress) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberProgress.ProtoReflect.Descriptor instead.
 func (*MemberProgress) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MemberProgress) GetReplicaId() uint64 {
@@ -1378,7 +1457,7 @@ type ReplicaCounters struct {
 
 func (x *ReplicaCounters) Reset() {
 	*x = ReplicaCounters{}
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1469,7 @@ func (x *ReplicaCounters) String() string {
 func (*ReplicaCounters) ProtoMessage() {}
 
 func (x *ReplicaCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1482,7 @@ func (x *ReplicaCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaCounters.ProtoReflect.Descriptor instead.
 func (*ReplicaCounters) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplicaCounters) GetCommandsProposed() uint64 {
@@ -1494,7 +1573,7 @@ type DigestReport struct {
 
 func (x *DigestReport) Reset() {
 	*x = DigestReport{}
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1506,7 +1585,7 @@ func (x *DigestReport) String() string {
 func (*DigestReport) ProtoMessage() {}
 
 func (x *DigestReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1519,7 +1598,7 @@ func (x *DigestReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DigestReport.ProtoReflect.Descriptor instead.
 func (*DigestReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DigestReport) GetIndex() uint64 {
@@ -1550,7 +1629,7 @@ type ReplicaDigest struct {
 
 func (x *ReplicaDigest) Reset() {
 	*x = ReplicaDigest{}
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1641,7 @@ func (x *ReplicaDigest) String() string {
 func (*ReplicaDigest) ProtoMessage() {}
 
 func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_replica_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_replica_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1654,7 @@ func (x *ReplicaDigest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaDigest.ProtoReflect.Descriptor instead.
 func (*ReplicaDigest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_replica_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ReplicaDigest) GetReplicaId() uint64 {
@@ -1639,7 +1718,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0enew_replica_id\x18\x02 \x01(\x04R\fnewReplicaId\"A\n" +
 	"\x06Permit\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\x81\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xde\n" +
 	"\n" +
 	"\vRaftMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
@@ -1669,7 +1748,8 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x13requests_round_trip\x18\x1f \x01(\bR\x11requestsRoundTrip\x126\n" +
 	"\x17local_delay_nanoseconds\x18  \x01(\x03R\x15localDelayNanoseconds\x124\n" +
 	"\x16round_trip_nanoseconds\x18! \x01(\x03R\x14roundTripNanoseconds\x12/\n" +
-	"\x13declines_leadership\x18\" \x01(\bR\x12declinesLeadership\"\xf0\x02\n" +
+	"\x13declines_leadership\x18\" \x01(\bR\x12declinesLeadership\x120\n" +
+	"\x04part\x18# \x01(\v2\x1c.cellindex.peer.v1.EntryPartR\x04part\"\x9b\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1691,12 +1771,19 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x14STAGE_TABLE_RESPONSE\x10Q\x12\b\n" +
 	"\x04PING\x10F\x12\x11\n" +
 	"\rPING_RESPONSE\x10G\x12\x16\n" +
-	"\x12LEADER_UNREACHABLE\x10H\"\x04\bD\x10D\"\x04\bE\x10E\"&\n" +
+	"\x12LEADER_UNREACHABLE\x10H\x12\x0f\n" +
+	"\vAPPEND_PART\x10R\x12\x18\n" +
+	"\x14APPEND_PART_RESPONSE\x10S\"\x04\bD\x10D\"\x04\bE\x10E\"&\n" +
 	"\x05Basis\x12\b\n" +
 	"\x04NONE\x10\x00\x12\a\n" +
 	"\x03LOG\x10\x01\x12\n" +
 	"\n" +
-	"\x06LEADER\x10\x02\"K\n" +
+	"\x06LEADER\x10\x02\"i\n" +
+	"\tEntryPart\x12\x16\n" +
+	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1d\n" +
+	"\n" +
+	"entry_size\x18\x02 \x01(\x04R\tentrySize\x12%\n" +
+	"\x0eentry_checksum\x18\x03 \x01(\aR\rentryChecksum\"K\n" +
 	"\tRaftEntry\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x16\n" +
 	"\x06system\x18\x02 \x01(\bR\x06system\x12\x12\n" +
@@ -1785,7 +1872,7 @@ func file_internal_base_peerpb_replica_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_replica_proto_enumTypes = make([]protoimpl.EnumInfo, 4)
-var file_internal_base_peerpb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_internal_base_peerpb_replica_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_internal_base_peerpb_replica_proto_goTypes = []any{
 	(Member_Role)(0),        // 0: cellindex.peer.v1.Member.Role
 	(RaftMessage_Type)(0),   // 1: cellindex.peer.v1.RaftMessage.Type
@@ -1796,14 +1883,15 @@ var file_internal_base_peerpb_replica_proto_goTypes = []any{
 	(*Replacement)(nil),     // 6: cellindex.peer.v1.Replacement
 	(*Permit)(nil),          // 7: cellindex.peer.v1.Permit
 	(*RaftMessage)(nil),     // 8: cellindex.peer.v1.RaftMessage
-	(*RaftEntry)(nil),       // 9: cellindex.peer.v1.RaftEntry
-	(*SystemEntry)(nil),     // 10: cellindex.peer.v1.SystemEntry
-	(*SnapshotHeader)(nil),  // 11: cellindex.peer.v1.SnapshotHeader
-	(*ReplicaStatus)(nil),   // 12: cellindex.peer.v1.ReplicaStatus
-	(*MemberProgress)(nil),  // 13: cellindex.peer.v1.MemberProgress
-	(*ReplicaCounters)(nil), // 14: cellindex.peer.v1.ReplicaCounters
-	(*DigestReport)(nil),    // 15: cellindex.peer.v1.DigestReport
-	(*ReplicaDigest)(nil),   // 16: cellindex.peer.v1.ReplicaDigest
+	(*EntryPart)(nil),       // 9: cellindex.peer.v1.EntryPart
+	(*RaftEntry)(nil),       // 10: cellindex.peer.v1.RaftEntry
+	(*SystemEntry)(nil),     // 11: cellindex.peer.v1.SystemEntry
+	(*SnapshotHeader)(nil),  // 12: cellindex.peer.v1.SnapshotHeader
+	(*ReplicaStatus)(nil),   // 13: cellindex.peer.v1.ReplicaStatus
+	(*MemberProgress)(nil),  // 14: cellindex.peer.v1.MemberProgress
+	(*ReplicaCounters)(nil), // 15: cellindex.peer.v1.ReplicaCounters
+	(*DigestReport)(nil),    // 16: cellindex.peer.v1.DigestReport
+	(*ReplicaDigest)(nil),   // 17: cellindex.peer.v1.ReplicaDigest
 }
 var file_internal_base_peerpb_replica_proto_depIdxs = []int32{
 	5,  // 0: cellindex.peer.v1.CellDescriptor.members:type_name -> cellindex.peer.v1.Member
@@ -1811,20 +1899,21 @@ var file_internal_base_peerpb_replica_proto_depIdxs = []int32{
 	6,  // 2: cellindex.peer.v1.CellDescriptor.replacement:type_name -> cellindex.peer.v1.Replacement
 	0,  // 3: cellindex.peer.v1.Member.role:type_name -> cellindex.peer.v1.Member.Role
 	1,  // 4: cellindex.peer.v1.RaftMessage.type:type_name -> cellindex.peer.v1.RaftMessage.Type
-	9,  // 5: cellindex.peer.v1.RaftMessage.entries:type_name -> cellindex.peer.v1.RaftEntry
+	10, // 5: cellindex.peer.v1.RaftMessage.entries:type_name -> cellindex.peer.v1.RaftEntry
 	2,  // 6: cellindex.peer.v1.RaftMessage.basis:type_name -> cellindex.peer.v1.RaftMessage.Basis
-	4,  // 7: cellindex.peer.v1.SystemEntry.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	4,  // 8: cellindex.peer.v1.SnapshotHeader.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	4,  // 9: cellindex.peer.v1.ReplicaStatus.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	3,  // 10: cellindex.peer.v1.ReplicaStatus.role:type_name -> cellindex.peer.v1.ReplicaStatus.Role
-	13, // 11: cellindex.peer.v1.ReplicaStatus.members:type_name -> cellindex.peer.v1.MemberProgress
-	14, // 12: cellindex.peer.v1.ReplicaStatus.counters:type_name -> cellindex.peer.v1.ReplicaCounters
-	16, // 13: cellindex.peer.v1.DigestReport.digests:type_name -> cellindex.peer.v1.ReplicaDigest
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	9,  // 7: cellindex.peer.v1.RaftMessage.part:type_name -> cellindex.peer.v1.EntryPart
+	4,  // 8: cellindex.peer.v1.SystemEntry.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	4,  // 9: cellindex.peer.v1.SnapshotHeader.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	4,  // 10: cellindex.peer.v1.ReplicaStatus.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	3,  // 11: cellindex.peer.v1.ReplicaStatus.role:type_name -> cellindex.peer.v1.ReplicaStatus.Role
+	14, // 12: cellindex.peer.v1.ReplicaStatus.members:type_name -> cellindex.peer.v1.MemberProgress
+	15, // 13: cellindex.peer.v1.ReplicaStatus.counters:type_name -> cellindex.peer.v1.ReplicaCounters
+	17, // 14: cellindex.peer.v1.DigestReport.digests:type_name -> cellindex.peer.v1.ReplicaDigest
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_replica_proto_init() }
@@ -1832,7 +1921,7 @@ func file_internal_base_peerpb_replica_proto_init() {
 	if File_internal_base_peerpb_replica_proto != nil {
 		return
 	}
-	file_internal_base_peerpb_replica_proto_msgTypes[6].OneofWrappers = []any{
+	file_internal_base_peerpb_replica_proto_msgTypes[7].OneofWrappers = []any{
 		(*SystemEntry_Cell)(nil),
 		(*SystemEntry_ComputeDigest)(nil),
 	}
@@ -1842,7 +1931,7 @@ func file_internal_base_peerpb_replica_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_replica_proto_rawDesc), len(file_internal_base_peerpb_replica_proto_rawDesc)),
 			NumEnums:      4,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -1,6 +1,7 @@
 package replicahost
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -115,7 +116,10 @@ type replicaNetwork struct {
 func (n replicaNetwork) Queue(address string, message *peerpb.RaftMessage) {
 	if n.allowsOutgoing(message) {
 		message.RegionHash = n.host.network.getRegionHash()
-		_ = n.host.network.mesh.Stream(address).Send(message) // Raft repeats lost messages.
+		// Raft repeats lost messages, which cannot help one that is too large.
+		if err := n.host.network.mesh.Stream(address).Send(message); errors.Is(err, transport.ErrMessageTooLarge) {
+			n.logger.Error("cannot send a Raft message", "address", address, "index", message.Index, "error", err)
+		}
 	}
 	if message.Type == peerpb.RaftMessage_VOTE ||
 		(message.Type == peerpb.RaftMessage_VOTE_RESPONSE && !message.Reject) {
