@@ -24,15 +24,53 @@ The jump must shorten no delay. Garbage records now store the time without jumps
 | Always skip at least 30 days | Rejected: a later return to an older state would then go back even with correct clocks |
 | Jump to the wall clock itself | Rejected: a second recovery would tolerate no clock error |
 
-**Limits.** A first recovery needs no correct clock. A later one needs the clock to be right within half the time since the previous one:
-nothing else survives the loss of every replica. A cell makes no jump before protocol version 4.
-
 **Cost.** A mutation with a deadline from before a recovery can no longer commit after it. For one restore window after a recovery,
 `ResolveLocation` can answer `PENDING` for longer than necessary.
 
 **Tests.** `TestDeadlineStaysPassedAfterRecoveryFromAnOlderState`, `TestDeadlineStaysPassedWhenASpanReturnsToItsSource`,
-`TestRecoveryReusesNoVersionIDAlthoughTheClockHasGoneBack`. `TestSecondRecoveryWithAClockErrorAboveHalfTheInterval` is an expected failure.
+`TestRecoveryReusesNoVersionIDAlthoughTheClockHasGoneBack`.
 
-**An open regression.** An independent tester of the fix found `import-refused-after-recovery`. An import compares write IDs from the wall clock
-with the IDs of delivered garbage, which are now decades ahead, so every version looks old. Converting them by the current span time would accept
-freed locations after a second jump. The bucket needs to record the wall time of its last delivered garbage.
+The jump caused [a regression in imports](import-refused-after-recovery.md).
+
+## Repeated recoveries with a wrong clock
+
+The developers had listed this limit. Reading the code for it showed two more ways to reuse an ID in a first recovery.
+
+| Cause | Fix | Test |
+|---|---|---|
+| Two incarnations can pass through the same span times, and IDs followed those alone | IDs of a resumed span are congruent to its incarnation modulo 16. Fences make incarnations unique and consecutive, and a recreated cell takes the next residue | `TestIncarnationsThatRepeatTheSameTimesShareNoID`, `TestRecreatedCellGetsTheNextIdentifierClass` |
+| The first jump exceeds every span time, but with a clock near the year 2000 not the lost IDs, which followed the wall clock | IDs of a resumed span are 50 years above its time, and ignore the wall clock | `TestRecoveryReusesNoVersionIDAlthoughTheClockIsDecadesBehind` |
+| An unversioned write derived its ID from the wall clock, also after a jump | It stores a sequence if the clock is behind the lowest new ID | `TestUnversionedWriteIDsDoNotDependOnTheClockAfterARecovery` |
+| A slow clock could give a target just above the survivor's time | The jump is at least the time that has survived since the previous one. A correct clock gives as much, so a later return to an older state is unaffected | `TestResumptionFromARecentStateNeedsNoCorrectClock` |
+
+These options were compared, and not built.
+
+| Option | Verdict |
+|---|---|
+| The incarnation in an ID's high bits | A span moves between cells with unrelated incarnations, and that of a recreated cell has 40 bits |
+| A fixed skip, counted in the fences | A skip must be known to every cell that the span can reach, and to a restored region, which has no fences. Otherwise time goes back with correct clocks |
+| 256 residues | A bucket with over 4,000 writes per second would outrun the clock, which still separates the IDs of different cells |
+
+**What remains.** Span time goes back if a repeated recovery loses most of the time since the previous one and has a wrong clock
+(`TestKnownIssueSecondRecoveryFromAnEarlyStateWithAWrongClock`). No rule removes that in general. A cell serves without any other node, so after
+the loss of all its replicas only a clock tells whether it ran for a minute or for ten years. A jump for the longest lifetime would exhaust the
+292 years of span time in under 20 recoveries. Skips in the fences would narrow the case to losses above 30 days.
+
+In that case, an ID can still recur by chance if it is 16 incarnations old, came from another cell with the same residue, or was assigned by an import to
+an older version or an upload. It also needs a write of the same bucket in the same 16 µs of span time.
+
+**Cost.** A recovered bucket's IDs run ahead of span time above 62,500 writes per second. Its unversioned objects store 8 more bytes.
+
+## Cells before protocol version 4
+
+Such a cell made no jump, so the first symptom remained during an upgrade. The full jump is unsafe there: a leader of version 3 would date its
+garbage decades ahead, and would not apply the restore window to lost writes. The cell now skips the age of its surviving state by the wall
+clock, plus the 2 minutes of an activation. Span time then stays near real time, for which such a leader is right. A span that returns to its
+source skips the 2 minutes.
+
+**Test.** `TestDeadlineStaysPassedAfterARecoveryBeforeProtocolV4`, `TestLostTimeIsSkippedInDisputedSpans`.
+
+**Cost.** Garbage that a leader of version 3 writes afterwards is delivered later by that skip.
+
+**What remains.** A slow clock (`TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock`), a recreated cell, which has no state to date, a source
+that was down for over 2 minutes, and a command or first leader of the previous release, which runs none of this code.

@@ -26,6 +26,7 @@ type Importer struct {
 	log              tableLog
 	getOwnership     func() *ownership.State
 	readClock        func() time.Duration
+	setWriteFields   func(*index.Scope, time.Time)
 	newRedirect      func(*ownership.State, routing.Key) Result
 	newDiskFullError func() *cellindexv1.Error
 }
@@ -37,6 +38,7 @@ func NewImporter(leader *Leader) *Importer {
 		log:              leader,
 		getOwnership:     leader.applied.Load,
 		readClock:        leader.readClock,
+		setWriteFields:   leader.setWriteFields,
 		newRedirect:      leader.cell.newRedirect,
 		newDiskFullError: leader.cell.newDiskFullError,
 	}
@@ -95,11 +97,13 @@ func (i *Importer) checkImportable(state *ownership.State, key routing.Key) erro
 }
 
 func (i *Importer) newScope(key routing.Key) index.Scope {
-	wallTime, spanTime := i.config.WallClock(), time.Duration(0)
+	scope := index.Scope{Key: key}
 	if record := i.getOwnership().FindOwned(key); record != nil {
-		spanTime = i.readClock() + record.TimeOffset
+		scope.Time = i.readClock() + record.TimeOffset
+		scope.SkippedTime = record.SkippedTime
 	}
-	return index.Scope{Key: key, WallTime: wallTime, MinIdentifier: computeMinIdentifier(wallTime, spanTime)}
+	i.setWriteFields(&scope, i.config.WallClock())
+	return scope
 }
 
 // waitForImportStep returns nil or a *cellindexv1.Error.

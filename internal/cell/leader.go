@@ -37,6 +37,8 @@ type Leader struct {
 	// monotonic time since startTime. It stands still while the cell has no leader.
 	startCellTime time.Duration
 	startTime     time.Time
+	// startWallTime is that of the last entry before the term, or zero.
+	startWallTime time.Time
 	// clockSeed is random.
 	clockSeed ClockID
 
@@ -93,6 +95,7 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 		cell:          c,
 		startCellTime: logged.time,
 		startTime:     time.Now(),
+		startWallTime: logged.wallTime,
 		clockSeed:     ClockID(rand.Uint64()),
 		entry:         entry{head: logged, state: state, results: results},
 		changed:       make(chan struct{}),
@@ -158,7 +161,7 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 // newWriteScope returns the scope of a write in the open entry.
 func (l *Leader) newWriteScope(key routing.Key, record *ownership.Record) index.Scope {
 	scope := l.newScope(key, record, l.entry.time)
-	scope.WallTime, scope.MinIdentifier = l.entry.wallTime, computeMinIdentifier(l.entry.wallTime, scope.Time)
+	l.setWriteFields(&scope, l.entry.wallTime)
 	return scope
 }
 

@@ -4,14 +4,15 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
-// resumeSpans calls ownership.State.ResumeSpans. A node before protocol version 4 would
-// never deliver the garbage that follows such a jump, so its cell makes none.
+// resumeSpans makes the time jump in the spans that next has from a recovery.
 func (e *entry) resumeSpans(previous, next *ownership.State) *ownership.State {
 	if !e.supportsProtocolV4 {
-		return next
+		return next.ResumeSpansByMargin(previous, e.time)
 	}
 	return next.ResumeSpans(previous, e.time, e.wallTime)
 }
@@ -23,14 +24,36 @@ func (l *Leader) finishRecovery() error {
 	}
 	err := l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		transaction.Delete(recoveryKey)
-		return e.setState(transaction, e.resumeSpans(ownership.NewState(e.state.Cell), e.state))
+		recovered := e.state
+		if !e.supportsProtocolV4 && !l.startWallTime.IsZero() {
+			recovered = recovered.SkipLostTime(e.time, e.wallTime.Sub(l.startWallTime))
+		}
+		return e.setState(transaction, e.resumeSpans(ownership.NewState(recovered.Cell), recovered))
 	}).Wait(l.term)
 	l.isRecovering.Store(err != nil)
 	return err
 }
 
-// computeMinIdentifier returns a floor above the IDs of lost writes. No bucket sustains a write
-// per microsecond, and a resumption puts span time decades above the wall clock.
-func computeMinIdentifier(wallTime time.Time, spanTime time.Duration) uint64 {
-	return uint64(max(wallTime.UnixMicro(), spanTime.Microseconds(), 0))
+// resumedIdentifierBase puts the IDs of a resumed span above those of every wall clock before the year 2070.
+const resumedIdentifierBase = ownership.MinResumeTime
+
+// setWriteFields completes scope, which has its span time, for a write at wallTime.
+//
+// No bucket sustains a write per microsecond, so scope.MinIdentifier exceeds the IDs of earlier times.
+// Span time can go back in a repeated recovery with a wrong clock. The IDs then still differ by their class.
+func (l *Leader) setWriteFields(scope *index.Scope, wallTime time.Time) {
+	descriptor := l.getReplica().Descriptor()
+	scope.WallTime, scope.SupportsProtocolV4 = wallTime, descriptor.SupportsProtocol(peerpb.ProtocolV4)
+	if scope.Time < ownership.MinResumeTime {
+		scope.MinIdentifier = uint64(max(wallTime.UnixMicro(), scope.Time.Microseconds(), 0))
+		return
+	}
+	scope.MinIdentifier = uint64(resumedIdentifierBase.Microseconds() + scope.Time.Microseconds())
+	// The factor separates the early incarnations of cells with adjacent IDs, between which a span may have moved.
+	scope.IdentifierClass = index.NewIdentifierClass(descriptor.GetIncarnation() + 5*uint64(l.cell.config.ID))
+}
+
+// AlignIncarnation returns an incarnation of at least minimum whose IDs have the class after those of previous.
+func AlignIncarnation(minimum, previous uint64) uint64 {
+	return index.NewIdentifierClass(previous + 1).RoundUp(max(minimum, previous+1))
 }

@@ -8,6 +8,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
@@ -38,7 +39,10 @@ func (f *fixture) planRecovery(evidence ownership.Evidence) kv.Batch {
 
 // startRecovered starts a new incarnation of cell id, whose wall clock is off by clockOffset.
 func startRecovered(t *testing.T, id routing.CellID, effects kv.Batch, clockOffset time.Duration) *fixture {
-	options := celltest.Options{ID: id, ExtraEffects: effects, WallClockOffset: clockOffset}
+	return startIncarnation(t, celltest.Options{ID: id, ExtraEffects: effects, WallClockOffset: clockOffset})
+}
+
+func startIncarnation(t *testing.T, options celltest.Options) *fixture {
 	f := &fixture{ReplicatedCell: celltest.Start(t, options), t: t}
 	f.WaitUntil("the cell serves", func() bool { return f.readSpanTime(bucketKey) != 0 })
 	return f
@@ -101,11 +105,79 @@ func TestRecoveryReusesNoVersionIDAlthoughTheClockHasGoneBack(t *testing.T) {
 	})
 }
 
-func TestSecondRecoveryWithAClockErrorAboveHalfTheInterval(t *testing.T) {
+func TestIncarnationsThatRepeatTheSameTimesShareNoID(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
-		recovered, _, _ := f.loseWrite(t, 0)
-		_, lostID, nextID := recovered.loseWrite(t, -55*time.Second)
-		knownissue.ExpectFailure(t, "repeated-recovery-wrong-clock", nextID <= lostID)
+		effects, startTime := f.planRecovery(ownership.Evidence{}), time.Now()
+		ids, incarnation := map[int64]bool{}, uint64(1)
+		for i := range index.IdentifierClassCount {
+			if incarnation++; i%3 == 2 {
+				incarnation = cell.AlignIncarnation(uint64(i)*1000, incarnation-1)
+			}
+			// Each recovery has the same state, and a clock that shows the same time.
+			recovered := startIncarnation(t, celltest.Options{
+				ID: 1, Incarnation: incarnation, ExtraEffects: effects,
+				WallClock: func() time.Time { return startTime },
+			})
+			put := recovered.newPut(bucketKey, "a")
+			put.Request.SetCommitDeadline(int64(recovered.readSpanTime(bucketKey) + time.Minute))
+			time.Sleep(time.Second - recovered.readSpanTime(bucketKey)%time.Second + 3*time.Second)
+			id := recovered.requireSuccess(put).GetPutObject().WriteId
+			require.NotContains(t, ids, id)
+			ids[id] = true
+		}
+	})
+}
+
+func TestRecoveryReusesNoVersionIDAlthoughTheClockIsDecadesBehind(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		// The simulated clock starts in the year 2000, so the writes before the recovery are in 2030.
+		source := startIncarnation(t, celltest.Options{
+			ID: 1, Spans: []routing.Span{ownedSpan}, WallClockOffset: 30 * 365 * 24 * time.Hour,
+		})
+		source.createBucket(bucketKey)
+		_, lostID, nextID := source.loseWrite(t, 0)
+		require.Greater(t, nextID, lostID)
+	})
+}
+
+func TestKnownIssueSecondRecoveryFromAnEarlyStateWithAWrongClock(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		first := startRecovered(t, 1, f.planRecovery(ownership.Evidence{}), 0)
+		effects := first.planRecovery(ownership.Evidence{})
+		time.Sleep(30 * time.Second)
+		put := first.repeatWithDeadline(first.newPut(bucketKey, "a"), time.Second)
+		time.Sleep(30 * time.Second)
+		knownissue.ExpectFailure(t, "repeated-recovery-wrong-clock",
+			startRecovered(t, 1, effects, -55*time.Second).Do(put).Error == nil)
+	})
+}
+
+// recoverBeforeProtocolV4 returns a cell that has lost 5 minutes, and a mutation whose deadline was in them.
+func (f *fixture) recoverBeforeProtocolV4(t *testing.T, clockOffset time.Duration) (*fixture, cell.Call) {
+	effects := f.planRecovery(ownership.Evidence{})
+	time.Sleep(ownership.MaxDeadlineRetention)
+	put := f.repeatWithDeadline(f.newPut(bucketKey, "a"), 10*time.Second)
+	time.Sleep(5*time.Minute - ownership.MaxDeadlineRetention)
+	return startIncarnation(t, celltest.Options{
+		ID: 1, ProtocolVersion: peerpb.ProtocolV4 - 1, ExtraEffects: effects, WallClockOffset: clockOffset,
+	}), put
+}
+
+func TestDeadlineStaysPassedAfterARecoveryBeforeProtocolV4(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		f.addGarbage()
+		recovered, put := f.recoverBeforeProtocolV4(t, 0)
+		require.InDelta(t, f.getBucketTime()+ownership.MaxDeadlineRetention, recovered.getBucketTime(), 2e9)
+		recovered.requireFailure(put, cellindexv1.Error_OUTCOME_UNKNOWN)
+		recovered.addGarbage()
+		recovered.requireGarbageAfterGracePeriod(2)
+	})
+}
+
+func TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		recovered, put := f.recoverBeforeProtocolV4(t, -time.Hour)
+		knownissue.ExpectFailure(t, "recovery-during-upgrade", recovered.Do(put).Error == nil)
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/control/recovery"
 )
@@ -76,7 +77,7 @@ func (l *leader) startIncarnation(
 	if len(subtract(cell.Nodes, l.listAcceptingDataNodes())) > 0 {
 		return 0, errPlacementOutdated
 	}
-	incarnation = max(deriveIncarnation(l.routingMap.Version().Next()), l.Fences.GetIncarnation(cell.ID)+1)
+	incarnation = deriveIncarnation(l.routingMap.Version().Next(), l.Fences.GetIncarnation(cell.ID))
 	if err := l.newRecoveryRegion().FenceRestart(ctx, restart, incarnation); err != nil {
 		return 0, err
 	}
@@ -94,10 +95,11 @@ func (l *leader) startIncarnation(
 	return incarnation, l.createReplicasFrom(ctx, cell, incarnation, stagedStore, effects)
 }
 
-// deriveIncarnation returns an incarnation above all that a cell had before version.
+// deriveIncarnation returns an incarnation above fence, and above all that a cell had before version.
 // An incarnation from protocol version 3 can lack a fence, so this relies on the order of map
-// versions, and leaves room for 1,000 recoveries between two of them.
-func deriveIncarnation(version routing.Version) uint64 {
+// versions, and leaves room for over 900 recoveries between two of them.
+func deriveIncarnation(version routing.Version, fence uint64) uint64 {
 	const incarnationsPerVersion, versionsPerEpoch = 1_000, 1_000_000_000
-	return (version.ControlEpoch*versionsPerEpoch + version.Sequence) * incarnationsPerVersion
+	minimum := (version.ControlEpoch*versionsPerEpoch + version.Sequence) * incarnationsPerVersion
+	return cell.AlignIncarnation(minimum, max(fence, 1))
 }

@@ -3,6 +3,7 @@
 package celltest
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"sync"
@@ -29,10 +30,15 @@ const GarbageGracePeriod = 20 * time.Second
 type Options struct {
 	ID    routing.CellID
 	Spans []routing.Span
+	// Incarnation defaults to that of a new cell, and ProtocolVersion to the current one.
+	Incarnation     uint64
+	ProtocolVersion uint32
 	// ExtraEffects follow the initial ones.
 	ExtraEffects kv.Batch
 	// WallClockOffset is added to the wall clock of each node.
 	WallClockOffset time.Duration
+	// WallClock, if set, replaces that clock.
+	WallClock func() time.Time
 	// Lead, if set, is the cell.Config.Lead of each node.
 	Lead func(context.Context, *replicatest.Node, *cell.Leader)
 }
@@ -53,7 +59,8 @@ func Start(t testing.TB, options Options) *ReplicatedCell {
 	c := &ReplicatedCell{replicas: map[*replicatest.Node]*cell.Cell{}}
 	c.Group = replicatest.NewGroup(t, replicatest.Options{
 		CellID:          options.ID,
-		ProtocolVersion: peerpb.CurrentProtocol,
+		Incarnation:     options.Incarnation,
+		ProtocolVersion: cmp.Or(options.ProtocolVersion, peerpb.CurrentProtocol),
 		InitialEffects:  append(effects, options.ExtraEffects...),
 		NewStateMachine: func(node *replicatest.Node) replica.StateMachine { return c.newReplica(node, options) },
 		Serve: func(ctx context.Context, node *replicatest.Node, running *replica.Replica) {
@@ -72,6 +79,9 @@ func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *ce
 		IsAnyDiskFull: c.IsDiskFull.Load,
 		WallClock:     func() time.Time { return time.Now().Add(options.WallClockOffset) },
 		Logger:        slog.Default(),
+	}
+	if options.WallClock != nil {
+		config.WallClock = options.WallClock
 	}
 	if options.Lead != nil {
 		config.Lead = func(ctx context.Context, leader *cell.Leader) { options.Lead(ctx, node, leader) }

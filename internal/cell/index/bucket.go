@@ -23,7 +23,7 @@ func (b *bucketWriter) createBucket() (*cellindexv1.Response, error) {
 		return nil, err
 	}
 	b.exists, b.modified = true, true
-	b.generation = allocateIdentifier(b.generation, b.minIdentifier)
+	b.generation = allocateIdentifier(b.generation, b.minIdentifier, b.identifierClass)
 	b.versioning, b.creationTimeMs = cellindexv1.Bucket_UNVERSIONED, b.wallTimeMs
 	return (&cellindexv1.CreateBucketResponse{BucketId: b.id().String()}).Envelope(), nil
 }

@@ -24,6 +24,11 @@ type bucketRecord struct {
 	usage          usage
 	// delivered is stored only once a record has been delivered.
 	delivered deliveredRange
+	// The remaining fields are 0 before protocol version 4, and are stored only if one is not.
+	// collectedTimeMs is the result of getCollectedTimeMs.
+	collectedTimeMs int64
+	// identifierOffset is added to Scope.MinIdentifier for each sequence.
+	identifierOffset uint64
 }
 
 // totals counts items and their total size.
@@ -54,10 +59,14 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 	buffer = appendInteger(buffer, r.usage.deleteMarkerCount)
 	buffer = appendInteger(buffer, r.usage.uploadCount)
 	buffer = appendInteger(buffer, r.usage.completionCount)
-	if r.delivered == (deliveredRange{}) {
+	switch {
+	case r.collectedTimeMs != 0 || r.identifierOffset != 0:
+		return appendInteger(appendInteger(r.delivered.encode(buffer), r.collectedTimeMs), r.identifierOffset)
+	case r.delivered != deliveredRange{}:
+		return r.delivered.encode(buffer)
+	default:
 		return buffer
 	}
-	return r.delivered.encode(buffer)
 }
 
 // encodeHeader appends the fields that no mutation of an object changes.
@@ -76,9 +85,12 @@ func (r *bucketRecord) decode(encoded []byte) error {
 		current: d.readTotals(), noncurrent: d.readTotals(), parts: d.readTotals(), garbage: d.readTotals(),
 		deleteMarkerCount: d.readInteger(), uploadCount: d.readInteger(), completionCount: d.readInteger(),
 	}
-	r.delivered = deliveredRange{}
+	r.delivered, r.collectedTimeMs, r.identifierOffset = deliveredRange{}, 0, 0
 	if d.hasMore() {
 		r.delivered = d.readDeliveredRange()
+	}
+	if d.hasMore() {
+		r.collectedTimeMs, r.identifierOffset = d.readInteger(), d.readUnsigned()
 	}
 	return d.finish("bucket record", encoded)
 }

@@ -241,6 +241,8 @@ func (e *Evaluator) DeliverGarbage(
 		if err != nil {
 			return nil, err
 		}
+		bucket.setScope(scope)
+		bucket.recordDeliveryTime(record)
 		if err := e.deliveries.addRecord(bucket, record); err != nil {
 			return nil, err
 		}

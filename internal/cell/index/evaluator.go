@@ -129,10 +129,12 @@ type bucketWriter struct {
 	bucketReader
 	writer kv.Writer
 	// These are from the Scope of the mutation being evaluated.
-	spanTime      time.Duration
-	wallTimeMs    int64
-	minIdentifier uint64
-	offers        *OfferLog
+	spanTime           time.Duration
+	wallTimeMs         int64
+	minIdentifier      uint64
+	identifierClass    IdentifierClass
+	supportsProtocolV4 bool
+	offers             *OfferLog
 	// Evaluate sets lookahead, which is then not nil, and for a deletion also histories.
 	lookahead *Lookahead
 	histories historyListing
@@ -153,18 +155,13 @@ func (b *bucketWriter) setScope(scope Scope) {
 	b.offers, b.histories = scope.Offers, nil
 	b.spanTime = scope.Time - scope.SkippedTime
 	b.wallTimeMs, b.minIdentifier = scope.WallTime.UnixMilli(), scope.MinIdentifier
+	b.identifierClass, b.supportsProtocolV4 = scope.IdentifierClass, scope.SupportsProtocolV4
 }
 
 // set writes a value that was appended to valueBuffer.
 func (b *bucketWriter) set(storageKey, value []byte) {
 	b.writer.Set(storageKey, value)
 	b.valueBuffer = value[:0]
-}
-
-func (b *bucketWriter) allocateSequence() sequence {
-	b.modified = true
-	b.lastSequence = sequence(allocateIdentifier(uint64(b.lastSequence), b.minIdentifier))
-	return b.lastSequence
 }
 
 func (b *bucketWriter) evaluateRequest(request *cellindexv1.Request) (*cellindexv1.Response, error) {

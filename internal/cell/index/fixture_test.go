@@ -48,6 +48,8 @@ func newEmptyFixture(t require.TestingT) *fixture {
 			Time:     time.Minute,
 			WallTime: time.UnixMilli(1_800_000_000_000),
 			Offers:   new(OfferLog),
+
+			SupportsProtocolV4: true,
 		},
 	}
 }

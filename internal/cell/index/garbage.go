@@ -156,6 +156,7 @@ func (b *bucketWriter) discardOffer(rejected offer, requestedID string) {
 }
 
 func (b *bucketWriter) discardVersion(key string, removed *version) {
+	b.recordReleaseTime(removed)
 	if removed.partCount == 0 {
 		b.discardLocation(key, removed.location, removed.size)
 		return

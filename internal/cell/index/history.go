@@ -157,7 +157,7 @@ func (b *bucketWriter) addVersion(key string, latest entry, next *version) error
 	if latest.found {
 		b.reserveWriteID(&latest.version)
 	}
-	if b.versioning != cellindexv1.Bucket_UNVERSIONED || next.writeID() <= b.lastSequence {
+	if b.versioning != cellindexv1.Bucket_UNVERSIONED || !b.canImplyWriteID(next) {
 		next.sequence = b.allocateSequence()
 	}
 	if latest.found {

@@ -15,6 +15,11 @@ import (
 // nullVersionID identifies the version written while versioning is not enabled.
 const nullVersionID = "null"
 
+const microsecondsPerMillisecond = 1000
+
+// toMilliseconds returns the Unix time that s implies if it follows the wall clock.
+func (s sequence) toMilliseconds() int64 { return int64(s / microsecondsPerMillisecond) }
+
 // appendText appends s as a version or upload ID: 16 hexadecimal digits, so
 // that IDs sort as their sequences do.
 func (s sequence) appendText(buffer []byte) []byte {

@@ -95,7 +95,8 @@ func (b *bucketReader) selectImport(
 			"bucket %q has %d versions and %d open uploads, expected none", b.name, versionCount, b.usage.uploadCount)
 	default:
 		next = importRecord{id: segment.ImportId, hidesBucket: b.exists, versioning: segment.Versioning}
-		next.baseSequence = max(b.lastSequence+1, sequence(scope.MinIdentifier), minKeptSequence)
+		minimum := max(b.lastSequence+1, sequence(scope.MinIdentifier+b.identifierOffset), minKeptSequence)
+		next.baseSequence = sequence(scope.IdentifierClass.RoundUp(uint64(minimum)))
 		next.lastSequence = next.baseSequence
 		err = next.checkOffset(segment)
 	}
@@ -256,11 +257,12 @@ func (e *Evaluator) CommitImport(scope Scope, i *BucketImport) {
 	if next == i.stored {
 		return
 	}
-	bucket.account, bucket.name, bucket.modified = []byte(i.account), []byte(i.name), true
-	bucket.lastSequence = max(bucket.lastSequence, next.lastSequence)
+	bucket.account, bucket.name = []byte(i.account), []byte(i.name)
+	bucket.setScope(scope)
+	bucket.raiseLastSequence(next.lastSequence)
 	if next.isComplete {
 		if !next.hidesBucket {
-			bucket.generation = max(bucket.generation+1, scope.MinIdentifier)
+			bucket.generation = allocateIdentifier(bucket.generation, scope.MinIdentifier, scope.IdentifierClass)
 			bucket.creationTimeMs, bucket.versioning = scope.WallTime.UnixMilli(), cellindexv1.Bucket_UNVERSIONED
 		}
 		// A bucket never returns to UNVERSIONED.

@@ -96,9 +96,7 @@ type claimSet struct {
 }
 
 func (s *claimSet) addVersion(imported *cellindexv1.ObjectVersion, lineNumber int64) error {
-	// A version with neither a write ID nor a time can be of any age.
-	writeID := (&version{sequence: sequence(imported.WriteId), lastModifiedMs: imported.LastModifiedMs}).writeID()
-	needsRecord := writeID <= s.garbage.bucket.delivered.last.chunk
+	needsRecord := s.garbage.bucket.mayHaveCollected(imported)
 	if s.options.GetAllowSharedLocations() && !needsRecord && s.garbage.bucket.usage.garbage.count == 0 {
 		return nil // No check would read its claims.
 	}

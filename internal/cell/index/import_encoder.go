@@ -82,6 +82,9 @@ func (e *importEncoder) addVersion(imported *cellindexv1.ObjectVersion) error {
 
 // assignSequence gives next its sequence, and an alias unless that sequence implies its version ID.
 func (e *importEncoder) assignSequence(next *version, imported *cellindexv1.ObjectVersion) error {
+	if err := checkWriteIDLimit(imported.WriteId, e.wallTimeMs); err != nil {
+		return err
+	}
 	id := GetVersionID(imported)
 	parsed, isSequence := parseSequence(id)
 	if !isSequence {
@@ -107,7 +110,7 @@ func (e *importEncoder) chooseSequence(imported *cellindexv1.ObjectVersion, pars
 		return nullSlot
 	case writeID != 0:
 		return writeID
-	case isUnversioned && imported.LastModifiedMs == 0:
+	case isUnversioned && imported.LastModifiedMs == 0 && e.wallTimeMs >= e.baseSequence.toMilliseconds():
 		// Only the current time implies a new ID. A kept time implies that of the first write in its millisecond.
 		return nullSlot
 	case parsedID >= minKeptSequence && parsedID <= maxKeptSequence && parsedID < e.cursorSequence:

@@ -213,7 +213,7 @@ func TestImportRejectsInvalidSequences(t *testing.T) {
 	for expected, invalid := range map[string]*pb.ObjectVersion{
 		"expected at least the preceding": {Key: "a"},
 		"lacks its latest version":        {Key: "c", NewerVersionCount: 1},
-		"expected a positive one below":   {Key: "b", VersionId: "v0", WriteId: maxWriteID},
+		"expected a positive one below":   {Key: "b", VersionId: "v0", WriteId: minWriteIDLimit},
 		"Unix time in milliseconds":       {Key: "c", LastModifiedMs: 1_800_000_000},
 		"expected valid UTF-8":            {Key: "c", UserMetadata: map[string]string{"name": "\xff"}},
 		"line 2: key \"c\" lacks":         {Key: "c", IsLatest: new(false)},

@@ -15,8 +15,12 @@ const (
 	maxLastModifiedMs = 4_102_444_800_000
 )
 
-// maxWriteID leaves half of the positive range of int64 to later writes.
-const maxWriteID = 1 << 62
+// The limit of an imported write ID grows by writeIDLimitRate per microsecond. That is faster than the IDs
+// of the later writes, whose export a fixed limit would refuse. It stays below 60% of the range of int64.
+const (
+	minWriteIDLimit  = 1 << 60
+	writeIDLimitRate = 1 << 10
+)
 
 // maxLineNumber is the largest integer of a JSON number.
 const maxLineNumber = 1 << 53
@@ -46,7 +50,7 @@ func ValidateVersion(imported *cellindexv1.ObjectVersion) error {
 		checkText("version_id", imported.VersionId, maxIdentifierSize),
 		checkImportedTime(imported.LastModifiedMs),
 		checkRange("line_number", imported.LineNumber, 0, maxLineNumber),
-		checkRange("write_id", imported.WriteId, 0, maxWriteID),
+		checkNotNegative("write_id", imported.WriteId),
 		checkNoUnknownFields(imported.ProtoReflect().GetUnknown()))
 	if imported.DeleteMarker {
 		return cmp.Or(err, checkMarkerHasNoContent(imported))
@@ -69,6 +73,15 @@ func checkImportedTime(lastModifiedMs int64) error {
 		return newInvalidArgument(
 			"last_modified_ms is %d, expected Unix time in milliseconds, from %d (the year 1973) to %d (2100)",
 			lastModifiedMs, minLastModifiedMs, maxLastModifiedMs)
+	}
+	return nil
+}
+
+func checkWriteIDLimit(writeID, wallTimeMs int64) error {
+	limit := minWriteIDLimit + min(max(wallTimeMs, 0), maxLastModifiedMs)*microsecondsPerMillisecond*writeIDLimitRate
+	if writeID > limit {
+		return newInvalidArgument("write_id is %d, expected at most %d, so that later writes have room above it. "+
+			"Remove write_id from all versions to get new ones", writeID, limit)
 	}
 	return nil
 }

@@ -2,7 +2,6 @@ package index
 
 import (
 	"slices"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -72,24 +71,4 @@ func TestKnownIssueImportAcceptsAFreedLocationOfAnotherBucket(t *testing.T) {
 	opened, err := OpenImport(h.store, scope, segment, &sortedRows{t: t})
 	require.NoError(t, err)
 	knownissue.ExpectFailure(t, "unverifiable-import", opened.AddSegment(t.Context(), h.store, segment) == nil)
-}
-
-func TestKnownIssueImportRefusesANewVersionAfterIdentifiersHaveJumped(t *testing.T) {
-	const recoveredIdentifier = 3e15
-	segment := newLastSegment(0, buildHistory(t, "put:NEW").exportVersions()...)
-	segment.Versions[0].WriteId = recoveredIdentifier - 1e15
-	importAfterDelivery := func(minIdentifier uint64) error {
-		h := buildHistory(t, "put:A")
-		h.scope.MinIdentifier = minIdentifier
-		h.applySteps("delete")
-		h.acknowledgeGarbage(h.fetchGarbage(0)...)
-		h.evaluator.Flush(h.store)
-		opened, err := OpenImport(h.store, h.getBucketScope(), segment, &sortedRows{t: t})
-		require.NoError(t, err)
-		return opened.AddSegment(t.Context(), h.store, segment)
-	}
-	require.NoError(t, importAfterDelivery(0))
-	err := importAfterDelivery(recoveredIdentifier)
-	knownissue.ExpectFailure(t, "import-refused-after-recovery",
-		err != nil && strings.Contains(err.Error(), "has been collected since"))
 }

@@ -27,6 +27,10 @@ type Scope struct {
 	// bucket. A bucket's numbers increase with any value. One above those of lost writes
 	// also keeps a recovered bucket from reusing them.
 	MinIdentifier uint64
+	// IdentifierClass separates those numbers from the ones of the cell's other incarnations.
+	IdentifierClass IdentifierClass
+	// SupportsProtocolV4 permits the encodings of that protocol version. Reads ignore it.
+	SupportsProtocolV4 bool
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
 	GarbageGracePeriod time.Duration
 	// BackupStartTime precedes every restorable state. A restore to an earlier time withholds nothing.

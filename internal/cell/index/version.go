@@ -109,7 +109,6 @@ func (v *version) decode(encoded []byte) error {
 // writeID identifies v among all writes of its key. A version without a sequence
 // derives it from its time, at no cost in storage. addVersion keeps that unique.
 func (v *version) writeID() sequence {
-	const microsecondsPerMillisecond = 1000
 	return cmp.Or(v.sequence, sequence(max(v.lastModifiedMs*microsecondsPerMillisecond, 1)))
 }
 

@@ -8,8 +8,8 @@ import (
 
 const (
 	year = 365 * 24 * time.Hour
-	// minResumeTime exceeds the time of every span that has never been resumed.
-	minResumeTime = 50 * year
+	// MinResumeTime exceeds the time of every span that has never been resumed.
+	MinResumeTime = 50 * year
 	// maxWallClockAge keeps a resume time far from overflowing.
 	maxWallClockAge = 90 * year
 	// fallbackJump is taken to exceed the time that a recovery has lost, if the wall clock gives no bound.
@@ -19,32 +19,62 @@ const (
 var wallClockOrigin = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
 // chooseResumeTime returns a time above all that a span has had, of which only knownTime has survived.
+// previousTime is the result for its last known resumption, or 0.
 //
 // A span's first resumption needs no correct clock for that. The result grows twice as fast as a
 // span's time can, so a later one tolerates a clock error of half the interval between the two.
-func chooseResumeTime(knownTime time.Duration, wallTime time.Time) time.Duration {
-	resumeTime := minResumeTime + 2*min(max(wallTime.Sub(wallClockOrigin), 0), maxWallClockAge)
+// It tolerates any error if less time was lost than has survived since previousTime.
+func chooseResumeTime(knownTime, previousTime time.Duration, wallTime time.Time) time.Duration {
+	resumeTime := MinResumeTime + 2*min(max(wallTime.Sub(wallClockOrigin), 0), maxWallClockAge)
 	if resumeTime <= knownTime {
 		return knownTime + fallbackJump
 	}
-	return resumeTime
+	// A correct clock gives at least the second time, so the next resumption need not know of it.
+	return max(resumeTime, knownTime+min(knownTime-previousTime, fallbackJump))
 }
 
 // ResumeSpans makes the time of each owned span jump, unless previous owns it or receives it by a move. Any other
 // span comes from a recovery, which can have lost entries with later times. now is the cell time.
 func (s *State) ResumeSpans(previous *State, now time.Duration, wallTime time.Time) *State {
+	return s.advanceSpans(previous, now, func(record Record) time.Duration {
+		spanTime := now + record.TimeOffset
+		return chooseResumeTime(spanTime, record.ResumeTime, wallTime) - spanTime
+	})
+}
+
+// ResumeSpansByMargin replaces ResumeSpans before protocol version 4. A leader of version 3 adds every
+// skipped time to the grace period of its garbage, so the jump only covers the skip of an activation.
+func (s *State) ResumeSpansByMargin(previous *State, now time.Duration) *State {
+	return s.advanceSpans(previous, now, func(Record) time.Duration { return MaxDeadlineRetention })
+}
+
+// SkipLostTime precedes ResumeSpansByMargin in a recovery. lostTime is the age of the surviving state.
+func (s *State) SkipLostTime(now, lostTime time.Duration) *State {
+	lostTime = min(max(lostTime, 0), fallbackJump)
+	next := s.advanceSpans(NewState(s.Cell), now, func(Record) time.Duration { return lostTime }).clone()
+	for i := range next.Disputes {
+		next.Disputes[i].skipTime(now, lostTime)
+	}
+	return next
+}
+
+// advanceSpans skips time in the owned spans that previous neither owns nor receives.
+func (s *State) advanceSpans(previous *State, now time.Duration, chooseSkip func(Record) time.Duration) *State {
 	next := s
 	for _, record := range s.ListOwned() {
-		spanTime := now + record.TimeOffset
-		record.ResumeTime = chooseResumeTime(spanTime, wallTime)
-		record.TimeOffset += record.ResumeTime - spanTime
-		record.SkippedTime += record.ResumeTime - spanTime
+		record.skipTime(now, chooseSkip(record))
 		for _, record.Span = range previous.subtractContinuedSpans(record.Span) {
 			next = next.clone()
 			next.setRecord(record)
 		}
 	}
 	return next
+}
+
+func (r *Record) skipTime(now, skippedTime time.Duration) {
+	r.TimeOffset += skippedTime
+	r.SkippedTime += skippedTime
+	r.ResumeTime = now + r.TimeOffset
 }
 
 // subtractContinuedSpans returns the parts of span that s neither owns nor receives.

@@ -12,12 +12,11 @@ import (
 func TestRepeatedResumptionsOfOneStateDoNotOverlap(t *testing.T) {
 	const knownTime, interval, clockError = 3 * year, time.Hour, 29 * time.Minute
 	wallTime := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
-	first := chooseResumeTime(knownTime, wallTime)
-	for _, survivingTime := range []time.Duration{knownTime, first} {
-		require.Greater(t, chooseResumeTime(survivingTime, wallTime.Add(interval-clockError)), first+interval)
-	}
-	require.Greater(t, chooseResumeTime(first, time.Time{}), first+interval)
-	require.Positive(t, chooseResumeTime(first, wallTime.AddDate(5000, 0, 0))+10*year)
+	first := chooseResumeTime(knownTime, 0, wallTime)
+	require.Greater(t, chooseResumeTime(knownTime, 0, wallTime.Add(interval-clockError)), first+interval)
+	require.Greater(t, chooseResumeTime(first, first, wallTime.Add(interval-clockError)), first+interval)
+	require.Greater(t, chooseResumeTime(first, first, time.Time{}), first+interval)
+	require.Positive(t, chooseResumeTime(first, first, wallTime.AddDate(5000, 0, 0))+10*year)
 }
 
 func TestResumptionShortensNoDelay(t *testing.T) {
@@ -25,4 +24,28 @@ func TestResumptionShortensNoDelay(t *testing.T) {
 	record := NewState(1, routing.FullSpan).ResumeSpans(NewState(1), now, time.Time{}).FindOwned(modelKey)
 	require.Equal(t, now-time.Second, record.GetEarlierTime(now+delay-time.Second, delay))
 	require.Equal(t, record.ResumeTime, record.GetEarlierTime(now+delay, delay))
+}
+
+func TestResumptionFromARecentStateNeedsNoCorrectClock(t *testing.T) {
+	const interval, lostTime = time.Hour, 29 * time.Minute
+	wallTime := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
+	first := chooseResumeTime(0, 0, wallTime)
+	survivingTime, correctTime := first+interval-lostTime, wallTime.Add(interval)
+	for clockError := -2 * interval; clockError < 2*interval; clockError += time.Second {
+		require.Greater(t, chooseResumeTime(survivingTime, first, correctTime.Add(clockError)), first+interval)
+	}
+	require.Equal(t, chooseResumeTime(0, 0, correctTime), chooseResumeTime(first+interval, first, correctTime),
+		"with a correct clock, a return to an older state must not go back")
+}
+
+func TestLostTimeIsSkippedInDisputedSpans(t *testing.T) {
+	const now = time.Hour
+	state := NewState(1)
+	state.addDispute(Dispute{Record: Record{Span: routing.FullSpan, Cell: 1}, Peer: 2})
+	expectedSkips := map[time.Duration]time.Duration{-year: 0, time.Hour: time.Hour, year: fallbackJump}
+	for lostTime, expected := range expectedSkips {
+		dispute := state.SkipLostTime(now, lostTime).Disputes[0]
+		require.Equal(t, expected, dispute.TimeOffset)
+		require.Zero(t, dispute.GetElapsedTimeOffset())
+	}
 }

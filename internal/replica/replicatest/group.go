@@ -33,6 +33,8 @@ type Options struct {
 	VoterCount      int
 	InitialEffects  kv.Batch
 	ProtocolVersion uint32
+	// Incarnation defaults to that of a new cell.
+	Incarnation uint64
 	// Latency delays every message.
 	Latency     time.Duration
 	GrantLeases bool
@@ -76,6 +78,7 @@ func NewGroup(t testing.TB, options Options) *Group {
 	}
 	descriptor := replica.NewDescriptor(options.CellID, members...)
 	descriptor.ProtocolVersion = options.ProtocolVersion
+	descriptor.Incarnation = cmp.Or(options.Incarnation, descriptor.Incarnation)
 	for i, node := range g.Nodes() {
 		node.createFiles(descriptor.Members[i].ReplicaId, descriptor)
 		node.editFiles(func(files replicaFiles) error {

@@ -1,0 +1,116 @@
+package index
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+const (
+	freedLocationError = "a location may have been freed"
+	// resumedIdentifier is the Scope.MinIdentifier of a recovered cell, decades above the wall clock.
+	resumedIdentifier = 5e15
+)
+
+// advanceClock moves the wall clock, and the identifiers that follow it or span time.
+func (f *fixture) advanceClock(step time.Duration) {
+	f.scope.WallTime = f.scope.WallTime.Add(step)
+	if f.scope.MinIdentifier >= resumedIdentifier {
+		f.scope.MinIdentifier += uint64(max(step, 0).Microseconds())
+	} else {
+		f.scope.MinIdentifier = uint64(f.scope.WallTime.UnixMicro())
+	}
+}
+
+func (h *history) collectObject() {
+	h.applySteps("delete")
+	h.acknowledgeGarbage(h.fetchGarbage(0)...)
+}
+
+func TestImportAcceptsNewVersionsAfterIdentifiersHaveJumped(t *testing.T) {
+	for _, hasWriteID := range []bool{true, false} {
+		for age, expectedError := range map[time.Duration]string{-time.Millisecond: "", 0: freedLocationError} {
+			h, source := buildHistory(t, "put:A"), buildHistory(t, "")
+			h.scope.MinIdentifier = resumedIdentifier
+			h.collectObject()
+			source.advanceClock(-age)
+			source.applySteps("put:NEW")
+			exported := source.exportVersions()
+			if !hasWriteID {
+				exported[0].WriteId = 0
+			}
+			requireErrorText(t, expectedError, h.importSegment(newLastSegment(0, exported...)))
+		}
+	}
+}
+
+func TestImportRefusesAFreedLocationWhateverTheClocksShow(t *testing.T) {
+	const never = -1
+	for _, upgradeStep := range []int{0, 1, 2, never} {
+		for _, jumpStep := range []int{0, 1, 2, never} {
+			if jumpStep != never && (upgradeStep == never || jumpStep < upgradeStep) {
+				continue
+			}
+			for _, isRelocated := range []bool{false, true} {
+				checkFreedLocationIsRefused(t, upgradeStep, jumpStep, isRelocated)
+			}
+		}
+	}
+}
+
+// checkFreedLocationIsRefused releases a location after the clock has gone back, and imports it after its collection.
+func checkFreedLocationIsRefused(t *testing.T, upgradeStep, jumpStep int, isRelocated bool) {
+	h := buildHistory(t, "")
+	var exported []*pb.ObjectVersion
+	for step, run := range []func(){
+		func() {
+			h.advanceClock(time.Hour)
+			h.applySteps("suspend put:A")
+			exported = h.exportVersions()
+		},
+		func() {
+			h.advanceClock(-time.Hour)
+			if isRelocated {
+				h.executeRequest(&pb.UpdateObjectLocationRequest{
+					Key: "k", ExpectedLocation: []byte("A"), Location: []byte("B"),
+				})
+			} else {
+				h.applySteps("delete:null")
+			}
+		},
+		func() { h.acknowledgeGarbage(h.fetchGarbage(0)...) },
+	} {
+		h.scope.SupportsProtocolV4 = upgradeStep >= 0 && step >= upgradeStep
+		if step == jumpStep {
+			h.scope.MinIdentifier = resumedIdentifier
+		}
+		run()
+		h.evaluator.Flush(h.store)
+	}
+	// A later chunk has the highest ID and an early time.
+	h.requireRejection(pb.Error_NO_SUCH_KEY, &pb.PutObjectRequest{Key: "other", Location: []byte("C"), IfMatch: "x"})
+	h.acknowledgeGarbage(h.fetchGarbage(0)...)
+	if isRelocated {
+		h.applySteps("delete:null")
+	}
+	require.ErrorContains(t, h.importSegment(newLastSegment(0, exported...)), freedLocationError,
+		"upgrade at step %d, jump at step %d", upgradeStep, jumpStep)
+}
+
+func TestBucketRecordKeepsItsEncodingBeforeProtocolV4(t *testing.T) {
+	h := buildHistory(t, "")
+	h.scope.SupportsProtocolV4 = false
+	h.advanceClock(time.Hour)
+	h.applySteps("put:A")
+	h.advanceClock(-time.Hour)
+	h.collectObject()
+	h.evaluator.Flush(h.store)
+	var bucket bucketReader
+	require.NoError(t, bucket.load(h.store, h.getBucketScope().Key))
+	require.NotZero(t, bucket.delivered.last)
+	require.Zero(t, bucket.collectedTimeMs)
+	require.Zero(t, bucket.identifierOffset)
+}
