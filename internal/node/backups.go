@@ -2,6 +2,7 @@ package node
 
 import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
@@ -9,9 +10,17 @@ import (
 )
 
 func (n *Node) openBackups() (err error) {
+	var stagingPath string
+	err = atomicfile.UsePathOrSpare(n.directory.Path("restore"), func(path string) error {
+		stagingPath = path
+		return n.config.FS.RemoveAll(path)
+	})
+	if err != nil {
+		return err
+	}
 	n.backups, err = backup.NewService(backup.Config{
 		Reader: backup.Reader{
-			FS: n.config.FS, Engine: n.engine, Directory: n.directory.Path("restore"),
+			FS: n.config.FS, Engine: n.engine, Directory: stagingPath,
 			GetDiskReport: n.host.DiskReport, WrapStore: n.config.WrapBackupStore,
 		},
 		GetRegionID:   n.directory.RegionID,

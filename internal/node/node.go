@@ -240,7 +240,11 @@ func (n *Node) openAuditOutput() (io.Writer, error) {
 	if n.config.AuditOutput != nil {
 		return n.config.AuditOutput, nil
 	}
-	file, err := n.config.FS.OpenReadWrite(n.directory.Path("audit.log"), vfs.WriteCategoryUnspecified)
+	var file vfs.File
+	err := atomicfile.UsePathOrSpare(n.directory.Path("audit.log"), func(path string) (err error) {
+		file, err = n.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+		return err
+	})
 	if err != nil {
 		return nil, err
 	}

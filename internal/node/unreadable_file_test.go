@@ -14,6 +14,12 @@ func TestNodeStartsWithOneUnreadableFile(t *testing.T) {
 		"/data/replicas/cell-009.1.tmp": false,
 		"/data/generation.0":            false,
 		"/data/generation.1":            false,
+		"/data/identity.0":              false,
+		"/data/LOCK":                    false,
+		"/data/audit.log":               false,
+		"/data/routing-map":             false,
+		"/data/fences":                  false,
+		"/data/restore":                 false,
 	} {
 		t.Run(path, func(t *testing.T) {
 			runInRegion(t, 2, func(t *testing.T, r *testRegion) {

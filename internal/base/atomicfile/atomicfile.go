@@ -78,6 +78,17 @@ func IsUnreadable(err error) bool {
 	return errors.Is(err, syscall.EIO) || errors.Is(err, syscall.EUCLEAN) || errors.Is(err, syscall.EBADMSG)
 }
 
+// SpareSuffix names the replacement of an unreadable file. A damaged inode cannot be deleted or renamed over.
+const SpareSuffix = ".spare"
+
+// UsePathOrSpare calls use with path, and then with the path of its spare if the error is IsUnreadable.
+func UsePathOrSpare(path string, use func(path string) error) error {
+	if err := use(path); !IsUnreadable(err) {
+		return err
+	}
+	return use(path + SpareSuffix)
+}
+
 // ChecksummedFile binds ReadChecksummed and WriteChecksummed to one file.
 type ChecksummedFile struct {
 	FS   vfs.FS

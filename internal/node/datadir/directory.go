@@ -6,12 +6,14 @@
 package datadir
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -40,9 +42,9 @@ type identity struct {
 
 // Directory is a locked data directory.
 type Directory struct {
-	fs   vfs.FS
-	path string
-	lock io.Closer
+	fs    vfs.FS
+	path  string
+	locks []io.Closer
 
 	// bindSlot serializes writes of the identity.
 	bindSlot *semaphore.Weighted
@@ -56,8 +58,8 @@ func Open(fs vfs.FS, path, nodeName string) (*Directory, error) {
 	if err := makeDurableDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
-	var err error
-	if directory.lock, err = fs.Lock(directory.Path("LOCK")); err != nil {
+	err := directory.acquireLocks()
+	if err != nil {
 		return nil, fmt.Errorf("lock data directory %s, which another process may be using: %w", path, err)
 	}
 	if err = directory.loadIdentity(nodeName); err == nil {
@@ -104,27 +106,36 @@ func (d *Directory) createIdentity(nodeName string) error {
 	return d.writeIdentity(identity{FormatVersion: initialFormatVersion, NodeName: nodeName})
 }
 
-// readIdentity returns the first valid copy, which is the newest, or nil if no
-// copy exists. isIntact reports that all copies are valid and equal.
+// readIdentity returns the newest valid copy, or nil if no copy exists. isIntact
+// reports that enough copies equal it, including the first, which earlier releases use.
 func (d *Directory) readIdentity() (stored *identity, isIntact bool, err error) {
 	var copies []identity
 	var damage error
-	for _, name := range identityFileNames {
-		var decoded identity
-		content, err := atomicfile.ReadChecksummed(d.fs, d.Path(name))
-		if err == nil {
-			err = json.Unmarshal(content, &decoded)
-		}
-		if err == nil {
-			copies = append(copies, decoded)
-		} else if !errors.Is(err, os.ErrNotExist) {
-			damage = errors.Join(damage, err)
+	for _, suffix := range []string{"", atomicfile.SpareSuffix} {
+		for _, name := range identityFileNames {
+			var decoded identity
+			content, err := atomicfile.ReadChecksummed(d.fs, d.Path(name+suffix))
+			if err == nil {
+				err = json.Unmarshal(content, &decoded)
+			}
+			if err == nil {
+				copies = append(copies, decoded)
+			} else if !errors.Is(err, os.ErrNotExist) {
+				damage = errors.Join(damage, err)
+			}
 		}
 	}
 	if len(copies) == 0 {
 		return nil, false, damage
 	}
-	return &copies[0], len(copies) == len(identityFileNames) && copies[0] == copies[1], nil
+	newest, first := slices.MaxFunc(copies, compareIdentities), copies[0]
+	currentCopies := slices.DeleteFunc(copies, func(other identity) bool { return other != newest })
+	return &newest, first == newest && len(currentCopies) >= len(identityFileNames), nil
+}
+
+// compareIdentities orders the copies of one directory by time. Its format version only rises, and it is bound once.
+func compareIdentities(a, b identity) int {
+	return cmp.Or(cmp.Compare(a.FormatVersion, b.FormatVersion), cmp.Compare(len(a.RegionID), len(b.RegionID)))
 }
 
 func (d *Directory) writeIdentity(next identity) error {
@@ -132,8 +143,9 @@ func (d *Directory) writeIdentity(next identity) error {
 	if err != nil {
 		return err
 	}
+	writeCopy := func(path string) error { return atomicfile.WriteChecksummed(d.fs, path, content) }
 	for _, name := range identityFileNames {
-		if err := atomicfile.WriteChecksummed(d.fs, d.Path(name), content); err != nil {
+		if err := atomicfile.UsePathOrSpare(d.Path(name), writeCopy); err != nil {
 			return err
 		}
 	}
@@ -189,9 +201,6 @@ func (d *Directory) FS() vfs.FS { return d.fs }
 func (d *Directory) Path(names ...string) string {
 	return d.fs.PathJoin(append([]string{d.path}, names...)...)
 }
-
-// Close releases the lock.
-func (d *Directory) Close() error { return d.lock.Close() }
 
 // makeDurableDirectory creates path and its missing ancestors, and syncs the
 // parent of each.

@@ -12,9 +12,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 )
 
-// spareSuffix names the replacement of an unreadable slot, which may be impossible to delete.
-const spareSuffix = ".spare"
-
 // ledgerFile stores a ledger in two files that are overwritten in turn, so that
 // a torn write leaves the previous content intact. Unlike a rename, an
 // overwrite costs one sync and needs no free space.
@@ -62,8 +59,8 @@ func openLedgerFile(fs vfs.FS, directory string) (_ *ledgerFile, newest *ledgerC
 		content, err := file.openSlot(fs, i, path)
 		if atomicfile.IsUnreadable(err) {
 			readErr = err
-			content, err = file.openSlot(fs, i, path+spareSuffix)
-		} else if _, statErr := fs.Stat(path + spareSuffix); err == nil && statErr == nil {
+			content, err = file.openSlot(fs, i, path+atomicfile.SpareSuffix)
+		} else if _, statErr := fs.Stat(path + atomicfile.SpareSuffix); err == nil && statErr == nil {
 			content, err = file.openNewerSlot(fs, i, path, content)
 		}
 		if err != nil {
@@ -101,7 +98,7 @@ func (f *ledgerFile) openSlot(fs vfs.FS, index int, path string) (*ledgerContent
 
 // openNewerSlot is openSlot for the newer of the file at path, which has original, and its spare.
 func (f *ledgerFile) openNewerSlot(fs vfs.FS, index int, path string, original *ledgerContent) (*ledgerContent, error) {
-	spare, err := f.openSlot(fs, index, path+spareSuffix)
+	spare, err := f.openSlot(fs, index, path+atomicfile.SpareSuffix)
 	if err == nil && spare != nil && (original == nil || spare.isPreferredTo(original)) {
 		return spare, nil
 	}
