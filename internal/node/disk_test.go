@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"strings"
 	"sync/atomic"
 	"syscall"
@@ -19,8 +20,9 @@ type testDisk struct {
 	copyCount uint64
 	usedBytes atomic.Uint64
 	fault     atomic.Pointer[writeFault]
-	// The next ReadAt of a path that starts with unreadablePrefix fails with EIO.
+	// The next ReadAt of a path that starts with unreadablePrefix fails with readErrno, by default EIO.
 	unreadablePrefix atomic.Pointer[string]
+	readErrno        atomic.Uintptr
 	// The first block of each table whose path starts with corruptTablePrefix is never readable.
 	corruptTablePrefix atomic.Pointer[string]
 }
@@ -42,7 +44,7 @@ func newTestDisk(content *vfs.MemFS) *testDisk {
 		prefix := disk.unreadablePrefix.Load()
 		if prefix != nil && operation.Kind == errorfs.OpFileReadAt && strings.HasPrefix(operation.Path, *prefix) {
 			disk.unreadablePrefix.Store(nil)
-			return syscall.EIO
+			return cmp.Or(syscall.Errno(disk.readErrno.Load()), syscall.EIO)
 		}
 		isFirstBlock := operation.Kind == errorfs.OpFileReadAt && operation.Offset == 0 &&
 			strings.HasSuffix(operation.Path, ".sst")

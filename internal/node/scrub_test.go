@@ -1,6 +1,7 @@
 package node
 
 import (
+	"syscall"
 	"testing"
 	"time"
 
@@ -90,11 +91,16 @@ func TestScrubLeavesNoDamageForARestartToFind(t *testing.T) {
 
 // One read fails, as in a large store, where a restart would not reach the sector again.
 func TestScrubRebuildsAReplicaWithAnUnreadableSector(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		r.b.disk.unreadablePrefix.Store(new(testReplicaPath + "/store/OPTIONS"))
-		require.False(t, r.scrubCell(testCell).Consistent)
-		r.waitForRebuild(r.b, testCell)
-	})
+	for _, errno := range []syscall.Errno{syscall.EIO, syscall.EUCLEAN, syscall.EBADMSG} {
+		t.Run(errno.Error(), func(t *testing.T) {
+			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				r.b.disk.readErrno.Store(uintptr(errno))
+				r.b.disk.unreadablePrefix.Store(new(testReplicaPath + "/store/OPTIONS"))
+				require.False(t, r.scrubCell(testCell).Consistent)
+				r.waitForRebuild(r.b, testCell)
+			})
+		})
+	}
 }
 
 func TestScrubExemptsOnlyAJoiningReplica(t *testing.T) {

@@ -13,12 +13,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"syscall"
 
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
@@ -168,7 +168,9 @@ func (c *Checkpoint) Close() {
 }
 
 // IsDamage reports whether an error from reading a checkpoint shows damage to its store.
-func IsDamage(err error) bool { return errors.Is(err, kv.ErrCorruption) || errors.Is(err, syscall.EIO) }
+func IsDamage(err error) bool {
+	return errors.Is(err, kv.ErrCorruption) || atomicfile.IsUnreadable(err)
+}
 
 func isTablePath(path string) bool { return strings.HasSuffix(path, ".sst") }
 

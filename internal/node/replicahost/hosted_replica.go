@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -271,7 +272,7 @@ func (r *hostedReplica) handleFailure(err error) {
 	isDiskFull := errors.Is(err, syscall.ENOSPC)
 	r.mutex.Lock()
 	r.failure = err
-	if (errors.Is(err, replica.ErrScrubFailed) && errors.Is(err, syscall.EIO)) || errors.Is(err, storage.ErrCrashed) {
+	if (errors.Is(err, replica.ErrScrubFailed) && atomicfile.IsUnreadable(err)) || errors.Is(err, storage.ErrCrashed) {
 		// After a restart, a large store would not read the bad sector or table within stableRunDuration.
 		r.failureCount = max(r.failureCount, rebuildFailureCount-1)
 	}
