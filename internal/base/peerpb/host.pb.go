@@ -164,6 +164,94 @@ func (x *ProbeReplicaResponse) GetSnapshotSourceId() uint64 {
 	return 0
 }
 
+type PrepareProtocolRequest struct {
+	state           protoimpl.MessageState `protogen:"open.v1"`
+	Target          *HostTarget            `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	ProtocolVersion uint32                 `protobuf:"varint,2,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *PrepareProtocolRequest) Reset() {
+	*x = PrepareProtocolRequest{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareProtocolRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareProtocolRequest) ProtoMessage() {}
+
+func (x *PrepareProtocolRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareProtocolRequest.ProtoReflect.Descriptor instead.
+func (*PrepareProtocolRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *PrepareProtocolRequest) GetTarget() *HostTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *PrepareProtocolRequest) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
+type PrepareProtocolResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PrepareProtocolResponse) Reset() {
+	*x = PrepareProtocolResponse{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PrepareProtocolResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PrepareProtocolResponse) ProtoMessage() {}
+
+func (x *PrepareProtocolResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PrepareProtocolResponse.ProtoReflect.Descriptor instead.
+func (*PrepareProtocolResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{3}
+}
+
 type CreateLearnerRequest struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Target *HostTarget            `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -177,7 +265,7 @@ type CreateLearnerRequest struct {
 
 func (x *CreateLearnerRequest) Reset() {
 	*x = CreateLearnerRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -189,7 +277,7 @@ func (x *CreateLearnerRequest) String() string {
 func (*CreateLearnerRequest) ProtoMessage() {}
 
 func (x *CreateLearnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -202,7 +290,7 @@ func (x *CreateLearnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLearnerRequest.ProtoReflect.Descriptor instead.
 func (*CreateLearnerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateLearnerRequest) GetTarget() *HostTarget {
@@ -241,7 +329,7 @@ type CreateLearnerResponse struct {
 
 func (x *CreateLearnerResponse) Reset() {
 	*x = CreateLearnerResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -253,7 +341,7 @@ func (x *CreateLearnerResponse) String() string {
 func (*CreateLearnerResponse) ProtoMessage() {}
 
 func (x *CreateLearnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -266,7 +354,7 @@ func (x *CreateLearnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLearnerResponse.ProtoReflect.Descriptor instead.
 func (*CreateLearnerResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{5}
 }
 
 type SnapshotOffer struct {
@@ -280,7 +368,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +380,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +393,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *SnapshotOffer) GetTarget() *HostTarget {
@@ -345,7 +433,7 @@ type SnapshotFiles struct {
 
 func (x *SnapshotFiles) Reset() {
 	*x = SnapshotFiles{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -357,7 +445,7 @@ func (x *SnapshotFiles) String() string {
 func (*SnapshotFiles) ProtoMessage() {}
 
 func (x *SnapshotFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -370,7 +458,7 @@ func (x *SnapshotFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFiles.ProtoReflect.Descriptor instead.
 func (*SnapshotFiles) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotFiles) GetAddress() string {
@@ -422,7 +510,7 @@ type DelegateSnapshotRequest struct {
 
 func (x *DelegateSnapshotRequest) Reset() {
 	*x = DelegateSnapshotRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +522,7 @@ func (x *DelegateSnapshotRequest) String() string {
 func (*DelegateSnapshotRequest) ProtoMessage() {}
 
 func (x *DelegateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +535,7 @@ func (x *DelegateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DelegateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *DelegateSnapshotRequest) GetTarget() *HostTarget {
@@ -486,7 +574,7 @@ type DelegateSnapshotResponse struct {
 
 func (x *DelegateSnapshotResponse) Reset() {
 	*x = DelegateSnapshotResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -498,7 +586,7 @@ func (x *DelegateSnapshotResponse) String() string {
 func (*DelegateSnapshotResponse) ProtoMessage() {}
 
 func (x *DelegateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -511,7 +599,7 @@ func (x *DelegateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DelegateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{9}
 }
 
 type SendSnapshotResponse struct {
@@ -522,7 +610,7 @@ type SendSnapshotResponse struct {
 
 func (x *SendSnapshotResponse) Reset() {
 	*x = SendSnapshotResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -534,7 +622,7 @@ func (x *SendSnapshotResponse) String() string {
 func (*SendSnapshotResponse) ProtoMessage() {}
 
 func (x *SendSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -547,7 +635,7 @@ func (x *SendSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SendSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{10}
 }
 
 type ReportDivergenceRequest struct {
@@ -563,7 +651,7 @@ type ReportDivergenceRequest struct {
 
 func (x *ReportDivergenceRequest) Reset() {
 	*x = ReportDivergenceRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -575,7 +663,7 @@ func (x *ReportDivergenceRequest) String() string {
 func (*ReportDivergenceRequest) ProtoMessage() {}
 
 func (x *ReportDivergenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -588,7 +676,7 @@ func (x *ReportDivergenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDivergenceRequest.ProtoReflect.Descriptor instead.
 func (*ReportDivergenceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReportDivergenceRequest) GetTarget() *HostTarget {
@@ -627,7 +715,7 @@ type ReportDivergenceResponse struct {
 
 func (x *ReportDivergenceResponse) Reset() {
 	*x = ReportDivergenceResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -639,7 +727,7 @@ func (x *ReportDivergenceResponse) String() string {
 func (*ReportDivergenceResponse) ProtoMessage() {}
 
 func (x *ReportDivergenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -652,7 +740,7 @@ func (x *ReportDivergenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDivergenceResponse.ProtoReflect.Descriptor instead.
 func (*ReportDivergenceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{12}
 }
 
 type InspectReplicasResponse struct {
@@ -664,7 +752,7 @@ type InspectReplicasResponse struct {
 
 func (x *InspectReplicasResponse) Reset() {
 	*x = InspectReplicasResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -676,7 +764,7 @@ func (x *InspectReplicasResponse) String() string {
 func (*InspectReplicasResponse) ProtoMessage() {}
 
 func (x *InspectReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -689,7 +777,7 @@ func (x *InspectReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectReplicasResponse.ProtoReflect.Descriptor instead.
 func (*InspectReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *InspectReplicasResponse) GetReplicas() []*ReplicaInspection {
@@ -722,7 +810,7 @@ type ReplicaInspection struct {
 
 func (x *ReplicaInspection) Reset() {
 	*x = ReplicaInspection{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -734,7 +822,7 @@ func (x *ReplicaInspection) String() string {
 func (*ReplicaInspection) ProtoMessage() {}
 
 func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -747,7 +835,7 @@ func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInspection.ProtoReflect.Descriptor instead.
 func (*ReplicaInspection) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ReplicaInspection) GetSequence() uint64 {
@@ -821,7 +909,7 @@ type ArchiveReplicasResponse struct {
 
 func (x *ArchiveReplicasResponse) Reset() {
 	*x = ArchiveReplicasResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -833,7 +921,7 @@ func (x *ArchiveReplicasResponse) String() string {
 func (*ArchiveReplicasResponse) ProtoMessage() {}
 
 func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -846,7 +934,7 @@ func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ArchiveReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{15}
 }
 
 type CheckStoppedRequest struct {
@@ -858,7 +946,7 @@ type CheckStoppedRequest struct {
 
 func (x *CheckStoppedRequest) Reset() {
 	*x = CheckStoppedRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -870,7 +958,7 @@ func (x *CheckStoppedRequest) String() string {
 func (*CheckStoppedRequest) ProtoMessage() {}
 
 func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -883,7 +971,7 @@ func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoppedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CheckStoppedRequest) GetNodes() []*v1.RoutingNode {
@@ -905,7 +993,7 @@ type CheckStoppedResponse struct {
 
 func (x *CheckStoppedResponse) Reset() {
 	*x = CheckStoppedResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -917,7 +1005,7 @@ func (x *CheckStoppedResponse) String() string {
 func (*CheckStoppedResponse) ProtoMessage() {}
 
 func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -930,7 +1018,7 @@ func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedResponse.ProtoReflect.Descriptor instead.
 func (*CheckStoppedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *CheckStoppedResponse) GetObjection() string {
@@ -956,7 +1044,7 @@ type ProbePeersRequest struct {
 
 func (x *ProbePeersRequest) Reset() {
 	*x = ProbePeersRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -968,7 +1056,7 @@ func (x *ProbePeersRequest) String() string {
 func (*ProbePeersRequest) ProtoMessage() {}
 
 func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -981,7 +1069,7 @@ func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersRequest.ProtoReflect.Descriptor instead.
 func (*ProbePeersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ProbePeersRequest) GetNodes() []*v1.RoutingNode {
@@ -1001,7 +1089,7 @@ type ProbePeersResponse struct {
 
 func (x *ProbePeersResponse) Reset() {
 	*x = ProbePeersResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1101,7 @@ func (x *ProbePeersResponse) String() string {
 func (*ProbePeersResponse) ProtoMessage() {}
 
 func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1114,7 @@ func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersResponse.ProtoReflect.Descriptor instead.
 func (*ProbePeersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ProbePeersResponse) GetReachableNodes() []string {
@@ -1053,7 +1141,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1065,7 +1153,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1078,7 +1166,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RecoverReplicaRequest) GetTarget() *HostTarget {
@@ -1131,7 +1219,7 @@ type RecoverReplicaResponse struct {
 
 func (x *RecoverReplicaResponse) Reset() {
 	*x = RecoverReplicaResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1231,7 @@ func (x *RecoverReplicaResponse) String() string {
 func (*RecoverReplicaResponse) ProtoMessage() {}
 
 func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1244,7 @@ func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
 }
 
 // ReplicaManifest is the content of the file "manifest" in a replica's directory.
@@ -1176,7 +1264,7 @@ type ReplicaManifest struct {
 
 func (x *ReplicaManifest) Reset() {
 	*x = ReplicaManifest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +1276,7 @@ func (x *ReplicaManifest) String() string {
 func (*ReplicaManifest) ProtoMessage() {}
 
 func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +1289,7 @@ func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaManifest.ProtoReflect.Descriptor instead.
 func (*ReplicaManifest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ReplicaManifest) GetReplicaId() uint64 {
@@ -1252,7 +1340,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1264,7 +1352,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1277,7 +1365,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *Suspicion) GetReason() string {
@@ -1311,7 +1399,7 @@ type SnapshotFiles_File struct {
 
 func (x *SnapshotFiles_File) Reset() {
 	*x = SnapshotFiles_File{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1323,7 +1411,7 @@ func (x *SnapshotFiles_File) String() string {
 func (*SnapshotFiles_File) ProtoMessage() {}
 
 func (x *SnapshotFiles_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1336,7 +1424,7 @@ func (x *SnapshotFiles_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFiles_File.ProtoReflect.Descriptor instead.
 func (*SnapshotFiles_File) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{5, 0}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *SnapshotFiles_File) GetName() string {
@@ -1368,7 +1456,11 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12:\n" +
 	"\areplica\x18\x02 \x01(\v2 .cellindex.peer.v1.ReplicaReportR\areplica\x12)\n" +
 	"\x10protocol_version\x18\x03 \x01(\rR\x0fprotocolVersion\x12,\n" +
-	"\x12snapshot_source_id\x18\x04 \x01(\x04R\x10snapshotSourceId\"\xbc\x01\n" +
+	"\x12snapshot_source_id\x18\x04 \x01(\x04R\x10snapshotSourceId\"z\n" +
+	"\x16PrepareProtocolRequest\x125\n" +
+	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12)\n" +
+	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\"\x19\n" +
+	"\x17PrepareProtocolResponse\"\xbc\x01\n" +
 	"\x14CreateLearnerRequest\x125\n" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12\x17\n" +
 	"\aboot_id\x18\x02 \x01(\x06R\x06bootId\x125\n" +
@@ -1451,7 +1543,7 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\tSuspicion\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\acorrupt\x18\x02 \x01(\bR\acorrupt\x12 \n" +
-	"\vconflicting\x18\x03 \x01(\bR\vconflicting2\xc1\b\n" +
+	"\vconflicting\x18\x03 \x01(\bR\vconflicting2\xab\t\n" +
 	"\vHostService\x12V\n" +
 	"\fProbeReplica\x12\x1d.cellindex.peer.v1.HostTarget\x1a'.cellindex.peer.v1.ProbeReplicaResponse\x12b\n" +
 	"\rCreateLearner\x12'.cellindex.peer.v1.CreateLearnerRequest\x1a(.cellindex.peer.v1.CreateLearnerResponse\x12]\n" +
@@ -1463,7 +1555,8 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x0fArchiveReplicas\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.ArchiveReplicasResponse\x12_\n" +
 	"\fCheckStopped\x12&.cellindex.peer.v1.CheckStoppedRequest\x1a'.cellindex.peer.v1.CheckStoppedResponse\x12Y\n" +
 	"\n" +
-	"ProbePeers\x12$.cellindex.peer.v1.ProbePeersRequest\x1a%.cellindex.peer.v1.ProbePeersResponse\x12e\n" +
+	"ProbePeers\x12$.cellindex.peer.v1.ProbePeersRequest\x1a%.cellindex.peer.v1.ProbePeersResponse\x12h\n" +
+	"\x0fPrepareProtocol\x12).cellindex.peer.v1.PrepareProtocolRequest\x1a*.cellindex.peer.v1.PrepareProtocolResponse\x12e\n" +
 	"\x0eRecoverReplica\x12(.cellindex.peer.v1.RecoverReplicaRequest\x1a).cellindex.peer.v1.RecoverReplicaResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
@@ -1478,90 +1571,95 @@ func file_internal_base_peerpb_host_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_host_proto_rawDescData
 }
 
-var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 26)
 var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*HostTarget)(nil),               // 0: cellindex.peer.v1.HostTarget
 	(*ProbeReplicaResponse)(nil),     // 1: cellindex.peer.v1.ProbeReplicaResponse
-	(*CreateLearnerRequest)(nil),     // 2: cellindex.peer.v1.CreateLearnerRequest
-	(*CreateLearnerResponse)(nil),    // 3: cellindex.peer.v1.CreateLearnerResponse
-	(*SnapshotOffer)(nil),            // 4: cellindex.peer.v1.SnapshotOffer
-	(*SnapshotFiles)(nil),            // 5: cellindex.peer.v1.SnapshotFiles
-	(*DelegateSnapshotRequest)(nil),  // 6: cellindex.peer.v1.DelegateSnapshotRequest
-	(*DelegateSnapshotResponse)(nil), // 7: cellindex.peer.v1.DelegateSnapshotResponse
-	(*SendSnapshotResponse)(nil),     // 8: cellindex.peer.v1.SendSnapshotResponse
-	(*ReportDivergenceRequest)(nil),  // 9: cellindex.peer.v1.ReportDivergenceRequest
-	(*ReportDivergenceResponse)(nil), // 10: cellindex.peer.v1.ReportDivergenceResponse
-	(*InspectReplicasResponse)(nil),  // 11: cellindex.peer.v1.InspectReplicasResponse
-	(*ReplicaInspection)(nil),        // 12: cellindex.peer.v1.ReplicaInspection
-	(*ArchiveReplicasResponse)(nil),  // 13: cellindex.peer.v1.ArchiveReplicasResponse
-	(*CheckStoppedRequest)(nil),      // 14: cellindex.peer.v1.CheckStoppedRequest
-	(*CheckStoppedResponse)(nil),     // 15: cellindex.peer.v1.CheckStoppedResponse
-	(*ProbePeersRequest)(nil),        // 16: cellindex.peer.v1.ProbePeersRequest
-	(*ProbePeersResponse)(nil),       // 17: cellindex.peer.v1.ProbePeersResponse
-	(*RecoverReplicaRequest)(nil),    // 18: cellindex.peer.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),   // 19: cellindex.peer.v1.RecoverReplicaResponse
-	(*ReplicaManifest)(nil),          // 20: cellindex.peer.v1.ReplicaManifest
-	(*Suspicion)(nil),                // 21: cellindex.peer.v1.Suspicion
-	(*SnapshotFiles_File)(nil),       // 22: cellindex.peer.v1.SnapshotFiles.File
-	nil,                              // 23: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	(*v1.Span)(nil),                  // 24: cellindex.v1.Span
-	(*ReplicaReport)(nil),            // 25: cellindex.peer.v1.ReplicaReport
-	(*CellDescriptor)(nil),           // 26: cellindex.peer.v1.CellDescriptor
-	(*SnapshotHeader)(nil),           // 27: cellindex.peer.v1.SnapshotHeader
-	(*v1.AffectedBuckets)(nil),       // 28: cellindex.v1.AffectedBuckets
-	(*v1.RoutingNode)(nil),           // 29: cellindex.v1.RoutingNode
+	(*PrepareProtocolRequest)(nil),   // 2: cellindex.peer.v1.PrepareProtocolRequest
+	(*PrepareProtocolResponse)(nil),  // 3: cellindex.peer.v1.PrepareProtocolResponse
+	(*CreateLearnerRequest)(nil),     // 4: cellindex.peer.v1.CreateLearnerRequest
+	(*CreateLearnerResponse)(nil),    // 5: cellindex.peer.v1.CreateLearnerResponse
+	(*SnapshotOffer)(nil),            // 6: cellindex.peer.v1.SnapshotOffer
+	(*SnapshotFiles)(nil),            // 7: cellindex.peer.v1.SnapshotFiles
+	(*DelegateSnapshotRequest)(nil),  // 8: cellindex.peer.v1.DelegateSnapshotRequest
+	(*DelegateSnapshotResponse)(nil), // 9: cellindex.peer.v1.DelegateSnapshotResponse
+	(*SendSnapshotResponse)(nil),     // 10: cellindex.peer.v1.SendSnapshotResponse
+	(*ReportDivergenceRequest)(nil),  // 11: cellindex.peer.v1.ReportDivergenceRequest
+	(*ReportDivergenceResponse)(nil), // 12: cellindex.peer.v1.ReportDivergenceResponse
+	(*InspectReplicasResponse)(nil),  // 13: cellindex.peer.v1.InspectReplicasResponse
+	(*ReplicaInspection)(nil),        // 14: cellindex.peer.v1.ReplicaInspection
+	(*ArchiveReplicasResponse)(nil),  // 15: cellindex.peer.v1.ArchiveReplicasResponse
+	(*CheckStoppedRequest)(nil),      // 16: cellindex.peer.v1.CheckStoppedRequest
+	(*CheckStoppedResponse)(nil),     // 17: cellindex.peer.v1.CheckStoppedResponse
+	(*ProbePeersRequest)(nil),        // 18: cellindex.peer.v1.ProbePeersRequest
+	(*ProbePeersResponse)(nil),       // 19: cellindex.peer.v1.ProbePeersResponse
+	(*RecoverReplicaRequest)(nil),    // 20: cellindex.peer.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),   // 21: cellindex.peer.v1.RecoverReplicaResponse
+	(*ReplicaManifest)(nil),          // 22: cellindex.peer.v1.ReplicaManifest
+	(*Suspicion)(nil),                // 23: cellindex.peer.v1.Suspicion
+	(*SnapshotFiles_File)(nil),       // 24: cellindex.peer.v1.SnapshotFiles.File
+	nil,                              // 25: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	(*v1.Span)(nil),                  // 26: cellindex.v1.Span
+	(*ReplicaReport)(nil),            // 27: cellindex.peer.v1.ReplicaReport
+	(*CellDescriptor)(nil),           // 28: cellindex.peer.v1.CellDescriptor
+	(*SnapshotHeader)(nil),           // 29: cellindex.peer.v1.SnapshotHeader
+	(*v1.AffectedBuckets)(nil),       // 30: cellindex.v1.AffectedBuckets
+	(*v1.RoutingNode)(nil),           // 31: cellindex.v1.RoutingNode
 }
 var file_internal_base_peerpb_host_proto_depIdxs = []int32{
-	24, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
-	25, // 1: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
-	0,  // 2: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	26, // 3: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	0,  // 4: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
-	27, // 5: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
-	5,  // 6: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
-	22, // 7: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
-	0,  // 8: cellindex.peer.v1.DelegateSnapshotRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	27, // 9: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
-	0,  // 10: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	12, // 11: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
-	20, // 12: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
-	28, // 13: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
-	29, // 14: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	23, // 15: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	29, // 16: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	0,  // 17: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	26, // 18: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	26, // 19: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	21, // 20: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
-	0,  // 21: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
-	25, // 22: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
-	0,  // 23: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
-	2,  // 24: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
-	4,  // 25: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
-	6,  // 26: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
-	9,  // 27: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
-	0,  // 28: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 29: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 30: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
-	14, // 31: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
-	16, // 32: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
-	18, // 33: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 34: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	3,  // 35: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	8,  // 36: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
-	7,  // 37: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
-	10, // 38: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	11, // 39: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	11, // 40: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	13, // 41: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
-	15, // 42: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
-	17, // 43: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
-	19, // 44: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	34, // [34:45] is the sub-list for method output_type
-	23, // [23:34] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	26, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
+	27, // 1: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
+	0,  // 2: cellindex.peer.v1.PrepareProtocolRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	0,  // 3: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	28, // 4: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	0,  // 5: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
+	29, // 6: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	7,  // 7: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
+	24, // 8: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
+	0,  // 9: cellindex.peer.v1.DelegateSnapshotRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	29, // 10: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	0,  // 11: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	14, // 12: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
+	22, // 13: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
+	30, // 14: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
+	31, // 15: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	25, // 16: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	31, // 17: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	0,  // 18: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	28, // 19: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	28, // 20: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	23, // 21: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
+	0,  // 22: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
+	27, // 23: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
+	0,  // 24: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
+	4,  // 25: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
+	6,  // 26: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
+	8,  // 27: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
+	11, // 28: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
+	0,  // 29: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 30: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 31: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
+	16, // 32: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
+	18, // 33: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
+	2,  // 34: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
+	20, // 35: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 36: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	5,  // 37: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	10, // 38: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
+	9,  // 39: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
+	12, // 40: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	13, // 41: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	13, // 42: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	15, // 43: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
+	17, // 44: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
+	19, // 45: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
+	3,  // 46: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
+	21, // 47: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	36, // [36:48] is the sub-list for method output_type
+	24, // [24:36] is the sub-list for method input_type
+	24, // [24:24] is the sub-list for extension type_name
+	24, // [24:24] is the sub-list for extension extendee
+	0,  // [0:24] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_host_proto_init() }
@@ -1571,14 +1669,14 @@ func file_internal_base_peerpb_host_proto_init() {
 	}
 	file_internal_base_peerpb_node_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
-	file_internal_base_peerpb_host_proto_msgTypes[20].OneofWrappers = []any{}
+	file_internal_base_peerpb_host_proto_msgTypes[22].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_host_proto_rawDesc), len(file_internal_base_peerpb_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   26,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,6 +29,7 @@ const (
 	HostService_ArchiveReplicas_FullMethodName  = "/cellindex.peer.v1.HostService/ArchiveReplicas"
 	HostService_CheckStopped_FullMethodName     = "/cellindex.peer.v1.HostService/CheckStopped"
 	HostService_ProbePeers_FullMethodName       = "/cellindex.peer.v1.HostService/ProbePeers"
+	HostService_PrepareProtocol_FullMethodName  = "/cellindex.peer.v1.HostService/PrepareProtocol"
 	HostService_RecoverReplica_FullMethodName   = "/cellindex.peer.v1.HostService/RecoverReplica"
 )
 
@@ -59,6 +60,9 @@ type HostServiceClient interface {
 	CheckStopped(ctx context.Context, in *CheckStoppedRequest, opts ...grpc.CallOption) (*CheckStoppedResponse, error)
 	// ProbePeers calls other nodes from this one. It needs protocol version 4.
 	ProbePeers(ctx context.Context, in *ProbePeersRequest, opts ...grpc.CallOption) (*ProbePeersResponse, error)
+	// PrepareProtocol durably makes the releases that lack a protocol version refuse the node's
+	// data directory. It needs protocol version 4.
+	PrepareProtocol(ctx context.Context, in *PrepareProtocolRequest, opts ...grpc.CallOption) (*PrepareProtocolResponse, error)
 	// RecoverReplica makes a replica the only voter of a new incarnation of its cell.
 	RecoverReplica(ctx context.Context, in *RecoverReplicaRequest, opts ...grpc.CallOption) (*RecoverReplicaResponse, error)
 }
@@ -183,6 +187,16 @@ func (c *hostServiceClient) ProbePeers(ctx context.Context, in *ProbePeersReques
 	return out, nil
 }
 
+func (c *hostServiceClient) PrepareProtocol(ctx context.Context, in *PrepareProtocolRequest, opts ...grpc.CallOption) (*PrepareProtocolResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PrepareProtocolResponse)
+	err := c.cc.Invoke(ctx, HostService_PrepareProtocol_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *hostServiceClient) RecoverReplica(ctx context.Context, in *RecoverReplicaRequest, opts ...grpc.CallOption) (*RecoverReplicaResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoverReplicaResponse)
@@ -220,6 +234,9 @@ type HostServiceServer interface {
 	CheckStopped(context.Context, *CheckStoppedRequest) (*CheckStoppedResponse, error)
 	// ProbePeers calls other nodes from this one. It needs protocol version 4.
 	ProbePeers(context.Context, *ProbePeersRequest) (*ProbePeersResponse, error)
+	// PrepareProtocol durably makes the releases that lack a protocol version refuse the node's
+	// data directory. It needs protocol version 4.
+	PrepareProtocol(context.Context, *PrepareProtocolRequest) (*PrepareProtocolResponse, error)
 	// RecoverReplica makes a replica the only voter of a new incarnation of its cell.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
 	mustEmbedUnimplementedHostServiceServer()
@@ -261,6 +278,9 @@ func (UnimplementedHostServiceServer) CheckStopped(context.Context, *CheckStoppe
 }
 func (UnimplementedHostServiceServer) ProbePeers(context.Context, *ProbePeersRequest) (*ProbePeersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbePeers not implemented")
+}
+func (UnimplementedHostServiceServer) PrepareProtocol(context.Context, *PrepareProtocolRequest) (*PrepareProtocolResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PrepareProtocol not implemented")
 }
 func (UnimplementedHostServiceServer) RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverReplica not implemented")
@@ -448,6 +468,24 @@ func _HostService_ProbePeers_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _HostService_PrepareProtocol_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PrepareProtocolRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HostServiceServer).PrepareProtocol(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HostService_PrepareProtocol_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HostServiceServer).PrepareProtocol(ctx, req.(*PrepareProtocolRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _HostService_RecoverReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RecoverReplicaRequest)
 	if err := dec(in); err != nil {
@@ -504,6 +542,10 @@ var HostService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ProbePeers",
 			Handler:    _HostService_ProbePeers_Handler,
+		},
+		{
+			MethodName: "PrepareProtocol",
+			Handler:    _HostService_PrepareProtocol_Handler,
 		},
 		{
 			MethodName: "RecoverReplica",

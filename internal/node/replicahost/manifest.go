@@ -62,6 +62,9 @@ func writeManifest(fs vfs.FS, replicaPath string, manifest *peerpb.ReplicaManife
 
 // registerReplica lets the complete files at replicaPath run as the replica of manifest, whose StorageId it sets.
 func (h *Host) registerReplica(replicaPath string, manifest *peerpb.ReplicaManifest) error {
+	if err := h.excludeEarlierReleases(h.ctx, manifest.Cell.ProtocolVersion); err != nil {
+		return err
+	}
 	manifest.StorageId = new(h.computeStorageID(replicaPath))
 	if err := writeManifest(h.config.Directory.FS(), replicaPath, manifest); err != nil {
 		return err
@@ -130,7 +133,10 @@ func (r *hostedReplica) markSuspectOrLog(suspicion *peerpb.Suspicion) {
 // recordMembers keeps the members in the manifest current, so that the next
 // process knows its witnesses before it opens the store.
 func (r *hostedReplica) recordMembers(descriptor *peerpb.CellDescriptor) {
-	r.excludeEarlierReleases(descriptor)
+	// A learner that a former leader creates on an emptied node can miss the preparation.
+	if err := r.host.excludeEarlierReleases(r.host.ctx, descriptor.ProtocolVersion); err != nil {
+		r.logger.Warn("failed to raise the format version", "error", err)
+	}
 	recorded := r.getManifest().Cell
 	isChanged := recorded.Incarnation != descriptor.Incarnation ||
 		recorded.ProtocolVersion != descriptor.ProtocolVersion ||

@@ -2,6 +2,11 @@ package replicahost
 
 import (
 	"context"
+	"fmt"
+	"slices"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
@@ -18,25 +23,75 @@ func (h *Host) getProtocolVersion(node string) uint32 {
 // nodes of that version may be available for them.
 func (i *instance) raiseProtocol() {
 	descriptor := i.replica.Descriptor()
-	if descriptor.SupportsProtocol(peerpb.CurrentProtocol) || !i.host.hasAllVoters(descriptor) {
+	version := descriptor.FindCommonProtocol(i.host.getProtocolVersion)
+	if descriptor.SupportsProtocol(version) || !i.host.hasAllVoters(descriptor) {
 		return
+	}
+	if err := i.prepareMembers(descriptor, version); err != nil {
+		i.logger.Debug("a member is not prepared for the next protocol version", "error", err)
+		return
+	}
+	getPreparedVersion := func(node string) uint32 {
+		if peerpb.FindMemberOn(descriptor.Members, node) == nil {
+			return 0 // It has joined since.
+		}
+		return version
 	}
 	ctx, cancel := context.WithTimeout(i.ctx, repairTimeout)
 	defer cancel()
-	if err := i.replica.RaiseProtocol(ctx, i.host.getProtocolVersion); err != nil {
+	if err := i.replica.RaiseProtocol(ctx, getPreparedVersion); err != nil {
 		i.logger.Warn("failed to raise the protocol version", "error", err)
 	}
 }
 
-// excludeEarlierReleases prevents a rollback of the node once a cell uses this release's protocol version.
+// prepareMembers succeeds if no member's node can return to a release below version.
+func (i *instance) prepareMembers(descriptor *peerpb.CellDescriptor, version uint32) error {
+	// The probe spares the other nodes their rollback while one member is stopped or already rolled back.
+	var peers []probeResult
+	probed := i.probeNodes(i.listPeers())
+	for _, member := range descriptor.Members {
+		index := slices.IndexFunc(probed, func(peer probeResult) bool {
+			return peer.node.Name == member.Node && peer.protocolVersion >= version
+		})
+		if index >= 0 {
+			peers = append(peers, probed[index])
+		} else if member.Node != i.host.config.Self.Name {
+			return fmt.Errorf("%s does not answer with protocol version %d", member.Node, version)
+		}
+	}
+	// A slow disk must not delay the cell's repairs. Its write continues, so a later attempt succeeds.
+	ctx, cancel := context.WithTimeout(i.ctx, probeTimeout)
+	defer cancel()
+	for _, peer := range peers {
+		request := &peerpb.PrepareProtocolRequest{Target: i.newTarget(peer.node.Name), ProtocolVersion: version}
+		if _, err := peer.client.PrepareProtocol(ctx, request); err != nil {
+			return fmt.Errorf("%s: %w", peer.node.Name, err)
+		}
+	}
+	return i.host.excludeEarlierReleases(ctx, version)
+}
+
+// PrepareProtocol implements peerpb.HostServiceServer.
+func (h *Host) PrepareProtocol(
+	ctx context.Context, request *peerpb.PrepareProtocolRequest,
+) (*peerpb.PrepareProtocolResponse, error) {
+	if _, err := h.checkTarget(request.Target); err != nil {
+		return nil, err
+	}
+	if request.ProtocolVersion > peerpb.CurrentProtocol {
+		return nil, status.Errorf(codes.FailedPrecondition,
+			"protocol version is %d, expected at most %d", request.ProtocolVersion, peerpb.CurrentProtocol)
+	}
+	return &peerpb.PrepareProtocolResponse{}, h.excludeEarlierReleases(ctx, request.ProtocolVersion)
+}
+
+// excludeEarlierReleases prevents a rollback of the node if a cell is to use this release's protocol version.
 // Earlier releases check only the format version, and would run the replica.
-func (r *hostedReplica) excludeEarlierReleases(descriptor *peerpb.CellDescriptor) {
-	if !descriptor.SupportsProtocol(peerpb.CurrentProtocol) {
-		return
+func (h *Host) excludeEarlierReleases(ctx context.Context, version uint32) error {
+	if version < peerpb.CurrentProtocol {
+		return nil
 	}
-	if err := r.host.config.Directory.RaiseFormatVersion(r.host.ctx); err != nil {
-		r.logger.Warn("failed to raise the format version", "error", err)
-	}
+	return h.config.Directory.RaiseFormatVersion(ctx)
 }
 
 func (h *Host) hasAllVoters(descriptor *peerpb.CellDescriptor) bool {
