@@ -7,21 +7,45 @@ the control cell's nodes stayed down. The two cells with two running voters serv
 
 The [witness quorum](witness-roles.md) counts silent data nodes even if they host the control cell. Only one of five witnesses answers.
 
-## Why the wait stays
+## The attempt
 
-Take a cell on A, B and C, and the control cell on A2, B2 and C2, in the racks of those letters.
+A build skipped the silent data nodes of the control cell after 10 s, unless a replica ran on [copied files](copied-files.md). It then ran the
+tester's case of an old copy on real processes, in which only that copy and a lagging replica start.
 
-1. Power fails at time t. Only B and C start.
-2. C and C2 lose power at t, and B's disk is snapshotted at t. A and B acknowledge writes for any length of time, as they must with one rack
-   down. Power fails, and B's disk is reverted in place. Only B and C start.
+| B returns on | With the wait | With the attempt |
+|---|---|---|
+| Copied files | Waits; nothing is lost | Waits; nothing is lost |
+| Its own inodes with the old content | Waits; nothing is lost | 5 of 5 acknowledged objects are `not_found`, and a later acknowledged PUT is lost for good |
 
-B and C have the same bytes, inodes and disk serials in both runs, and hear from nobody else. Clocks do not help, because the outage of the first
-run can last as long as the second run. Any design that serves in the first run therefore serves in the second, without every write since t.
-Safety and availability conflict, and the cell waits. A or B2 reveals the rollback when it starts.
+It also failed `TestSilentDataNodesOfTheControlCellCountAsWitnesses`. It exchanges an outage that has a remedy for lost writes, and was dropped.
 
-Skipping these witnesses for a replica whose storage ID is unchanged was considered. [Copied files](copied-files.md) would still wait, but the
-second run would lose its writes. The quorum does not exclude every rollback in place either; it keeps a witness in B's own rack wherever
-that rack has a second data node.
+## No design has both
+
+Take a cell on A, B and C, and the control cell on A2, B2 and C2, in the racks of those letters. Require:
+
+- **Rack loss.** While one rack is down, the cell acknowledges writes within a bounded time.
+- **Restart.** After a power loss, the cell serves once B and C have started.
+- **No stale vote.** A volume that is reverted in place never makes the cell answer without a write that was acknowledged long before the volume's node stopped.
+
+In run 1, all nodes lose power at time t. At t + d only B and C start. By the second requirement they serve.
+
+In run 2, rack C loses power at t, and B's volume is snapshotted at t. By the first requirement A and B acknowledge a write. Racks A and B lose
+power, B's volume is reverted, and at t + d only B and C start. The write can precede that power loss by any time, because d is arbitrary.
+
+A process depends only on its volume, its clock and its messages. A snapshot has the blocks that a power loss at t leaves, so B's bytes, inodes,
+file times, reserved blocks and disk serials are equal in both runs. C's are too, because it was off from t. The clocks read t + d, and B and C hear
+only each other. So they act alike in both runs, and serve run 2 without the write, against the third requirement.
+
+The argument assumes nothing about the protocol. In particular:
+
+- *Evidence that the disk is the same* is true in both runs.
+- *A write quorum that meets the survivors* must include B or C. B forgets, and waiting for C breaks the first requirement.
+- *A clean shutdown, a boot ID or a longer wait* can be equal in both runs too.
+
+Only state outside the volume would help, such as a hardware counter or the backup store. A node is required to have neither.
+
+The product keeps the first and the third requirement wherever B's rack has a second data node. Four of the six nodes are down here, so
+every cell with a voter on B2 or C2 and one in rack A has lost its majority under any design. A control cell that is down while its nodes run blocks nothing.
 
 ## Remedy and extent
 

@@ -22,6 +22,21 @@ Making every copy suspect was rejected, because a region that is migrated by cop
 Of three voters, a copied one serves only after both others have answered. The same holds
 at every start on a file system without stable inode numbers.
 
+## A copy over the existing files
+
+The developer who reviewed the proof below found a case outside it. `cp -a copy/. data` keeps every inode and creation time, so it passed for a
+rollback in place, although the file system has seen it.
+
+| Evidence | Verdict |
+|---|---|
+| A change time after the modification time | Misses `cp` without `-a`. A recursive `chown` or relabeling at each start would make every replica a copy |
+| The time of the last write, stored in the file | A power loss keeps the inode's times and the unsynced content at different moments |
+| 128 KiB reserved past the end of `log/synced`, which a truncation frees | Chosen. The storage ID covers whether they exist |
+
+On loop devices with ext4, XFS and Btrfs, the blocks survived writes, `chown`, a reflink copy of the file, a remount and the replay of the journal.
+`cp`, `cp -a` and `rsync --inplace` onto the file freed them. A program that overwrites without truncating, such as `dd conv=notrunc`, stays a rollback
+in place, as does any overwrite where no blocks could be reserved. The cost is 128 KiB per replica and one sync at its creation.
+
 ## What no design can fix
 
 A snapshot that is reverted in place keeps all three properties. Take voters A, B and C, of which C and every other node are cut off from A and B.
@@ -36,7 +51,19 @@ write which C lacks would tell them apart only if the acknowledgement waited for
 A snapshot with memory is the same: a process that was reverted to t equals one that was paused since t, and the paused one must confirm
 reads with C. Only a third node in every read could tell them apart. A reachable witness still ends either state at the next report.
 
+### What that proof does not cover
+
+It needs a run in which no node outside the cell both learns of the write and answers at the restart. That holds if they are cut off during the
+write, or are down afterwards, as all of them may be in a region of three data nodes. If one of them runs at both times, the generation refutes any
+snapshot that is about 2 s older than B's stop. For a younger one there is no proof, because a witness could have recorded the write.
+
+To close that interval, every acknowledgement would wait for the third replica, since a healthy C also lacks the last milliseconds at a power loss. After
+a timeout it would wait for a sync on most witnesses of most racks, so as to meet every restart quorum. With one rack down, each batch of each cell would then
+sync on the disks of other cells, against the promise that a cell's faults leave their p99 unchanged. A second timeout must still release the
+acknowledgement, so the known issue would remain. **This design was not built.**
+
 ## Tests
 
 `TestCopyOfTheSameGenerationWaitsForASilentReplica` and `TestCopyKeepsItsVoteFloorWhenTheReplicaWithTheWriteStopsAgain`.
+`TestReplicaWhoseFilesWereOverwrittenWaitsForASilentReplica` runs `cp -a` on real processes.
 `TestRollbackInPlaceWhileTheOtherReplicaWithTheWriteIsDown` is the expected failure for the second run above.

@@ -13,7 +13,7 @@ import (
 )
 
 // A copy of a replica's files can be too recent for any witness or log mark. It differs from a
-// replica that has only lost power in its inode numbers, creation times or disk serials.
+// replica that has only lost power in its inode numbers, creation times, reserved blocks or disk serials.
 // The restartGate of such a copy has no timeout. It opens once the replica has heard from
 // enough peers to know of every entry and vote that it may have forgotten, and its voteFloor
 // stays until a leader has caught it up.
@@ -39,6 +39,12 @@ func (h *Host) getMarkerPath(replicaPath string) string {
 
 func (h *Host) computeStorageID(replicaPath string) uint64 {
 	return fileid.ComputeID(h.config.Directory.FS(), h.getMarkerPath(replicaPath))
+}
+
+// createStorageID is computeStorageID for a manifest. A later overwrite of the files changes the ID too.
+func (h *Host) createStorageID(replicaPath string) (uint64, error) {
+	err := fileid.ReserveBlocks(h.config.Directory.FS(), h.getMarkerPath(replicaPath))
+	return h.computeStorageID(replicaPath), err
 }
 
 // clearStorageIDIfUnpublished treats a replica like a copy if the stored routing map lacks its cell. The
@@ -133,7 +139,11 @@ func (i *instance) verifyCopy() {
 }
 
 func (r *hostedReplica) recordStorageID() {
-	r.writeStorageID(r.host.computeStorageID(r.host.config.Directory.ReplicaPath(r.name)))
+	storageID, err := r.host.createStorageID(r.host.config.Directory.ReplicaPath(r.name))
+	if err != nil {
+		r.logger.Error("failed to sync the blocks that the replica's storage ID covers", "error", err)
+	}
+	r.writeStorageID(storageID)
 	r.isUnverifiedCopy.Store(false)
 }
 

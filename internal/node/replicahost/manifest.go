@@ -65,7 +65,11 @@ func (h *Host) registerReplica(replicaPath string, manifest *peerpb.ReplicaManif
 	if err := h.excludeEarlierReleases(h.ctx, manifest.Cell.ProtocolVersion); err != nil {
 		return err
 	}
-	manifest.StorageId = new(h.computeStorageID(replicaPath))
+	storageID, err := h.createStorageID(replicaPath)
+	if err != nil {
+		return err
+	}
+	manifest.StorageId = &storageID
 	if err := writeManifest(h.config.Directory.FS(), replicaPath, manifest); err != nil {
 		return err
 	}

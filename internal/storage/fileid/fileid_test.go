@@ -1,6 +1,7 @@
 package fileid
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"testing"
@@ -31,4 +32,19 @@ func TestPreservedModificationTimeRevealsACopy(t *testing.T) {
 	require.NoError(t, os.Chtimes(path, time.Time{}, time.Unix(1, 0)))
 	_, hasCreationTime := getCreationTime(path)
 	require.Equal(t, hasCreationTime, IsModifiedBeforeCreation(vfs.Default, path))
+}
+
+func TestIDWithReservedBlocksSurvivesAWriteAndAChangeOfModeButNotAnOverwrite(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "file")
+	require.NoError(t, os.WriteFile(path, []byte("content"), 0o600))
+	require.NoError(t, ReserveBlocks(vfs.Default, path))
+	expected := ComputeID(vfs.Default, path)
+	file, err := os.OpenFile(path, os.O_WRONLY, 0)
+	require.NoError(t, err)
+	_, err = file.WriteAt([]byte("longer content"), 0)
+	require.NoError(t, errors.Join(err, file.Close(), os.Chmod(path, 0o640)))
+	require.Equal(t, expected, ComputeID(vfs.Default, path))
+
+	require.NoError(t, os.WriteFile(path, []byte("longer content"), 0o600))
+	require.NotEqual(t, expected, ComputeID(vfs.Default, path))
 }
