@@ -221,6 +221,7 @@ func (r *region) sendHeartbeats(ctx context.Context, regionID string, node *mach
 			RegionId:          regionID,
 			Node:              node.Name,
 			Address:           node.Address,
+			ProtocolVersion:   peerpb.CurrentProtocol,
 			RoutingMapVersion: knownVersion.Proto(),
 		}
 		roundContext, cancel := context.WithTimeout(ctx, time.Second)

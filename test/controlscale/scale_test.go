@@ -38,15 +38,8 @@ func TestMain(m *testing.M) { devtest.Main(m) }
 func TestControlCellManagesFullRegion(t *testing.T) {
 	r := newRegion(t)
 	nodes := r.addDataNodes(nodeCount)
-	r.measurePhase("init", func() {
-		var addresses []string
-		for _, node := range r.machines {
-			addresses = append(addresses, node.Address)
-		}
-		slices.SortFunc(addresses, r.compareControlFirst)
-		r.requireCLI("init", "--cells", strconv.Itoa(cellCount), "--endpoints", strings.Join(addresses, ","))
-	})
-	regionID := r.fetchReport(r.controlNodes[0]).RegionId
+	var regionID string
+	r.measurePhase("init", func() { regionID = r.initialize() })
 	r.startHeartbeats(regionID, nodes...)
 	r.measurePhase("first heartbeats", func() { time.Sleep(10 * time.Second) })
 	r.measurePhase("idle", func() { time.Sleep(30 * time.Second) })
@@ -86,6 +79,16 @@ func TestControlCellManagesFullRegion(t *testing.T) {
 		r.registerConcurrently(added)
 		r.waitForNewestMap(added)
 	})
+}
+
+func (r *region) initialize() (regionID string) {
+	var addresses []string
+	for _, node := range r.machines {
+		addresses = append(addresses, node.Address)
+	}
+	slices.SortFunc(addresses, r.compareControlFirst)
+	r.requireCLI("init", "--cells", strconv.Itoa(cellCount), "--endpoints", strings.Join(addresses, ","))
+	return r.fetchReport(r.controlNodes[0]).RegionId
 }
 
 // compareControlFirst orders addresses so that a command's first endpoints are real nodes.
