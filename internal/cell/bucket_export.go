@@ -15,9 +15,21 @@ import (
 // bulkUrgency leaves an import or export 0.2 cores of a saturated node.
 const bulkUrgency = 0
 
+// LeaderTask is work that begins during the term of its Leader.
+type LeaderTask func(context.Context, *Leader) error
+
 // RunAsLeader runs task if the replica leads, and keeps the store open until it returns.
 // The context of task ends when the replica stops, but not with its term.
-func (c *Cell) RunAsLeader(ctx context.Context, task func(context.Context, *Leader) error) error {
+func (c *Cell) RunAsLeader(ctx context.Context, task LeaderTask) error {
+	return c.runTask(ctx, task, func(leader *Leader) <-chan struct{} { return leader.getReplica().Done() })
+}
+
+// RunExport is like RunAsLeader, but the context of task ends with Config.ExportsEnded.
+func (c *Cell) RunExport(ctx context.Context, task LeaderTask) error {
+	return c.runTask(ctx, task, func(*Leader) <-chan struct{} { return c.config.ExportsEnded })
+}
+
+func (c *Cell) runTask(ctx context.Context, task LeaderTask, getInterrupt func(*Leader) <-chan struct{}) error {
 	leader := c.leader.Load()
 	if !c.TermState().Serving || leader == nil {
 		return ConvertError(&replica.NotLeaderError{Leader: c.TermState().Leader})
@@ -30,7 +42,7 @@ func (c *Cell) RunAsLeader(ctx context.Context, task func(context.Context, *Lead
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {
-		_ = concurrent.WaitForClose(ctx, leader.getReplica().Done())
+		_ = concurrent.WaitForClose(ctx, getInterrupt(leader))
 		cancel()
 	}()
 	var tasks sync.WaitGroup

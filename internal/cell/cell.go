@@ -20,6 +20,8 @@ type Config struct {
 	Store *storage.Store
 	// ArchiveStore, if set, keeps the current content of a store until an operator deletes it.
 	ArchiveStore func(context.Context, *storage.Store) error
+	// ExportsEnded interrupts running exports, which outlast the replica and delay the return of Serve.
+	ExportsEnded <-chan struct{}
 	// IsDiskFull makes the cell refuse new data. It must not block.
 	IsDiskFull func() bool
 	// IsAnyDiskFull makes it refuse tables, which would use up the reserve of a disk within seconds.

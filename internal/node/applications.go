@@ -20,6 +20,7 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		ID:            environment.Cell,
 		Store:         environment.Store,
 		ArchiveStore:  environment.ArchiveStore,
+		ExportsEnded:  environment.ExportsEnded,
 		IsDiskFull:    environment.IsDiskFull,
 		IsAnyDiskFull: environment.IsAnyDiskFull,
 		WallClock:     n.config.WallClock,
@@ -44,8 +45,13 @@ type dataCell struct {
 
 func (c dataCell) Serve(ctx context.Context, running *replica.Replica) {
 	c.node.cells.Store(c.id, c.Cell)
-	defer c.node.cells.Delete(c.id)
-	defer c.node.backups.AddMember(c.id, running)()
+	removeMember := c.node.backups.AddMember(c.id, running)
+	unregister := sync.OnceFunc(func() {
+		removeMember()
+		c.node.cells.Delete(c.id)
+	})
+	defer unregister()
+	context.AfterFunc(ctx, unregister) // Serve also waits for exports.
 	c.Cell.Serve(ctx, running)
 }
 

@@ -1,52 +1,104 @@
 package interfaces
 
 import (
+	"bytes"
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
-func TestKnownIssueCellRemovalInterruptsAnExport(t *testing.T) {
-	t.Parallel()
-	directory, path := t.TempDir(), filepath.Join(t.TempDir(), "input.jsonl")
-	region := devtest.Start(t, devcluster.Config{DataDirectory: directory})
+// exportedVersionCount makes an export exceed what gRPC and the pipe buffer.
+const exportedVersionCount = 60_000
+
+// pausedExport is an export whose output has been read only to its first byte.
+type pausedExport struct {
+	region       *devtest.Region
+	directory    string
+	cell, leader string
+	command      *exec.Cmd
+	output       io.Reader
+	stderr       strings.Builder
+}
+
+func startPausedExport(t *testing.T) *pausedExport {
+	e, path := &pausedExport{directory: t.TempDir()}, filepath.Join(t.TempDir(), "input.jsonl")
+	e.region = devtest.Start(t, devcluster.Config{DataDirectory: e.directory, Layout: devcluster.Layout{
+		NodeCount: 6, RackCount: 3, CellCount: 2, GarbageGracePeriod: time.Hour,
+	}})
 	var lines []byte
-	for i := range 60_000 { // The export exceeds what gRPC and the pipe buffer.
+	for i := range exportedVersionCount {
 		lines = fmt.Appendf(lines, "{\"key\":\"%01000d\"}\n", i)
 	}
 	require.NoError(t, os.WriteFile(path, lines, 0o600))
-	region.RequireCLI("bucket", "import", "acme/photos", path)
+	e.region.RequireCLI("bucket", "import", "acme/photos", path)
 
-	var stderr strings.Builder
-	export := region.NewCommand(t.Context(), "bucket", "export", "acme/photos", "-")
-	export.Stderr = &stderr
-	output, err := export.StdoutPipe()
+	e.command = e.region.NewCommand(t.Context(), "bucket", "export", "acme/photos", "-")
+	e.command.Stderr = &e.stderr
+	var err error
+	e.output, err = e.command.StdoutPipe()
 	require.NoError(t, err)
-	require.NoError(t, export.Start())
-	_, err = output.Read(make([]byte, 1))
+	require.NoError(t, e.command.Start())
+	_, err = e.output.Read(make([]byte, 1))
 	require.NoError(t, err)
 
-	cell := region.NewClient().Locate("acme", "photos").String()
-	hasNoReplica := func() bool {
-		replicas, _ := filepath.Glob(filepath.Join(directory, "*", "replicas", cell+".*"))
-		return len(replicas) == 0
-	}
-	require.False(t, hasNoReplica())
-	region.RequireCLI("cell", "remove", cell)
-	require.Eventually(t, hasNoReplica, devtest.Timeout, 10*time.Millisecond)
+	cell := e.region.NewClient().Locate("acme", "photos")
+	e.cell, e.leader = cell.String(), e.region.WaitForCell(cell).Leader
+	return e
+}
 
-	_, err = io.Copy(io.Discard, output)
+// waitForReplicaCount counts the cell's directories on the nodes that match nodePattern.
+func (e *pausedExport) waitForReplicaCount(t *testing.T, nodePattern string, expected int) {
+	require.Eventually(t, func() bool {
+		replicas, _ := filepath.Glob(filepath.Join(e.directory, nodePattern, "replicas", e.cell+".*"))
+		return len(replicas) <= expected
+	}, devtest.Timeout, 10*time.Millisecond)
+}
+
+func (e *pausedExport) requireCompleteOutput(t *testing.T) {
+	content, err := io.ReadAll(e.output)
 	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "export-interrupted-by-removal",
-		export.Wait() != nil && strings.Contains(stderr.String(), "the replica has stopped"))
+	require.NoError(t, e.command.Wait(), e.stderr.String())
+	require.Equal(t, exportedVersionCount, bytes.Count(content, []byte("\n")))
+}
+
+// waitUntilUnreported waits until the status shows that the node has stopped its replica.
+func (e *pausedExport) waitUntilUnreported() {
+	e.region.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
+		return len(status.Problems) == 0 && slices.ContainsFunc(status.Nodes, func(node *cellindexv1.NodeStatus) bool {
+			return node.Name == e.leader && node.ReplicaCount == 0
+		})
+	})
+}
+
+func TestCellRemovalDoesNotInterruptAnExport(t *testing.T) {
+	t.Parallel()
+	export := startPausedExport(t)
+	export.region.RequireCLI("cell", "remove", export.cell)
+	export.waitForReplicaCount(t, "*", 1)
+	time.Sleep(2 * time.Second) // The nodes are asked together, so the last one has the order too.
+
+	export.requireCompleteOutput(t)
+	export.waitForReplicaCount(t, "*", 0)
+}
+
+func TestDrainDoesNotInterruptAnExport(t *testing.T) {
+	t.Parallel()
+	export := startPausedExport(t)
+	export.region.RequireCLI("node", "drain", export.leader)
+	export.waitUntilUnreported()
+
+	export.requireCompleteOutput(t)
+	export.waitForReplicaCount(t, export.leader, 0)
 }

@@ -82,11 +82,12 @@ func (s *Service) authorizeBucket(ctx context.Context, request bucketRequest) (r
 
 type leaderTask func(ctx context.Context, leader *cell.Leader, key routing.Key) error
 
-// runAsLeader runs task with one of slots.
+// runAsLeader runs task through run, with one of slots.
 func (s *Service) runAsLeader(
 	ctx context.Context,
 	request bucketRequest,
 	slots *slotPool,
+	run func(*cell.Cell, context.Context, cell.LeaderTask) error,
 	task leaderTask,
 ) error {
 	key, err := s.authorizeBucket(ctx, request)
@@ -98,7 +99,7 @@ func (s *Service) runAsLeader(
 	if hosted == nil {
 		return cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "the node has no running replica of %v", cellID)
 	}
-	return hosted.RunAsLeader(ctx, func(ctx context.Context, leader *cell.Leader) error {
+	return run(hosted, ctx, func(ctx context.Context, leader *cell.Leader) error {
 		slotContext, cancel := context.WithTimeout(ctx, slotTimeout)
 		defer cancel()
 		release, err := slots.acquireSlot(slotContext, request.GetAccount())
@@ -130,7 +131,7 @@ func (s *Service) ImportBatch(stream cellindexv1.BulkService_ImportBatchServer) 
 		response.Results, err = batch.Commit(ctx)
 		return err
 	}
-	if err := s.runAsLeader(stream.Context(), first, s.batchSlots, task); err != nil {
+	if err := s.runAsLeader(stream.Context(), first, s.batchSlots, (*cell.Cell).RunAsLeader, task); err != nil {
 		return err
 	}
 	return stream.SendAndClose(response)
@@ -184,5 +185,5 @@ func (s *Service) CancelImport(
 		response.Canceled, err = cell.NewImporter(leader).CancelImport(ctx, key, request)
 		return err
 	}
-	return response, s.runAsLeader(ctx, request, s.batchSlots, task)
+	return response, s.runAsLeader(ctx, request, s.batchSlots, (*cell.Cell).RunAsLeader, task)
 }

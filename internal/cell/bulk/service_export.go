@@ -23,7 +23,7 @@ func (s *Service) ExportBucket(
 			return sendPages(ctx, stream, export)
 		})
 	}
-	return s.runAsLeader(stream.Context(), request, s.exportSlots, task)
+	return s.runAsLeader(stream.Context(), request, s.exportSlots, (*cell.Cell).RunExport, task)
 }
 
 // sendPages sends at least one page.

@@ -50,13 +50,18 @@ type ReplicatedCell struct {
 
 	mutex    sync.Mutex
 	replicas map[*replicatest.Node]*cell.Cell
+	// cancelExports closes the cell.Config.ExportsEnded of each of replicas.
+	cancelExports map[*replicatest.Node]func()
 }
 
 // Start bootstraps a cell, waits for its leader, and stops it when the test ends.
 func Start(t testing.TB, options Options) *ReplicatedCell {
 	effects, err := cell.InitialEffects(options.ID, GarbageGracePeriod, options.Spans...)
 	require.NoError(t, err)
-	c := &ReplicatedCell{replicas: map[*replicatest.Node]*cell.Cell{}}
+	c := &ReplicatedCell{
+		replicas:      map[*replicatest.Node]*cell.Cell{},
+		cancelExports: map[*replicatest.Node]func(){},
+	}
 	c.Group = replicatest.NewGroup(t, replicatest.Options{
 		CellID:          options.ID,
 		Incarnation:     options.Incarnation,
@@ -64,6 +69,9 @@ func Start(t testing.TB, options Options) *ReplicatedCell {
 		InitialEffects:  append(effects, options.ExtraEffects...),
 		NewStateMachine: func(node *replicatest.Node) replica.StateMachine { return c.newReplica(node, options) },
 		Serve: func(ctx context.Context, node *replicatest.Node, running *replica.Replica) {
+			c.mutex.Lock()
+			context.AfterFunc(ctx, c.cancelExports[node])
+			c.mutex.Unlock()
 			c.GetReplica(node).Serve(ctx, running)
 		},
 	})
@@ -72,7 +80,9 @@ func Start(t testing.TB, options Options) *ReplicatedCell {
 }
 
 func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *cell.Cell {
+	exportsEnded := make(chan struct{})
 	config := cell.Config{
+		ExportsEnded:  exportsEnded,
 		ID:            options.ID,
 		Store:         node.Store(),
 		IsDiskFull:    c.IsDiskFull.Load,
@@ -89,6 +99,7 @@ func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *ce
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.replicas[node] = cell.New(config)
+	c.cancelExports[node] = sync.OnceFunc(func() { close(exportsEnded) })
 	return c.replicas[node]
 }
 

@@ -56,6 +56,9 @@ type Environment struct {
 	Store *storage.Store
 	// ArchiveStore keeps the current content of a store until an operator deletes it.
 	ArchiveStore func(context.Context, *storage.Store) error
+	// ExportsEnded is closed when exports must stop reading Store. For a removed replica, that
+	// is only when the node stops or needs the cell's files, so a removal interrupts no export.
+	ExportsEnded <-chan struct{}
 	// IsDiskFull reports whether the cell's majority depends on a voter that is within its disk reserve.
 	IsDiskFull func() bool
 	// IsAnyDiskFull reports whether any voter is within its disk reserve.

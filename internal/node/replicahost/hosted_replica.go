@@ -42,8 +42,12 @@ type hostedReplica struct {
 	isStored bool
 
 	// runContext ends when the replica must never run again.
-	runContext  context.Context
-	stopRunning context.CancelFunc
+	runContext context.Context
+	// exportContext is the parent of runContext. It outlasts runContext only for a removed
+	// replica, whose store stays open for running exports until something needs it closed.
+	exportContext context.Context
+	// stopRunning ends both contexts, and stopAsRemoved only runContext.
+	stopRunning, stopAsRemoved context.CancelFunc
 	// replayed is closed after the first attempt to open the replica, and
 	// stopped when neither it nor a predecessor has open files any more.
 	replayed, stopped  chan struct{}
@@ -107,7 +111,8 @@ func (h *Host) newHostedReplica(name datadir.ReplicaName, manifest *peerpb.Repli
 		manifestSlot:  semaphore.NewWeighted(1),
 		manifest:      manifest,
 	}
-	r.runContext, r.stopRunning = context.WithCancel(h.ctx)
+	r.exportContext, r.stopRunning = context.WithCancel(h.ctx)
+	r.runContext, r.stopAsRemoved = context.WithCancel(r.exportContext)
 	r.admitted, r.admit = context.WithCancel(h.admitted)
 	if manifest.Suspicion != nil {
 		r.stopRunning()
@@ -158,10 +163,13 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 
 	r.gate.isClosed.Store(r.isStored)
 	manifest := r.getManifest()
+	exportContext, cancelExports := context.WithCancel(r.exportContext)
+	defer cancelExports()
 	application := r.host.config.NewApplication(Environment{
 		Cell:          r.name.Cell,
 		Store:         files.store,
 		ArchiveStore:  r.archiveStore,
+		ExportsEnded:  exportContext.Done(),
 		IsDiskFull:    r.isCellFull,
 		IsAnyDiskFull: func() bool { return r.fullDiskStatus.Load() != nil },
 		Logger:        r.logger,
@@ -193,7 +201,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 
 	isAdmitted := r.waitForAdmission(started)
 	if isAdmitted {
-		r.serveInstance(application, started, files.store, damage)
+		r.serveInstance(application, started, files.store, damage, cancelExports)
 	}
 	return started.Err()
 }
@@ -201,6 +209,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 // serveInstance connects a started replica to its peers and clients until it fails or must stop.
 func (r *hostedReplica) serveInstance(
 	application Application, started *replica.Replica, store *storage.Store, damage *damageState,
+	cancelExports context.CancelFunc,
 ) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
@@ -220,6 +229,9 @@ func (r *hostedReplica) serveInstance(
 	helpers.Go(func() {
 		_ = concurrent.WaitForClose(ctx, started.Done())
 		cancel()
+		if r.runContext.Err() == nil && !errors.Is(started.Err(), replica.ErrRemoved) {
+			cancelExports() // The next run needs the store.
+		}
 		r.retractInstance(running)
 		// Stop fails the calls for which the application may be waiting.
 		started.Stop()

@@ -181,8 +181,13 @@ func (h *Host) DeleteReplicas(cell routing.CellID) error {
 }
 
 func (r *hostedReplica) retire(outcome disposition) error {
-	// Stopping can wait for a stalled disk, so it precedes taking directorySlot.
-	if err := r.stop(r.host.ctx); err != nil {
+	if outcome == deleteDirectory {
+		r.stopAsRemoved()
+	} else {
+		r.stopRunning()
+	}
+	// Stopping can wait for an export or a stalled disk, so it precedes taking directorySlot.
+	if err := concurrent.WaitForClose(r.host.ctx, r.stopped); err != nil {
 		return err
 	}
 	if err := r.host.directorySlot.Acquire(r.host.ctx, 1); err != nil {

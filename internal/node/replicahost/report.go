@@ -19,7 +19,8 @@ func (h *Host) ReportReplicas() []*peerpb.ReplicaReport {
 	var reports []*peerpb.ReplicaReport
 	all := h.listReplicas()
 	for i, r := range all {
-		if i == len(all)-1 || all[i+1].name.Cell != r.name.Cell {
+		isCurrent := i == len(all)-1 || all[i+1].name.Cell != r.name.Cell
+		if isCurrent && !r.isOpenOnlyForExports() {
 			reports = append(reports, r.describe())
 		}
 	}
@@ -53,6 +54,16 @@ func (h *Host) CheckReadiness() error {
 		}
 	}
 	return nil
+}
+
+// isOpenOnlyForExports reports a removed replica whose store is not yet closed.
+func (r *hostedReplica) isOpenOnlyForExports() bool {
+	select {
+	case <-r.stopped:
+		return false
+	default:
+		return r.runContext.Err() != nil && r.exportContext.Err() == nil
+	}
 }
 
 // isLeaderless reports a replica that is meant to run and knows no leader.
