@@ -1,6 +1,6 @@
 # `cell remove` or a drain failed a running export
 
-**Found by** an independent tester of imports and exports. The manual promises that a move does not interrupt an export,
+**Found by** a developer who was fixing other export bugs (6716ccb). The manual promises that a move does not interrupt an export,
 but the export failed with "the replica has stopped" once the node deleted the replica that held its snapshot.
 
 **Cause.** An export ended with its replica, so that it could never keep a store open.
