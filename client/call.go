@@ -16,8 +16,8 @@ import (
 )
 
 const (
-	// MaxCommitTimeout is the longest time after which a mutation can still
-	// commit, whatever the timeout of its call.
+	// MaxCommitTimeout bounds, in span time, the commit deadline that the client sets for
+	// a mutation without one, whatever the timeout of its call.
 	MaxCommitTimeout = 30 * time.Second
 
 	// maxCallTimeout keeps a timeout within its wire field.

@@ -1,11 +1,12 @@
 // Package client is the Go client of cellindex.
 //
-// A [Client] holds the region's routing map and sends each call directly to the
-// leader of the cell that owns the bucket, over one connection per node.
-// Concurrent calls share network writes. The client follows leader changes and
-// bucket moves, and retries until the call's timeout. A retried mutation takes
-// effect at most once. Queues and limits are kept per cell and per account, so
-// an unavailable cell or an overloading account does not delay other calls.
+// A [Client] holds the region's routing map and sends each call to the cell that
+// owns the bucket: to its leader or, if that is slow or busy, to a follower or
+// through another node. It has one connection per node, and concurrent calls share
+// network writes. The client follows leader changes and bucket moves, and retries
+// until the call's timeout. A retried mutation takes effect at most once. Queues
+// and limits are kept per cell and per account, so the calls for an unavailable
+// cell or an overloading account do not hold up other calls in the client.
 //
 // # Errors
 //

@@ -6,5 +6,8 @@
 | `TestStatusAndPrometheusNameTheCauseOfAnIncident` | One timeout while waiting for Prometheus | A guess, never reproduced: the test required two log lines of separate goroutines in one order | It accepts either order |
 
 At a load average near 100 on 32 cores, `TestLeaderRepairsEachKindOfBlob` timed out in 3 of 18 cases, while it waited for the upload of a damaged
-table under its old name. A new leader has other tables, which would explain it; that is unconfirmed. `TestDevRegion` got one 503 from `/readyz` at
-a load average of 220, and has not been investigated.
+table under its old name. A new leader has other tables, which would explain it; that is unconfirmed.
+
+`TestDevRegion` got one 503 from `/readyz` at a load average of 220. The failure's text is lost, so this is from reading the
+code: `dev` returns once every cell serves, which needs only a majority, and `/readyz` rightly answers 503 while the node's own
+replica knows no leader. The test was wrong. It now accepts a 503 with exactly that reason for up to 10 s.

@@ -7,6 +7,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -24,7 +25,7 @@ const (
 
 // serveReads answers reads from one view. term was serving before the call.
 func (l *Leader) serveReads(term *replica.TermState, reads []*Call, mode readMode) {
-	isEvaluated := l.evaluateReads(term, reads, mode)
+	isEvaluated := l.evaluateReads(term, l.applied.Load(), reads, mode)
 	if !isEvaluated {
 		l.cell.failAsFollower(reads)
 		return
@@ -65,11 +66,13 @@ func (l *Leader) confirmReads(term *replica.TermState, reads []*Call) {
 }
 
 // evaluateReads sets the result of each read. It returns false if the replica
-// has failed or no longer serves in term.
-func (l *Leader) evaluateReads(term *replica.TermState, reads []*Call, mode readMode) (succeeded bool) {
+// has failed or no longer serves in term. state was the applied ownership before the call.
+func (l *Leader) evaluateReads(
+	term *replica.TermState, state *ownership.State, reads []*Call, mode readMode,
+) (succeeded bool) {
 	running := l.getReplica()
 	defer running.ContainPanic()
-	state, loggedTime := l.applied.Load(), l.getLoggedTime()
+	loggedTime := l.getLoggedTime()
 	view := mode.newView(l.cell.config.Store)
 	defer view.Close()
 
@@ -78,8 +81,8 @@ func (l *Leader) evaluateReads(term *replica.TermState, reads []*Call, mode read
 	if current := running.TermState(); !current.Serving || current.Term != term.Term {
 		return false
 	}
-	if l.applied.Load() != state {
-		return l.evaluateReads(term, reads, mode)
+	if current := l.applied.Load(); current != state {
+		return l.evaluateReads(term, current, reads, mode)
 	}
 
 	now := l.readClock()

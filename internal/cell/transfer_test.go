@@ -128,6 +128,18 @@ func TestCopyEqualsSourceWhateverTheWritesAroundTheCursor(t *testing.T) {
 	})
 }
 
+func TestReadIsRedirectedIfItsSpanIsDeletedBeforeItOpensItsView(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		m.source.requireSuccess(m.source.newPut(bucketKey, "a"))
+		m.fenceSource()
+		finishRead := m.source.leader.Load().StartRead(m.source.newGet(bucketKey, "a"))
+		m.activateDestination(m.handOff())
+		m.commit(m.source.leader.Load().Transitions.Finish(testMove))
+
+		require.NotNil(t, finishRead().Error.GetRedirect())
+	})
+}
+
 func TestFenceDelaysOnlyWritesOfTheSpan(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
 		m.fenceSource()

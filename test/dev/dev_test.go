@@ -52,6 +52,21 @@ type cellStatus struct {
 	Voters  []string `json:"voters"`
 }
 
+// requireReadiness accepts an earlier 503 only for a replica without a leader. A cell serves
+// before its last follower has heard from the leader, and a busy machine causes elections.
+func requireReadiness(t *testing.T, node processDescription) {
+	for deadline := time.Now().Add(10 * time.Second); ; time.Sleep(50 * time.Millisecond) {
+		response, err := http.Get(node.HTTPURL + "/readyz")
+		code, body := readResponse(t, response, err)
+		if code == http.StatusOK {
+			return
+		}
+		require.Equal(t, http.StatusServiceUnavailable, code, body)
+		require.Contains(t, body, "it knows no leader")
+		require.True(t, time.Now().Before(deadline), "/readyz of %s: %s", node.Name, body)
+	}
+}
+
 func TestDevRegion(t *testing.T) {
 	directory := t.TempDir()
 	region, stop := startDev(t, directory, "--nodes", "3", "--racks", "3", "--cells", "1", "--base-port", "0")
@@ -69,11 +84,12 @@ func TestDevRegion(t *testing.T) {
 	})
 	t.Run("every node serves its HTTP pages", func(t *testing.T) {
 		for _, node := range region.Nodes {
-			for _, path := range []string{"/", "/metrics", "/healthz", "/readyz"} {
+			for _, path := range []string{"/", "/metrics", "/healthz"} {
 				response, err := http.Get(node.HTTPURL + path)
 				code, body := readResponse(t, response, err)
 				require.Equal(t, http.StatusOK, code, "%s of %s: %s", path, node.Name, body)
 			}
+			requireReadiness(t, node)
 		}
 	})
 	t.Run("a killed process restarts by its command", func(t *testing.T) {

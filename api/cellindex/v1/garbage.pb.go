@@ -24,11 +24,13 @@ const (
 type ResolveLocationResponse_State int32
 
 const (
-	// The write can still commit. Ask again after write_deadline.
+	// The write can still commit, or garbage is withheld for a restore window or a
+	// pause. Ask again later.
 	ResolveLocationResponse_PENDING ResolveLocationResponse_State = 0
 	// A version or an open upload has the location.
 	ResolveLocationResponse_REFERENCED ResolveLocationResponse_State = 1
-	// A garbage record has the location; FetchGarbage delivers it.
+	// A garbage record has the location; FetchGarbage delivers it unless the key
+	// references it again.
 	ResolveLocationResponse_GARBAGE ResolveLocationResponse_State = 2
 	// The index does not have the location and never will. It may be freed.
 	ResolveLocationResponse_UNREFERENCED ResolveLocationResponse_State = 3

@@ -50,7 +50,8 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // IndexService stores the metadata of an S3-style object store. A bucket is
-// named by account and bucket. Every call is linearizable.
+// named by account and bucket. Every call on a bucket is linearizable.
+// ListBuckets merges separate answers of the account's cells.
 //
 // Mutations share three optional fields:
 //
@@ -68,7 +69,8 @@ type IndexServiceClient interface {
 	GetObject(ctx context.Context, in *GetObjectRequest, opts ...grpc.CallOption) (*GetObjectResponse, error)
 	// Writes a version. A copy is a GetObject and a PutObject with a new location.
 	PutObject(ctx context.Context, in *PutObjectRequest, opts ...grpc.CallOption) (*PutObjectResponse, error)
-	// Removes a version or adds a delete marker. A missing key is not an error.
+	// Removes a version or adds a delete marker. Without a condition, a missing key
+	// or version is not an error.
 	DeleteObject(ctx context.Context, in *DeleteObjectRequest, opts ...grpc.CallOption) (*DeleteObjectResponse, error)
 	// Returns a page of current versions and common prefixes in byte order.
 	ListObjects(ctx context.Context, in *ListObjectsRequest, opts ...grpc.CallOption) (*ListObjectsResponse, error)
@@ -369,7 +371,8 @@ func (c *indexServiceClient) ResolveLocation(ctx context.Context, in *ResolveLoc
 // for forward compatibility.
 //
 // IndexService stores the metadata of an S3-style object store. A bucket is
-// named by account and bucket. Every call is linearizable.
+// named by account and bucket. Every call on a bucket is linearizable.
+// ListBuckets merges separate answers of the account's cells.
 //
 // Mutations share three optional fields:
 //
@@ -387,7 +390,8 @@ type IndexServiceServer interface {
 	GetObject(context.Context, *GetObjectRequest) (*GetObjectResponse, error)
 	// Writes a version. A copy is a GetObject and a PutObject with a new location.
 	PutObject(context.Context, *PutObjectRequest) (*PutObjectResponse, error)
-	// Removes a version or adds a delete marker. A missing key is not an error.
+	// Removes a version or adds a delete marker. Without a condition, a missing key
+	// or version is not an error.
 	DeleteObject(context.Context, *DeleteObjectRequest) (*DeleteObjectResponse, error)
 	// Returns a page of current versions and common prefixes in byte order.
 	ListObjects(context.Context, *ListObjectsRequest) (*ListObjectsResponse, error)

@@ -538,8 +538,9 @@ type PutObjectRequest struct {
 	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	Size           int64                  `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
 	Etag           string                 `protobuf:"bytes,8,opt,name=etag,proto3" json:"etag,omitempty"`
-	// A location belongs to one key. If the cell rejects the write, the location
-	// becomes garbage, unless the key already references it.
+	// A location belongs to one key. If the cell rejects the write at its commit, the
+	// location becomes garbage, unless the key already references it. After any
+	// failure, ResolveLocation tells whether the location may be freed.
 	Location []byte `protobuf:"bytes,9,opt,name=location,proto3" json:"location,omitempty"`
 	// An ETag or "*". At most one of the two may be set.
 	IfMatch        string          `protobuf:"bytes,10,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`

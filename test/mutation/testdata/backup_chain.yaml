@@ -28,3 +28,10 @@ CopyOfDirectoriesClaimsTheBackup:
   original: return isCopy && !t.hasFollowed(last)
   replacement: return isCopy && t.hasFollowed(last)
   tests: TestCellIsACopyOnlyIfNoKnownMemberHasKeptItsDirectory
+
+NewLeaderFetchesNoEntryFromAMember:
+  package: internal/cell/backup
+  original: 'err := s.copyFromMember(ctx, next, lastIndex)'
+  replacement: 'err := errGap'
+  tests: TestRebuiltMemberThatLeadsLeavesNoGap
+  test_package: test/backup

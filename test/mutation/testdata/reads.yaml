@@ -288,3 +288,9 @@ LaterRoundGetsAnEarlierBarrier:
   original: logPosition{response.LogTerm, response.Index}
   replacement: cmp.Or(sender.answer.position, logPosition{response.LogTerm, response.Index})
   tests: TestLaterRoundDoesNotGetTheBarrierOfAnEarlierOne
+
+LeaderReadsASpanThatItHasDeleted:
+  package: internal/cell
+  original: 'if current := l.applied.Load(); current != state {'
+  replacement: 'if current := l.applied.Load(); false {'
+  tests: TestReadIsRedirectedIfItsSpanIsDeletedBeforeItOpensItsView
