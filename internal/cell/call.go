@@ -59,6 +59,9 @@ type Completer interface {
 	// RepeatCall must make the call's owner submit it again, or end it, in place of a CompleteCall.
 	// It runs on any goroutine and must not block.
 	RepeatCall()
+	// SuspendCall announces that the call will wait for a move or a long scan. It may be
+	// called repeatedly before the call ends, on any goroutine, and must not block.
+	SuspendCall()
 }
 
 // Result is the answer to a Call.

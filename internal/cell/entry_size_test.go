@@ -16,6 +16,8 @@ type errorChannel chan *cellindexv1.Error
 
 func (c errorChannel) CompleteCall(result *cell.Result) { c <- result.Error }
 
+func (errorChannel) SuspendCall() {}
+
 func (c errorChannel) RepeatCall() { panic("a leader repeats no call") }
 
 // countEntries submits calls together, and returns the number of log entries that they need.

@@ -3,6 +3,7 @@ package cell_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -87,5 +88,40 @@ func TestRelocationSearchesOutsideItsEntryDuringAMove(t *testing.T) {
 		}
 		require.EqualValues(t, 2, f.countEntries([]*cell.Call{new(f.newCall(bucketKey, update.Envelope()))}),
 			"the scan separates two evaluations")
+
+		update = &cellindexv1.UpdateObjectLocationRequest{
+			Account: account, Bucket: bucket, Key: "k", ExpectedLocation: update.Location, Location: update.Location,
+		}
+		recorder := f.submitRecorded(f.newCall(bucketKey, update.Envelope()))
+		require.Nil(t, <-recorder.errors)
+		require.EqualValues(t, 1, recorder.suspensionCount.Load())
 	})
+}
+
+func TestFencedWriteIsSuspended(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		m.fenceSource()
+		recorder := m.source.submitRecorded(m.source.newPut(bucketKey, "a"))
+		time.Sleep(time.Second)
+		require.Positive(t, recorder.suspensionCount.Load())
+		m.commit(m.source.leader.Load().Transitions.Unfence(testMove))
+		require.Nil(t, <-recorder.errors)
+	})
+}
+
+// suspensionRecorder is the cell.Completer of one mutation.
+type suspensionRecorder struct {
+	errors          chan *cellindexv1.Error
+	suspensionCount atomic.Int32
+}
+
+func (r *suspensionRecorder) CompleteCall(result *cell.Result) { r.errors <- result.Error }
+func (r *suspensionRecorder) SuspendCall()                     { r.suspensionCount.Add(1) }
+func (*suspensionRecorder) RepeatCall()                        { panic("a mutation is not repeated") }
+
+func (f *fixture) submitRecorded(call cell.Call) *suspensionRecorder {
+	recorder := &suspensionRecorder{errors: make(chan *cellindexv1.Error, 1)}
+	call.Completer = recorder
+	f.FindLeader().Submit(&call)
+	return recorder
 }

@@ -14,8 +14,7 @@ const (
 	foregroundScanLimit = 4096
 
 	maxScanWorkerCount = 2
-	// Queued calls count as active in the node's admission control. These limits leave
-	// most of its capacity to other calls.
+	// These limits bound the wait and the memory of queued calls.
 	maxQueuedScansPerAccount = 32
 	maxQueuedScanCount       = 96
 )
@@ -65,6 +64,7 @@ func (q *scanQueue) runScans() {
 // continueInBackground queues scan, which may use the store and must complete call.
 // It fails call instead if the queue is full or the replica stops.
 func (c *Cell) continueInBackground(call *Call, scan func()) {
+	call.Completer.SuspendCall()
 	isQueued := c.scans.tryEnqueue(call.Request.Account(), func() {
 		if !c.storeUsers.TryRLock() {
 			c.failAsFollower([]*Call{call})

@@ -33,6 +33,7 @@ func (l *Leader) activateFor(call *Call) bool {
 }
 
 func (l *Leader) waitWhile(call *Call, isBlocked func(*ownership.State) bool) {
+	call.Completer.SuspendCall()
 	l.mutex.Lock()
 	isClosed := l.waiting.isClosed
 	if !isClosed {

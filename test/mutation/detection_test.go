@@ -49,6 +49,10 @@ func (m mutant) buildBinary(t *testing.T, directory string, goCommand ...string)
 	return binary
 }
 
+func (m mutant) buildExecutable(t *testing.T) (binary string) {
+	return m.buildBinary(t, filepath.Join(repositoryRoot, "cmd/cellindex"), "build")
+}
+
 var failurePattern = regexp.MustCompile(`(?m)^(--- FAIL|panic): .*`)
 
 func (m mutant) requireTestFailure(t *testing.T) {
@@ -56,6 +60,9 @@ func (m mutant) requireTestFailure(t *testing.T) {
 	command := exec.CommandContext(t.Context(), m.buildBinary(t, directory, "test", "-c", "-vet=off"),
 		"-test.run", m.Tests, "-test.count", strconv.Itoa(maxRunCount), "-test.failfast", "-test.timeout=3m")
 	command.Dir = directory
+	if m.UsesProcesses {
+		command.Env = append(os.Environ(), "DEVTEST_BINARY="+m.buildExecutable(t))
+	}
 	output, err := command.CombinedOutput()
 	failure := string(failurePattern.Find(output))
 	require.NotContains(t, string(output), "no tests to run")
@@ -65,7 +72,7 @@ func (m mutant) requireTestFailure(t *testing.T) {
 }
 
 func (m mutant) requireViolation(t *testing.T) {
-	binary := m.buildBinary(t, filepath.Join(repositoryRoot, "cmd/cellindex"), "build")
+	binary := m.buildExecutable(t)
 	arguments := strings.Fields("verify --nodes=3 --cells=2 --duration=8s --rate=1000 --output=json " + m.Verify)
 	violationCounts := map[check.Guarantee]int{}
 	for runCount := 0; violationCounts[m.Violation] == 0; runCount++ {

@@ -31,6 +31,8 @@ type mutant struct {
 	// Tests is the -run pattern of the tests that must fail. TestPackage defaults to Package.
 	Tests       string `yaml:"tests"`
 	TestPackage string `yaml:"test_package"`
+	// UsesProcesses gives the tests a mutated cellindex executable too.
+	UsesProcesses bool `yaml:"uses_processes"`
 
 	// Verify holds the flags with which "cellindex verify" must report Violation.
 	Verify    string          `yaml:"verify"`

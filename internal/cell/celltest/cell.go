@@ -151,4 +151,6 @@ func (s *submittedCall) CompleteCall(result *cell.Result) {
 	s.result <- received
 }
 
+func (*submittedCall) SuspendCall() {}
+
 func (s *submittedCall) RepeatCall() { go s.target.Submit(&s.call) }

@@ -53,7 +53,6 @@ func (e *Evaluator) Evaluate(
 	case err != nil:
 		return nil, err
 	}
-	scope.Offers.addOffer(scope.Key, offered.location, scope.Revision)
 	bucket.setScope(scope)
 	previousGarbageSize := len(bucket.pendingGarbage)
 	var response *cellindexv1.Response
@@ -63,6 +62,8 @@ func (e *Evaluator) Evaluate(
 	if errors.Is(err, kv.ErrScanLimit) {
 		return nil, e.newLongScanError(bucket, request, false)
 	}
+	// Recorded any earlier, the offer of a relocation to expected_location would outdate its own Lookahead.
+	scope.Offers.addOffer(scope.Key, offered.location, scope.Revision)
 	// The earlier request with a reused ID can have stored the same location under another key.
 	if isRejection(err) && scope.Rejection == nil {
 		bucket.discardOffer(offered, request.BucketID())

@@ -170,6 +170,16 @@ func TestRelocationSearchesPartsInALookahead(t *testing.T) {
 	}
 }
 
+func TestRelocationToTheSameLocationNeedsOneLookahead(t *testing.T) {
+	f := newMeteredFixture(t)
+	locations := generatePartLocations()
+	f.executeRequest(newCompletion(f.uploadParts(locations), locations))
+	update := newUpdate("part-5000", "part-5000")
+	require.NoError(t, f.evaluateOnce(update, f.requireLongScan(update, nil), 0))
+	update = newUpdate("absent", "absent")
+	require.ErrorIs(t, f.evaluateOnce(update, f.requireLongScan(update, nil), 0), pb.Error_PRECONDITION_FAILED)
+}
+
 func TestRejectedBucketDeletionScansInALookahead(t *testing.T) {
 	f := newMeteredFixture(t)
 	key := strings.Repeat("k", maxKeySize)

@@ -14,15 +14,15 @@ const (
 
 	// maxHeldSize bounds the memory of a cell's queued and active calls, each of
 	// which counts as its encoded size plus callOverhead. An account that has
-	// queued calls is refused at maxBacklogSize, which leaves room for the others.
+	// queued or suspended calls is refused at maxBacklogSize, which leaves room for the others.
 	maxHeldSize    = 48 << 20
 	maxBacklogSize = 32 << 20
 	callOverhead   = 1 << 10
 
 	// A call is active from the start of its execution until Release, which
 	// includes replication. The limits keep a backlog in the fair queue, and out of
-	// the replica's FIFO queue. One account cannot reach maxActiveCost with mutations,
-	// so those that wait for a move do not block other accounts.
+	// the replica's FIFO queue. A call that waits for anything else, such as a move or a long
+	// scan, is suspended. It then counts only for its account, so it blocks no other.
 	maxActiveCost            = 16384
 	maxActiveSize            = 16 << 20
 	maxActiveCallsPerAccount = 4096
@@ -52,6 +52,8 @@ type Ticket[C any] struct {
 	// position is the length of the account's queue just after the call entered it.
 	position int
 	flow     *fairqueue.Flow[*Ticket[C]]
+	// isSuspended is true from Suspend until Release or Requeue.
+	isSuspended bool
 }
 
 // describeBacklog returns what t finds in the queue of its account, which begins with oldest.
@@ -86,6 +88,8 @@ type Queue[C any] struct {
 	mutex                            sync.Mutex
 	waiting                          *fairqueue.Queue[*Ticket[C]]
 	heldSize, activeSize, activeCost int
+	// suspendedCounts has the accounts with suspended calls.
+	suspendedCounts map[string]int
 	// refusals are delivered by dispatchAndUnlock.
 	refusals    []refusal[C]
 	closed      bool
@@ -110,6 +114,8 @@ func NewQueue[C any](controller *Controller, executor Executor[C]) *Queue[C] {
 		controller: controller,
 		executor:   executor,
 		waiting:    fairqueue.New[*Ticket[C]](maxActiveCallsPerAccount),
+
+		suspendedCounts: map[string]int{},
 	}
 	q.batchTask = q.runBatch
 	return q
@@ -143,9 +149,26 @@ func (q *Queue[C]) Requeue(ticket *Ticket[C]) {
 	q.waiting.Return(ticket.flow, ticket)
 }
 
+// Suspend stops counting an executed call toward the active cost and size of the cell. It does not block.
+func (q *Queue[C]) Suspend(ticket *Ticket[C]) {
+	q.mutex.Lock()
+	defer q.dispatchAndUnlock()
+	q.deactivateLocked(ticket)
+	ticket.isSuspended = true
+	q.suspendedCounts[ticket.Account]++
+}
+
+// deactivateLocked takes a call that is active or suspended.
 func (q *Queue[C]) deactivateLocked(ticket *Ticket[C]) {
-	q.activeCost -= ticket.Cost
-	q.activeSize -= ticket.Size
+	if !ticket.isSuspended {
+		q.activeCost -= ticket.Cost
+		q.activeSize -= ticket.Size
+		return
+	}
+	ticket.isSuspended = false
+	if q.suspendedCounts[ticket.Account]--; q.suspendedCounts[ticket.Account] == 0 {
+		delete(q.suspendedCounts, ticket.Account)
+	}
 }
 
 // Stats returns the current state and counts.
@@ -183,7 +206,7 @@ func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
 	for _, ticket := range tickets {
 		oldest, queuedCount := q.waiting.Peek(ticket.Account)
 		ticket.position = queuedCount + 1
-		hasBacklog := queuedCount > 0
+		hasBacklog := queuedCount > 0 || q.suspendedCounts[ticket.Account] > 0
 		switch {
 		case q.closed:
 			q.refuseLocked(ticket, errClosed)

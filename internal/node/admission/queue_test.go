@@ -122,6 +122,34 @@ func TestQueue_HeldMutationsDoNotBlockOtherAccounts(t *testing.T) {
 	})
 }
 
+func TestQueue_SuspendedCallsBlockAndDisplaceNoOtherAccount(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const callSize = 1 << 20
+		cell := newTestCell(t)
+		var suspended []*Ticket[*testCall]
+		for _, ticket := range newMutations("waiting", maxHeldSize/callSize, callSize) {
+			ticket.Cost = 1001
+			cell.Enqueue([]*Ticket[*testCall]{ticket})
+			synctest.Wait()
+			if len(cell.executed) > len(suspended) {
+				cell.Suspend(ticket)
+				cell.Suspend(ticket)
+				suspended = append(suspended, ticket)
+			}
+		}
+		require.Len(t, suspended, maxBacklogSize/callSize)
+
+		cell.Enqueue(newReads("other", 1))
+		synctest.Wait()
+		require.Len(t, cell.executed, len(suspended)+1)
+		for _, ticket := range suspended {
+			cell.Release(ticket)
+		}
+		require.Empty(t, cell.suspendedCounts)
+		require.Equal(t, []int{0, 0, 0}, []int{cell.heldSize, cell.activeSize, cell.activeCost})
+	})
+}
+
 func TestQueue_BoundsMemoryAndReservesSomeForOtherAccounts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const callSize = 1 << 20

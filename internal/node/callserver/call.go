@@ -111,6 +111,9 @@ func (c *call) reportLoad(now time.Time) {
 // RepeatCall returns the call to admission, so that its second execution is also scheduled and can expire.
 func (c *call) RepeatCall() { c.executor.queue.Requeue(&c.ticket) }
 
+// SuspendCall lets other accounts' calls use the capacity of this one.
+func (c *call) SuspendCall() { c.executor.queue.Suspend(&c.ticket) }
+
 // fail answers a call that admission does not count as active.
 func (c *call) fail(failure *cellindexv1.Error) {
 	if c.executor != nil {

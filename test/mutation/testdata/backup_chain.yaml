@@ -35,3 +35,4 @@ NewLeaderFetchesNoEntryFromAMember:
   replacement: 'err := errGap'
   tests: TestRebuiltMemberThatLeadsLeavesNoGap
   test_package: test/backup
+  uses_processes: true

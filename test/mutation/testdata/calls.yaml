@@ -37,3 +37,15 @@ AttemptIsExecutedUnderAnyClock:
   original: d.Clock == clock && spanTime <= d.Time
   replacement: spanTime <= d.Time
   tests: TestAttemptIsExecutedOnlyUnderItsClockAndDeadline
+
+QueuedScanStaysActive:
+  package: internal/cell
+  original: 'call.Completer.SuspendCall() isQueued :='
+  replacement: 'isQueued :='
+  tests: TestRelocationSearchesOutsideItsEntryDuringAMove
+
+FencedWriteStaysActive:
+  package: internal/cell
+  original: 'call.Completer.SuspendCall() l.mutex.Lock()'
+  replacement: 'l.mutex.Lock()'
+  tests: TestFencedWriteIsSuspended
