@@ -14,3 +14,17 @@ Skipping the new pages would lose them, because the journal covers only the keys
 
 **Tests.** `internal/cell/move/rate_limit_test.go`. `TestJournalIsTrimmedWhileRetryResultsAreCopied` relied on the bug to stay among
 the retry results, and now writes them before the move.
+
+## Live writes beyond the cursor
+
+An independent tester of the core then found that a move at 64 KiB/s never ended beside 400 PUT/s with ascending keys, or
+with overwrites, whose garbage records ascend. The cursor paid for every key that it met, also for those written since the
+start, and its progress kept the move from being canceled.
+
+A key does not tell its age, but the journal has every live write. The sender now adds the bytes that those wrote beyond
+the cursor to a credit, and copies that many bytes of tables without pacing. It thus pays at most for the data that existed
+at the start of its attempt. **Cost:** older data can be copied faster than the limit, by at most the rate of the live
+writes, which the destination receives anyway.
+
+`TestMoveEndsAlthoughLiveWritesExceedTheRateLimit` fails without the credit, and if live retry results count. It replaces
+`TestRetryResultsOfLiveWritesDoNotUseTheRateLimit`, which required only some progress, and a move that was still running.

@@ -56,6 +56,7 @@ func (e *copier) copyJournal() error {
 			}
 		}
 		e.batch.To.Sequence = decodeJournalKey(key)
+		e.batch.AddedSize += measureIndexDataOutside(changes, copied)
 		return appendChangesIn(&e.batch.Changes, changes, copied)
 	})
 	if err != nil {
@@ -63,6 +64,17 @@ func (e *copier) copyJournal() error {
 	}
 	e.batch.To.Sequence = latest
 	return e.flushBatch()
+}
+
+// measureIndexDataOutside leaves a malformed operation to appendChangesIn.
+func measureIndexDataOutside(changes kv.Batch, bounds kv.Range) (size int) {
+	for operation, err := range changes.All() {
+		isSet := err == nil && operation.Kind == kv.OperationSet
+		if isSet && operation.Key[0] != dedup.Keyspace && !bounds.Contains(operation.Key) {
+			size += len(operation.Key) + len(operation.Value)
+		}
+	}
+	return size
 }
 
 func appendChangesIn(output kv.Writer, changes kv.Batch, bounds kv.Range) error {
@@ -129,7 +141,7 @@ func (e *copier) copyResults(bounds kv.Range) (err error) {
 	e.batch.To.Cursor = string(bounds.End)
 	scannedSize := 0
 	err = kv.Scan(e.view.NewPacedReader(copyUrgency), bounds, func(key, page []byte) error {
-		if scannedSize >= e.limits.BatchSize || e.batch.CopiedSize >= e.limits.TableSize {
+		if scannedSize >= e.limits.BatchSize || e.batch.CopiedResultSize >= e.limits.TableSize {
 			e.batch.To.Cursor = string(key)
 			return kv.ErrStopScan
 		}
@@ -151,7 +163,7 @@ func (e *copier) copyResultPage(key, page []byte) error {
 	}
 	e.batch.Changes.Set(key, share)
 	if !dedup.IsWrittenAfter(key, uint64(cmp.Or(e.limits.StartSequence, e.sequence))) {
-		e.batch.CopiedSize += len(key) + len(share)
+		e.batch.CopiedResultSize += len(key) + len(share)
 	}
 	return err
 }

@@ -35,9 +35,12 @@ type Batch struct {
 	// TableChunk continues a table of the keys from From.Cursor onwards. The batch
 	// that completes the table advances the cursor.
 	TableChunk []byte
-	// CopiedSize is the size of the span's keys and values at the cursor that count against
-	// the rate limit. The destination does not use it.
-	CopiedSize int
+	// CopiedSize is the size of the span's index data at the cursor, and CopiedResultSize that of
+	// its retry results from before the move. Only the source's rate limit uses them and AddedSize.
+	CopiedSize, CopiedResultSize int
+	// AddedSize is the size of the index data that the batch's entries wrote beyond the cursor.
+	// Later batches count that data in CopiedSize.
+	AddedSize int
 }
 
 // CopyLimits bound the work of one CopyRound, in bytes of keys and values. The

@@ -23,13 +23,15 @@ func TestWritesOfAnotherBucketDoNotUseTheRateLimit(t *testing.T) {
 	})
 }
 
-func TestRetryResultsOfLiveWritesDoNotUseTheRateLimit(t *testing.T) {
+// The writer's versions and retry results sort after the cursor, and each add more than lowRateLimit per second.
+func TestMoveEndsAlthoughLiveWritesExceedTheRateLimit(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		w, move := r.startWriter(bucketKey), bucketMove
 		move.BytesPerSecond = lowRateLimit
 		r.reconcileMove(move, "")
-		time.Sleep(10 * time.Second)
-		require.NotZero(t, r.reconcileMove(move, "").CopiedKeyCount)
-		w.finish(1)
+		time.Sleep(2 * time.Second)
+		require.Equal(t, peerpb.TransferStatus_RUNNING, r.reconcileMove(move, "").State, "older data is limited")
+		r.requireOutcome(move, peerpb.TransferStatus_FINISHED)
+		w.finish(2)
 	})
 }

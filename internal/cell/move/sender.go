@@ -48,6 +48,9 @@ type sender struct {
 	checkpointTime time.Time
 	// startSequence is that of the first round, or 0 before it.
 	startSequence ownership.Sequence
+	// exemptSize is how many bytes the copy may send without pacing, because live writes have added as
+	// many beyond the cursor. A cursor that is paced for those might never reach the end.
+	exemptSize int
 }
 
 // transferSpan returns nil once the handoff is applied. It can fail with the span fenced.
@@ -203,7 +206,7 @@ func (s *sender) copyView() error {
 		if len(batch.Changes) > 0 {
 			changeBatchCount++
 		}
-		if err := s.paceCopy(batch.CopiedSize); err != nil {
+		if err := s.paceCopy(batch); err != nil {
 			return err
 		}
 		return s.stream.sendBatch(batch)
@@ -215,8 +218,12 @@ func (s *sender) copyView() error {
 	return s.verifier.requestDigests(view, digest)
 }
 
-// paceCopy waits until the move's own limit and the node's allow size further bytes.
-func (s *sender) paceCopy(size int) error {
+// paceCopy waits until the move's own limit and the node's allow batch.
+func (s *sender) paceCopy(batch cell.Batch) error {
+	s.exemptSize += batch.AddedSize
+	exempted := min(batch.CopiedSize, s.exemptSize)
+	s.exemptSize -= exempted
+	size := batch.CopiedResultSize + batch.CopiedSize - exempted
 	concurrent.Sleep(s.stream.ctx, s.limiter.ReserveN(time.Now(), min(size, s.limiter.Burst())).Delay())
 	return s.config.WaitForBandwidth(s.stream.ctx, size)
 }
