@@ -13,10 +13,14 @@
 **Fix.** It is now a rejection like any other: it follows those checks, and is
 retained. It is stored under a hash of the ID and the fields, so a caller that uses one ID for everything does not slow the lookups.
 
-**The fix of the leak failed.** It released the offered location unless the request's key referenced it. An independent tester of the fix
+**The first fix of the leak failed.** It released the offered location unless the request's key referenced it. An independent tester of the fix
 repeated a PUT with only another key, and the location of the first PUT was freed (`reused-id-frees-live-location`). That is worse than a leak, so
-the release is undone. A retained result would need a hash of its location to tell the two cases apart.
+the release was undone.
 
-**Cost.** A second probe of the leader's hash table for each first attempt.
+**The second fix** retains a 32-bit hash of the offered location with each result. The rejection releases its location only if no result with
+that request ID has the same hash. A collision, or a result from before protocol version 4, which has no hash, leaks the location instead.
 
-**Tests.** `TestRejectionOfAReusedRequestIDIsFinalAndFreesNoReferencedLocation`, `TestLateRetryIsNotRejectedForALaterUseOfItsRequestID`.
+**Cost.** A second probe of the leader's hash table for each first attempt, and 4 bytes for each result of a write with a location.
+
+**Tests.** `TestRejectionOfAReusedRequestIDIsFinalAndFreesNoReferencedLocation`, `TestLateRetryIsNotRejectedForALaterUseOfItsRequestID`,
+`TestReusedRequestIDReleasesOnlyItsOwnLocationAfterAMove`, `TestReusedRequestIDReleasesNothingIfTheResultHasNoLocationHash`.

@@ -38,7 +38,7 @@ func newCommand(call *Call) replica.Command {
 }
 
 func (m *mutation) Prefetch(reader kv.Reader) {
-	m.identity = dedup.Identify(m.Key, m.Request)
+	m.identity = dedup.Identify(m.Key, m.Request).WithLocation(index.FindOfferedLocation(m.Request))
 	m.cell.prefetcher.Prefetch(reader, m.Key, m.Request)
 }
 
@@ -67,7 +67,8 @@ func (m *mutation) Evaluate(transaction kv.Transaction) error {
 	case match.IsFound:
 		return keeper.repeatResult(match)
 	case match.IsReused:
-		scope.Rejection = errRequestIDReused
+		// The request that has the ID may have stored the location under another key.
+		scope.Rejection, scope.KeepsOffer = errRequestIDReused, match.MayShareLocation
 	}
 	m.result.Error = cmp.Or(m.checkFirstAttempt(), entry.results.CheckCapacity(m.Key))
 	if m.result.Error != nil {

@@ -3,17 +3,19 @@ package cell_test
 import (
 	"fmt"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/ownership"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // repeatWithDeadline returns call as a caller sends it who sets its request ID, and a deadline timeout ahead.
@@ -86,10 +88,46 @@ func TestRejectionOfAReusedRequestIDIsFinalAndFreesNoReferencedLocation(t *testi
 
 		fetch := f.newCall(bucketKey, (&cellindexv1.FetchGarbageRequest{Span: testMove.Span.Proto()}).Envelope())
 		records := f.requireSuccess(fetch).GetFetchGarbage().Records
-		for _, record := range records {
-			require.Equal(t, second.Request.GetPutObject().Location, record.Location)
+		require.Len(t, records, 1)
+		require.Equal(t, second.Request.GetPutObject().Location, records[0].Location)
+	})
+}
+
+func TestReusedRequestIDReleasesOnlyItsOwnLocationAfterAMove(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		put := m.source.repeatWithoutDeadline(m.source.newPut(bucketKey, "a"))
+		deletion := &cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: "absent"}
+		withoutLocation := m.source.repeatWithoutDeadline(m.source.newCall(bucketKey, deletion.Envelope()))
+		m.source.requireSuccess(put)
+		m.source.requireSuccess(withoutLocation)
+		m.copyAll()
+		m.fenceSource()
+		m.activateDestination(m.handOff())
+
+		otherKey := m.destination.repeatWithoutDeadline(put)
+		otherKey.Request.GetPutObject().Key = "b"
+		m.destination.requireFailure(otherKey, cellindexv1.Error_INVALID_ARGUMENT)
+		for _, first := range []cell.Call{put, withoutLocation} {
+			reuse := m.destination.newPut(bucketKey, "c")
+			reuse.Request.SetRequestID(first.Request.RequestID())
+			m.destination.requireFailure(reuse, cellindexv1.Error_INVALID_ARGUMENT)
 		}
-		knownissue.ExpectFailure(t, "reused-id-leak", len(records) == 0)
+		m.destination.requireGarbageAfterGracePeriod(2)
+	})
+}
+
+func TestReusedRequestIDReleasesNothingIfTheResultHasNoLocationHash(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startIncarnation(t, celltest.Options{
+			ID: 1, Spans: []routing.Span{ownedSpan}, ProtocolVersion: peerpb.ProtocolV4 - 1,
+		})
+		f.createBucket(bucketKey)
+		put := f.newPut(bucketKey, "a")
+		f.requireSuccess(put)
+		put.Request.GetPutObject().Key = "b"
+		f.requireFailure(put, cellindexv1.Error_INVALID_ARGUMENT)
+		f.requireGarbageAfterGracePeriod(0)
 	})
 }
 

@@ -9,7 +9,8 @@
 //	key    Keyspace, expiry slot (4 bytes), entry sequence (4 bytes)
 //	value  for each result: routing key (16), request hash (16), fingerprint (8),
 //	       uvarint length, outcome
-//	outcome  flags (1), the expiry time (8) if it is dated, an encoded Response or Error
+//	outcome  flags (1), the expiry time (8) if it is dated, the hash of an offered
+//	       location (4) if it is flagged, an encoded Response or Error
 //
 // A page expires by cell time, which the caller supplies. A dated result also expires by
 // the time of its span, so a copy that a move has left in another cell never outlives it.

@@ -22,6 +22,16 @@ type Identity struct {
 	// fingerprint covers every field except the commit deadline. It exposes a
 	// request ID that is reused for a different request.
 	fingerprint uint64
+	// locationHash is 0 if the request offers no location.
+	locationHash uint32
+}
+
+// WithLocation returns the identity of a request that offers location, which may be empty.
+func (i Identity) WithLocation(location []byte) Identity {
+	if len(location) > 0 {
+		i.locationHash = max(uint32(xxhash.Sum64(location)), 1)
+	}
+	return i
 }
 
 // deriveForReuse returns the identity under which a request is rejected for a reused request ID.

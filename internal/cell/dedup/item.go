@@ -19,13 +19,19 @@ const (
 	// flagDated means that an expiry time follows.
 	flagDated
 	flagFullWindow
+	// flagLocation means that the hash of an offered location follows the expiry time.
+	flagLocation
 )
 
 func (f outcomeFlags) getHeaderSize() int {
-	if f&flagDated != 0 {
+	switch {
+	case f&flagLocation != 0:
+		return 1 + 8 + 4
+	case f&flagDated != 0:
 		return 1 + 8
+	default:
+		return 1
 	}
-	return 1
 }
 
 // Retention says how long a result is kept.
@@ -63,6 +69,9 @@ func appendItem(page []byte, identity Identity, result Result, retention Retenti
 	if result.Rejection != nil {
 		message, flags = result.Rejection, flags|flagRejection
 	}
+	if flags&flagDated != 0 && identity.locationHash != 0 {
+		flags |= flagLocation
+	}
 	size := message.SizeVT()
 	page = append(page, identity.key[:]...)
 	page = binary.LittleEndian.AppendUint64(page, identity.requestHash[0])
@@ -71,6 +80,9 @@ func appendItem(page []byte, identity Identity, result Result, retention Retenti
 	page = append(protowire.AppendVarint(page, uint64(flags.getHeaderSize()+size)), byte(flags))
 	if flags&flagDated != 0 {
 		page = binary.LittleEndian.AppendUint64(page, uint64(retention.ExpiryTime+retention.TimeOffset))
+	}
+	if flags&flagLocation != 0 {
+		page = binary.LittleEndian.AppendUint32(page, identity.locationHash)
 	}
 	page = slices.Grow(page, size)[:len(page)+size]
 	_, err := message.MarshalToSizedBufferVT(page[len(page)-size:])
@@ -99,7 +111,14 @@ type outcome struct {
 	flags outcomeFlags
 	// expiryTime includes Retention.TimeOffset. It is 0 without flagDated.
 	expiryTime time.Duration
-	message    []byte
+	// locationHash is 0 without flagLocation.
+	locationHash uint32
+	message      []byte
+}
+
+// mayHaveLocation is true for the encoding before protocol version 4, which has no locationHash.
+func (o outcome) mayHaveLocation(locationHash uint32) bool {
+	return o.flags&flagDated == 0 || o.locationHash == locationHash
 }
 
 func (i item) decodeOutcome() outcome {
@@ -108,6 +127,9 @@ func (i item) decodeOutcome() outcome {
 	decoded := outcome{flags: flags, message: encoded[flags.getHeaderSize():]}
 	if flags&flagDated != 0 {
 		decoded.expiryTime = time.Duration(binary.LittleEndian.Uint64(encoded[1:]))
+	}
+	if flags&flagLocation != 0 {
+		decoded.locationHash = binary.LittleEndian.Uint32(encoded[1+8:])
 	}
 	return decoded
 }

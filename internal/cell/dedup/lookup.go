@@ -13,6 +13,8 @@ type Match struct {
 	Identity Identity
 	// IsReused is true if a different request with the same request ID has an unexpired result.
 	IsReused bool
+	// MayShareLocation is true if that request can have offered the same location.
+	MayShareLocation bool
 	// IsFound is true if the mutation itself has one, which the remaining fields describe.
 	IsFound bool
 	Result
@@ -30,7 +32,7 @@ func (r *Results) Find(reader kv.Reader, identity Identity, timeOffset time.Dura
 	}
 	rejection, err := r.findIdentity(reader, identity.deriveForReuse(), timeOffset)
 	if rejection.IsFound || match.IsReused {
-		rejection.IsReused = match.IsReused
+		rejection.IsReused, rejection.MayShareLocation = match.IsReused, match.MayShareLocation
 		return rejection, err
 	}
 	return match, err
@@ -50,6 +52,7 @@ func (r *Results) findIdentity(reader kv.Reader, identity Identity, timeOffset t
 			case expiryTime < r.now:
 			case candidate.fingerprint() != identity.fingerprint:
 				match.IsReused = true
+				match.MayShareLocation = match.MayShareLocation || stored.mayHaveLocation(identity.locationHash)
 			case expiryTime >= match.ExpiryTime:
 				match.IsFound, match.ExpiryTime, latest = true, expiryTime, stored
 			}

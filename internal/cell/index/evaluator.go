@@ -54,6 +54,9 @@ func (e *Evaluator) Evaluate(
 		return nil, err
 	}
 	bucket.setScope(scope)
+	if !bucket.isStored() { // Even a rejection can write the record.
+		bucket.account, bucket.name = []byte(request.Account()), []byte(request.Bucket())
+	}
 	previousGarbageSize := len(bucket.pendingGarbage)
 	var response *cellindexv1.Response
 	if err = scope.Rejection; err == nil {
@@ -64,8 +67,7 @@ func (e *Evaluator) Evaluate(
 	}
 	// Recorded any earlier, the offer of a relocation to expected_location would outdate its own Lookahead.
 	scope.Offers.addOffer(scope.Key, offered.location, scope.Revision)
-	// The earlier request with a reused ID can have stored the same location under another key.
-	if isRejection(err) && scope.Rejection == nil {
+	if isRejection(err) && !scope.KeepsOffer {
 		bucket.discardOffer(offered, request.BucketID())
 	}
 	bucket.flushReleases()
@@ -202,13 +204,9 @@ func (b *bucketWriter) evaluateRequest(request *cellindexv1.Request) (*cellindex
 	}
 }
 
-// checkBucket rejects a request for a bucket other than the stored one. If none
-// is stored, it takes the request's names, since even a rejection can write the record.
+// checkBucket rejects a request for a bucket other than the stored one.
 func (b *bucketWriter) checkBucket(request *cellindexv1.Request) error {
 	account, name := request.Account(), request.Bucket()
-	if !b.isStored() {
-		b.account, b.name = []byte(account), []byte(name)
-	}
 	if err := b.checkNames(account, name); err != nil || request.GetCreateBucket() != nil {
 		return err
 	}

@@ -143,6 +143,9 @@ func findOffer(request *cellindexv1.Request) offer {
 	}
 }
 
+// FindOfferedLocation returns the location that request asks the index to reference, or nil.
+func FindOfferedLocation(request *cellindexv1.Request) []byte { return findOffer(request).location }
+
 // discardOffer records the location of a rejected request, whose bucket_id is requestedID.
 func (b *bucketWriter) discardOffer(rejected offer, requestedID string) {
 	if len(rejected.location) == 0 {

@@ -37,8 +37,10 @@ type Scope struct {
 	BackupStartTime time.Time
 	// Mutations add to Offers. It may be nil if no garbage is fetched.
 	Offers *OfferLog
-	// Rejection, if set, is the result of a mutation. Its offered location is not released.
+	// Rejection, if set, is the result of a mutation.
 	Rejection error
+	// KeepsOffer means that a rejection does not release the offered location.
+	KeepsOffer bool
 	// Lookahead is nil, or that of the mutation's last LongScanError after its Read.
 	Lookahead *Lookahead
 	// Only ListBuckets uses BucketCache, which may be nil.
