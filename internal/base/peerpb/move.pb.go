@@ -368,6 +368,9 @@ type TransferBatch struct {
 	SourceIncarnation uint64                 `protobuf:"varint,6,opt,name=source_incarnation,json=sourceIncarnation,proto3" json:"source_incarnation,omitempty"`
 	// The source's records of the span.
 	SourceRecords []*SpanRecord `protobuf:"bytes,7,rep,name=source_records,json=sourceRecords,proto3" json:"source_records,omitempty"`
+	// The source's settings. The destination merges them before it applies the batch, so a
+	// span never loses a pause or a delay of its garbage, even without the control cell.
+	Retention     *v1.RetentionSettings `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -447,6 +450,13 @@ func (x *TransferBatch) GetSourceIncarnation() uint64 {
 func (x *TransferBatch) GetSourceRecords() []*SpanRecord {
 	if x != nil {
 		return x.SourceRecords
+	}
+	return nil
+}
+
+func (x *TransferBatch) GetRetention() *v1.RetentionSettings {
+	if x != nil {
+		return x.Retention
 	}
 	return nil
 }
@@ -999,7 +1009,7 @@ var File_internal_base_peerpb_move_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/move.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\"o\n" +
+	"\x1finternal/base/peerpb/move.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\"o\n" +
 	"\bSpanSize\x12!\n" +
 	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x03R\vrecordCount\x12\x1d\n" +
@@ -1023,7 +1033,7 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\x04move\x18\x01 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x128\n" +
 	"\x05batch\x18\x02 \x01(\v2 .cellindex.peer.v1.TransferBatchH\x00R\x05batch\x12B\n" +
 	"\x06digest\x18\x03 \x01(\v2(.cellindex.peer.v1.TransferDigestRequestH\x00R\x06digestB\x06\n" +
-	"\x04bodyJ\x04\b\x04\x10\x05\"\xc6\x02\n" +
+	"\x04bodyJ\x04\b\x04\x10\x05\"\x85\x03\n" +
 	"\rTransferBatch\x123\n" +
 	"\x04from\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\x04from\x12/\n" +
 	"\x02to\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\x02to\x12\x1f\n" +
@@ -1033,7 +1043,8 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\vtable_chunk\x18\x05 \x01(\fR\n" +
 	"tableChunk\x12-\n" +
 	"\x12source_incarnation\x18\x06 \x01(\x04R\x11sourceIncarnation\x12D\n" +
-	"\x0esource_records\x18\a \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\rsourceRecords\"\x9e\x01\n" +
+	"\x0esource_records\x18\a \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\rsourceRecords\x12=\n" +
+	"\tretention\x18\b \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\"\x9e\x01\n" +
 	"\x15TransferDigestRequest\x12!\n" +
 	"\fstart_cursor\x18\x01 \x01(\fR\vstartCursor\x12;\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\bprogress\x12%\n" +
@@ -1113,9 +1124,10 @@ var file_internal_base_peerpb_move_proto_goTypes = []any{
 	(OutgoingMove_Phase)(0),       // 17: cellindex.peer.v1.OutgoingMove.Phase
 	(*MoveProgress)(nil),          // 18: cellindex.peer.v1.MoveProgress
 	(*SpanRecord)(nil),            // 19: cellindex.peer.v1.SpanRecord
-	(*Dispute)(nil),               // 20: cellindex.peer.v1.Dispute
-	(*v1.Route)(nil),              // 21: cellindex.v1.Route
-	(*Ownership)(nil),             // 22: cellindex.peer.v1.Ownership
+	(*v1.RetentionSettings)(nil),  // 20: cellindex.v1.RetentionSettings
+	(*Dispute)(nil),               // 21: cellindex.peer.v1.Dispute
+	(*v1.Route)(nil),              // 22: cellindex.v1.Route
+	(*Ownership)(nil),             // 23: cellindex.peer.v1.Ownership
 }
 var file_internal_base_peerpb_move_proto_depIdxs = []int32{
 	16, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
@@ -1127,36 +1139,37 @@ var file_internal_base_peerpb_move_proto_depIdxs = []int32{
 	18, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
 	18, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
 	19, // 8: cellindex.peer.v1.TransferBatch.source_records:type_name -> cellindex.peer.v1.SpanRecord
-	18, // 9: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
-	18, // 10: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
-	16, // 11: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
-	16, // 12: cellindex.peer.v1.RevokeMoveRequest.move:type_name -> cellindex.peer.v1.Move
-	20, // 13: cellindex.peer.v1.RevokeMoveRequest.disputes:type_name -> cellindex.peer.v1.Dispute
-	21, // 14: cellindex.peer.v1.Assignment.route:type_name -> cellindex.v1.Route
-	21, // 15: cellindex.peer.v1.Assignment.expected_claims:type_name -> cellindex.v1.Route
-	16, // 16: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
-	2,  // 17: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
-	16, // 18: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
-	4,  // 19: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
-	8,  // 20: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
-	16, // 21: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
-	11, // 22: cellindex.peer.v1.TransferService.GetOwnership:input_type -> cellindex.peer.v1.GetOwnershipRequest
-	12, // 23: cellindex.peer.v1.TransferService.RevokeMove:input_type -> cellindex.peer.v1.RevokeMoveRequest
-	14, // 24: cellindex.peer.v1.TransferService.AssignSpan:input_type -> cellindex.peer.v1.Assignment
-	1,  // 25: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
-	3,  // 26: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
-	18, // 27: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
-	7,  // 28: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
-	9,  // 29: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
-	10, // 30: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
-	22, // 31: cellindex.peer.v1.TransferService.GetOwnership:output_type -> cellindex.peer.v1.Ownership
-	13, // 32: cellindex.peer.v1.TransferService.RevokeMove:output_type -> cellindex.peer.v1.RevokeMoveResponse
-	15, // 33: cellindex.peer.v1.TransferService.AssignSpan:output_type -> cellindex.peer.v1.AssignSpanResponse
-	25, // [25:34] is the sub-list for method output_type
-	16, // [16:25] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	20, // 9: cellindex.peer.v1.TransferBatch.retention:type_name -> cellindex.v1.RetentionSettings
+	18, // 10: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
+	18, // 11: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
+	16, // 12: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	16, // 13: cellindex.peer.v1.RevokeMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	21, // 14: cellindex.peer.v1.RevokeMoveRequest.disputes:type_name -> cellindex.peer.v1.Dispute
+	22, // 15: cellindex.peer.v1.Assignment.route:type_name -> cellindex.v1.Route
+	22, // 16: cellindex.peer.v1.Assignment.expected_claims:type_name -> cellindex.v1.Route
+	16, // 17: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
+	2,  // 18: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
+	16, // 19: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
+	4,  // 20: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
+	8,  // 21: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
+	16, // 22: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
+	11, // 23: cellindex.peer.v1.TransferService.GetOwnership:input_type -> cellindex.peer.v1.GetOwnershipRequest
+	12, // 24: cellindex.peer.v1.TransferService.RevokeMove:input_type -> cellindex.peer.v1.RevokeMoveRequest
+	14, // 25: cellindex.peer.v1.TransferService.AssignSpan:input_type -> cellindex.peer.v1.Assignment
+	1,  // 26: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
+	3,  // 27: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
+	18, // 28: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
+	7,  // 29: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
+	9,  // 30: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
+	10, // 31: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
+	23, // 32: cellindex.peer.v1.TransferService.GetOwnership:output_type -> cellindex.peer.v1.Ownership
+	13, // 33: cellindex.peer.v1.TransferService.RevokeMove:output_type -> cellindex.peer.v1.RevokeMoveResponse
+	15, // 34: cellindex.peer.v1.TransferService.AssignSpan:output_type -> cellindex.peer.v1.AssignSpanResponse
+	26, // [26:35] is the sub-list for method output_type
+	17, // [17:26] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_move_proto_init() }

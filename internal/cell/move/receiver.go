@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"math"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -101,6 +102,9 @@ func (r *receiver) canStart(request *stagedRequest) bool {
 
 func (r *receiver) startRequest(request *stagedRequest) error {
 	if batch := request.GetBatch(); batch != nil {
+		if err := r.leader.Retention.UpdateSettings(r.ctx, batch.Retention, math.MaxUint64); err != nil {
+			return err
+		}
 		r.proposed = append(r.proposed, proposedBatch{proposal: request.staged.Propose(), progress: batch.To})
 		return nil
 	}

@@ -209,7 +209,7 @@ func (s *sender) copyView() error {
 		if err := s.paceCopy(batch); err != nil {
 			return err
 		}
-		return s.stream.sendBatch(batch)
+		return s.stream.sendBatch(batch, s.leader.Retention.Settings())
 	})
 	if err := errors.Join(err, s.convergence.recordRound(changeBatchCount)); err != nil {
 		return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -65,7 +66,7 @@ func openStream(ctx context.Context, config Config, move ownership.Move) (*strea
 
 // sendBatch waits for room in the window, but not for the acknowledgement of batch.
 // A batch that only continues a table gets none.
-func (s *stream) sendBatch(batch cell.Batch) error {
+func (s *stream) sendBatch(batch cell.Batch, retention *cellindexv1.RetentionSettings) error {
 	size := len(batch.Changes)
 	hasRoom := func() bool {
 		return len(s.inFlightSizes) == 0 ||
@@ -86,6 +87,7 @@ func (s *stream) sendBatch(batch cell.Batch) error {
 		Changes:           batch.Changes,
 		TableChunk:        batch.TableChunk,
 		SourceIncarnation: uint64(batch.SourceIncarnation),
+		Retention:         retention,
 	}}})
 }
 

@@ -34,7 +34,7 @@ func TestStreamBoundsTheBytesInFlight(t *testing.T) {
 			defer s.close(nil)
 			go func() {
 				batch := cell.Batch{Changes: make(kv.Batch, changesSize)}
-				for batch.To.Sequence = 1; s.sendBatch(batch) == nil; batch.To.Sequence++ {
+				for batch.To.Sequence = 1; s.sendBatch(batch, nil) == nil; batch.To.Sequence++ {
 					batch.From = batch.To
 				}
 			}()
