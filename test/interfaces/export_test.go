@@ -42,7 +42,7 @@ func startPausedExport(t *testing.T) *pausedExport {
 		lines = fmt.Appendf(lines, "{\"key\":\"%01000d\"}\n", i)
 	}
 	require.NoError(t, os.WriteFile(path, lines, 0o600))
-	e.region.RequireCLI("bucket", "import", "acme/photos", path)
+	e.region.RequireCLI("bucket", "import", "acme/photos", path, "--confirm-count=60000")
 
 	e.command = e.region.NewCommand(t.Context(), "bucket", "export", "acme/photos", "-")
 	e.command.Stderr = &e.stderr

@@ -17,7 +17,7 @@ const (
 	filterBitsPerRecord     = 6
 )
 
-// deliveryFilter is a blocked Bloom filter of the results of hashDelivery in a deliveredRange
+// deliveryFilter is a blocked Bloom filter of the locations in a deliveredRange
 // that exceeds the limits of deliveredRecords. The Evaluator adds each delivery after the
 // filter's creation, and a Lookahead concurrently adds the earlier ones.
 type deliveryFilter struct {
@@ -47,9 +47,7 @@ func (f *deliveryFilter) matchesHash(hash uint64) bool {
 
 // excludesOffer reports whether offered certainly has no delivered record. f may be nil.
 func (f *deliveryFilter) excludesOffer(offered offer) bool {
-	return f != nil && f.isComplete.Load() &&
-		!f.matchesHash(hashDelivery(offered.key, offered.location)) &&
-		!f.matchesHash(hashDelivery("", offered.location))
+	return f != nil && f.isComplete.Load() && !f.matchesHash(hashDelivery("", offered.location))
 }
 
 // addStoredRecords completes f. bucket must include every delivery before the creation of f.
@@ -57,7 +55,7 @@ func (f *deliveryFilter) addStoredRecords(bucket *bucketReader) error {
 	if f.isComplete.Load() {
 		return nil
 	}
-	addRecord := func(key string, location []byte, _ recordPosition) { f.addHash(hashDelivery(key, location)) }
+	addRecord := func(_ string, location []byte, _ recordPosition) { f.addHash(hashDelivery("", location)) }
 	if err := bucket.scanDeliveredRecords(addRecord, func(sequence) error { return nil }); err != nil {
 		return err
 	}

@@ -156,6 +156,9 @@ func (b *bucketWriter) removeRecord(item *garbageItem, id recordID, deliveries *
 	if item.records.count == 0 && item.hasKey() {
 		b.writer.Delete(b.encodeTransientReleaseKey(newRelease(id.chunk, item)))
 	}
+	if !id.position().isAfter(b.delivered.last) {
+		b.writer.Delete(encodeDeliveryKey(id, location))
+	}
 	deliveries.removeRecord(id, item.key, location)
 	b.usage.garbage.subtract(removed)
 	b.modified = true

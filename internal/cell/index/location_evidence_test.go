@@ -1,12 +1,14 @@
 package index
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
@@ -44,6 +46,25 @@ func TestDeliveredLocationIsRefusedUnderAnotherKey(t *testing.T) {
 	h.acknowledgeGarbage(delivered[0])
 	h.putObject("other", "A")
 	h.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("other", "B"))
+}
+
+func TestDeliveredLocationIsRefusedUnderAnotherKeyBeyondTheCache(t *testing.T) {
+	h := buildHistory(t, "")
+	for i := range maxLoadedDeliveryCount + maxPageSize {
+		h.putObject("k", fmt.Sprint("L", i))
+	}
+	delivered := h.fetchGarbage(0)
+	h.evaluator.InvalidateDeliveries()
+	h.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("other", "L0"))
+	require.Nil(t, h.evaluator.deliveries.buckets[h.getBucketScope().Key])
+	h.acknowledgeGarbage(delivered[0])
+	h.putObject("other", "L0")
+	h.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("other", "L1"))
+
+	h.acknowledgeGarbage(delivered...)
+	require.NoError(t, kv.Scan(h.store, kv.PrefixRange([]byte{releaseKeyspace}), func(key, _ []byte) error {
+		return fmt.Errorf("storage key %x has outlived its record", key)
+	}))
 }
 
 func TestKnownIssueSharedLocationIsDelivered(t *testing.T) {

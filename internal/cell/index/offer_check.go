@@ -6,7 +6,6 @@ import (
 )
 
 // checkOffer rejects a location whose newest garbage record is in the deliveredRange of bucket.
-// It finds the records of other keys only in the cache.
 // It returns kv.ErrScanLimit if lookahead has no valid result and the search reaches scanLimit, unless that is 0.
 func (c *deliveryCache) checkOffer(bucket *bucketReader, offered offer, lookahead *Lookahead, scanLimit int) error {
 	if bucket.delivered.isEmpty() || len(offered.location) == 0 {
@@ -47,7 +46,14 @@ func (s *locationState) isCollected(delivered deliveredRange) bool {
 func (b *bucketReader) searchOffer(offered offer, isCached bool) (*locationState, error) {
 	states := locationStates{}
 	state := states.trackLocation(offered.location)
-	if isCached {
+	isDelivered := isCached
+	if !isCached && !b.delivered.isEmpty() {
+		var err error
+		if isDelivered, err = b.hasIndexedDelivery(offered.location); err != nil {
+			return state, err
+		}
+	}
+	if isDelivered {
 		state.addRelease(b.delivered.last) // Any position in the range has the same effect.
 	} else if !b.delivered.isEmpty() {
 		if err := b.findReleasesWithoutKey(b.delivered.firstChunk, b.delivered.last.chunk+1, states); err != nil {

@@ -9,7 +9,6 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func readText(t *testing.T, text string) (*SortedFile, error) {
@@ -54,13 +53,14 @@ func TestVersionsAreSortedNewestFirst(t *testing.T) {
 		{"key": "b", "versionId": "3", "lastModifiedMs": 2e11}
 		{"key": "b", "version_id": "1", "last_modified_ms": "100000000000", "is_latest": true}
 		{"key": "a", "versionId": "2", "lastModifiedMs": 1e11, "newerVersionCount": 1}
-		{"key": "a", "versionId": "1", "lastModifiedMs": 1e11}`))
+		{"key": "a", "versionId": "1", "lastModifiedMs": 1e11, "bucketVersionCount": 7}`))
 }
 
 func TestRunsAreMergedAndTheFirstInvalidLineIsReported(t *testing.T) {
 	padding := strings.Repeat(" ", runSize)
 	require.Equal(t, []string{"a", "b", "c", "d"},
-		listVersions(t, `{"key":"d"}`+"\n"+`{"key":"b"}`+padding+"\n"+`{"key":"c"}`+"\n"+`{"key":"a"}`))
+		listVersions(t, `{"key":"d","bucketVersionCount":4}`+"\n"+
+			`{"key":"b"}`+padding+"\n"+`{"key":"c"}`+"\n"+`{"key":"a"}`))
 	_, err := readText(t, "\n{}"+padding+"\n{}")
 	require.ErrorContains(t, err, "line 2: key has 0 bytes")
 }
@@ -102,7 +102,8 @@ func TestVersioningFollowsFromTheLines(t *testing.T) {
 		`{"key":"a","deleteMarker":true}`:                            cellindexv1.Bucket_ENABLED,
 		`{"key":"a","versionId":"1","bucketVersioning":"SUSPENDED"}`: cellindexv1.Bucket_SUSPENDED,
 	} {
-		file, err := readText(t, text)
+		count := int64(strings.Count(text, `"key"`))
+		file, err := readWithOptions(t, text, &cellindexv1.ImportOptions{ConfirmedVersionCount: &count})
 		require.NoError(t, err)
 		require.Equal(t, expected, file.Versioning, text)
 	}
@@ -163,8 +164,15 @@ func TestLongestExportedLineCanBeRead(t *testing.T) {
 	require.Equal(t, []string{"a"}, listVersions(t, writeText(t, version)))
 }
 
-func TestKnownIssueTruncatedFileWithoutACountIsAccepted(t *testing.T) {
-	firstLine, _, _ := strings.Cut(`{"key":"a"}`+"\n"+`{"key":"b"}`, "\n")
-	_, err := readText(t, firstLine+"\n")
-	knownissue.ExpectFailure(t, "unverifiable-import", err == nil)
+func TestFileWithoutACountIsRefusedWhereverItEnds(t *testing.T) {
+	const firstLine, secondLine = `{"key":"a"}` + "\n", `{"key":"b"}` + "\n"
+	confirmed := &cellindexv1.ImportOptions{ConfirmedVersionCount: new(int64(2))}
+	for text, isComplete := range map[string]bool{
+		firstLine: false, writeText(t) + firstLine: false, firstLine + secondLine: true,
+	} {
+		_, err := readText(t, text)
+		require.ErrorContains(t, err, "no line with bucketVersionCount")
+		_, err = readWithOptions(t, text, confirmed)
+		require.Equal(t, isComplete, err == nil, err)
+	}
 }
