@@ -46,10 +46,17 @@ func NewImporter(leader *Leader) *Importer {
 
 // NewBatch returns an empty batch that the caller must close.
 func (i *Importer) NewBatch() (*ImportBatch, error) {
-	if i.config.IsAnyDiskFull() {
-		return nil, i.newDiskFullError()
+	if err := i.checkDiskSpace(); err != nil {
+		return nil, err
 	}
 	return &ImportBatch{importer: i, rows: importedRows{store: i.config.Store}}, nil
+}
+
+func (i *Importer) checkDiskSpace() error {
+	if i.config.IsAnyDiskFull() {
+		return i.newDiskFullError()
+	}
+	return nil
 }
 
 func (i *Importer) prepareImport(ctx context.Context, bucket *index.BucketImport) error {

@@ -22,11 +22,13 @@ type ImportBatch struct {
 	// currentKey is that of the last segment. current is nil if its bucket was rejected.
 	currentKey *routing.Key
 	current    *index.BucketImport
+	// isInterrupted means that CommitPrefix has closed the import at currentKey, which the next segment may continue.
+	isInterrupted bool
 }
 
 // AddSegment adds a segment that has passed index.ValidateSegment. key is its routing key.
 func (b *ImportBatch) AddSegment(ctx context.Context, key routing.Key, segment *cellindexv1.ImportSegment) error {
-	if b.currentKey == nil || key != *b.currentKey {
+	if b.currentKey == nil || key != *b.currentKey || b.isInterrupted {
 		if err := b.beginBucket(key, segment); err != nil {
 			return err
 		}
@@ -45,14 +47,13 @@ func (b *ImportBatch) beginBucket(key routing.Key, segment *cellindexv1.ImportSe
 			"bucket %q has routing key %v, expected one above the preceding %v", segment.Bucket, key, b.currentKey)
 	}
 	b.finishBucket()
-	b.currentKey = &key
+	b.currentKey, b.isInterrupted = &key, false
 	if err := b.importer.checkImportable(b.importer.getOwnership(), key); err != nil {
 		return err
 	}
 	err := b.openImport(key, segment)
 	if rejection, isRejected := errors.AsType[*cellindexv1.Error](err); isRejected {
-		result := &cellindexv1.ImportResult{Account: segment.Account, Bucket: segment.Bucket, Error: rejection}
-		b.results = append(b.results, result)
+		b.addResult(&cellindexv1.ImportResult{Account: segment.Account, Bucket: segment.Bucket, Error: rejection})
 		return nil
 	}
 	return err
@@ -66,7 +67,7 @@ func (b *ImportBatch) openImport(key routing.Key, segment *cellindexv1.ImportSeg
 		return err
 	}
 	if repeated != nil {
-		b.results = append(b.results, repeated)
+		b.addResult(repeated)
 		return nil
 	}
 	b.current, err = index.OpenImport(view, b.importer.newScope(key), segment, &b.rows)
@@ -75,9 +76,31 @@ func (b *ImportBatch) openImport(key routing.Key, segment *cellindexv1.ImportSeg
 
 func (b *ImportBatch) finishBucket() {
 	if b.current != nil {
-		b.imports, b.results = append(b.imports, b.current), append(b.results, b.current.Close())
-		b.current = nil
+		b.addResult(b.current.Close())
+		b.imports, b.current = append(b.imports, b.current), nil
 	}
+}
+
+// addResult merges the results of a bucket that CommitPrefix has interrupted.
+func (b *ImportBatch) addResult(result *cellindexv1.ImportResult) {
+	last := len(b.results) - 1
+	if last < 0 || b.results[last].Account != result.Account || b.results[last].Bucket != result.Bucket {
+		b.results = append(b.results, result)
+		return
+	}
+	result.AddedVersionCount += b.results[last].AddedVersionCount
+	result.CompletedByRequest = result.CompletedByRequest || b.results[last].CompletedByRequest
+	b.results[last] = result
+}
+
+// CommitPrefix commits the segments so far and releases their memory. The batch then takes further ones.
+func (b *ImportBatch) CommitPrefix(ctx context.Context) error {
+	b.isInterrupted = b.current != nil
+	if _, err := b.Commit(ctx); err != nil {
+		return err
+	}
+	b.imports = nil
+	return b.importer.checkDiskSpace()
 }
 
 // Commit returns once the batch is as durable as a write.

@@ -275,25 +275,46 @@ func TestSmallBucketsShareLogEntries(t *testing.T) {
 	})
 }
 
-func TestBatchesOfSmallVersionsAreBoundedByTheirCount(t *testing.T) {
+// buildSingleBatch returns all segments of source, as a client of protocol version 3 sends them.
+func buildSingleBatch(t *testing.T, source Source) (merged []*cellindexv1.ImportSegment) {
+	batches := make(chan []*cellindexv1.ImportSegment, 3)
+	builder := &batchBuilder{batchSize: maxBatchSize, output: batches}
+	require.NoError(t, builder.addSource(t.Context(), source))
+	require.NotEmpty(t, batches, "the client ends a batch before the limit")
+	for len(batches) > 0 {
+		merged = append(merged, <-batches...)
+	}
+	return append(merged, builder.segments...)
+}
+
+func TestBatchOfManySmallVersionsIsCommittedInBoundedSteps(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		const count = maxBatchRowCount + 1
-		batches := make(chan []*cellindexv1.ImportSegment, 3)
-		builder := &batchBuilder{requestID: "request", batchSize: maxBatchSize, output: batches}
-		require.NoError(t, builder.addSource(t.Context(), newSource(bucket, count)))
-		segments := builder.segments
-		require.NotEmpty(t, batches, "the client ends a batch before the limit")
-		var merged []*cellindexv1.ImportSegment
-		for len(batches) > 0 {
-			merged = append(merged, <-batches...)
-		}
-		_, err := r.client.sendSegments(t.Context(), append(merged, segments...))
-		require.ErrorContains(t, err, "524289 versions and parts")
+		segments := buildSingleBatch(t, newSource(bucket, count))
+		last := segments[len(segments)-1]
 
-		r.client.BatchSize = maxBatchSize / 2
-		addedCount, err := r.importBucket(count, continueImport)
+		// A location of the first step recurs in the second, which leaves only the first one stored.
+		last.IsLast = false
+		shared := &cellindexv1.ImportSegment{
+			Account: account, Bucket: bucket, ImportId: last.ImportId, Offset: count, IsLast: true,
+			Versions: []*cellindexv1.ObjectVersion{{Key: "z", Location: []byte(formatKey(0))}},
+		}
+		_, err := r.client.sendSegments(t.Context(), append(slices.Clone(segments), shared))
+		require.ErrorContains(t, err, "a location has another key in line 1")
+		last.IsLast = true
+		results, err := r.client.sendSegments(t.Context(), segments)
 		require.NoError(t, err)
-		require.EqualValues(t, count, addedCount)
+		require.Equal(t, count-last.Offset, results[0].AddedVersionCount)
+
+		for _, segment := range segments {
+			segment.Bucket = "other"
+		}
+		results, err = r.client.sendSegments(t.Context(), segments)
+		require.NoError(t, err)
+		require.Len(t, results, 1)
+		require.EqualValues(t, count, results[0].AddedVersionCount)
+		require.True(t, results[0].CompletedByRequest)
+		r.requireVersions("other", count)
 	})
 }
 

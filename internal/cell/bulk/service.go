@@ -27,6 +27,7 @@ const (
 	maxBatchSize        = 64 << 20
 	maxBatchBucketCount = 1000
 	// maxBatchRowCount bounds the memory of a batch of small versions and parts, which take about 200 bytes each.
+	// A batch with more is committed in several steps.
 	maxBatchRowCount = 1 << 19
 
 	maxConcurrentExportCount = 4
@@ -155,14 +156,17 @@ func (s *Service) addSegments(
 				"the batch has reached %d bytes in %d buckets, expected at most %d in %d",
 				size, len(buckets), maxBatchSize, maxBatchBucketCount)
 		}
+		segmentRowCount := 0
 		for _, version := range segment.Versions {
-			rowCount += countRows(version)
+			segmentRowCount += countRows(version)
 		}
-		if rowCount > maxBatchRowCount {
-			return cellindexv1.Errorf(cellindexv1.Error_INVALID_ARGUMENT,
-				"the batch has reached %d versions and parts, expected at most %d; send them in several batches",
-				rowCount, maxBatchRowCount)
+		if rowCount > 0 && rowCount+segmentRowCount > maxBatchRowCount {
+			if err := batch.CommitPrefix(ctx); err != nil {
+				return err
+			}
+			rowCount = 0
 		}
+		rowCount += segmentRowCount
 		if err := batch.AddSegment(ctx, key, segment); err != nil {
 			return err
 		}
