@@ -128,3 +128,22 @@ two of which had a send lag of over 350 ms. It may cost something there, because
 - Using all Bloom filters from the start gave 231, 250, 438 and 568 ms in the second series at 0.3 ms, which is within its range.
 - Cold reads are not serialized per cell: a batch posts the next one before it runs, and a leader prefetches the rows of writes there.
 - Nothing here explains the failures of `skewed`, and the change does not affect nodes of one core.
+
+## 128 cells with full logs on throttled disks
+
+A reader of the code suspected that a restart exceeds 90 s, because opening a log verifies all of it and a log retains up to 1 GiB. `raftlog.Trim` runs first,
+and keeps 16 flushed segments of 4 MiB. That was checked on one busy machine:
+
+- 18 data nodes with `GOMAXPROCS=1` and all clients shared four cores. Each node had its own ext4 loop device, which a `blkio` group limited to 50 MiB/s and 500 IOPS in each direction.
+  That limit does not cover the kernel's writeback.
+- One rack was down while the 21 cells of one node received large records. That node then had 1,271 MiB of logs, 33 to 73 MiB each, and 451 MiB of stores. Its peers had one
+  to three such logs, and the other cells only a share of 300,000 objects.
+- Under 1,000 calls/s of `standard`, every node got SIGKILL, and its file system was remounted to empty its cache. The rack and the control cell stayed down.
+
+| Seconds from the start until a cell acknowledged a PUT | Run 1 | Run 2 |
+|---|---|---|
+| Median of 128 cells | 4.6 | 5.1 |
+| Last cell, on the node with the full logs | 24.4 | 26.4 |
+
+The last cell waits for its node to read the logs at the disk's limit. The second run's generator reported no wrong answer, and was void for latency because of
+its send lag. Stores that exceed memory, a load near capacity and the loss of unsynced writes were not covered.
