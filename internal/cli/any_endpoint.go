@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -21,7 +23,7 @@ const (
 )
 
 // callAnyEndpoint runs call once, against the first of the endpoints that shows
-// itself to be a node of a region.
+// itself to be a node of a region. Only a node that cannot audit the call passes it on to another.
 func callAnyEndpoint[Response any](
 	ctx context.Context,
 	env *environment,
@@ -31,27 +33,39 @@ func callAnyEndpoint[Response any](
 	defer pool.Close()
 	err = newUsageError("--endpoints", "", "at least one HOST:PORT")
 	for group := range slices.Chunk(env.endpoints, endpointGroupSize) {
-		var connection *grpc.ClientConn
-		if connection, err = findRespondingEndpoint(ctx, pool, group); err == nil {
-			response, err = call(connection)
-			return response, simplifyRPCError(err)
+		for len(group) > 0 {
+			var found endpoint
+			if found, err = findRespondingEndpoint(ctx, pool, group); err != nil {
+				break
+			}
+			if response, err = call(found.connection); !errors.Is(err, security.ErrAuditStalled) {
+				return response, simplifyRPCError(err)
+			}
+			err = fmt.Errorf("%s: %w", found.address, simplifyRPCError(err))
+			isStalled := func(address string) bool { return address == found.address }
+			group = slices.DeleteFunc(slices.Clone(group), isStalled)
 		}
 	}
 	return response, fmt.Errorf("no endpoint is usable: %w", explainEndpointError(err))
 }
 
-func findRespondingEndpoint(ctx context.Context, pool *transport.Pool, addresses []string) (*grpc.ClientConn, error) {
+type endpoint struct {
+	address    string
+	connection *grpc.ClientConn
+}
+
+func findRespondingEndpoint(ctx context.Context, pool *transport.Pool, addresses []string) (endpoint, error) {
 	ctx, cancel := context.WithTimeout(ctx, endpointTimeout)
 	defer cancel()
 	type result struct {
-		connection *grpc.ClientConn
-		err        error
+		endpoint
+		err error
 	}
 	results := make(chan result, len(addresses))
 	for _, address := range addresses {
 		go func() {
 			connection, err := checkEndpoint(ctx, pool, address)
-			results <- result{connection, err}
+			results <- result{endpoint{address, connection}, err}
 		}()
 	}
 	var last result
@@ -61,7 +75,7 @@ func findRespondingEndpoint(ctx context.Context, pool *transport.Pool, addresses
 			break
 		}
 	}
-	return last.connection, last.err
+	return last.endpoint, last.err
 }
 
 func checkEndpoint(ctx context.Context, pool *transport.Pool, address string) (*grpc.ClientConn, error) {

@@ -9,6 +9,7 @@ import (
 	"net"
 	"net/http"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -70,6 +71,32 @@ func (r simulatedRouter) sendJSONHeader(bodySize int) net.Conn {
 	return conn
 }
 
+func (r simulatedRouter) newHTTP2Transport() *http.Transport {
+	sender := &http.Transport{
+		Protocols:   new(http.Protocols),
+		DialContext: func(context.Context, string, string) (net.Conn, error) { return r.dialSocket(), nil },
+	}
+	sender.Protocols.SetUnencryptedHTTP2(true)
+	return sender
+}
+
+// sendMessageHeader announces a gRPC message of 1 MiB, sends none of it, and returns the router's error text.
+func sendMessageHeader(t *testing.T, sender *http.Transport) string {
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	stalled, _ := io.Pipe()
+	context.AfterFunc(ctx, func() { stalled.Close() })
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost,
+		"http://router"+cellindexv1.IndexService_GetObject_FullMethodName,
+		io.MultiReader(strings.NewReader("\x00\x00\x10\x00\x00"), stalled))
+	require.NoError(t, err)
+	request.Header.Set("Content-Type", "application/grpc")
+	response, err := sender.RoundTrip(request)
+	require.NoError(t, err)
+	defer response.Body.Close()
+	return response.Header.Get("Grpc-Message")
+}
+
 func readResponse(t *testing.T, conn net.Conn) (status int, bodyErr error) {
 	require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
 	response, err := http.ReadResponse(bufio.NewReader(conn), nil)
@@ -108,24 +135,64 @@ func TestUnreadJSONReplyIsDropped(t *testing.T) {
 
 func TestStalledGRPCMessageTimesOut(t *testing.T) {
 	runWithRouter(t, func(t *testing.T, router simulatedRouter) {
-		sender := &http.Transport{
-			Protocols:   new(http.Protocols),
-			DialContext: func(context.Context, string, string) (net.Conn, error) { return router.dialSocket(), nil },
+		require.Contains(t, sendMessageHeader(t, router.newHTTP2Transport()), "the request is incomplete")
+	})
+}
+
+func TestGRPCMessageHeadersHoldNoMemory(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, router simulatedRouter) {
+		sender := router.newHTTP2Transport()
+		var stalled sync.WaitGroup
+		defer stalled.Wait()
+		for range 1600 { // A step of each would exceed the budget.
+			stalled.Go(func() { sendMessageHeader(t, sender) })
+			synctest.Wait()
 		}
-		sender.Protocols.SetUnencryptedHTTP2(true)
-		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-		defer cancel()
-		stalled, _ := io.Pipe()
-		context.AfterFunc(ctx, func() { stalled.Close() })
-		request, err := http.NewRequestWithContext(ctx, http.MethodPost,
-			"http://router"+cellindexv1.IndexService_GetObject_FullMethodName,
-			io.MultiReader(strings.NewReader("\x00\x00\x10\x00\x00"), stalled))
+		request := &cellindexv1.GetObjectRequest{Key: strings.Repeat("k", requestlimit.StepSize)}
+		_, err := cellindexv1.NewIndexServiceClient(router.dialGRPC()).GetObject(t.Context(), request)
 		require.NoError(t, err)
-		request.Header.Set("Content-Type", "application/grpc")
-		response, err := sender.RoundTrip(request)
-		require.NoError(t, err)
-		defer response.Body.Close()
-		require.Contains(t, response.Header.Get("Grpc-Message"), "the request is incomplete")
+	})
+}
+
+// The limiter's capacity for replies is 128 MiB.
+func TestUnreadGRPCRepliesAreBoundedOverAllConnections(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, router simulatedRouter) {
+		const method = cellindexv1.IndexService_GetObject_FullMethodName
+		for range 260 {
+			stream, err := router.dialGRPC().NewStream(t.Context(), &grpc.StreamDesc{}, method)
+			require.NoError(t, err)
+			require.NoError(t, stream.SendMsg(&cellindexv1.GetObjectRequest{}))
+			synctest.Wait()
+		}
+		getObject := func() error {
+			_, err := cellindexv1.NewIndexServiceClient(router.dialGRPC()).
+				GetObject(t.Context(), &cellindexv1.GetObjectRequest{})
+			return err
+		}
+		require.ErrorContains(t, getObject(), "the server's connections")
+		time.Sleep(2 * requestlimit.StepTimeout)
+		require.Error(t, getObject(), "this refusal closes the stalled connections")
+		synctest.Wait()
+		require.NoError(t, getObject())
+	})
+}
+
+func TestUnreadJSONRepliesAreBoundedOverAllConnections(t *testing.T) {
+	runWithRouter(t, func(t *testing.T, router simulatedRouter) {
+		sendCall := func() net.Conn {
+			conn := router.sendJSONHeader(len("{}"))
+			fmt.Fprint(conn, "{}")
+			synctest.Wait()
+			return conn
+		}
+		for range 130 {
+			sendCall()
+		}
+		status, _ := readResponse(t, sendCall())
+		require.Equal(t, http.StatusTooManyRequests, status)
+		time.Sleep(2 * requestlimit.StepTimeout)
+		status, _ = readResponse(t, sendCall())
+		require.Equal(t, http.StatusOK, status)
 	})
 }
 

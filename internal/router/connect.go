@@ -23,10 +23,10 @@ const (
 	binaryMediaType = "application/proto"
 )
 
-// connectMux serves Connect methods whose requests share budget.
+// connectMux serves Connect methods whose requests and replies count against limiter.
 type connectMux struct {
 	*http.ServeMux
-	budget *requestlimit.Budget
+	limiter *requestlimit.Limiter
 }
 
 func registerConnect(mux connectMux, service cellindexv1.IndexServiceServer) {
@@ -65,14 +65,37 @@ func registerConnect(mux connectMux, service cellindexv1.IndexServiceServer) {
 	registerMethod(mux, cellindexv1.IndexService_ResolveLocation_FullMethodName, service.ResolveLocation)
 }
 
-// decodedRequestKey is the context key of the message that decodeBody has read.
-type decodedRequestKey struct{}
+// replyCostFactor counts a reply's message and its encoding, which are both held until it is sent.
+const replyCostFactor = 2
+
+// connectCall is the context value of connectCallKey.
+type connectCall struct {
+	// request is the message that decodeBody has read.
+	request proto.Message
+	replies *requestlimit.ReplyShare
+}
+
+type connectCallKey struct{}
+
+// reserveReply returns OVERLOADED instead of a large reply to a read, if too many others are unsent.
+// The reservation of a mutation's request covers its reply.
+func (c connectCall) reserveReply(response proto.Message) error {
+	size := proto.Size(response)
+	if size <= requestlimit.MaxSmallReplySize || c.request.(cellindexv1.RequestBody).Envelope().IsMutation() {
+		return nil
+	}
+	return c.replies.AddReply(replyCostFactor*int64(size), true)
+}
 
 func registerMethod[Request, Response any](
 	mux connectMux, path string, method func(context.Context, *Request) (*Response, error),
 ) {
 	serve := func(ctx context.Context, _ *emptypb.Empty) (*Response, error) {
-		response, err := method(ctx, ctx.Value(decodedRequestKey{}).(*Request))
+		call := ctx.Value(connectCallKey{}).(connectCall)
+		response, err := method(ctx, any(call.request).(*Request))
+		if err == nil {
+			err = call.reserveReply(any(response).(proto.Message))
+		}
 		if err != nil {
 			return nil, newConnectError(cellindexv1.AsError(err))
 		}
@@ -107,15 +130,19 @@ func (m connectMux) serveCall(
 		rejectRequest(writer, request, cellindexv1.Errorf(cellindexv1.Error_PERMISSION_DENIED, "%v", err))
 		return
 	}
-	reservation := m.budget.NewReservation()
+	caller, reservation := requestlimit.IdentifyCaller(request.TLS), m.limiter.Index.NewReservation()
 	defer reservation.Release()
+	reservation.AttachCaller(caller)
 	if err := decodeBody(request, &reservation, message); err != nil {
 		reservation.Release()
 		rejectRequest(writer, request, cellindexv1.AsError(err))
 		return
 	}
+	reservation.DetachCaller()
+	call := connectCall{message, m.limiter.NewReplyShare(caller, nil)} // timedWriter ends a stalled reply.
+	defer call.replies.Close()
 	ctx := requestlimit.WithReservation(request.Context(), &reservation)
-	request = request.WithContext(context.WithValue(ctx, decodedRequestKey{}, message))
+	request = request.WithContext(context.WithValue(ctx, connectCallKey{}, call))
 	request.Body = http.NoBody
 	handler.ServeHTTP(writer, request)
 }

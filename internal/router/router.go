@@ -93,7 +93,7 @@ func newRouter(address net.Addr, config Config) *router {
 	r.health.SetServingStatus(cellindexv1.IndexService_ServiceDesc.ServiceName, healthpb.HealthCheckResponse_SERVING)
 	reflection.Register(r.grpc)
 
-	registerConnect(connectMux{r.mux, &r.grpc.Limiter.Index}, service)
+	registerConnect(connectMux{r.mux, r.grpc.Limiter}, service)
 	r.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	if config.Metrics != nil {
 		r.mux.Handle("GET /metrics", config.Metrics)

@@ -87,6 +87,53 @@ func TestServer_RefusesLargeRepliesBeforeTheyOverflowAStream(t *testing.T) {
 	})
 }
 
+func TestServer_BoundsTheUnreadRepliesOfOneCertificate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startTestNodeOn(t, transporttest.NewNetwork(), nil)
+		node.limiter.FitHeap(1)
+		request := newGet(node.findAccount(1))
+		request.Range = &cellindexv1.ByteRange{Length: 1}
+		call := &callpb.Call{Cell: 1, Request: request.Envelope(), TimeoutMilliseconds: 1000}
+		dialer := transport.Dialer{
+			Network: node.network, TLS: node.newClientConfig(security.RoleFrontend, request.Account).GetTLS,
+		}
+		sendCalls := func(calls ...*callpb.Call) (*transport.Stream, replyChannel) {
+			replies := make(replyChannel)
+			stream := dialer.OpenStream(node.address, callpb.Protocol, replies)
+			for _, sent := range calls {
+				require.NoError(t, stream.Queue(sent))
+			}
+			stream.Flush()
+			synctest.Wait()
+			return stream, replies
+		}
+		closeStream := func(stream *transport.Stream, replies replyChannel) {
+			stream.Close()
+			for {
+				select {
+				case <-replies:
+				case <-stream.Done():
+					return
+				}
+			}
+		}
+		smallCall := &callpb.Call{Cell: 1, Request: newGet(request.Account).Envelope(), TimeoutMilliseconds: 1000}
+		for range 30 {
+			defer closeStream(sendCalls(smallCall, call)) // The first reply blocks the stream's reader.
+		}
+		stream, replies := sendCalls(call)
+		defer stream.Close()
+		require.Contains(t, (<-replies).Error.GetMessage(), "the connections of this certificate")
+
+		other, replies := node.openAccountStream(request.Account)
+		for range 40 { // Replies that were sent count no longer.
+			require.NoError(t, other.Send(call))
+			require.Nil(t, (<-replies).Error)
+			synctest.Wait()
+		}
+	})
+}
+
 func TestServer_IgnoresAnOverloadReportForAForeignAccount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := startTestNodeOn(t, transporttest.NewNetwork(), nil)

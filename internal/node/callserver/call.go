@@ -125,13 +125,22 @@ func (c *call) fail(failure *cellindexv1.Error) {
 
 // sendReply ends the call, which the caller must not use afterwards.
 func (c *call) sendReply(reply *callpb.Reply) {
-	if c.stream.QueuedSize() > maxReadReplyBacklog && !c.message.Request.IsMutation() &&
-		reply.SizeVT() > maxSmallReplySize {
-		reply = &callpb.Reply{Error: errSlowClient, Hot: reply.Hot}
-	}
 	reply.Id, reply.Cell = c.message.Id, c.message.Cell
+	var refusal, err error
+	switch {
+	case c.message.Request.IsMutation():
+		err = c.stream.Send(reply)
+	case c.stream.QueuedSize() > maxReadReplyBacklog && reply.SizeVT() > maxSmallReplySize:
+		refusal = errSlowClient
+	default:
+		refusal, err = c.stream.SendReadReply(reply)
+	}
+	if refusal != nil {
+		reason := cellindexv1.AsError(refusal)
+		err = c.stream.Send(&callpb.Reply{Id: reply.Id, Cell: reply.Cell, Error: reason, Hot: reply.Hot})
+	}
 	// The client retries the calls of a closed stream, but would wait for a dropped reply.
-	if err := c.stream.Send(reply); err != nil {
+	if err != nil {
 		c.stream.Close()
 	}
 	*c = call{}

@@ -31,19 +31,19 @@ type encodedReply struct {
 func (c *connection) encodeReply(response generatedResponse, isRead bool) (*encodedReply, error) {
 	size := response.SizeVT()
 	bufferSize := int64(max(size, minReplyBufferSize))
-	if err := c.addReply(bufferSize, isRead && size > maxSmallCost); err != nil {
+	if err := c.AddReply(bufferSize, isRead && size > MaxSmallReplySize); err != nil {
 		return nil, err
 	}
 	reply := &encodedReply{content: make([]byte, size, bufferSize), connection: c}
 	// gRPC drops a buffer without a Put if its call is canceled just as it is queued.
-	reply.cleanup = runtime.AddCleanup(reply, c.removeReply, bufferSize)
+	reply.cleanup = runtime.AddCleanup(reply, c.RemoveReply, bufferSize)
 	_, err := response.MarshalToSizedBufferVT(reply.content)
 	return reply, err
 }
 
 func (r *encodedReply) Put(*[]byte) {
 	r.cleanup.Stop()
-	r.connection.removeReply(int64(cap(r.content)))
+	r.connection.RemoveReply(int64(cap(r.content)))
 }
 
 // replyCodec passes an encodedReply through. gRPC's codec interface requires the type any.

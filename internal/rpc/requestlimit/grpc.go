@@ -43,7 +43,7 @@ type GRPCServer struct {
 func NewGRPCServer(handshake credentials.TransportCredentials, options ...grpc.ServerOption) *GRPCServer {
 	limiter := NewLimiter()
 	server := grpc.NewServer(append([]grpc.ServerOption{
-		grpc.Creds(trackingCredentials{handshake, &limiter.replies}),
+		grpc.Creds(trackingCredentials{handshake, limiter}),
 		grpc.ForceServerCodecV2(replyCodec{encoding.GetCodecV2(protocodec.Name)}),
 	}, options...)...)
 	return &GRPCServer{Server: server, Limiter: limiter}
@@ -60,7 +60,10 @@ func (s *GRPCServer) RegisterService(service *grpc.ServiceDesc, implementation a
 			received := s.newReceiver(ctx)
 			defer received.reservation.Release()
 			ctx = WithReservation(ctx, &received.reservation)
-			response, err := method.Handler(server, ctx, received.receiveMessage, interceptor)
+			receive := func(message any) error {
+				return interceptFailure(ctx, interceptor, received.receiveMessage(message))
+			}
+			response, err := method.Handler(server, ctx, receive, interceptor)
 			if generated, isGenerated := response.(generatedResponse); isGenerated && err == nil {
 				return received.connection.encodeReply(generated, received.isRead)
 			}
@@ -75,6 +78,17 @@ func (s *GRPCServer) RegisterService(service *grpc.ServiceDesc, implementation a
 		}
 	}
 	s.Server.RegisterService(&limited, implementation)
+}
+
+// interceptFailure shows interceptor a call without a request if receiveErr is set, so that it is audited.
+func interceptFailure(ctx context.Context, interceptor grpc.UnaryServerInterceptor, receiveErr error) error {
+	if receiveErr == nil || interceptor == nil {
+		return receiveErr
+	}
+	method, _ := grpc.Method(ctx)
+	_, err := interceptor(ctx, nil, &grpc.UnaryServerInfo{FullMethod: method},
+		func(context.Context, any) (any, error) { return nil, receiveErr })
+	return err
 }
 
 type limitedStream struct {
@@ -147,18 +161,23 @@ func (r *receiver) receiveMessage(message any) error {
 			return err
 		}
 	}
+	// A data call of one step holds nothing until it is complete. Nodes trust each other.
+	if budget == &r.limiter.other || (budget == &r.limiter.Index && size > StepSize) {
+		r.reservation.AttachCaller(r.connection.caller)
+	}
 	encoded, err := r.readBody(int(size))
 	if err != nil {
 		return err
 	}
 	defer encoded.Free()
 	if body, isIndexRequest := request.(cellindexv1.RequestBody); isIndexRequest {
+		r.reservation.DetachCaller()
 		r.isRead = !body.Envelope().IsMutation()
 	}
 	return r.reservation.Decode(encoded.ReadOnlyData(), request)
 }
 
-// readBody reserves the bytes in steps as they arrive, so a header alone holds little.
+// readBody reserves the bytes in steps once they have arrived, so a header alone holds nothing.
 func (r *receiver) readBody(size int) (mem.Buffer, error) {
 	// A status ends the RPC, and so interrupts Read. It fails only if the RPC has already ended.
 	stallTimer := time.AfterFunc(StepTimeout, func() { _ = r.source.WriteStatus(status.Convert(NewStallError())) })
@@ -167,9 +186,6 @@ func (r *receiver) readBody(size int) (mem.Buffer, error) {
 	defer func() { body.Free() }()
 	for remainingSize := size; remainingSize > 0; remainingSize -= StepSize {
 		stepSize := min(remainingSize, StepSize)
-		if err := r.reservation.Grow(stepSize, 0); err != nil {
-			return nil, err
-		}
 		buffers, err := r.source.Read(stepSize)
 		if errors.Is(err, io.EOF) {
 			err = io.ErrUnexpectedEOF
@@ -178,6 +194,9 @@ func (r *receiver) readBody(size int) (mem.Buffer, error) {
 			return nil, err
 		}
 		body = append(body, buffers...)
+		if err := r.reservation.Grow(stepSize, 0); err != nil {
+			return nil, err
+		}
 		if !stallTimer.Reset(StepTimeout) {
 			return nil, NewStallError() // The caller is told that the request was not applied.
 		}

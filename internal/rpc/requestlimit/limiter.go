@@ -9,6 +9,7 @@ package requestlimit
 import (
 	"strings"
 	"sync/atomic"
+	"time"
 
 	"google.golang.org/protobuf/proto"
 
@@ -51,7 +52,9 @@ func NewLimiter() *Limiter {
 		peer:  Budget{maxSize: 64 << 20, maxEntryCount: maxEntryCount, capacity: 256 << 20},
 		other: Budget{maxSize: 16 << 20, maxEntryCount: maxEntryCount, capacity: 128 << 20},
 
-		replies: replyBacklog{sizes: make(map[*connection]int64), capacity: 128 << 20},
+		replies: replyBacklog{
+			sizes: make(map[*ReplyShare]int64), callerSizes: make(map[Caller]int64), capacity: 128 << 20,
+		},
 	}
 }
 
@@ -80,6 +83,7 @@ type Budget struct {
 	capacity               int64
 	reserved               atomic.Int64
 	shares                 shareTable
+	callers                callerTable
 }
 
 // NewReservation returns an empty reservation, which the caller must release.
@@ -92,6 +96,10 @@ type Reservation struct {
 	// shareCost is 0 unless AssignShare has counted r for share.
 	share     accountShare
 	shareCost int64
+	shareTime time.Time
+	// callerCost is the part of cost that counts for caller.
+	caller     Caller
+	callerCost int64
 }
 
 // Grow reserves the memory for further bytes and entries, or returns OVERLOADED.
@@ -106,14 +114,19 @@ func (r *Reservation) Grow(size, entryCount int) error {
 		return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 			"the requests in progress on the server need more than its limit of %d MiB", limit>>20)
 	}
+	if err := r.addCallerCost(added); err != nil {
+		r.budget.reserved.Add(-added)
+		return err
+	}
 	r.cost += added
 	return nil
 }
 
 // Release empties r. It accepts the zero Reservation.
 func (r *Reservation) Release() {
+	r.DetachCaller()
 	if r.shareCost > 0 {
-		r.budget.shares.removeRequest(r.share, r.shareCost)
+		r.budget.shares.removeRequest(r.share, r.shareCost, time.Since(r.shareTime))
 		r.shareCost = 0
 	}
 	if r.cost > 0 {

@@ -1,16 +1,15 @@
 package requestlimit
 
 import (
-	"net"
 	"sync"
 	"time"
-
-	"google.golang.org/grpc/credentials"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
 const (
+	// MaxSmallReplySize is the size up to which a reply is never refused.
+	MaxSmallReplySize = 32 << 10
 	// A connection may have minReplyBacklog bytes of unsent replies, whatever the others hold.
 	minReplyBacklog = 256 << 10
 	// At refusalFactor times its share, a connection gets no further call executed.
@@ -19,41 +18,59 @@ const (
 	stallSearchInterval = time.Second
 )
 
-// replyBacklog bounds the encoded replies that gRPC holds until their callers read them.
-// The share of a connection is the part of the capacity that is still free.
+// replyBacklog bounds the encoded replies that a server holds until their callers read them.
+// The share of a connection is the part of the capacity that is still free. Since each connection
+// may exceed that by one reply, a certificate has a fixed limit too, and so have all together.
 type replyBacklog struct {
 	mutex               sync.Mutex
-	sizes               map[*connection]int64
+	sizes               map[*ReplyShare]int64
+	callerSizes         map[Caller]int64
 	totalSize, capacity int64
 	stallSearchTime     time.Time
 }
 
-// connection is the local address of a gRPC connection, and so reaches each of its handlers.
-type connection struct {
-	net.Addr
-	socket  net.Conn
+// ReplyShare counts the unsent replies of one connection. It is safe for concurrent use.
+type ReplyShare struct {
 	backlog *replyBacklog
+	caller  Caller
+	// closeConnection may be nil, and may block.
+	closeConnection func()
 
 	// backlog.mutex guards these. progressTime is when a reply last left, or the backlog began.
 	progressTime time.Time
 	isClosed     bool
 }
 
-// checkShare returns OVERLOADED if the unsent replies exceed factor times the share of c.
-func (c *connection) checkShare(factor int64) error {
+// NewReplyShare returns an empty share, which the caller must close. closeConnection, unless
+// it is nil, is called if the connection has stalled while memory is short.
+func (l *Limiter) NewReplyShare(caller Caller, closeConnection func()) *ReplyShare {
+	return &ReplyShare{backlog: &l.replies, caller: caller, closeConnection: closeConnection}
+}
+
+// checkShare returns OVERLOADED if the unsent replies exceed factor times a limit of c.
+func (c *ReplyShare) checkShare(factor int64) error {
 	c.backlog.mutex.Lock()
 	defer c.backlog.mutex.Unlock()
 	return c.checkShareLocked(factor)
 }
 
-func (c *connection) checkShareLocked(factor int64) error {
+func (c *ReplyShare) checkShareLocked(factor int64) error {
 	b := c.backlog
-	if b.sizes[c] <= factor*max(b.capacity-b.totalSize, minReplyBacklog) {
+	var size int64
+	var holder string
+	switch {
+	case b.sizes[c] > factor*max(b.capacity-b.totalSize, minReplyBacklog):
+		size, holder = b.sizes[c], "this connection"
+	case c.caller != "" && b.callerSizes[c.caller] > factor*b.capacity*3/2:
+		size, holder = b.callerSizes[c.caller], "the connections of this certificate"
+	case b.totalSize > factor*b.capacity*2:
+		size, holder = b.totalSize, "the server's connections"
+	default:
 		return nil
 	}
 	b.closeStalledConnectionsLocked()
 	return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
-		"%d KiB of earlier replies wait to be sent on this connection", b.sizes[c]>>10)
+		"%d KiB of earlier replies wait to be sent on %s", size>>10, holder)
 }
 
 func (b *replyBacklog) closeStalledConnectionsLocked() {
@@ -62,14 +79,14 @@ func (b *replyBacklog) closeStalledConnectionsLocked() {
 	}
 	b.stallSearchTime = time.Now()
 	for c, size := range b.sizes {
-		if size > minReplyBacklog && time.Since(c.progressTime) > StepTimeout {
-			go c.socket.Close() // A TLS connection can block in Close.
+		if size > MaxSmallReplySize && time.Since(c.progressTime) > StepTimeout && c.closeConnection != nil {
+			go c.closeConnection()
 		}
 	}
 }
 
-// addReply counts size bytes until removeReply. Only a reply with isRefusable can fail.
-func (c *connection) addReply(size int64, isRefusable bool) error {
+// AddReply counts size bytes until RemoveReply. Only a reply with isRefusable can fail.
+func (c *ReplyShare) AddReply(size int64, isRefusable bool) error {
 	c.backlog.mutex.Lock()
 	defer c.backlog.mutex.Unlock()
 	if isRefusable {
@@ -84,49 +101,26 @@ func (c *connection) addReply(size int64, isRefusable bool) error {
 	return nil
 }
 
-func (c *connection) removeReply(size int64) {
+// RemoveReply takes the size of replies that have been sent.
+func (c *ReplyShare) RemoveReply(size int64) {
 	c.backlog.mutex.Lock()
 	defer c.backlog.mutex.Unlock()
 	c.progressTime = time.Now()
 	c.addSizeLocked(-size)
 }
 
-func (c *connection) removeAllReplies() {
+// Close removes all replies, and makes c ignore further ones.
+func (c *ReplyShare) Close() {
 	c.backlog.mutex.Lock()
 	defer c.backlog.mutex.Unlock()
 	c.addSizeLocked(-c.backlog.sizes[c])
 	c.isClosed = true
 }
 
-func (c *connection) addSizeLocked(size int64) {
+func (c *ReplyShare) addSizeLocked(size int64) {
 	if !c.isClosed {
 		addCost(c.backlog.sizes, c, size)
+		addCost(c.backlog.callerSizes, c.caller, size)
 		c.backlog.totalSize += size
 	}
-}
-
-// trackingCredentials gives each connection of a server its part of backlog.
-type trackingCredentials struct {
-	credentials.TransportCredentials
-	backlog *replyBacklog
-}
-
-func (c trackingCredentials) ServerHandshake(socket net.Conn) (net.Conn, credentials.AuthInfo, error) {
-	conn, info, err := c.TransportCredentials.ServerHandshake(socket)
-	if err != nil {
-		return nil, nil, err
-	}
-	return trackedConn{conn, &connection{Addr: conn.LocalAddr(), socket: socket, backlog: c.backlog}}, info, nil
-}
-
-type trackedConn struct {
-	net.Conn
-	state *connection
-}
-
-func (c trackedConn) LocalAddr() net.Addr { return c.state }
-
-func (c trackedConn) Close() error {
-	c.state.removeAllReplies()
-	return c.Conn.Close()
 }

@@ -3,9 +3,13 @@ package requestlimit
 import (
 	"context"
 	"sync"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
+
+// A cell is stalled if it has requests, and none has ended within maxRequestAge for that long.
+const maxRequestAge = 2 * time.Second
 
 // Destination identifies what a decoded request waits for.
 type Destination struct {
@@ -28,13 +32,16 @@ type accountShare struct {
 //
 // Small requests have a quarter of the capacity and large ones half, so that together they stay within
 // the limit of Grow. An account may hold as much for one cell as is still free in its class, and a cell twice
-// as much. So memory remains for the others, however long the calls of a lost cell wait.
+// as much. So memory remains for the others, however long the calls of a lost cell wait. For a cell that is not
+// stalled, the memory of stalled cells counts as free, so their loss does not lower its limits.
 type shareTable struct {
 	mutex        sync.Mutex
 	cellCosts    map[cellShare]int64
 	accountCosts map[accountShare]int64
 	// classCosts is indexed by isLarge.
 	classCosts map[bool]int64
+	// progressTimes has the keys of cellCosts.
+	progressTimes map[cellShare]time.Time
 }
 
 // admitRequest adds cost to share, unless that is beyond its limit. An empty share admits any request.
@@ -45,22 +52,49 @@ func (t *shareTable) admitRequest(share accountShare, cost, capacity int64) bool
 	if share.isLarge {
 		classCapacity = capacity / 2
 	}
-	free := max(classCapacity-t.classCosts[share.isLarge], 0)
-	if t.accountCosts[share] > free || t.cellCosts[share.cellShare] > 2*free {
+	free := classCapacity - t.classCosts[share.isLarge]
+	if !t.hasRoomLocked(share, free) &&
+		(t.isStalledLocked(share.cellShare) || !t.hasRoomLocked(share, free+t.sumStalledCostsLocked(share.isLarge))) {
 		return false
 	}
 	if t.cellCosts == nil {
 		t.cellCosts, t.accountCosts = make(map[cellShare]int64), make(map[accountShare]int64)
-		t.classCosts = make(map[bool]int64)
+		t.classCosts, t.progressTimes = make(map[bool]int64), make(map[cellShare]time.Time)
+	}
+	if t.cellCosts[share.cellShare] == 0 {
+		t.progressTimes[share.cellShare] = time.Now()
 	}
 	t.addCostLocked(share, cost)
 	return true
 }
 
-func (t *shareTable) removeRequest(share accountShare, cost int64) {
+func (t *shareTable) hasRoomLocked(share accountShare, free int64) bool {
+	free = max(free, 0)
+	return t.accountCosts[share] <= free && t.cellCosts[share.cellShare] <= 2*free
+}
+
+func (t *shareTable) isStalledLocked(share cellShare) bool {
+	return time.Since(t.progressTimes[share]) > maxRequestAge
+}
+
+func (t *shareTable) sumStalledCostsLocked(isLarge bool) (sum int64) {
+	for share, cost := range t.cellCosts {
+		if share.isLarge == isLarge && t.isStalledLocked(share) {
+			sum += cost
+		}
+	}
+	return sum
+}
+
+func (t *shareTable) removeRequest(share accountShare, cost int64, age time.Duration) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.addCostLocked(share, -cost)
+	if t.cellCosts[share.cellShare] == 0 {
+		delete(t.progressTimes, share.cellShare)
+	} else if age < maxRequestAge {
+		t.progressTimes[share.cellShare] = time.Now()
+	}
 }
 
 func (t *shareTable) addCostLocked(share accountShare, cost int64) {
@@ -103,6 +137,6 @@ func (r *Reservation) AssignShare(destination Destination, account string) error
 			"the requests that wait for %v have used up their share of the server's %d MiB",
 			destination.Cell, r.budget.capacity>>20)
 	}
-	r.share, r.shareCost = share, r.cost
+	r.share, r.shareCost, r.shareTime = share, r.cost, time.Now()
 	return nil
 }

@@ -3,6 +3,7 @@ package security
 import (
 	"context"
 	"crypto/rand"
+	"errors"
 	"io"
 	"log/slog"
 	"strings"
@@ -38,7 +39,7 @@ type AuditLog struct {
 // NewAuditLog returns an AuditLog that makes one Write call to output per line.
 func NewAuditLog(output io.Writer) *AuditLog {
 	return &AuditLog{
-		logger:  slog.New(slog.NewJSONHandler(output, nil)),
+		logger:  slog.New(slog.NewJSONHandler(&timedOutput{output: output}, nil)),
 		denials: rate.NewLimiter(rate.Every(denialInterval), maxDenialBurst),
 	}
 }
@@ -52,28 +53,30 @@ func (a *AuditLog) recordDenial(ctx context.Context, caller Identity, fullMethod
 	if count := a.omittedDenialCount.Swap(0); count > 0 {
 		a.logger.Info("omitted denials", "count", count)
 	}
-	a.recordRequest(ctx, caller, fullMethod[:min(len(fullMethod), maxMethodNameBytes)], nil)(denial)
+	recordResult, _ := a.recordRequest(ctx, caller, fullMethod[:min(len(fullMethod), maxMethodNameBytes)], nil)
+	recordResult(denial)
 }
 
+// recordRequest reports a stalled disk, but no failed write: commands must work on a full disk.
 func (a *AuditLog) recordRequest(
 	ctx context.Context,
 	caller Identity,
 	fullMethod string,
 	request proto.Message,
-) (recordResult func(error)) {
+) (recordResult func(error), isStalled bool) {
 	logger := a.logger.With("call_id", rand.Text(), "method", fullMethod, "caller", caller.Name, "role", caller.Role)
 	if remote, found := peer.FromContext(ctx); found {
 		logger = logger.With("address", remote.Addr.String())
 	}
-	if request == nil {
-		logger.Info("request")
-	} else {
-		logger.Info("request", "request", protojson.MarshalOptions{}.Format(redactURLs(request)))
+	record := slog.NewRecord(time.Now(), slog.LevelInfo, "request", 0)
+	if request != nil {
+		record.Add("request", protojson.MarshalOptions{}.Format(redactURLs(request)))
 	}
+	isStalled = errors.Is(logger.Handler().Handle(ctx, record), ErrAuditStalled)
 	return func(err error) {
 		result := status.Convert(err)
 		logger.Info("result", "code", result.Code().String(), "error", result.Message())
-	}
+	}, isStalled
 }
 
 // redactURLs returns a copy of request without credentials in the fields whose names end in _url.

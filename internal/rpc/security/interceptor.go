@@ -41,8 +41,11 @@ func ServerOptions(audit *AuditLog) []grpc.ServerOption {
 	intercept := func(ctx context.Context, fullMethod string, request proto.Message, handle func() error) (err error) {
 		caller := IdentifyCaller(ctx)
 		if audit != nil && isAudited(caller, fullMethod) {
-			recordResult := audit.recordRequest(ctx, caller, fullMethod, request)
+			recordResult, isStalled := audit.recordRequest(ctx, caller, fullMethod, request)
 			defer func() { recordResult(err) }()
+			if isStalled {
+				return ErrAuditStalled
+			}
 		}
 		return handle()
 	}

@@ -3,9 +3,12 @@ package security
 import (
 	"bytes"
 	"crypto/x509"
+	"io"
 	"net/url"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -54,4 +57,23 @@ func TestUnknownFieldDoesNotHideARequestFromTheAuditLog(t *testing.T) {
 	request.ProtoReflect().SetUnknown(protowire.AppendBytes(tag, make([]byte, 64<<10)))
 	NewAuditLog(&output).recordRequest(t.Context(), Identity{}, "/Admin/Drain", request)
 	require.Contains(t, output.String(), "node-1")
+}
+
+func TestAuditLogResumesAfterAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		reader, writer := io.Pipe()
+		defer writer.Close()
+		audit := NewAuditLog(writer)
+		isStalled := func() bool {
+			_, isStalled := audit.recordRequest(t.Context(), Identity{}, "/Admin/Drain", nil)
+			return isStalled
+		}
+		startTime := time.Now()
+		require.True(t, isStalled())
+		require.True(t, isStalled())
+		require.Equal(t, auditWriteTimeout, time.Since(startTime), "only the first call waits")
+		go func() { _, _ = io.Copy(io.Discard, reader) }()
+		synctest.Wait()
+		require.False(t, isStalled())
+	})
 }

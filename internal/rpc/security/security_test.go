@@ -140,7 +140,7 @@ func TestCheckListenAddress(t *testing.T) {
 func TestAuditLogRecordsRequestAndResult(t *testing.T) {
 	var output bytes.Buffer
 	caller := Identity{Name: "alice\n", Role: RoleOperator}
-	recordResult := NewAuditLog(&output).recordRequest(
+	recordResult, _ := NewAuditLog(&output).recordRequest(
 		context.Background(),
 		caller,
 		"/Admin/Drain",

@@ -21,9 +21,12 @@ func (s *Server) HandleCalls(protocol Protocol, maxMessageSize int, acceptor Acc
 	s.Handle(protocol, func(stream *Stream) (Receiver, error) {
 		receiver, err := acceptor(stream)
 		refuser, _ := receiver.(MessageRefuser)
+		caller := requestlimit.IdentifyCaller(stream.TLSState())
+		stream.countReplies(s.grpc.Limiter.NewReplyShare(caller, stream.Close))
 		stream.records.limit = receiveLimit{
 			maxMessageSize: maxMessageSize,
 			reservation:    s.grpc.Limiter.Index.NewReservation(),
+			caller:         caller,
 			refuser:        refuser,
 			handleStall:    func() { stream.fail(requestlimit.NewStallError()) },
 		}
@@ -35,6 +38,7 @@ func (s *Server) HandleCalls(protocol Protocol, maxMessageSize int, acceptor Acc
 type receiveLimit struct {
 	maxMessageSize int
 	reservation    requestlimit.Reservation
+	caller         requestlimit.Caller
 	refuser        MessageRefuser
 	handleStall    func()
 	// stallTimer is nil while reservation is empty. stepSize counts the bytes since it was last reset.
@@ -54,6 +58,7 @@ func (l *receiveLimit) reserveBuffer(bufferSize int, unread []byte) (refusedSize
 	if int(size) > l.maxMessageSize {
 		return 0, fmt.Errorf("record has %d bytes, expected at most %d", size, l.maxMessageSize)
 	}
+	l.reservation.AttachCaller(l.caller)
 	if err = l.reservation.Grow(len(unread), 0); err == nil {
 		l.stallTimer = time.AfterFunc(requestlimit.StepTimeout, l.handleStall)
 	} else if l.refuser != nil && kind == recordMessage {

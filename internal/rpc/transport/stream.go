@@ -77,6 +77,7 @@ type Stream struct {
 	liveness  liveness
 	window    frameWindow
 	pacer     framePacer
+	replies   replyCounter
 	// hasAsyncMessage is true while queue holds a message of SendAsync.
 	hasAsyncMessage bool
 }
@@ -226,6 +227,9 @@ func (s *Stream) tryWriteLocked() {
 	sent, err := s.link.tryWrite(frame)
 	s.mutex.Lock()
 	s.endWriteLocked(frame, err)
+	if sent {
+		s.replies.finishWrite()
+	}
 	if !sent || s.needsWriterLocked() {
 		s.signalWriterLocked()
 	}
@@ -250,6 +254,7 @@ func (s *Stream) signalWriterLocked() {
 
 func (s *Stream) beginWriteLocked() (frame []byte) {
 	s.writing, s.hasAsyncMessage = true, false
+	s.replies.beginWrite()
 	frame, s.queue, s.spare = s.window.recordFrame(s.queue), s.spare, nil
 	return frame
 }
@@ -303,6 +308,7 @@ func (s *Stream) writeFrames() {
 			err := s.link.write(frame)
 			s.mutex.Lock()
 			s.endWriteLocked(frame, err)
+			s.replies.finishWrite()
 		}
 		s.mutex.Unlock()
 	}
