@@ -152,8 +152,11 @@ func TestRecoveryIsRefusedWhileTheMajorityIsOnlyCutOff(t *testing.T) {
 func TestRecoveryPlanNamesTheAffectedBucketsAndTheTime(t *testing.T) {
 	runInLargeRegion(t, func(t *testing.T, r *testRegion) {
 		time.Sleep(10 * time.Second)
-		require.NoError(t, r.putObject(testCell, "replicated"))
-		time.Sleep(10 * time.Millisecond)
+		// With the second write, c stores that the first one is committed.
+		for range 2 {
+			require.NoError(t, r.putObject(testCell, "replicated"))
+			time.Sleep(10 * time.Millisecond)
+		}
 		r.c.isolate()
 		isolationTime := time.Now()
 		time.Sleep(10 * time.Second)

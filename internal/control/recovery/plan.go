@@ -112,7 +112,7 @@ func (s cellInventory) newPlan(source replicaCopy) plan {
 		Source:          source.describe(),
 		Replicas:        s.describeReplicas(members),
 		Voters:          []string{source.node.Name},
-		AffectedBuckets: source.Content,
+		AffectedBuckets: s.describeAffectedBuckets(source),
 	}
 	for _, member := range members {
 		if member.IsVoter() && member.Node != source.node.Name {

@@ -18,6 +18,10 @@ func (r Region) PlanRestoration(ctx context.Context, source *backup.PastState) (
 		return Restart{}, err
 	}
 	restart.Summary.BackupTime, restart.Summary.AffectedBuckets = timestamppb.New(source.Time), source.Buckets
+	if source.Buckets != nil && restart.inventory.isSuperseded(source.Point.GetIncarnation()) {
+		restart.Summary.AffectedBuckets = source.Buckets.CloneVT()
+		restart.Summary.AffectedBuckets.Since = nil
+	}
 	survivor := source.Ownership
 	survivor.IsFenced = source.Point.GetIncarnation() < restart.inventory.fence
 	restart.Effects, err = r.correctOwnership(ctx, survivor, restart.Summary)

@@ -25,7 +25,7 @@ func (r Region) protectLocations(
 		RegionID:    r.Map.RegionID(),
 		Cell:        inventory.cell,
 		Incarnation: recovery.source.Manifest.Cell.Incarnation,
-		Writes:      recovery.source.State[:recovery.source.CommittedStateSize],
+		Writes:      recovery.source.getCommittedState(),
 	}
 	risk := source.CheckLocations(ctx, newest, r.WallClock())
 	if risk == nil {
