@@ -31,4 +31,5 @@ The quorum is over the nodes in the map, so removing nodes that still run behind
 ## Tests
 
 `TestCellIsCreatedOnlyAfterAQuorumHasStoredItsID`, `TestMoveStartsOnlyAfterAQuorumHasStoredItsAnnouncement`,
-`TestMapQuorumIntersectsEveryRecovery`, `TestStoreReportsAndRepeatsAFailedWrite`.
+`TestMapQuorumIntersectsEveryRecovery`, `TestStoreReportsAndRepeatsAFailedWrite`. `TestRecoveryLosesNoBucketToAMoveOnTheSmallSide` and
+`TestControlRecoveryLosesNoBucketToACellAddedOnTheSmallSide` run the four rows above to their end, and read every acknowledged write.

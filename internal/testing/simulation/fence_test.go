@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -20,16 +19,12 @@ func (r *Region) recoverControlOn(machine *Machine) (*cellindexv1.ControlRecover
 
 // partitionSpareNodes separates the data nodes without replicas, which must be most nodes, from the rest.
 func (r *Region) partitionSpareNodes() (heal func()) {
-	minority := slices.Clone(r.ControlMachines())
+	var hosts []*Machine
 	for id := range routing.CellID(r.config.CellCount) {
-		minority = append(minority, r.WaitForVoters(id+1)...)
+		hosts = append(hosts, r.WaitForVoters(id+1)...)
 	}
-	majority := slices.DeleteFunc(slices.Clone(r.Machines), func(machine *Machine) bool {
-		return slices.Contains(minority, machine)
-	})
-	require.Greater(r.t, 2*len(majority), len(r.Machines))
-	time.Sleep(time.Second)
-	return r.Partition(ListHosts(minority...), ListHosts(majority...))
+	_, heal = r.partitionSmallSide(hosts...)
+	return heal
 }
 
 func (r *Region) countReplicasOf(id routing.CellID) (replicaCount int) {
