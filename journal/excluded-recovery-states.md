@@ -15,26 +15,76 @@ The counts are of harsh seeds. None was shown on real processes.
 | Await every cell only if the recovery saw a third copy | 3 to 8 of 200,000: the copy can appear in a later recovery |
 | Wait until a peer with a newer copy has resolved its own dispute | Three disputes waited for each other in a cycle |
 
-**Cost:** a disputed span also waits while any cell that was ever recovered is down. A revocation needs calls in both directions.
-No format has changed.
+A revocation now needs calls in both directions.
 
-## What remains
+The copy of a fenced replica can have diverged from another cell's. One of them is archived, so that model checks owners and plans, but
+not that every write is served.
 
-`known_issues_test.go` has a seed for each of the first three.
-
-- A span that was announced as `empty` is served before a third lost cell is recovered with an old copy. That copy is archived, not
-  served. Only awaiting every cell prevents it.
-- A false record that the repair model plants in a dispute's peer gives two owners in 10 of 200,000 seeds, while the map lags behind a
-  move. No schedule of recoveries has produced such a record.
-- A span can still need `cell repair-spans`.
-- The copy of a fenced replica can have diverged from another cell's. One of them is archived, so that model checks owners and plans,
-  but not that every write is served.
-
-## Tests
-
-`TestRevocationFromALostCellDoesNotEndAMove`, `TestDisputeKeepsTheCopyOfACellThatAwaitsAThirdCell`,
+**Tests:** `TestRevocationFromALostCellDoesNotEndAMove`, `TestDisputeKeepsTheCopyOfACellThatAwaitsAThirdCell`,
 `TestEachKeyHasOneOwnerAfterRecoveriesFromFencedReplicas`, `TestRecoveryFromAFencedReplicaWaitsForACellThatCanOwnItsSpans`.
 
-**An open regression.** An independent tester of the fix showed that the wait for every recovered cell lets one cell's outage fail another's
-disputed bucket (`dispute-awaits-unrelated-cell`). The fix stays, because it prevents lost writes. A durable record that a recovered cell has
-no dispute left would end the wait.
+## A dispute awaited unrelated cells
+
+An independent tester of that fix showed a regression: while any cell that was ever recovered was down, no dispute ended. On real
+processes a moving bucket was still unavailable 30 s after its source's recovery, and served again with the fix below.
+
+A fence now has the **claims** of its incarnation: the spans that it disputes, or owns without a route. The recovery stores them with
+the fence on most nodes, and the cell's leaders release each span that the cell no longer holds. A dispute awaits a recovered cell only
+for its claims, and reads no third cell unless it would serve or offer a key. A fence without claims counts as claiming every key.
+
+| Option | Decision |
+|---|---|
+| One flag, that the cell has no dispute left | Rejected: the cell can own the span that it has won while the map lags, and one open dispute would block all others |
+| Only leaders publish claims | Rejected: a recovery that fails after its fence would block every dispute |
+| Only the recovery publishes claims | Rejected: they would outlast the span's move, and two recoveries can propose one incarnation |
+
+**Cost:** a longer `fences` file, and up to two more synced writes on every node per recovery, and one per claimed span that leaves.
+
+**Tests:** `TestDisputeDoesNotWaitForAnUnrelatedRecoveredCell`, `TestDisputeWaitsForAStoppedCellWhoseFenceClaimsItsSpan`,
+`TestDisputeAwaitsAnUnreachableCellThatWasRecoveredWithItsSpan`, `TestClaimsConvergeInAnyOrderAndSurviveARestart`.
+
+## Three states that remained
+
+| State | Cause | Fix |
+|---|---|---|
+| A span was served empty, and a stopped third cell's replica had a copy | A dispute remembered only the newest copy that its recovery saw | Before it serves, a dispute inspects the reachable replicas of every stopped cell, and awaits one that has a newer copy |
+| A false record in a dispute's peer gave two owners | The map followed the record, so the dispute did not read the owner | The map follows only an owner's claim. A dispute also reads each cell that reports the span |
+| A span needed `cell repair-spans` | A third cell kept an activation that both cells of the move had forgotten | The control cell raises the epoch of a serving owner. Without an owner it assigns the newest disputed copy, once every cell serves |
+
+| Option | Decision |
+|---|---|
+| Await every cell, or every former owner, before serving with a loss | Rejected: an outage of a cell without a copy would block the span |
+| Raise the source's epoch above a forgotten move | Not built: it covers no forgotten offer, and no `kept` move could continue |
+| A dispute takes back a span that its peer does not confirm | Not built: two disputes with equal copies could both win. The control cell's repairs are serial |
+| A recovery ignores a claim that the named cell's report refutes | Rejected: with the report of a deposed leader, it makes a second owner |
+| The control cell also assigns a span that has no copy | Rejected: the span would end empty against every plan |
+
+The repair model now plants false claims in the peers of disputes too. Two things in it changed for that: a planted copy has the
+oldest version instead of an unknown one, and a planted claim passes on an `empty` outcome that a disputing cell's plan has shown. All
+models cancel a stalled move, as its source does after 10 minutes, and require that no record names another cell above the owner's epoch.
+
+**Cost:** a dispute that ends with a new owner first asks every node for a report, which takes 2 s if one hangs, and inspects stopped
+cells. In a region with a fence, each control round compares all reported spans.
+
+**Tests:** `TestDisputeAwaitsAStoppedCellWhoseReplicaHasANewerCopy`, `TestFalseRecordOfAPeerMakesNoSecondOwner`,
+`TestMapDoesNotFollowTheRecordOfAThirdCell`, `TestFalseClaimsOfAServedSpanNeedNoOperator`,
+`TestNewestCopyIsServedIfItsDisputeAwaitsAForgottenActivation`, `TestAutomationRepairsARouteToACellThatForgotItsActivation`.
+
+## What cannot be fixed
+
+`known_issues_test.go` scripts both.
+
+**`late-copy-only-archived`.** Cell C has moved a span away and deleted its copy. One replica of C was cut off before that, and still
+has it. The span's owner is then recovered without the span, and the operator confirms `empty`.
+
+1. No reachable node can tell that run from one in which the cut-off replica is destroyed. There the span must be served, because a
+   minority of C may not block it. So it is served in both, and acknowledges writes and answers "not found".
+2. C then loses its majority, and is recovered from that replica.
+3. Serving its copy would undo those writes. Merging it would revive keys that were reported absent or were deleted after the copy,
+   and locations that were freed.
+
+The copy is therefore archived, and `cell export-archive` reads it. No write is lost that the confirmed plan did not name.
+
+**`span-needs-repair`.** A cell is recreated while a false claim names another owner of its span, before the control cell has overridden
+that claim. It takes three earlier recoveries. No copy is left, so the span can only be served empty, which no plan has shown. That needs
+the operator's confirmation, and `cell repair-spans` asks for it.

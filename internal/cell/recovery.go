@@ -52,6 +52,15 @@ func RecoveryEffects(recovery ownership.Recovery) (kv.Batch, error) {
 	return effects, err
 }
 
+// ParseRecoveredOwnership returns the state that effects set. They include a result of RecoveryEffects.
+func ParseRecoveredOwnership(effects kv.Batch) (*ownership.State, error) {
+	values := valueMap{}
+	if err := effects.ApplyTo(values); err != nil {
+		return nil, err
+	}
+	return readOwnership(values)
+}
+
 // ArchiveStore precedes each step of a dispute that deletes a copy of a span. After
 // overlapping recoveries, no cell can prove that another one has a newer copy.
 func (t Transitions) ArchiveStore(ctx context.Context) error {

@@ -82,6 +82,7 @@ func (l *leader) runRound(ctx context.Context) error {
 	return runSteps(ctx,
 		l.mover.advanceMoves,
 		l.recordOwners,
+		l.repairSpansAutomatically,
 		l.recordCellSettings,
 		l.spreadRetention,
 		l.fenceCells,

@@ -152,6 +152,15 @@ func TestMapAdoptsALaterOwnerUnlessItsMoveIsAnnounced(t *testing.T) {
 	require.Equal(t, routing.Route{Span: unannounced, Cell: 2, Epoch: 3}, actual.Lookup(unannounced.First))
 }
 
+func TestMapDoesNotFollowTheRecordOfAThirdCell(t *testing.T) {
+	l := newMoveLeader(t)
+	record := ownership.Record{Span: routing.SingleKeySpan(routing.Key{1}), Cell: 2, Epoch: 3}
+	l.reportOwnership(&ownership.State{Cell: 3, Records: []ownership.Record{record}})
+	actual, err := adoptNewerRoutes(l.routingMap, l.cells)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, actual.Lookup(record.Span.First).Cell)
+}
+
 func TestAutomationLeavesBothCellsOfADisputeAlone(t *testing.T) {
 	l := newMoveLeader(t)
 	l.reportOwnership(&ownership.State{Cell: 1, Disputes: []ownership.Dispute{{Peer: 2}}})

@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
@@ -50,10 +51,16 @@ func (r *region) recordOwners(ctx context.Context) error {
 
 // adoptNewerRoutes applies the activations that routingMap has missed. The higher
 // epoch wins. An announced move remains announced until advanceMoves ends it.
+// Only the claim of an owner counts: a third cell can record an activation that recoveries
+// have undone, and a dispute relies on the map to name an owner that is down.
 func adoptNewerRoutes(routingMap *routing.Map, cells []*status.CellView) (*routing.Map, error) {
-	claims, err := listActivatedRoutes(cells)
+	states, err := listReportedStates(cells)
 	if err != nil {
 		return nil, err
+	}
+	var claims []ownership.Record
+	for _, state := range states {
+		claims = append(claims, state.ListOwned()...)
 	}
 	for _, claim := range claims {
 		var change routing.Change
@@ -73,17 +80,18 @@ func adoptNewerRoutes(routingMap *routing.Map, cells []*status.CellView) (*routi
 	return routingMap, nil
 }
 
-func listActivatedRoutes(cells []*status.CellView) (routes []routing.Route, err error) {
+// listReportedStates omits the cells that do not serve.
+func listReportedStates(cells []*status.CellView) (states []*ownership.State, err error) {
 	for _, cell := range cells {
 		state, err := cell.ParseOwnership()
 		if err != nil {
 			return nil, err
 		}
 		if state != nil {
-			routes = append(routes, state.ListActivatedRoutes()...)
+			states = append(states, state)
 		}
 	}
-	return routes, nil
+	return states, nil
 }
 
 // distributeMap sends the committed map to every reachable node that lacks it.

@@ -38,23 +38,51 @@ func (l *leader) repairSpans(
 	if l.mapQuorumErr != nil && len(repairs) > 0 {
 		return nil, newRefusal(l.mapQuorumErr.Error(), nil)
 	}
-	for _, repair := range repairs {
-		l.Logger.Warn(
-			"an operator is repairing a span",
-			"span", repair.Span,
-			"owner", repair.Cell,
-			"epoch", repair.Epoch,
-			"outcome", repair.Outcome,
-		)
-		if err := l.applySpanRepair(ctx, repair); err != nil {
-			return nil, err
-		}
+	if err := l.applySpanRepairs(ctx, "an operator is repairing a span", repairs); err != nil {
+		return nil, fmt.Errorf("%w; repeat the command", err)
 	}
 	plan.Applied = true
 	return plan, nil
 }
 
+// repairSpansAutomatically overrides the false claims that recoveries have left, unless a span would end empty.
+func (l *leader) repairSpansAutomatically(ctx context.Context) error {
+	if hasRecoveredCell := l.Fences.GetDigest() != 0; !hasRecoveredCell || l.isPaused() || l.mapQuorumErr != nil {
+		return nil
+	}
+	repairs, err := l.planAutomaticSpanRepairs(ctx)
+	if err != nil {
+		return err
+	}
+	return l.applySpanRepairs(ctx, "repairing a span", repairs)
+}
+
+func (l *leader) planAutomaticSpanRepairs(ctx context.Context) ([]ownership.Repair, error) {
+	routes := slices.Collect(l.routingMap.Routes())
+	states, err := listReportedStates(l.cells[1:])
+	if err != nil {
+		return nil, err
+	}
+	repairs := ownership.PlanLosslessRepairs(routes, states)
+	if len(repairs) > 0 || len(states) < len(l.cells[1:]) || len(ownership.PlanRepairsFromCopies(routes, states)) == 0 {
+		return repairs, nil
+	}
+	// These make a new owner, for which reports are no evidence.
+	if states, err = l.fetchEveryOwnership(ctx); err != nil {
+		return nil, err
+	}
+	return ownership.PlanRepairsFromCopies(routes, states), nil
+}
+
 func (l *leader) planSpanRepairs(ctx context.Context) ([]ownership.Repair, error) {
+	states, err := l.fetchEveryOwnership(ctx)
+	if err != nil {
+		return nil, err
+	}
+	return ownership.PlanRepairs(slices.Collect(l.routingMap.Routes()), states)
+}
+
+func (l *leader) fetchEveryOwnership(ctx context.Context) ([]*ownership.State, error) {
 	dataCells := l.cells[1:]
 	for _, cell := range dataCells {
 		if !cell.Status.Serving {
@@ -66,10 +94,7 @@ func (l *leader) planSpanRepairs(ctx context.Context) ([]ownership.Repair, error
 		states[i], err = l.fetchOwnership(ctx, cell.ID)
 		return err
 	}
-	if err := concurrent.ForEach(ctx, maxConcurrentOrders, dataCells, fetchState); err != nil {
-		return nil, err
-	}
-	return ownership.PlanRepairs(slices.Collect(l.routingMap.Routes()), states)
+	return states, concurrent.ForEach(ctx, maxConcurrentOrders, dataCells, fetchState)
 }
 
 // fetchOwnership is linearizable, unlike the report of cell, which can be from a deposed leader.
@@ -98,6 +123,17 @@ func describeSpanRepairs(repairs []ownership.Repair) *cellindexv1.SpanRepairPlan
 	return plan
 }
 
+func (l *leader) applySpanRepairs(ctx context.Context, logMessage string, repairs []ownership.Repair) error {
+	for _, repair := range repairs {
+		l.Logger.Warn(logMessage,
+			"span", repair.Span, "owner", repair.Cell, "epoch", repair.Epoch, "outcome", repair.Outcome)
+		if err := l.applySpanRepair(ctx, repair); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // applySpanRepair does not report a failure as a refusal, because earlier assignments remain.
 func (l *leader) applySpanRepair(ctx context.Context, repair ownership.Repair) error {
 	for _, assignment := range repair.Assignments {
@@ -109,12 +145,7 @@ func (l *leader) applySpanRepair(ctx context.Context, repair ownership.Repair) e
 		}
 		_, err := callDataCell(ctx, l.region, assignment.Recipient, sendRequest)
 		if err != nil {
-			return fmt.Errorf(
-				"repair span %v in %v: %s; repeat the command",
-				repair.Span,
-				assignment.Recipient,
-				err.Error(),
-			)
+			return fmt.Errorf("repair span %v in %v: %s", repair.Span, assignment.Recipient, err.Error())
 		}
 	}
 	return nil

@@ -65,3 +65,24 @@ func TestRepairIgnoresTheReportOfADeposedLeader(t *testing.T) {
 	require.NoError(t, err)
 	require.Empty(t, plan.Spans)
 }
+
+func TestAutomaticRepairMakesAnOwnerOnlyOfACopyThatNoCellServes(t *testing.T) {
+	spans := routing.SplitEvenly(3)
+	disputing := &ownership.State{Cell: 1, Disputes: []ownership.Dispute{{
+		Record: ownership.Record{Span: spans[0], Cell: 2, Epoch: 4}, Peer: 2, Copy: ownership.Copy{HasData: true},
+	}}}
+	// The span of cell 3 has no owner and no copy.
+	second, third := ownership.NewState(2, spans[1]), ownership.NewState(3)
+	repairs, err := newRepairLeader(t, disputing, second, third).planAutomaticSpanRepairs(t.Context())
+	require.NoError(t, err)
+	require.Len(t, repairs, 1)
+	require.Equal(t, routing.Route{Span: spans[0], Cell: 1, Epoch: 5}, repairs[0].Route)
+
+	withDeposedLeader := newRepairLeader(t, disputing, second, ownership.NewState(3, spans[0]))
+	withDeposedLeader.reportOwnership(third)
+	for _, l := range []*leader{withDeposedLeader, newRepairLeader(t, disputing, second)} {
+		repairs, err = l.planAutomaticSpanRepairs(t.Context())
+		require.NoError(t, err)
+		require.Empty(t, repairs)
+	}
+}

@@ -65,6 +65,14 @@ func (r *testRegion) loseMove(cells ...routing.CellID) {
 	time.Sleep(5 * time.Second)
 }
 
+func (r *testRegion) routeMovedSpanTo(id routing.CellID) {
+	moved, err := r.routingMap.Apply(routing.Change{
+		SetRoutes: []routing.Route{{Span: r.getMovedSpan(), Cell: id, Epoch: 2}},
+	})
+	require.NoError(r.t, err)
+	require.NoError(r.t, r.a.node.maps.Set(moved))
+}
+
 func (r *testRegion) recoverFromC(id routing.CellID) *cellindexv1.CellRecoveryPlan {
 	request := &cellindexv1.RecoverCellRequest{Cell: id.String(), DiscardedNodes: []string{"a", "b"}}
 	plan, err := (&recoveryService{node: r.w.node}).RecoverCell(r.t.Context(), request)
@@ -124,11 +132,7 @@ func TestSourceKeepsTheOnlyCopyIfBothCellsLostTheMove(t *testing.T) {
 		t.Run(cells[0].String()+" first", func(t *testing.T) {
 			runInRegion(t, 2, func(t *testing.T, r *testRegion) {
 				r.loseMove(cells...)
-				moved, err := r.routingMap.Apply(routing.Change{
-					SetRoutes: []routing.Route{{Span: r.getMovedSpan(), Cell: destinationCell, Epoch: 2}},
-				})
-				require.NoError(t, err)
-				require.NoError(t, r.a.node.maps.Set(moved))
+				r.routeMovedSpanTo(destinationCell)
 
 				plan := r.recoverFromC(cells[0])
 				require.Error(t, r.putObject(testCell, "disputed"))

@@ -14,6 +14,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control/recovery"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/peer"
@@ -47,11 +48,11 @@ func (s *recoveryService) attemptRecovery(
 	ctx context.Context,
 	request *cellindexv1.RecoverCellRequest,
 ) (*cellindexv1.CellRecoveryPlan, error) {
-	routingMap, reports, err := status.CollectWithNewestMap(ctx, s.node.pool, s.node.maps)
+	region, err := s.node.observeRegion(ctx)
 	if err != nil {
 		return nil, err
 	}
-	cell, err := s.resolveCell(routingMap, request.Cell)
+	cell, err := s.resolveCell(region.Map, request.Cell)
 	if err != nil {
 		return nil, err
 	}
@@ -61,12 +62,29 @@ func (s *recoveryService) attemptRecovery(
 			"the control cell is rebuilt without data loss by cellindex control recover",
 		)
 	}
-	reports.ApplyFences(ctx, s.node.pool, routingMap, s.node.fences)
-	region := recovery.Region{
-		Pool: s.node.pool, Fences: s.node.fences, Map: routingMap, Cells: status.ObserveCells(routingMap, reports),
-		WallClock: s.node.config.WallClock,
-	}
 	return region.RecoverCell(ctx, cell, request)
+}
+
+// observeRegion also gives n the newest routing map and the fences of the reachable nodes.
+func (n *Node) observeRegion(ctx context.Context) (recovery.Region, error) {
+	routingMap, reports, err := status.CollectWithNewestMap(ctx, n.pool, n.maps)
+	if err != nil {
+		return recovery.Region{}, err
+	}
+	reports.ApplyFences(ctx, n.pool, routingMap, n.fences)
+	return recovery.Region{
+		Pool: n.pool, Fences: n.fences, Map: routingMap, Cells: status.ObserveCells(routingMap, reports),
+		WallClock: n.config.WallClock,
+	}, nil
+}
+
+// collectDisputeEvidence is a move.Config.CollectEvidence.
+func (n *Node) collectDisputeEvidence(ctx context.Context) (ownership.Evidence, error) {
+	region, err := n.observeRegion(ctx)
+	if err != nil {
+		return ownership.Evidence{}, err
+	}
+	return region.CollectDisputeEvidence(ctx)
 }
 
 func (s *recoveryService) ScrubCell(

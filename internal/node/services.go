@@ -46,6 +46,7 @@ func (n *Node) registerServices() error {
 	n.moves = move.NewService(move.Config{
 		GetMap:           n.maps.Current,
 		Fences:           n.fences,
+		CollectEvidence:  n.collectDisputeEvidence,
 		Pool:             movePool,
 		Caller:           peer.NewCaller(movePool),
 		WaitForBandwidth: func(ctx context.Context, size int) error { return n.shipping.WaitToSend(ctx, size) },

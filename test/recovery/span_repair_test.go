@@ -17,16 +17,18 @@ import (
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
 
-func TestOperatorRepairsARouteToACellThatForgotItsActivation(t *testing.T) {
-	t.Parallel()
-	region := devtest.Start(t, devcluster.Config{})
+func isRoutedTo(region *devtest.Region, bucket, cell string) bool {
+	return strings.Contains(region.RunCLI("bucket", "locate", bucket).Stdout, cell)
+}
+
+// startRegionWithAWrongRoute pauses the automation, and returns a bucket of cell-001 that is routed to cell-002.
+func startRegionWithAWrongRoute(t *testing.T) (region *devtest.Region, bucket string) {
+	region = devtest.Start(t, devcluster.Config{})
 	region.WaitUntil(devcluster.IsFullyReplicated)
 	require.Contains(t, region.RequireCLI("cell", "repair-spans"), "No span needs a repair")
-	isRoutedTo := func(bucket, cell string) bool {
-		return strings.Contains(region.RunCLI("bucket", "locate", bucket).Stdout, cell)
-	}
-	bucket := "/photos"
-	for bucket == "/photos" || !isRoutedTo(bucket, "cell-001") {
+	region.RequireCLI("automation", "pause")
+	bucket = "/photos"
+	for bucket == "/photos" || !isRoutedTo(region, bucket, "cell-001") {
 		bucket = "a" + bucket
 		region.RequireCLI("bucket", "create", bucket)
 	}
@@ -42,7 +44,7 @@ func TestOperatorRepairsARouteToACellThatForgotItsActivation(t *testing.T) {
 	}
 	_, err = peerpb.NewTransferServiceClient(connection).AssignSpan(t.Context(), activation.Proto())
 	require.NoError(t, err)
-	region.WaitUntil(func(*cellindexv1.RegionStatus) bool { return isRoutedTo(bucket, "cell-002") })
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool { return isRoutedTo(region, bucket, "cell-002") })
 	for _, node := range region.Nodes[:3] {
 		node.Kill()
 	}
@@ -54,10 +56,26 @@ func TestOperatorRepairsARouteToACellThatForgotItsActivation(t *testing.T) {
 	region.WaitForCell(1)
 	region.RequireCLI(getPrintedCommand(t, region, "cell", "recreate", "cell-002")...)
 	region.WaitUntil(devcluster.IsFullyReplicated)
-
 	require.Regexp(t, "cell-001 +kept", region.RequireCLI("cell", "repair-spans", "--dry-run"))
+	return region, bucket
+}
+
+func TestAutomationRepairsARouteToACellThatForgotItsActivation(t *testing.T) {
+	t.Parallel()
+	region, bucket := startRegionWithAWrongRoute(t)
+	region.RequireCLI("automation", "resume")
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool {
+		return strings.Contains(region.RunCLI("cell", "repair-spans", "--dry-run").Stdout, "No span needs a repair")
+	})
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool { return isRoutedTo(region, bucket, "cell-001") })
+	region.RequireCLI("bucket", "usage", bucket)
+}
+
+func TestOperatorRepairsARouteToACellThatForgotItsActivation(t *testing.T) {
+	t.Parallel()
+	region, bucket := startRegionWithAWrongRoute(t)
 	require.Contains(t, region.RequireCLI("cell", "repair-spans"), "The spans are repaired")
-	region.WaitUntil(func(*cellindexv1.RegionStatus) bool { return isRoutedTo(bucket, "cell-001") })
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool { return isRoutedTo(region, bucket, "cell-001") })
 	region.RequireCLI("bucket", "usage", bucket)
 	require.Contains(t, readAuditLogs(t, region), "RepairSpans")
 }

@@ -80,8 +80,7 @@ func (t *term) advanceDispute(dispute ownership.Dispute) error {
 }
 
 func (t *term) commitResolution(state *ownership.State, dispute ownership.Dispute, peerState *ownership.State) error {
-	routes := slices.Collect(t.config.GetMap().RoutesIn(dispute.Span))
-	others, err := state.ReadThirdCells(dispute.Span, peerState, routes, t.listRecoveredCells(), t.fetchCellState)
+	others, err := state.ReadThirdCells(dispute, peerState, regionReader{t})
 	if err != nil {
 		return err
 	}
@@ -105,15 +104,6 @@ func (t *term) prepareDeletion(peer routing.CellID) error {
 		return err
 	}
 	return t.leader.Transitions.ArchiveStore(t.ctx)
-}
-
-func (t *term) listRecoveredCells() (cells []routing.CellID) {
-	for _, mapped := range t.config.GetMap().DataCells() {
-		if t.config.Fences.GetIncarnation(mapped.ID) > 0 {
-			cells = append(cells, mapped.ID)
-		}
-	}
-	return cells
 }
 
 func (t *term) fetchCellState(id routing.CellID) (*ownership.State, error) {

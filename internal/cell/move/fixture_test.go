@@ -66,8 +66,10 @@ func startRegion(t *testing.T) *region {
 	r.config = Config{
 		GetMap: r.routingMap.Load,
 		Fences: fence.Open(fence.Config{}),
-		Pool:   pool,
-		Caller: peer.NewCaller(pool),
+		// The region has no third cell.
+		CollectEvidence: func(context.Context) (ownership.Evidence, error) { return ownership.Evidence{}, nil },
+		Pool:            pool,
+		Caller:          peer.NewCaller(pool),
 		WaitForBandwidth: func(ctx context.Context, size int) error {
 			if size > 0 && r.lacksBandwidth.Load() {
 				<-ctx.Done()

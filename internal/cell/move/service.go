@@ -31,8 +31,10 @@ type Config struct {
 	// GetMap supplies the addresses of other cells. It may return nil.
 	GetMap func() *routing.Map
 	Fences *fence.Store
-	Pool   *transport.Pool
-	Caller *peer.Caller
+	// CollectEvidence inspects the reachable replicas of the region, and updates the routing map and Fences.
+	CollectEvidence func(context.Context) (ownership.Evidence, error)
+	Pool            *transport.Pool
+	Caller          *peer.Caller
 	// WaitForBandwidth paces the copied bytes together with the node's other copies.
 	WaitForBandwidth func(ctx context.Context, size int) error
 	Logger           *slog.Logger
@@ -66,6 +68,7 @@ func (s *Service) Lead(ctx context.Context, leader *cell.Leader) {
 	s.terms[state.Cell] = t
 	s.mutex.Unlock()
 
+	leader.Go(&t.tasks, t.publishClaims)
 	t.superviseWorkers()
 
 	s.mutex.Lock()

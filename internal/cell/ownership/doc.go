@@ -28,5 +28,6 @@
 //	Resolve                 ◄───────  (a committed State)
 //
 // Disputes involve two cells, and overlapping recoveries can leave a third with a claim
-// that both have forgotten. PlanRepairs compares all cells, and Assign overrides such claims.
+// that both have forgotten. Before a dispute makes an owner, ReadThirdCells finds the cells that
+// can serve the span or have a newer copy. PlanRepairs compares all cells, and Assign overrides such claims.
 package ownership

@@ -1,32 +1,30 @@
 package ownership
 
 import (
-	"fmt"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func TestOldCopyAppearsAfterItsSpanIsServedEmpty(t *testing.T) {
-	m, stepCount := newHarshModel(996_323)
-	m.stopPeriod *= 3
-	failure := fmt.Sprint(m.run(stepCount))
-	knownissue.ExpectFailure(t, "late-copy-only-archived", strings.Contains(failure, "deletes the last copy"))
+	m, oldest := loseTwoMoves()
+	m.resumeCell(m.getCell(2))
+	m.resolveDisputes(m.getCell(3))
+	require.Equal(t, []routing.CellID{3}, m.listOwners(m.routes[0]))
+
+	m.recoverFrom(oldest)
+	require.NoError(t, m.run(0), m.formatTrace())
+	isServed := m.getCell(m.routes[0].Cell).copies[0].contains(oldest.copies[0].latest)
+	knownissue.ExpectFailure(t, "late-copy-only-archived", !isServed)
 }
 
-func TestDisputeTrustsAFalseRecordOfItsPeer(t *testing.T) {
-	m := newRegionModel(4922)
-	m.claimsDisputedKeys = true
-	failure := fmt.Sprint(m.runWithRepairs(132))
-	knownissue.ExpectFailure(t, "false-record-two-owners", strings.Contains(failure, "has the owners"))
-}
-
-func TestSpanNeedsARepairAfterSeveralRecoveries(t *testing.T) {
-	m, stepCount := newHarshModel(672_348)
-	failure := fmt.Sprint(m.run(stepCount))
-	knownissue.ExpectFailure(t, "span-needs-repair", strings.Contains(failure, "ends with the owners"))
-	require.NoError(t, m.repairSpans())
+func TestSpanWithoutACopyNeedsARepair(t *testing.T) {
+	m := forgetActivation()
+	m.recoverFrom(modelReplica{ReplicaState: ReplicaState{State: NewState(1)}})
+	m.runUntilStable()
+	knownissue.ExpectFailure(t, "span-needs-repair", len(m.listOwners(m.routes[0])) == 0)
+	require.NoError(t, m.repairSpans(), m.formatTrace())
 }

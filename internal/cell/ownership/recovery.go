@@ -221,6 +221,4 @@ func (e Evidence) listStates() []*State {
 }
 
 // hasCell is false for a cell that has been removed, and so would never answer.
-func (e Evidence) hasCell(id routing.CellID) bool {
-	return slices.ContainsFunc(e.listStates(), func(state *State) bool { return state.Cell == id })
-}
+func (e Evidence) hasCell(id routing.CellID) bool { return findState(e.listStates(), id) != nil }

@@ -123,6 +123,18 @@ func (m *regionModel) listMissingWrites(
 	return missing
 }
 
+// checkOwnerEpochs requires that no claim can redirect a client away from an owner for good.
+func (m *regionModel) checkOwnerEpochs() {
+	for _, c := range m.cells {
+		for i := range c.copies {
+			key := getModelKey(i)
+			owned, claim := m.getCell(m.routes[i].Cell).FindOwned(key), c.FindRecord(key)
+			m.checkInvariant(claim == nil || claim.Epoch < owned.Epoch || claim.Cell == owned.Cell,
+				"%v claims key %d above its owner", c, i)
+		}
+	}
+}
+
 // checkSettledCopies requires that only owners store data. With deleteCopies, that
 // leaves each write that is not lost in the copy that is served.
 func (m *regionModel) checkSettledCopies() {

@@ -25,3 +25,13 @@ func TestEachKeyHasOneOwnerAfterManyRecoveriesFromFencedReplicas(t *testing.T) {
 	t.Parallel()
 	runFencedReplicaModels(t, 100_000)
 }
+
+func TestEachKeyHasOneOwnerAmongFourCellsAfterManyRecoveries(t *testing.T) {
+	t.Parallel()
+	runFourCellModels(t, 50_000)
+}
+
+func TestManyFalseClaimsOfServedSpansNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	runFalseClaimModels(t, 50_000)
+}

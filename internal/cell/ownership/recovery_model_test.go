@@ -15,7 +15,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// regionModel moves spans of three keys between three cells. A cell can stop at
+// regionModel moves spans of three keys between three or four cells. A cell can stop at
 // any time, and then returns as it was, or is recovered from any earlier state of
 // its incarnation or from none. Each key must have at most one owner, and its data
 // must keep the invariants of recovery_data_test.go.
@@ -35,7 +35,6 @@ type regionModel struct {
 	violation error
 	// keepsFencedReplicas lets a survivor be of any incarnation.
 	keepsFencedReplicas bool
-	claimsDisputedKeys  bool
 }
 
 type recoverableCell struct {
@@ -53,22 +52,27 @@ type recoverableCell struct {
 	attemptCount int
 	// barrierToken changes with each leader, and at the recovery of a cell with which this one has a move.
 	barrierToken int
+	// fenceClaims are the keys that the cell's fence publishes.
+	fenceClaims routing.SpanSet
 }
 
-func newRegionModel(seed uint64) *regionModel {
+func newRegionModel(seed uint64) *regionModel { return newRegionModelWithCells(seed, 3) }
+
+func newRegionModelWithCells(seed uint64, cellCount routing.CellID) *regionModel {
 	m := &regionModel{random: rand.New(rand.NewPCG(seed, 0)), stopPeriod: 20, controlPeriod: 1}
-	var initial [3]modelReplica
+	var initial modelReplica
 	for i := range modelKeyCount {
-		initial[0].copies[i].latest = &acknowledgedWrite{}
+		initial.copies[i].latest = &acknowledgedWrite{}
 		m.routes = append(m.routes, routing.Route{
 			Span:  routing.SingleKeySpan(getModelKey(i)),
 			Cell:  1,
 			Epoch: routing.InitialEpoch,
 		})
 	}
-	for _, state := range []*State{NewState(1, routing.Span{Last: m.routes[2].Span.Last}), NewState(2), NewState(3)} {
+	state := NewState(1, routing.Span{Last: m.routes[modelKeyCount-1].Span.Last})
+	for ; state.Cell <= cellCount; state, initial = NewState(state.Cell+1), (modelReplica{}) {
 		m.cells = append(m.cells, &recoverableCell{})
-		m.startIncarnation(m.getCell(state.Cell), initial[state.Cell-1], Recovery{State: state})
+		m.startIncarnation(m.getCell(state.Cell), initial, Recovery{State: state})
 	}
 	return m
 }
@@ -82,6 +86,7 @@ func (m *regionModel) startIncarnation(c *recoverableCell, survivor modelReplica
 	if !m.keepsFencedReplicas {
 		c.history = nil
 	}
+	c.fenceClaims = recovery.State.ListUnroutedClaims(slices.Values(m.routes), c.fenceClaims)
 	m.deleteCopies(c, recovery.PartialCopies...)
 	c.commit(recovery.State, nil)
 }
@@ -97,6 +102,10 @@ func (c *recoverableCell) commit(next *State, err error) bool {
 			receipts[move] = c.Receipts[move]
 		}
 		c.ReplicaState = ReplicaState{next, receipts, c.Incarnation, c.Sequence + 1, false}
+		if len(c.fenceClaims) > 0 {
+			remaining := next.ListUnroutedClaims(slices.Values(c.model.routes), c.fenceClaims)
+			c.fenceClaims = c.fenceClaims.Intersect(remaining)
+		}
 		c.history, c.Receipts = append(c.history, c.modelReplica), maps.Clone(receipts)
 		c.model.trace = append(c.model.trace, func() string { return fmt.Sprint("  commit ", *next) })
 	}
@@ -146,10 +155,33 @@ func (m *regionModel) runControlRound(c *recoverableCell) {
 	m.orders = slices.DeleteFunc(m.orders, func(order Move) bool {
 		return order.Source == c.Cell && m.reconcileMove(c, order)
 	})
-	for _, claim := range c.ListActivatedRoutes() {
+	m.adoptClaims(c)
+	if c.Cell == 1 {
+		m.repairAutomatically()
+	}
+}
+
+func (m *regionModel) adoptClaims(c *recoverableCell) {
+	for _, claim := range c.ListOwned() {
 		for i, route := range m.getRoutes(claim.Span) {
 			if route.Epoch < claim.Epoch && route.MoveDestination != claim.Cell {
 				m.getRoutes(claim.Span)[i] = routing.Route{Span: route.Span, Cell: claim.Cell, Epoch: claim.Epoch}
+			}
+		}
+	}
+}
+
+func (m *regionModel) repairAutomatically() {
+	evidence := m.collectEvidence(nil)
+	repairs := PlanLosslessRepairs(evidence.Routes, evidence.Serving)
+	if len(repairs) == 0 && len(evidence.Stopped) == 0 {
+		repairs = PlanRepairsFromCopies(evidence.Routes, evidence.Serving)
+	}
+	for _, repair := range repairs {
+		m.trace = append(m.trace, func() string { return fmt.Sprint("repair automatically ", repair) })
+		for _, assignment := range repair.Assignments {
+			if !m.commitAssignment(assignment) {
+				break
 			}
 		}
 	}
@@ -228,16 +260,21 @@ func (m *regionModel) sendEnd(recipient *recoverableCell, transition func() (*St
 	})
 }
 
-func (m *regionModel) listRecoveredCells() (cells []routing.CellID) {
+func (m *regionModel) ListClaimants(span routing.Span) (cells []routing.CellID) {
+	for _, route := range m.getRoutes(span) {
+		cells = append(cells, route.Cell, route.MoveDestination)
+	}
 	for _, c := range m.cells {
-		if c.Incarnation > 1 {
+		if c.fenceClaims.Overlaps(span) {
 			cells = append(cells, c.Cell)
 		}
 	}
 	return cells
 }
 
-func (m *regionModel) readState(id routing.CellID) (*State, error) {
+func (m *regionModel) CollectEvidence() (Evidence, error) { return m.collectEvidence(nil), nil }
+
+func (m *regionModel) ReadState(id routing.CellID) (*State, error) {
 	if !m.getCell(id).isServing() {
 		return nil, errors.New("the cell is stopped")
 	}
@@ -255,9 +292,7 @@ func (m *regionModel) advanceDisputes(c *recoverableCell) {
 		for _, move := range peerState.ListOpenMoves(c.Cell, dispute) {
 			m.sendEnd(peer, func() (*State, error) { return peer.Revoke(move, peer.Receipts[move], disputes...) })
 		}
-		others, err := c.ReadThirdCells(
-			dispute.Span, peerState, m.getRoutes(dispute.Span), m.listRecoveredCells(), m.readState,
-		)
+		others, err := c.ReadThirdCells(dispute, peerState, m)
 		if err != nil {
 			continue
 		}
@@ -289,15 +324,21 @@ func (m *regionModel) stopCell(c *recoverableCell) {
 	}
 }
 
+// resumeCell returns the majority of c, which replaces its survivor.
+func (m *regionModel) resumeCell(c *recoverableCell) {
+	survivor := *c.survivor
+	c.survivor, c.isUnreachable = nil, false
+	m.recordLoss(survivor)
+	m.trace = append(m.trace, func() string { return fmt.Sprint("resume ", c.Cell) })
+}
+
 func (m *regionModel) restartCell(c *recoverableCell) {
 	if c.isServing() {
 		return
 	}
 	majority, survivor := c.modelReplica, *c.survivor
 	if m.random.IntN(4) == 0 && !c.isDestroyed {
-		c.survivor, c.isUnreachable = nil, false
-		m.recordLoss(survivor)
-		m.trace = append(m.trace, func() string { return fmt.Sprint("resume ", c.Cell) })
+		m.resumeCell(c)
 		return
 	}
 	evidence := m.collectEvidence(c)
@@ -367,6 +408,14 @@ func (m *regionModel) runUntilStable() {
 	for range 11 {
 		m.runRound()
 	}
+	// A source cancels a move that has stalled, as when its destination has a false claim.
+	for _, c := range m.cells {
+		for _, outgoing := range c.Outgoing {
+			if outgoing.Phase == Copying && c.commit(c.Cancel(outgoing.ID, "no progress")) {
+				m.runUntilStable()
+			}
+		}
+	}
 }
 
 func (m *regionModel) runRound() {
@@ -427,6 +476,7 @@ func (m *regionModel) checkSettled() error {
 		}
 	}
 	m.checkSettledCopies()
+	m.checkOwnerEpochs()
 	return m.violation
 }
 
@@ -460,6 +510,23 @@ func newHarshModel(seed uint64) (m *regionModel, stepCount int) {
 	m = newRegionModel(seed)
 	m.stopPeriod, m.controlPeriod = []int{20, 12, 30}[seed%3], []int{1, 5, 30}[seed/3%3]
 	return m, 100 + int(seed%400)
+}
+
+// runFourCellModels leaves room for a cell that is in no route of a dispute between two others.
+func runFourCellModels(t *testing.T, seedCount uint64) {
+	for seed := range seedCount {
+		harsh, stepCount := newHarshModel(seed)
+		m := newRegionModelWithCells(seed, 4)
+		m.stopPeriod, m.controlPeriod = harsh.stopPeriod, harsh.controlPeriod
+		if err := m.run(2 * stepCount); err != nil {
+			t.Fatalf("seed %d: %v\n%s", seed, err, m.formatTrace())
+		}
+	}
+}
+
+func TestEachKeyHasOneOwnerAmongFourCells(t *testing.T) {
+	t.Parallel()
+	runFourCellModels(t, 500)
 }
 
 func runFencedReplicaModels(t *testing.T, seedCount uint64) {

@@ -12,7 +12,7 @@ type Repair struct {
 	routing.Route
 	// Outcome is KEPT, OUTDATED or EMPTY.
 	Outcome cellindexv1.SpanRecovery_Outcome
-	// Assignments must be committed in order. That of the owner is last, so by then
+	// Assignments must be committed in order. That of a new owner is last, so by then
 	// no other dispute can make its cell an owner.
 	Assignments []Assignment
 }
@@ -41,27 +41,65 @@ func PlanRepairs(routes []routing.Route, states []*State) (repairs []Repair, err
 		if claims.secondOwner != noCell && !claims.isMoving {
 			return nil, newRefusal("%v and %v both serve span %v", claims.secondOwner, claims.owner, row.span)
 		}
-		if claims.isMoving || claims.mappedCell == noCell ||
-			(claims.ownerEpoch > claims.competingEpoch && !claims.isDisputed) {
-			continue
+		if claims.needsRepair() {
+			repairs = append(repairs, claims.planRepair(row.span, states))
 		}
-		repair := Repair{Route: routing.Route{Span: row.span, Epoch: max(claims.ownerEpoch, claims.competingEpoch) + 1}}
-		repair.Cell, repair.Outcome = claims.chooseOwner()
-		for _, state := range states {
-			assignment := Assignment{
-				Recipient:      state.Cell,
-				Route:          repair.Route,
-				ExpectedClaims: state.listClaims(row.span),
-			}
-			if state.Cell == repair.Cell {
-				repair.Assignments = append(repair.Assignments, assignment)
-			} else if state.IsDisputed(row.span) {
-				repair.Assignments = slices.Insert(repair.Assignments, 0, assignment)
-			}
-		}
-		repairs = append(repairs, repair)
 	}
 	return repairs, nil
+}
+
+// PlanLosslessRepairs returns the repairs that only raise the epoch of a serving owner. They change
+// no owner, so they need no operator, and states may lack any cell. They may also be outdated:
+// the first assignment is that of the owner, which refuses it if it has changed.
+func PlanLosslessRepairs(routes []routing.Route, states []*State) (repairs []Repair) {
+	var resolving routing.SpanSet
+	for _, state := range states {
+		for _, dispute := range state.Disputes {
+			if peer := findState(states, dispute.Peer); peer == nil || state.canAdvance(dispute, peer) {
+				resolving = resolving.Union(routing.SpanSet{dispute.Span})
+			}
+		}
+	}
+	for _, row := range tabulateClaims(routes, states) {
+		if claims := row.value; claims.owner != noCell && claims.secondOwner == noCell && claims.needsRepair() {
+			for _, span := range (routing.SpanSet{row.span}).Subtract(resolving) {
+				repair := claims.planRepair(span, states)
+				slices.Reverse(repair.Assignments)
+				repairs = append(repairs, repair)
+			}
+		}
+	}
+	return repairs
+}
+
+// PlanRepairsFromCopies returns the result of PlanRepairs for the spans that have a copy and no owner. Like any
+// dispute, they serve the newest copy of a confirmed recovery, so they need no operator. An empty span does.
+func PlanRepairsFromCopies(routes []routing.Route, states []*State) []Repair {
+	if !slices.ContainsFunc(states, func(state *State) bool { return len(state.Disputes) > 0 }) {
+		return nil
+	}
+	repairs, _ := PlanRepairs(routes, states) // A refusal leaves nothing to repair yet.
+	return slices.DeleteFunc(repairs, func(repair Repair) bool {
+		return repair.Outcome != cellindexv1.SpanRecovery_OUTDATED
+	})
+}
+
+func (c regionClaims) needsRepair() bool {
+	return !c.isMoving && c.mappedCell != noCell && (c.ownerEpoch <= c.competingEpoch || c.isDisputed)
+}
+
+func (c regionClaims) planRepair(span routing.Span, states []*State) Repair {
+	repair := Repair{Route: routing.Route{Span: span, Epoch: max(c.ownerEpoch, c.competingEpoch) + 1}}
+	repair.Cell, repair.Outcome = c.chooseOwner()
+	for _, state := range states {
+		assignment := Assignment{Recipient: state.Cell, Route: repair.Route, ExpectedClaims: state.listClaims(span)}
+		if state.Cell == repair.Cell {
+			repair.Assignments = append(repair.Assignments, assignment)
+		} else if state.IsDisputed(span) {
+			repair.Assignments = slices.Insert(repair.Assignments, 0, assignment)
+		}
+	}
+	return repair
 }
 
 func (c regionClaims) chooseOwner() (routing.CellID, cellindexv1.SpanRecovery_Outcome) {
@@ -79,17 +117,23 @@ func (c regionClaims) chooseOwner() (routing.CellID, cellindexv1.SpanRecovery_Ou
 func checkDisputesBlocked(states []*State) error {
 	for _, state := range states {
 		for _, dispute := range state.Disputes {
-			canAdvance := func(peer *State) bool {
-				if peer.Cell != dispute.Peer {
-					return false
-				}
-				_, _, err := state.Resolve(dispute, peer)
-				return err == nil || len(peer.ListOpenMoves(state.Cell, dispute)) > 0
-			}
-			if slices.ContainsFunc(states, canAdvance) {
+			if peer := findState(states, dispute.Peer); peer != nil && state.canAdvance(dispute, peer) {
 				return newRefusal("%v is still resolving its dispute of span %v", state.Cell, dispute.Span)
 			}
 		}
+	}
+	return nil
+}
+
+func (s *State) canAdvance(dispute Dispute, peer *State) bool {
+	_, _, err := s.Resolve(dispute, peer)
+	return err == nil || len(peer.ListOpenMoves(s.Cell, dispute)) > 0
+}
+
+// findState returns nil if states lacks cell id.
+func findState(states []*State, id routing.CellID) *State {
+	if index := slices.IndexFunc(states, func(state *State) bool { return state.Cell == id }); index >= 0 {
+		return states[index]
 	}
 	return nil
 }

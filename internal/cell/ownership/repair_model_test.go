@@ -19,15 +19,15 @@ func (m *regionModel) planRepairs() (assignments []Assignment) {
 	}
 	repairs, _ := PlanRepairs(evidence.Routes, evidence.Serving)
 	for _, repair := range repairs {
-		owner := m.getCell(repair.Cell)
-		owner.plan = append(slices.Clip(owner.plan), &cellindexv1.SpanRecovery{
-			Span:    repair.Span.Proto(),
-			Outcome: repair.Outcome,
-		})
+		m.getCell(repair.Cell).addToPlan(repair.Span, repair.Outcome)
 		assignments = append(assignments, repair.Assignments...)
 		m.trace = append(m.trace, func() string { return fmt.Sprint("repair ", repair) })
 	}
 	return assignments
+}
+
+func (c *recoverableCell) addToPlan(span routing.Span, outcome cellindexv1.SpanRecovery_Outcome) {
+	c.plan = append(slices.Clip(c.plan), &cellindexv1.SpanRecovery{Span: span.Proto(), Outcome: outcome})
 }
 
 func (m *regionModel) commitAssignment(assignment Assignment) bool {
@@ -53,21 +53,24 @@ func (m *regionModel) repairSpans() error {
 }
 
 // addFalseClaim gives a cell the record or dispute that a forgotten activation leaves behind, which is
-// too rare to wait for. A dispute trusts its peer's records, so the key must have none unless claimsDisputedKeys.
+// too rare to wait for.
 func (m *regionModel) addFalseClaim(route routing.Route) (isAdded bool) {
 	c, claimed := m.cells[m.random.IntN(len(m.cells))], m.cells[m.random.IntN(len(m.cells))]
 	claim := Record{Span: route.Span, Cell: claimed.Cell, Epoch: route.Epoch + routing.Epoch(m.random.IntN(3))}
-	isDisputed := slices.ContainsFunc(m.cells, func(other *recoverableCell) bool {
-		return other.IsDisputed(claim.Span) && (other == c || !m.claimsDisputedKeys)
-	})
-	if isDisputed || c == claimed || c.FindOwned(claim.Span.First) != nil ||
+	if c.IsDisputed(claim.Span) || c == claimed || c.FindOwned(claim.Span.First) != nil ||
 		c.checkNewMove(Move{Span: claim.Span, Epoch: claim.Epoch}) != nil {
 		return false
+	}
+	// The claim can pass the key to claimed, with the loss that the plan of another cell has shown.
+	for _, other := range m.cells {
+		if other.IsDisputed(claim.Span) && other.isPlannedEmpty(claim.Span.First) {
+			claimed.addToPlan(claim.Span, cellindexv1.SpanRecovery_EMPTY)
+		}
 	}
 	next := c.clone()
 	next.setRecord(claim)
 	if m.random.IntN(2) == 0 {
-		next.addDispute(Dispute{Record: claim, Peer: claim.Cell, Copy: Copy{HasData: true}})
+		next.addDispute(Dispute{Record: claim, Peer: claim.Cell, Copy: Copy{true, CopyVersion{c.Cell, 0, 1, 0}}})
 		c.getCopies(claim.Span)[0].latest = &acknowledgedWrite{isLost: true}
 	}
 	return c.commit(next, nil)
@@ -118,4 +121,23 @@ func runRepairModels(t *testing.T, seedCount uint64) {
 func TestRepairOverridesFalseClaims(t *testing.T) {
 	t.Parallel()
 	runRepairModels(t, 200)
+}
+
+func runFalseClaimModels(t *testing.T, seedCount uint64) {
+	for seed := range seedCount {
+		m := newRegionModel(seed)
+		err := m.run(10 + int(seed%100))
+		for _, route := range m.routes {
+			m.addFalseClaim(route)
+		}
+		m.stopPeriod = math.MaxInt
+		if err := errors.Join(err, m.run(int(seed%50))); err != nil {
+			t.Fatalf("seed %d: %v\n%s", seed, err, m.formatTrace())
+		}
+	}
+}
+
+func TestFalseClaimsOfAServedSpanNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	runFalseClaimModels(t, 200)
 }

@@ -1,14 +1,12 @@
 package ownership
 
 import (
-	"errors"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func TestRevokedCopyKeepsItsTimeIfTheSourceWasRecreated(t *testing.T) {
@@ -24,11 +22,4 @@ func TestRevokedCopyKeepsItsTimeIfTheSourceWasRecreated(t *testing.T) {
 	require.NoError(t, err)
 	require.Len(t, next.Disputes, 1)
 	require.Equal(t, copied, next.Disputes[0].Record)
-}
-
-func TestKnownIssueDisputeWaitsForACellThatNeverHadItsSpan(t *testing.T) {
-	outage := errors.New("the cell is down")
-	_, err := NewState(1).ReadThirdCells(routing.FullSpan, NewState(2), nil, []routing.CellID{3},
-		func(routing.CellID) (*State, error) { return nil, outage })
-	knownissue.ExpectFailure(t, "dispute-awaits-unrelated-cell", errors.Is(err, outage))
 }

@@ -1,34 +1,89 @@
 package ownership
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// ReadThirdCells returns the states of the cells besides s and peer that can serve span or dispute a copy
-// of it: those in its routes, recoveredCells, and the peers of their disputes. The recovery of s can
-// have seen only a lagging replica of such a cell.
-func (s *State) ReadThirdCells(
-	span routing.Span, peer *State, routes []routing.Route, recoveredCells []routing.CellID,
-	readState func(routing.CellID) (*State, error),
-) ([]*State, error) {
-	states, pending := []*State{s, peer}, slices.Concat(recoveredCells, peer.listDisputePeers(span))
-	for _, route := range routes {
-		pending = append(pending, route.Cell, route.MoveDestination)
+// RegionReader gives a dispute access to the cells besides its peer.
+type RegionReader interface {
+	// ListClaimants returns the cells that can serve or dispute span although no replica of theirs is
+	// reachable: those in its routes, and those whose fence has it. See ListUnroutedClaims.
+	ListClaimants(span routing.Span) []routing.CellID
+	// CollectEvidence returns what the reachable replicas show. It does not wait for a stopped cell.
+	CollectEvidence() (Evidence, error)
+	// ReadState returns a committed state, and fails for a stopped cell.
+	ReadState(routing.CellID) (*State, error)
+}
+
+// ReadThirdCells returns the states that Resolve needs besides peer. If s would serve or offer any key,
+// those are of the cells that can serve it or have a newer copy, and of the peers of their disputes.
+// The recovery of s can have seen only a lagging replica of such a cell, or none.
+func (s *State) ReadThirdCells(dispute Dispute, peer *State, region RegionReader) ([]*State, error) {
+	next, _, err := s.Resolve(dispute, peer)
+	if err != nil {
+		return nil, err
 	}
+	won := next.listWonRecords(dispute)
+	if len(won) == 0 {
+		return nil, nil
+	}
+	// The evidence comes second, because it costs a call to every node.
+	pending := slices.Concat(region.ListClaimants(dispute.Span), peer.listDisputePeers(dispute.Span))
+	states, err := readCells(region, dispute.Span, []*State{s, peer}, pending)
+	if err != nil {
+		return nil, err
+	}
+	evidence, err := region.CollectEvidence()
+	if err != nil {
+		return nil, err
+	}
+	// Collecting the evidence can have updated the routes and the fences.
+	pending = region.ListClaimants(dispute.Span)
+	for _, record := range won {
+		pending = append(pending, evidence.listCompetitors(record, dispute.Copy)...)
+	}
+	if states, err = readCells(region, dispute.Span, states, pending); err != nil {
+		return nil, err
+	}
+	return states[2:], nil
+}
+
+// readCells extends states by those of pending, and of the peers of their disputes of span.
+func readCells(region RegionReader, span routing.Span, states []*State, pending []routing.CellID) ([]*State, error) {
 	for ; len(pending) > 0; pending = pending[1:] {
 		id := pending[0]
-		if id == noCell || slices.ContainsFunc(states, func(state *State) bool { return state.Cell == id }) {
+		if id == noCell || findState(states, id) != nil {
 			continue
 		}
-		state, err := readState(id)
+		state, err := region.ReadState(id)
 		if err != nil {
-			return nil, err
+			return nil, fmt.Errorf("%v can have span %v: %w", id, span, err)
 		}
 		states, pending = append(states, state), append(pending, state.listDisputePeers(span)...)
 	}
-	return states[2:], nil
+	return states, nil
+}
+
+// listCompetitors returns the cells that serve or dispute a key of won, or are stopped with a newer copy than own.
+func (e Evidence) listCompetitors(won Record, own Copy) (cells []routing.CellID) {
+	for _, state := range e.Serving {
+		isOwned := func(record Record) bool { return record.Cell == state.Cell }
+		if state.IsDisputed(won.Span) || slices.ContainsFunc(state.clipRecords(won.Span), isOwned) {
+			cells = append(cells, state.Cell)
+		}
+	}
+	isNewer := func(stored spanCopy) bool {
+		return stored.span.Overlaps(won.Span) && stored.isNewerThan(own, won.Epoch)
+	}
+	for _, state := range e.Stopped {
+		if slices.ContainsFunc(state.listCompleteCopies(), isNewer) {
+			cells = append(cells, state.Cell)
+		}
+	}
+	return cells
 }
 
 func (s *State) listDisputePeers(span routing.Span) (peers []routing.CellID) {
@@ -51,9 +106,8 @@ func (s *State) awaitThirdCells(resolved Dispute) {
 	}
 }
 
-// awaitNewestCopies continues a resolved dispute where s would serve or offer
-// keys that a cell other than the peer serves, or of which it disputes the newest copy.
-func (s *State) awaitNewestCopies(resolved Dispute, states []*State) {
+// listWonRecords returns the keys of a resolved dispute that s serves or offers, as its own records.
+func (s *State) listWonRecords(resolved Dispute) []Record {
 	won := slices.DeleteFunc(s.clipRecords(resolved.Span), func(record Record) bool { return record.Cell != s.Cell })
 	for _, offer := range clipDisputes(s.Disputes, resolved.Span) {
 		if offer.IsOffer {
@@ -61,7 +115,13 @@ func (s *State) awaitNewestCopies(resolved Dispute, states []*State) {
 			won = append(won, offer.Record)
 		}
 	}
-	for _, record := range won {
+	return won
+}
+
+// awaitNewestCopies continues a resolved dispute where s would serve or offer
+// keys that a cell other than the peer serves, or of which it disputes the newest copy.
+func (s *State) awaitNewestCopies(resolved Dispute, states []*State) {
+	for _, record := range s.listWonRecords(resolved) {
 		var table fragmentTable
 		table.update(record.Span, func(f *fragment) { f.Epoch, f.newestCopy = record.Epoch, resolved.Copy })
 		for _, state := range states {

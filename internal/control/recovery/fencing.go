@@ -8,7 +8,9 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 )
 
@@ -18,12 +20,16 @@ var ErrRoutesChanged = grpcstatus.Error(codes.Aborted,
 
 // FenceRestart is like fenceCell, for the cell of restart.
 func (r Region) FenceRestart(ctx context.Context, restart Restart, incarnation uint64) error {
-	return r.fenceCell(ctx, restart.inventory, incarnation)
+	return r.fenceCell(ctx, restart.inventory, incarnation, restart.Effects)
 }
 
-// fenceCell stores incarnation as the cell's fence on most nodes. The incarnation may start
-// only if it succeeds, which shows that the fence has stopped no state that s lacks.
-func (r Region) fenceCell(ctx context.Context, s cellInventory, incarnation uint64) error {
+// fenceCell stores incarnation as the cell's fence on most nodes. The incarnation may start with
+// effects only if it succeeds, which shows that the fence has stopped no state that s lacks.
+func (r Region) fenceCell(ctx context.Context, s cellInventory, incarnation uint64, effects kv.Batch) error {
+	state, err := cell.ParseRecoveredOwnership(effects)
+	if err != nil {
+		return err
+	}
 	// The checks before the fence leave the result of a concurrent recovery running.
 	id := s.cell
 	if err := r.checkUnchanged(ctx, s); err != nil {
@@ -33,7 +39,8 @@ func (r Region) fenceCell(ctx context.Context, s cellInventory, incarnation uint
 		return grpcstatus.Errorf(codes.Aborted, "the fence of %s is %d, expected %d: "+
 			"repeat the command, unless another recovery has succeeded", id, actual, s.fence)
 	}
-	mapVersions := r.Fences.Raise(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), id, incarnation)
+	claims := state.ListUnroutedClaims(r.Map.Routes(), r.Fences.GetKnownClaims(id))
+	mapVersions := r.Fences.Raise(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), id, incarnation, claims...)
 	if 2*len(mapVersions) <= r.Map.NodeCount() {
 		return grpcstatus.Errorf(codes.Aborted,
 			"%d of %d nodes have stored incarnation %d of %s for this command, expected more than half: repeat it",

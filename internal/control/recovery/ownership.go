@@ -74,13 +74,53 @@ func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (
 			evidence.Serving = append(evidence.Serving, state)
 		}
 	}
+	err := r.addStoppedCells(ctx, &evidence, stopped, r.listPossibleHosts)
+	return evidence, err
+}
+
+// CollectDisputeEvidence returns what the nodes that have reported show of the data cells.
+// It calls no other node, so that a cell which is down delays no dispute.
+func (r Region) CollectDisputeEvidence(ctx context.Context) (evidence ownership.Evidence, _ error) {
+	var stopped []*status.CellView
+	for _, view := range r.Cells {
+		if view.ID == routing.ControlCell {
+			continue
+		}
+		switch state, err := view.ParseOwnership(); {
+		case err != nil:
+			return evidence, err
+		case state == nil:
+			stopped = append(stopped, view)
+		default:
+			evidence.Serving = append(evidence.Serving, state)
+		}
+	}
+	err := r.addStoppedCells(ctx, &evidence, stopped, r.listReportingHosts)
+	return evidence, err
+}
+
+func (r Region) listReportingHosts(view *status.CellView) []routing.Node {
+	return slices.DeleteFunc(r.Map.Nodes(), func(node routing.Node) bool { return view.Replicas[node.Name] == nil })
+}
+
+func (r Region) listPossibleHosts(view *status.CellView) []routing.Node {
+	return slices.DeleteFunc(r.Map.Nodes(), func(node routing.Node) bool {
+		return view.Replicas[node.Name] == nil && !slices.Contains(r.Map.CellNodes(view.ID), node)
+	})
+}
+
+// addStoppedCells inspects each cell of stopped on the nodes that listHosts returns.
+func (r Region) addStoppedCells(
+	ctx context.Context, evidence *ownership.Evidence,
+	stopped []*status.CellView, listHosts func(*status.CellView) []routing.Node,
+) error {
 	evidence.Stopped = make([]ownership.ReplicaState, len(stopped))
 	isUnreachable := make([]bool, len(stopped))
 	var inspections errgroup.Group
 	inspections.SetLimit(maxConcurrentInspections)
 	for i, other := range stopped {
 		inspections.Go(func() error {
-			evidence.Stopped[i], isUnreachable[i] = r.readStoppedCell(ctx, other)
+			evidence.Stopped[i], isUnreachable[i] = r.readStoppedCell(ctx, other.ID, listHosts(other))
 			return ctx.Err()
 		})
 	}
@@ -90,7 +130,7 @@ func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (
 			evidence.Unreachable = append(evidence.Unreachable, other.ID)
 		}
 	}
-	return evidence, err
+	return err
 }
 
 // hasMoveWith reports whether reported or the routing map shows a move between its cell and recovered.
@@ -128,20 +168,16 @@ func (r Region) fetchFinalOwnership(ctx context.Context, id routing.CellID) (*ow
 // readStoppedCell returns the state of the most complete replica, or an empty one. isUnreachable
 // means that it has read no replica of the latest incarnation, and that one can still return.
 func (r Region) readStoppedCell(
-	ctx context.Context,
-	stopped *status.CellView,
+	ctx context.Context, id routing.CellID, nodes []routing.Node,
 ) (_ ownership.ReplicaState, isUnreachable bool) {
-	nodes := slices.DeleteFunc(r.Map.Nodes(), func(node routing.Node) bool {
-		return stopped.Replicas[node.Name] == nil && !slices.Contains(r.Map.CellNodes(stopped.ID), node)
-	})
-	inventory := r.inspectNodes(ctx, stopped.ID, nodes)
+	inventory := r.inspectNodes(ctx, id, nodes)
 	if source, found := inventory.findMostCompleteCopy(""); found {
-		if state, err := source.parseState(stopped.ID); err == nil {
+		if state, err := source.parseState(id); err == nil {
 			state.IsFenced = inventory.isFenced(source)
 			return state, state.IsFenced && inventory.canReplicaReturn()
 		}
 	}
-	return newEmptyState(stopped.ID), inventory.canReplicaReturn()
+	return newEmptyState(id), inventory.canReplicaReturn()
 }
 
 func (c replicaCopy) parseState(expected routing.CellID) (ownership.ReplicaState, error) {

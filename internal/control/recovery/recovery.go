@@ -61,7 +61,7 @@ func (r Region) RecoverCell(
 	if err := checkDiscardedNodes(recovery.summary, request.DiscardedNodes); err != nil {
 		return nil, err
 	}
-	if err := r.fenceCell(ctx, s, recovery.descriptor.Incarnation); err != nil {
+	if err := r.fenceCell(ctx, s, recovery.descriptor.Incarnation, recovery.effects); err != nil {
 		return nil, err
 	}
 	return r.startIncarnation(ctx, recovery)

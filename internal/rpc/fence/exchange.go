@@ -26,15 +26,20 @@ func (s *Store) Synchronize(ctx context.Context, connection *grpc.ClientConn, re
 	return err
 }
 
-// Raise proposes incarnation as the fence of cell to nodes. It returns those that have
+// Raise proposes incarnation as the fence of cell to nodes, with claims. It returns those that have
 // stored it for this call and no other, each with the version of its routing map at that
 // time. The caller may start the incarnation only if they are a quorum. Whatever the
 // result, the earlier incarnations may stop.
 func (s *Store) Raise(
 	ctx context.Context, pool *transport.Pool, regionID string, nodes []routing.Node,
-	cell routing.CellID, incarnation uint64,
+	cell routing.CellID, incarnation uint64, claims ...routing.Span,
 ) map[string]routing.Version {
-	proposed := &peerpb.Fence{CellId: uint32(cell), Incarnation: incarnation, Nonce: rand.Uint64()}
+	proposed := &peerpb.Fence{
+		CellId: uint32(cell), Incarnation: incarnation, Nonce: rand.Uint64(), Claims: encodeClaims(claims),
+	}
+	isProposed := func(stored *peerpb.Fence) bool {
+		return stored.CellId == proposed.CellId && stored.Incarnation == incarnation && stored.Nonce == proposed.Nonce
+	}
 	responses := peer.CallAll(ctx, pool, nodes, raiseTimeout, func(
 		ctx context.Context, node routing.Node, connection *grpc.ClientConn,
 	) (*peerpb.ExchangeFencesResponse, error) {
@@ -43,7 +48,7 @@ func (s *Store) Raise(
 	})
 	mapVersions := map[string]routing.Version{}
 	for node, response := range responses {
-		if response.IsDurable && slices.ContainsFunc(response.Fences, proposed.EqualVT) {
+		if response.IsDurable && slices.ContainsFunc(response.Fences, isProposed) {
 			mapVersions[node] = routing.ParseVersion(response.RoutingMapVersion)
 		}
 	}

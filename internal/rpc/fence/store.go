@@ -8,11 +8,13 @@
 // Fences only rise, and spread with gossip. Serving, elections and restarts need no
 // quorum of them. They are not part of the routing map, which is only a hint, and
 // which cannot change while the control cell is down.
+//
+// A fence also has the claims of its incarnation: the spans that it can serve or dispute
+// without the routing map naming its cell. While it is down, only disputes of those wait for it.
 package fence
 
 import (
 	"context"
-	"encoding/binary"
 	"errors"
 	"log/slog"
 	"maps"
@@ -33,7 +35,7 @@ type Config struct {
 	File mapstore.File
 	// Logger is required with File.
 	Logger *slog.Logger
-	// OnRaise, if not nil, is called after a fence has risen. It must not block.
+	// OnRaise, if not nil, is called after a fence has changed. It must not block.
 	OnRaise func()
 }
 
@@ -76,7 +78,7 @@ func (s *Store) GetIncarnation(cell routing.CellID) uint64 {
 	return s.current.Load().byCell[uint32(cell)].GetIncarnation()
 }
 
-// GetDigest returns a hash of the cells and incarnations, which is 0 without fences.
+// GetDigest returns a hash of the cells, incarnations and claims, which is 0 without fences.
 func (s *Store) GetDigest() uint64 { return s.current.Load().digest }
 
 // Merge adopts each of fences that is above the known one, and returns all fences.
@@ -118,11 +120,19 @@ func (s *Store) writeFile(ctx context.Context) error {
 	return err
 }
 
-// withFences returns t itself if no fence rises. Of equal incarnations, the first one stays.
+// withFences returns t itself if no fence changes. Of equal incarnations, the first nonce stays.
 func (t *table) withFences(fences []*peerpb.Fence) *table {
 	next := t
 	for _, fence := range fences {
-		if fence.Incarnation <= next.byCell[fence.CellId].GetIncarnation() {
+		known := next.byCell[fence.CellId]
+		if known != nil && fence.Incarnation == known.Incarnation {
+			claims := mergeClaims(known.Claims, fence.Claims)
+			if claims.EqualVT(known.Claims) {
+				continue
+			}
+			fence = known.CloneVT()
+			fence.Claims = claims
+		} else if fence.Incarnation <= known.GetIncarnation() {
 			continue
 		}
 		if next == t {
@@ -131,12 +141,18 @@ func (t *table) withFences(fences []*peerpb.Fence) *table {
 		next.byCell[fence.CellId] = fence
 	}
 	if next != t {
-		for id, fence := range next.byCell {
-			key := binary.BigEndian.AppendUint32(nil, id)
-			next.digest ^= xxhash.Sum64(binary.BigEndian.AppendUint64(key, fence.Incarnation))
+		for _, fence := range next.byCell {
+			next.digest ^= hashFence(fence)
 		}
 	}
 	return next
+}
+
+// hashFence omits the nonce, on which nodes need not agree.
+func hashFence(fence *peerpb.Fence) uint64 {
+	hashed := &peerpb.Fence{CellId: fence.CellId, Incarnation: fence.Incarnation, Claims: fence.Claims}
+	encoded, _ := hashed.MarshalVT() // It fails for no message of this type.
+	return xxhash.Sum64(encoded)
 }
 
 func (t *table) listFences() (fences []*peerpb.Fence) {

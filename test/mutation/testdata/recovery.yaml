@@ -108,3 +108,21 @@ RevocationIsNotConfirmed:
   original: t.confirmDisputes(move, rivals)
   replacement: error(nil)
   tests: TestRevocationFromALostCellDoesNotEndAMove
+
+FenceOmitsDisputes:
+  package: internal/cell/ownership
+  original: disputed = append(disputed, dispute.Span)
+  replacement: _ = dispute
+  tests: TestDisputeAwaitsAnUnreachableCellThatWasRecoveredWithItsSpan
+
+DisputeIgnoresStoppedCopies:
+  package: internal/cell/ownership
+  original: slices.ContainsFunc(state.listCompleteCopies(), isNewer)
+  replacement: slices.ContainsFunc([]spanCopy{}, isNewer)
+  tests: TestDisputeAwaitsAStoppedCellWhoseReplicaHasANewerCopy
+
+MapFollowsAThirdCell:
+  package: internal/control
+  original: claims = append(claims, state.ListOwned()...)
+  replacement: claims = append(claims, state.Records...)
+  tests: TestMapDoesNotFollowTheRecordOfAThirdCell
