@@ -152,6 +152,18 @@ func TestMapAdoptsALaterOwnerUnlessItsMoveIsAnnounced(t *testing.T) {
 	require.Equal(t, routing.Route{Span: unannounced, Cell: 2, Epoch: 3}, actual.Lookup(unannounced.First))
 }
 
+func TestMapKeepsAnAnnouncementIfItsSourceClaimsALaterEpoch(t *testing.T) {
+	l := newMoveLeader(t)
+	announcement := routing.Route{Span: routing.SingleKeySpan(routing.Key{1}), Cell: 1, Epoch: 1, MoveDestination: 2}
+	routingMap, err := l.routingMap.Apply(routing.Change{SetRoutes: []routing.Route{announcement}})
+	require.NoError(t, err)
+	record := ownership.Record{Span: announcement.Span, Cell: 1, Epoch: 3}
+	l.reportOwnership(&ownership.State{Cell: 1, Records: []ownership.Record{record}})
+	actual, err := adoptNewerRoutes(routingMap, l.cells)
+	require.NoError(t, err)
+	require.Equal(t, announcement, actual.Lookup(announcement.Span.First))
+}
+
 func TestMapDoesNotFollowTheRecordOfAThirdCell(t *testing.T) {
 	l := newMoveLeader(t)
 	record := ownership.Record{Span: routing.SingleKeySpan(routing.Key{1}), Cell: 2, Epoch: 3}

@@ -65,7 +65,7 @@ func adoptNewerRoutes(routingMap *routing.Map, cells []*status.CellView) (*routi
 	for _, claim := range claims {
 		var change routing.Change
 		for route := range routingMap.RoutesIn(claim.Span) {
-			if route.Epoch < claim.Epoch && route.MoveDestination != claim.Cell {
+			if route.Epoch < claim.Epoch && !route.AnnouncesMoveOf(claim.Cell) {
 				change.SetRoutes = append(
 					change.SetRoutes, routing.Route{Span: route.Span, Cell: claim.Cell, Epoch: claim.Epoch},
 				)

@@ -17,6 +17,11 @@ type Route struct {
 	MoveDestination CellID
 }
 
+// AnnouncesMoveOf reports whether cell is the source or the destination of an announced move.
+func (r Route) AnnouncesMoveOf(cell CellID) bool {
+	return r.MoveDestination != 0 && (cell == r.Cell || cell == r.MoveDestination)
+}
+
 // InitialRoutes assigns one span of equal width to each of the cells 1 to cellCount.
 func InitialRoutes(cellCount int) []Route {
 	routes := make([]Route, cellCount)

@@ -147,6 +147,22 @@ func (t *fragmentTable) addRevocableMoves(self routing.CellID, evidence Evidence
 	}
 }
 
+// addAnnouncedMoves records the moves of self that only the routes show to be open. A route
+// gives only a lower bound of the move's epoch, which exceeds those of all routes of its span.
+func (t *fragmentTable) addAnnouncedMoves(self routing.CellID, evidence Evidence) {
+	for _, move := range evidence.filterMoves(self, evidence.listAnnouncedMoves()) {
+		t.update(move.Span, func(f *fragment) {
+			switch {
+			case f.movePeer != noCell:
+			case f.Cell == move.Source:
+				f.movePeer, f.moveEpoch = move.getPeer(self), f.Epoch+1
+			case f.Cell == self && f.survivorEpoch < f.Epoch:
+				f.movePeer, f.moveEpoch = move.Source, f.Epoch
+			}
+		})
+	}
+}
+
 // addUnconfirmedMoves records the moves from or to self that only the records of stopped cells imply.
 // It follows addMoves, because a third cell can have a record of a move without being able to end it.
 func (t *fragmentTable) addUnconfirmedMoves(self routing.CellID, stopped []ReplicaState) {

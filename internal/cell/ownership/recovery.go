@@ -95,6 +95,7 @@ func Recover(survivor ReplicaState, evidence Evidence) (Recovery, error) {
 	table.addOwners(survivor.Cell, evidence)
 	table.addMoves(survivor.Cell, evidence.listMoves(survivor.dropFencedClaims().State))
 	table.addRevocableMoves(survivor.Cell, evidence)
+	table.addAnnouncedMoves(survivor.Cell, evidence)
 	table.addUnconfirmedMoves(survivor.Cell, evidence.Stopped)
 	table.addOtherCopies(evidence)
 
@@ -195,7 +196,15 @@ func (s *State) listActivatedRecords() ([]Record, error) {
 
 // listMoves returns the moves in which the cell of survivor may take part, from
 // the most to the least reliable source.
-func (e Evidence) listMoves(survivor *State) (moves []Move) {
+func (e Evidence) listMoves(survivor *State) []Move {
+	moves := e.listAnnouncedMoves()
+	for _, state := range e.listStates() {
+		moves = append(moves, state.ListMoves()...)
+	}
+	return e.filterMoves(survivor.Cell, append(moves, survivor.ListMoves()...))
+}
+
+func (e Evidence) listAnnouncedMoves() (moves []Move) {
 	for _, route := range e.Routes {
 		if route.MoveDestination != noCell {
 			moves = append(
@@ -204,11 +213,13 @@ func (e Evidence) listMoves(survivor *State) (moves []Move) {
 			)
 		}
 	}
-	for _, state := range e.listStates() {
-		moves = append(moves, state.ListMoves()...)
-	}
-	return slices.DeleteFunc(append(moves, survivor.ListMoves()...), func(move Move) bool {
-		return !move.involvesCell(survivor.Cell) || !e.hasCell(move.getPeer(survivor.Cell))
+	return moves
+}
+
+// filterMoves keeps the moves between self and a cell that still exists.
+func (e Evidence) filterMoves(self routing.CellID, moves []Move) []Move {
+	return slices.DeleteFunc(moves, func(move Move) bool {
+		return !move.involvesCell(self) || !e.hasCell(move.getPeer(self))
 	})
 }
 

@@ -164,7 +164,7 @@ func (m *regionModel) runControlRound(c *recoverableCell) {
 func (m *regionModel) adoptClaims(c *recoverableCell) {
 	for _, claim := range c.ListOwned() {
 		for i, route := range m.getRoutes(claim.Span) {
-			if route.Epoch < claim.Epoch && route.MoveDestination != claim.Cell {
+			if route.Epoch < claim.Epoch && !route.AnnouncesMoveOf(claim.Cell) {
 				m.getRoutes(claim.Span)[i] = routing.Route{Span: route.Span, Cell: claim.Cell, Epoch: claim.Epoch}
 			}
 		}
