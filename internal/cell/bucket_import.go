@@ -108,6 +108,9 @@ func (i *Importer) newScope(key routing.Key) index.Scope {
 	if record := i.getOwnership().FindOwned(key); record != nil {
 		scope.Time = i.readClock() + record.TimeOffset
 		scope.SkippedTime = record.SkippedTime
+		if record.ResumeTime >= ownership.MinResumeTime {
+			scope.RecoveryIdentifier = computeResumedIdentifier(record.ResumeTime)
+		}
 	}
 	i.setWriteFields(&scope, i.config.WallClock())
 	return scope

@@ -37,6 +37,10 @@ func (l *Leader) finishRecovery() error {
 // resumedIdentifierBase puts the IDs of a resumed span above those of every wall clock before the year 2070.
 const resumedIdentifierBase = ownership.MinResumeTime
 
+func computeResumedIdentifier(spanTime time.Duration) uint64 {
+	return uint64(resumedIdentifierBase.Microseconds() + spanTime.Microseconds())
+}
+
 // setWriteFields completes scope, which has its span time, for a write at wallTime.
 //
 // No bucket sustains a write per microsecond, so scope.MinIdentifier exceeds the IDs of earlier times.
@@ -48,7 +52,7 @@ func (l *Leader) setWriteFields(scope *index.Scope, wallTime time.Time) {
 		scope.MinIdentifier = uint64(max(wallTime.UnixMicro(), scope.Time.Microseconds(), 0))
 		return
 	}
-	scope.MinIdentifier = uint64(resumedIdentifierBase.Microseconds() + scope.Time.Microseconds())
+	scope.MinIdentifier = computeResumedIdentifier(scope.Time)
 	// The factor separates the early incarnations of cells with adjacent IDs, between which a span may have moved.
 	scope.IdentifierClass = index.NewIdentifierClass(descriptor.GetIncarnation() + 5*uint64(l.cell.config.ID))
 }

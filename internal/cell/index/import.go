@@ -61,7 +61,8 @@ func OpenImport(
 		sequences:    map[string]sequence{},
 	}
 	tally, err := bucket.readImportTally(next)
-	claims := claimSet{garbage: deliveryChecker{bucket: bucket}, storedCount: tally.claimCount}
+	garbage := deliveryChecker{bucket: bucket, recoveryIdentifier: scope.RecoveryIdentifier}
+	claims := claimSet{garbage: garbage, storedCount: tally.claimCount}
 	return &BucketImport{
 		routingKey: scope.Key, account: segment.Account, name: segment.Bucket,
 		stored: stored, encoder: encoder, tally: tally, claims: claims,

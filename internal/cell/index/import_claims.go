@@ -281,6 +281,10 @@ func (p *claimPass) checkRecord(key, location []byte, record recordPosition) err
 	case len(key) > 0 && uint32(xxhash.Sum64(key)) != owner.keyHash && !p.options.GetAllowSharedLocations():
 		return newInvalidArgument("line %d: location %s is in a garbage record of another key, %s. %s",
 			owner.lineNumber, quoteValue(string(location)), quoteValue(string(key)), sharingHint)
+	case p.garbage.precedesRecovery(record) && !p.options.GetConfirmBytesExist():
+		return newInvalidArgument("line %d: location %s may have been freed: it was garbage before a recovery or "+
+			"restore, which can have lost its delivery. Pass --confirm-bytes-exist if the data plane has the bytes",
+			owner.lineNumber, quoteValue(string(location)))
 	}
 	owner.needsRecord = false
 	p.claimants[fingerprint] = owner

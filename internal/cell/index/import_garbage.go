@@ -23,8 +23,14 @@ func hasIncompleteImport(view kv.Reader, routingKey routing.Key) (bool, error) {
 
 // deliveryChecker applies the check for LOCATION_COLLECTED outside the log.
 type deliveryChecker struct {
-	bucket     bucketReader
-	deliveries deliveryCache
+	bucket             bucketReader
+	deliveries         deliveryCache
+	recoveryIdentifier uint64
+}
+
+// precedesRecovery reports whether a recovery can have lost the delivery of record. identifierOffset never decreases.
+func (c *deliveryChecker) precedesRecovery(record recordPosition) bool {
+	return c.recoveryIdentifier != 0 && uint64(record.chunk) < c.recoveryIdentifier+c.bucket.identifierOffset
 }
 
 func (c *deliveryChecker) checkLocation(key string, location []byte) error {

@@ -29,6 +29,8 @@ type Scope struct {
 	MinIdentifier uint64
 	// IdentifierClass separates those numbers from the ones of the cell's other incarnations.
 	IdentifierClass IdentifierClass
+	// RecoveryIdentifier was MinIdentifier when the span was last recovered, or is 0. Only an import reads it.
+	RecoveryIdentifier uint64
 	// SupportsProtocolV4 permits the encodings of that protocol version. Reads ignore it.
 	SupportsProtocolV4 bool
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.

@@ -1,0 +1,31 @@
+package backup_test
+
+import (
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestImportRefusesALocationWhoseDeliveryARecoveryCanHaveLost(t *testing.T) {
+	t.Parallel()
+	f := startSeparateCells(t)
+	exportAndDelete := func(bucket string) (importArguments []string) {
+		name, path := account+"/"+bucket, filepath.Join(t.TempDir(), "export")
+		f.putObject(bucket, "key", "location-in-"+bucket)
+		f.RequireCLI("bucket", "export", name, path)
+		f.RequireCLI("object", "delete", name+"/key")
+		return []string{"bucket", "import", name, path}
+	}
+	earlierBucket, laterBucket := f.createBucketIn(lostCell, "earlier"), f.createBucketIn(lostCell, "later")
+	earlierImport := exportAndDelete(earlierBucket)
+	survivor, lostVoters := f.killFollower()
+	f.waitUntil(func() bool { return len(f.fetchGarbage()) == 1 })
+	f.RequireCLI(append(f.loseMajority(survivor, lostVoters), "--accept-freed-locations")...)
+	f.WaitForCell(lostCell)
+
+	require.Contains(t, f.RunCLI(earlierImport...).Stderr, "can have lost its delivery")
+	require.Empty(t, f.listKeys(earlierBucket))
+	f.RequireCLI(append(earlierImport, "--confirm-bytes-exist")...)
+	f.RequireCLI(exportAndDelete(laterBucket)...)
+}
