@@ -76,8 +76,8 @@ func (s *Service) InitializeRegion(
 		Created:          isNew,
 		NodeCount:        uint32(len(routingMap.Nodes())),
 		CellCount:        uint32(len(routingMap.DataCells())),
-		UnacceptedLosses: plan.unacceptedLosses,
-		RestoredUntil:    plan.restoredUntil,
+		UnacceptedLosses: plan.restore.GetUnacceptedLosses(),
+		RestoredUntil:    plan.restore.GetRetention().GetSourceCopyTime(),
 	}, nil
 }
 
@@ -154,6 +154,7 @@ func createCells(
 		if orders := plan.listOrders(node, isDataCell); len(orders) > 0 {
 			orders[0] = orders[0].CloneVT()
 			orders[0].InitialPlacement = encodePlacement(plan.routingMap)
+			orders[0].InitialPlacement.Restore = plan.restore
 			if err := node.createReplicas(ctx, orders); err != nil {
 				return nil, err
 			}

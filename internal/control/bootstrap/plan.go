@@ -8,8 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"google.golang.org/protobuf/types/known/timestamppb"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -44,10 +42,10 @@ func ValidateRequest(request *cellindexv1.InitializeRegionRequest) error {
 // regionPlan is a function of the region ID, the request and the nodes, so a
 // repeated call arrives at the same one.
 type regionPlan struct {
-	routingMap       *routing.Map
-	replicasByNode   map[string][]*peerpb.BootstrapReplicaRequest
-	unacceptedLosses []string
-	restoredUntil    *timestamppb.Timestamp
+	routingMap     *routing.Map
+	replicasByNode map[string][]*peerpb.BootstrapReplicaRequest
+	// restore is nil unless the region starts from a backup.
+	restore *peerpb.InitialRestore
 }
 
 // planRegion requires nodes to be sorted by name.

@@ -51,9 +51,10 @@ func planRestoredRegion(
 	if err != nil {
 		return nil, err
 	}
-	request = request.CloneVT()
-	request.ReplicaCount = cmp.Or(
-		request.ReplicaCount, peerpb.ReadSettings(sourceMap.ControlBackup()).ReplicaCount, control.MinReplicaCount)
+	if restore := findInterruptedRestore(nodes, sourceMap.RegionID()); restore != nil {
+		return resumeRestore(ctx, request, nodes, restore, cells)
+	}
+	request = addReplicaCount(request, sourceMap)
 	// Listings show most losses before the long staging, which finds the rest.
 	if _, err := checkLosses(ctx, request, stored, cells); err != nil {
 		return nil, err
@@ -75,17 +76,36 @@ func planRestoredRegion(
 			return nil, err
 		}
 	}
-	effectsByCell, err := newRestoredEffects(sourceMap, cells, retention)
+	restore := encodeRestore(sourceMap, cells, retention, unacceptedLosses)
+	return newRestoredPlan(request, nodes, routingMap, sourceMap, cells, restore)
+}
+
+// addReplicaCount returns a copy of request that defaults to the replica count of source.
+func addReplicaCount(
+	request *cellindexv1.InitializeRegionRequest, source *routing.Map,
+) *cellindexv1.InitializeRegionRequest {
+	request = request.CloneVT()
+	request.ReplicaCount = cmp.Or(
+		request.ReplicaCount, peerpb.ReadSettings(source.ControlBackup()).ReplicaCount, control.MinReplicaCount)
+	return request
+}
+
+// newRestoredPlan requires cells to be staged.
+func newRestoredPlan(
+	request *cellindexv1.InitializeRegionRequest, nodes []initialNode,
+	routingMap, sourceMap *routing.Map, cells []restoredCell, restore *peerpb.InitialRestore,
+) (*regionPlan, error) {
+	effectsByCell, err := newRestoredEffects(sourceMap, cells, restore.Retention)
 	if err != nil {
 		return nil, err
 	}
 	effectsByCell[routing.ControlCell], err = control.RestoredEffects(
-		routingMap, sourceMap, int(request.ReplicaCount), retention)
+		routingMap, sourceMap, int(request.ReplicaCount), restore.Retention)
 	if err != nil {
 		return nil, err
 	}
 	plan := newRegionPlan(routingMap, effectsByCell, listReports(nodes))
-	plan.unacceptedLosses, plan.restoredUntil = unacceptedLosses, retention.SourceCopyTime
+	plan.restore = restore
 	for _, restored := range cells {
 		for _, order := range plan.replicasByNode[restored.Nodes[0]] {
 			if order.Cell.CellId == uint32(restored.ID) {

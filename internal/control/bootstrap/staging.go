@@ -32,15 +32,11 @@ func stageRegion(
 	cells []restoredCell,
 ) (*routing.Map, error) {
 	for stagingCount := 0; stagingCount < maxStagingCount; {
-		routingMap, err := newRestoredMap(request, listReports(nodes), sourceMap, cells)
+		routingMap, err := placeRestoredCells(request, nodes, sourceMap, cells)
 		if err != nil {
 			return nil, err
 		}
-		for i := range cells {
-			cells[i].Cell, _ = routingMap.Cell(cells[i].ID)
-		}
-		stage := func(ctx context.Context, _ int, node initialNode) error { return stageStores(ctx, node, cells) }
-		err = concurrent.ForEach(ctx, maxConcurrentNodes, nodes, stage)
+		err = stageCells(ctx, nodes, cells)
 		if err == nil {
 			if needsStaging, err := coverMissingSpans(ctx, stored, sourceMap, cells); !needsStaging {
 				return routingMap, err
@@ -62,6 +58,25 @@ func stageRegion(
 		}
 	}
 	return nil, errors.New("the source region moves spans faster than they are restored; pause its moves and repeat")
+}
+
+// placeRestoredCells sets the nodes of cells, and returns the map of the new region.
+func placeRestoredCells(
+	request *cellindexv1.InitializeRegionRequest, nodes []initialNode, sourceMap *routing.Map, cells []restoredCell,
+) (*routing.Map, error) {
+	routingMap, err := newRestoredMap(request, listReports(nodes), sourceMap, cells)
+	if err != nil {
+		return nil, err
+	}
+	for i := range cells {
+		cells[i].Cell, _ = routingMap.Cell(cells[i].ID)
+	}
+	return routingMap, nil
+}
+
+func stageCells(ctx context.Context, nodes []initialNode, cells []restoredCell) error {
+	stage := func(ctx context.Context, _ int, node initialNode) error { return stageStores(ctx, node, cells) }
+	return concurrent.ForEach(ctx, maxConcurrentNodes, nodes, stage)
 }
 
 // stageStores sets the state of the cells of which node is the first.
