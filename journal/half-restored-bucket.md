@@ -20,9 +20,15 @@ overwrite keys hours after the operator gave up.
 after `backup disable`, another URL or a restore of the region, the bucket never delivered garbage again. A hold now
 counts only while the backup of its time is enabled. `TestRestoreThatCannotFinishWithholdsNoGarbage` shows that.
 
+**A store that refuses the file.** The restore proceeded without it, and could then lose its state to the expiry
+(`restore-without-hold`). The cell now commits the hold to its own state instead, and writes it once it can. Until then
+it expires nothing and hands no span off, so no other cell needs to know. That cannot protect the backup of an earlier
+owner, so such a restore is refused before its first step. Refusing every restore was rejected: an operator may well
+make the store read-only during an incident.
+
 **Cost.** One upload per restore, one listing per expiry, and one read per bucket in a page of garbage. An abandoned
-restore keeps garbage and backup files until a restore of that bucket finishes. If the store refuses the file, the
-restore proceeds, and has only the expiry's margin of one snapshot.
+restore keeps garbage and backup files until a restore of that bucket finishes.
 
 **Tests.** `TestInterruptedRestoreFinishesLongAfterItsTimeHasLeftTheWindow`,
-`TestUnfinishedRestoreWithholdsTheGarbageOfItsBucket`.
+`TestUnfinishedRestoreWithholdsTheGarbageOfItsBucket`, `TestRestoreThatBeginsOnAFullStoreCanAlwaysFinish`,
+`TestFullStoreDelaysOnlyARestoreFromTheBackupOfAnotherCell`.

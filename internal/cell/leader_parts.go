@@ -22,9 +22,9 @@ type leaderParts struct {
 type proposeFunc func(evaluate func(kv.Transaction, *entry) error) *Proposal
 
 func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Duration) leaderParts {
-	retention := &Retention{cell: l.cell.config.ID, proposeEntry: l.proposeEntry}
-	retention.initialize(settings, loggedTime)
 	store := l.cell.config.Store
+	retention := &Retention{cell: l.cell.config.ID, store: store, proposeEntry: l.proposeEntry}
+	retention.initialize(settings, loggedTime)
 	contents := &ContentScanner{store: store, getOwnership: l.applied.Load, readClock: l.readClock}
 	return leaderParts{
 		Retention:   retention,

@@ -17,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 const (
@@ -31,6 +32,7 @@ var ErrRetentionChanged = errors.New("another command has changed the retention 
 // Retention decides how long a leader withholds garbage. It is safe for concurrent use.
 type Retention struct {
 	cell         routing.CellID
+	store        *storage.Store
 	proposeEntry proposeFunc
 
 	// settings holds committed settings only. updateMutex serializes their changes.
@@ -230,9 +232,12 @@ func (r *Retention) WaitForOwnershipBackup(ctx context.Context) error {
 	changeTime := time.Duration(r.ownershipChangeTime.Load())
 	for r.isBackupBefore(changeTime) {
 		if !concurrent.Sleep(ctx, backupPollInterval) {
-			return fmt.Errorf("the backup of %v has no copy of the span yet: %s",
-				r.cell, cmp.Or(r.getBackupProgress().Status.Problem, "its upload is pending"))
+			return fmt.Errorf("the backup of %v has no copy of the span yet: %s", r.cell, r.describeBackupWait())
 		}
 	}
 	return nil
+}
+
+func (r *Retention) describeBackupWait() string {
+	return cmp.Or(r.getBackupProgress().Status.Problem, "its upload is pending")
 }

@@ -16,6 +16,7 @@ import (
 //
 //	keyspace  suffix          value
 //	head      none            head
+//	state     "holds"         peerpb.PendingRestoreHolds
 //	state     "ownership"     peerpb.Ownership
 //	state     "recovery"      empty; present until Leader.finishRecovery
 //	state     "settings"      peerpb.CellSettings
@@ -31,6 +32,7 @@ const (
 
 var (
 	headKey          = []byte{headKeyspace}
+	pendingHoldsKey  = append([]byte{stateKeyspace}, "holds"...)
 	ownershipKey     = append([]byte{stateKeyspace}, "ownership"...)
 	recoveryKey      = append([]byte{stateKeyspace}, "recovery"...)
 	settingsKey      = append([]byte{stateKeyspace}, "settings"...)

@@ -140,6 +140,10 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 	case a.isDryRun:
 		return a.leader.Restorer.PlanRestore(ctx, restore)
 	default:
+		isOwnState := earlier.Ownership.Cell == a.cell && earlier.Ownership.FindOwned(a.order.Key) != nil
+		if err := a.recordHold(ctx, region.openCell(a.cell), restore, !isOwnState && !isUnfinished); err != nil {
+			return nil, err
+		}
 		return a.applyRestore(ctx, region, restore, progress.StartTime)
 	}
 }
@@ -148,12 +152,7 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 func (a restoreAttempt) applyRestore(
 	ctx context.Context, region *Region, restore *index.BucketRestore, startTime time.Time,
 ) (*cellindexv1.BucketRestorePlan, error) {
-	stored := region.openCell(a.cell)
-	// A full or read-only store must not prevent a restore.
-	if err := stored.writeHold(ctx, restore); err != nil {
-		a.service.config.Logger.Warn("the backup can expire during a bucket restore", "cell", a.cell, "error", err)
-	}
-	defer func() { _ = a.releaseHolds(ctx, stored) }() // The next expiry repeats it.
+	defer func() { _ = a.releaseHolds(ctx, region.openCell(a.cell)) }() // The next expiry repeats it.
 	if startTime.IsZero() {
 		return a.leader.Restorer.StartRestore(ctx, restore)
 	}

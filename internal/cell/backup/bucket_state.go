@@ -36,7 +36,8 @@ func (a restoreAttempt) readBucket(
 	mappedCell := routingMap.Lookup(key).Cell
 	state, err := a.followOwners(ctx, region, mappedCell, key, instant)
 	// The map can be from before the backup was last enabled, and name a cell that was removed since.
-	if errors.Is(err, errMissingLog) && mappedCell != a.cell {
+	// A pending hold keeps no other cell from expiring instant.
+	if (errors.Is(err, errMissingLog) || errors.Is(err, errNoEarlierSnapshot)) && mappedCell != a.cell {
 		if state, ownErr := a.followOwners(ctx, region, a.cell, key, instant); !errors.Is(ownErr, ErrNotRestorable) {
 			return state, ownErr
 		}

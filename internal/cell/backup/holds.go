@@ -41,10 +41,37 @@ func (b cellBackup) listHolds(ctx context.Context) ([]holdName, error) {
 	return listParsedNames(ctx, b.holds, "", parseHoldName)
 }
 
-func (b cellBackup) writeHold(ctx context.Context, restore *index.BucketRestore) error {
+// recordHold precedes the first step. A full or read-only store prevents no restore from the cell's own backup:
+// the hold is then pending in the cell's state, and the cell expires nothing and hands no span off.
+func (a restoreAttempt) recordHold(
+	ctx context.Context, b cellBackup, restore *index.BucketRestore, needsStoredHold bool,
+) error {
+	name := holdName{newWallTime(restore.TargetTime), restore.Key}
 	request := &cellindexv1.RestoreBucketRequest{Time: timestamppb.New(restore.TargetTime)}
 	request.Account, request.Bucket = restore.GetBucketName()
-	return b.holds.writeMessage(ctx, holdName{newWallTime(restore.TargetTime), restore.Key}.String(), request)
+	switch err := b.holds.writeMessage(ctx, name.String(), request); {
+	case err == nil:
+		return nil
+	case needsStoredHold:
+		return fmt.Errorf("%s is %w until the backup store accepts a write, which keeps the bucket's earlier cell "+
+			"from expiring that state during the restore: %w", formatTime(restore.TargetTime), ErrNotRestorable, err)
+	default:
+		return a.leader.Retention.SetPendingHold(ctx, name.String(), request)
+	}
+}
+
+// storePendingHolds returns nil once the store has every hold of the cell.
+func (t *term) storePendingHolds(ctx context.Context, b cellBackup) error {
+	pending, err := t.leader.Retention.ReadPendingHolds()
+	for name, request := range pending {
+		if err := b.holds.writeMessage(ctx, name, request); err != nil {
+			return fmt.Errorf("%w (%w)", newUnfinishedRestoreError(request), err)
+		}
+		if err := t.leader.Retention.SetPendingHold(ctx, name, nil); err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // extendWindow returns settings whose restore window reaches from end back to every hold.
@@ -61,22 +88,38 @@ func (b cellBackup) extendWindow(
 
 // releaseHolds deletes the holds of the cell's buckets that no unfinished restore needs. The caller has restoreSlot.
 func (t *term) releaseHolds(ctx context.Context, b cellBackup) error {
-	holds, err := b.listHolds(ctx)
-	if len(holds) == 0 {
+	pending, err := t.leader.Retention.ReadPendingHolds()
+	if err != nil {
 		return err
 	}
-	state, err := t.leader.Confirm(ctx)
-	for i := 0; err == nil && i < len(holds); i++ {
-		if state.FindOwned(holds[i].key) == nil {
-			continue
+	for text := range pending {
+		name, err := parseHoldName(text)
+		if err == nil {
+			err = t.releaseHold(ctx, name, func() error { return t.leader.Retention.SetPendingHold(ctx, text, nil) })
 		}
-		var isUnfinished bool
-		isUnfinished, err = t.leader.Restorer.IsUnfinished(holds[i].key, holds[i].targetTime.toTime())
-		if err == nil && !isUnfinished {
-			err = b.holds.deleteBlob(ctx, holds[i].String())
+		if err != nil {
+			return err
 		}
 	}
+	holds, err := b.listHolds(ctx)
+	for i := 0; err == nil && i < len(holds); i++ {
+		err = t.releaseHold(ctx, holds[i], func() error { return b.holds.deleteBlob(ctx, holds[i].String()) })
+	}
 	return err
+}
+
+// releaseHold calls deleteHold if the cell owns the bucket of hold, and its restore has finished or never can.
+func (t *term) releaseHold(ctx context.Context, hold holdName, deleteHold func() error) error {
+	state, err := t.leader.Confirm(ctx)
+	if err != nil || state.FindOwned(hold.key) == nil {
+		return err
+	}
+	targetTime := hold.targetTime.toTime()
+	isUnfinished, err := t.leader.Restorer.IsUnfinished(hold.key, targetTime)
+	if err != nil || (isUnfinished && !targetTime.Before(t.leader.Retention.Settings().BackupEnableTime.AsTime())) {
+		return err
+	}
+	return deleteHold()
 }
 
 // checkHolds fails if a hold keeps a state from before expiryTime.
@@ -89,6 +132,10 @@ func (b cellBackup) checkHolds(ctx context.Context, expiryTime time.Time) error 
 	if err := b.holds.readMessage(ctx, holds[0].String(), &request); err != nil {
 		return err
 	}
+	return newUnfinishedRestoreError(&request)
+}
+
+func newUnfinishedRestoreError(request *cellindexv1.RestoreBucketRequest) error {
 	return fmt.Errorf("an unfinished restore keeps the backup from expiring; unless it still runs, repeat "+
 		"'cellindex bucket restore %s/%s --time %s --confirm'",
 		request.Account, request.Bucket, formatTime(request.Time.AsTime()))

@@ -36,6 +36,7 @@ const (
 // runSnapshots writes each snapshot when it is due, and then expires the backup.
 func (s *shipper) runSnapshots(ctx context.Context) {
 	for lastExpired := s.progress.getState().snapshot; ; concurrent.Sleep(ctx, settingsPollInterval) {
+		_ = s.storePendingHolds(ctx, s.target) // The expiry reports a failure.
 		err := s.writeSnapshotIfDue(ctx)
 		if newest := s.progress.getState().snapshot; err == nil && newest != nil && newest != lastExpired {
 			if err = s.expireBackup(ctx); err == nil {
@@ -81,6 +82,9 @@ func (s *shipper) expireBackup(ctx context.Context) error {
 		// After a failure, a hold stays until the next expiry.
 		_ = s.releaseHolds(ctx, s.target)
 		s.restoreSlot.Release(1)
+	}
+	if err := s.storePendingHolds(ctx, s.target); err != nil {
+		return err
 	}
 	return s.target.deleteExpired(ctx, s.leader.Retention.Settings(), s.leadership, s.stalledSnapshot)
 }

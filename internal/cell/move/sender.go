@@ -55,7 +55,7 @@ type sender struct {
 
 // transferSpan returns nil once the handoff is applied. It can fail with the span fenced.
 func (s *source) transferSpan(ctx context.Context) error {
-	if err := s.checkDestinationFormats(ctx); err != nil {
+	if err := cmp.Or(s.checkDestinationFormats(ctx), s.leader.Retention.CheckCanHandOff()); err != nil {
 		return err
 	}
 	view := s.leader.Moves.OpenView(s.move)
@@ -154,6 +154,10 @@ func (s *sender) cutOver(ctx context.Context) error {
 		return err
 	}
 	s.logger.InfoContext(ctx, "move is fenced")
+	// A bucket restore can have begun during the copy, and none begins behind the fence.
+	if err := s.leader.Retention.CheckCanHandOff(); err != nil {
+		return err
+	}
 	if err := s.synchronize(); err != nil {
 		return err
 	}

@@ -90,30 +90,3 @@ func TestKnownIssueRestoreReadsADiscardedIncarnationOfAFormerOwner(t *testing.T)
 		knownissue.ExpectFailure(t, "discarded-side-restore", p.fetchLocation() == "before the recovery")
 	})
 }
-
-func TestKnownIssueInterruptedRestoreWithoutAHoldCannotFinish(t *testing.T) {
-	Run(t, Config{}, func(t *testing.T, region *Region) {
-		p := startRestoreProbe(region, restoreWindow)
-		instant := p.putETag("earlier")
-		p.writer.startBurst()()
-		p.waitForBackup()
-		initialCount, request, backups := p.countObjects(), p.newRestoreRequest(instant), p.connectToBackups()
-		acceptUploads := p.applyToVoters(p.source, (*Machine).RefuseUploads)
-		speedUp := p.applyToVoters(p.source, func(m *Machine) func() { return m.SlowDownSyncs(100 * time.Millisecond) })
-		go func() { _, _ = backups.RestoreBucket(t.Context(), request) }()
-		for p.countObjects() == initialCount {
-			require.Less(t, time.Since(instant), restoreWindow)
-		}
-		speedUp()
-		PowerOff(region.Machines...)
-		acceptUploads()
-		region.StartAll()
-		time.Sleep(8 * restoreWindow)
-
-		err := p.restoreBucket(instant)
-		objectCount := p.countObjects()
-		t.Logf("the repeated restore left %d of %d objects: %v", objectCount, initialCount, err)
-		isRefused := err != nil && strings.Contains(err.Error(), "the backup of cell-001 starts at")
-		knownissue.ExpectFailure(t, "restore-without-hold", isRefused && 1 < objectCount && objectCount < initialCount)
-	})
-}

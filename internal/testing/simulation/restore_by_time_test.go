@@ -111,15 +111,7 @@ func TestInterruptedRestoreFinishesLongAfterItsTimeHasLeftTheWindow(t *testing.T
 		instant := p.putETag("earlier")
 		p.putETag("later")
 		p.writer.startBurst()()
-		initialCount, request, backups := p.countObjects(), p.newRestoreRequest(instant), p.connectToBackups()
-		speedUp := p.applyToVoters(p.source, func(m *Machine) func() { return m.SlowDownSyncs(100 * time.Millisecond) })
-		go func() { _, _ = backups.RestoreBucket(t.Context(), request) }()
-		for p.countObjects() == initialCount {
-			require.Less(t, time.Since(instant), restoreWindow)
-		}
-		speedUp()
-		PowerOff(region.Machines...)
-		region.StartAll()
+		p.interruptRestore(instant)
 		time.Sleep(8 * restoreWindow)
 		require.Greater(t, p.countObjects(), int64(1))
 		status, err := p.connectToBackups().GetBackupStatus(t.Context(), &cellindexv1.GetBackupStatusRequest{})
