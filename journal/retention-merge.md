@@ -20,7 +20,18 @@ new revision, so it also spreads to nodes that compare only revisions.
 earlier `garbage resume` then overrode such a pause (`earlier-resume-prevails`), and that a resume and pause through such a node passed for an
 uninterrupted pause (`mixed-pause-freed`). The revisions now name the update that they describe, and any other update counts for every setting.
 
-**Limit.** If both sides of a partition name a backup URL, the later prevails and the other backup is not marked as retired.
+**Two backup URLs.** If both sides of a partition named a URL, the later prevailed and the other backup was not retired, so it could restore
+freed locations (`backup-replaced-in-partition`, found by the developers). The settings now list the backups that commands have retired. A merge
+that replaces any other adds it with its URL, which withholds all garbage until the control cell has marked that store.
+
+| Option | Decision |
+|---|---|
+| Change the URL only if every cell answers | Rejected: `backup disable` must work while a cell is lost |
+| Each cell checks the store that it leaves | Rejected: it cannot tell a missed backup from an abandoned one, and a clone would retire its original's |
+
+A region that is destroyed before the partition ends never has both commands in one place, so neither backup knows of the other.
+`TestBackupThatAnotherPartitionReplacesIsRetiredBeforeItsGarbageIsReleased` and
+`TestGarbageOfAReplacedBackupIsWithheldUntilItsLostStoreIsAbandoned` cover the fix.
 
 **Cost.** One optional field in the settings. **Tests:** `TestUpdateKeepsEachSettingThatItHasMissed`,
 `TestUpdateThroughAnEarlierReleaseCountsForEverySetting`.

@@ -111,7 +111,7 @@ func (r *Retention) getBackupProgress() *BackupProgress {
 // therefore ends at the end of the backup, not at cellTime. Cell time never runs faster than the wall clock.
 func (r *Retention) getOrphanDelay(cellTime time.Duration) time.Duration {
 	switch settings, progress := r.Settings(), r.getBackupProgress(); {
-	case settings.GetGarbagePaused() || r.holdCount.Load() > 0:
+	case settings.GetGarbagePaused() || r.holdCount.Load() > 0 || len(ListUnretiredURLs(settings)) > 0:
 		return indefiniteGarbageDelay
 	case settings.GetBackupUrl() == "":
 		return 0

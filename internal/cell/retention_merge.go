@@ -1,6 +1,8 @@
 package cell
 
 import (
+	"slices"
+
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -34,11 +36,15 @@ func MergeRetention(first, second *cellindexv1.RetentionSettings) *cellindexv1.R
 	if missed.RestoreWindow > revisions.RestoreWindow {
 		revisions.RestoreWindow, merged.RestoreWindow = missed.RestoreWindow, older.RestoreWindow
 	}
+	winner, loser := newer, older
 	if missed.BackupUrl > revisions.BackupUrl {
+		winner, loser = older, newer
 		revisions.BackupUrl, merged.BackupUrl = missed.BackupUrl, older.BackupUrl
 		merged.BackupEnableTime, merged.ConfirmedRevision = older.BackupEnableTime, older.ConfirmedRevision
 	}
-	if revisions.EqualVT(initialRevisions) {
+	AddReplacedBackups(merged, slices.Concat(winner.ReplacedBackups, listReplacedBackups(loser, winner))...)
+	if revisions.EqualVT(initialRevisions) &&
+		slices.EqualFunc(merged.ReplacedBackups, newer.ReplacedBackups, (*cellindexv1.ReplacedBackup).EqualVT) {
 		return newer
 	}
 	merged.Revision, merged.SettingRevisions = newer.Revision+1, revisions

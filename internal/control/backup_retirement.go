@@ -10,7 +10,9 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/redact"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 func newConfirmationRefusal(current, proposed *cellindexv1.RetentionSettings, losses []string) error {
@@ -34,11 +36,50 @@ func (r *region) retireBackups(ctx context.Context, current, proposed *cellindex
 	default:
 		err = r.retireBackup(ctx, current.BackupUrl, r.routingMap.RegionID(), proposed)
 	}
+	if len(cell.ListUnretiredURLs(proposed)) == 0 {
+		err = errors.Join(err, r.retireReplacedBackups(ctx, current, proposed))
+	}
 	if current.SourceBackupUrl != proposed.SourceBackupUrl {
 		for _, source := range backup.ListSources(current) {
 			err = errors.Join(err, r.retireBackup(ctx, source.Url, source.RegionId, proposed))
 		}
 	}
+	return err
+}
+
+// retireReplacedBackups marks each backup that current has replaced without a retirement, unless proposed uses it.
+func (r *region) retireReplacedBackups(
+	ctx context.Context, current, proposed *cellindexv1.RetentionSettings,
+) (err error) {
+	for _, url := range cell.ListUnretiredURLs(current) {
+		if !blob.IsSameURL(url, proposed.BackupUrl) {
+			err = errors.Join(err, r.retireBackup(ctx, url, r.routingMap.RegionID(), proposed))
+		}
+	}
+	return err
+}
+
+// releaseReplacedBackups retires the backups that a merge of settings has replaced, and then releases their garbage.
+func (s BackupService) releaseReplacedBackups(ctx context.Context) error {
+	r, err := s.observeRegion(ctx)
+	if err != nil {
+		return err
+	}
+	previous := r.describeRetention()
+	if len(cell.ListUnretiredURLs(previous)) == 0 {
+		return nil
+	}
+	first, cellErr := r.findFirstServingCell()
+	settings, err := backup.UpdateSettings(previous, &cellindexv1.UpdateRetentionRequest{}, s.WallClock())
+	if err := errors.Join(cellErr, err); err != nil {
+		return err
+	}
+	cell.MarkBackupsRetired(settings)
+	if err := r.retireReplacedBackups(ctx, previous, settings); err != nil {
+		return fmt.Errorf("all garbage is withheld, because a concurrent command has replaced a backup, and %w; "+
+			"repair the store, or run 'cellindex garbage resume --abandon-store' and never restore from it", err)
+	}
+	_, err = r.publishRetention(ctx, first, previous, settings)
 	return err
 }
 

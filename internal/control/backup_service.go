@@ -145,6 +145,12 @@ func (s BackupService) attemptUpdate(
 	if err := s.updateStores(ctx, r, request, previous, settings); err != nil {
 		return nil, err
 	}
+	return r.publishRetention(ctx, first, previous, settings)
+}
+
+func (r *region) publishRetention(
+	ctx context.Context, first routing.CellID, previous, settings *cellindexv1.RetentionSettings,
+) (*cellindexv1.UpdateRetentionResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
 	defer cancel()
 	// One cell orders concurrent updates, of which the later would otherwise undo the earlier.

@@ -10,6 +10,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/control/status"
 )
@@ -53,6 +54,11 @@ func (b *MapBackup) Run(ctx context.Context) {
 				written, writeTime = current, time.Now()
 			}
 		}
+		if b.hasUnretiredBackup() {
+			failureStart = cmp.Or(failureStart, time.Now())
+			service := BackupService{Controller: b.Controller, WallClock: b.WallClock}
+			err = cmp.Or(service.releaseReplacedBackups(ctx), err)
+		}
 		if err == nil {
 			failureStart = time.Time{}
 			b.failure.Store(nil)
@@ -64,6 +70,12 @@ func (b *MapBackup) Run(ctx context.Context) {
 		}
 		concurrent.Sleep(ctx, mapRetryDelay)
 	}
+}
+
+// hasUnretiredBackup is false unless the node leads the control cell.
+func (b *MapBackup) hasUnretiredBackup() bool {
+	published, _ := b.Controller.loadSnapshot()
+	return len(cell.ListUnretiredURLs(published.state.GetRetention())) > 0
 }
 
 // getBackupEnd returns zero unless the node leads the control cell and findBackupEnd has a result.

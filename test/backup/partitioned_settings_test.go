@@ -8,7 +8,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func (f fixture) startNodes(names []string) {
@@ -26,20 +25,48 @@ func (f fixture) enableOnNodes(voters []string, url string) {
 	})
 }
 
-func TestKnownIssueBackupThatAnotherPartitionReplacesIsNotRetired(t *testing.T) {
-	t.Parallel()
+// replaceInPartition enables a backup in one cell, and then another in the other cell. Only the data nodes run then.
+func replaceInPartition(t *testing.T) (f fixture, bucket string, replaced backupStore) {
 	replaced, current, f := newDirectoryStore(t), newDirectoryStore(t), startSeparateCells(t)
 	firstVoters, secondVoters := f.WaitForCell(lostCell).Voters, f.WaitForCell(otherCell).Voters
-	regionID := f.fetchBackupStatus().RegionId
+	bucket = f.createBucketIn(lostCell, "photos")
+	f.putObject(bucket, "key", "freed")
 	f.enableOnNodes(firstVoters, replaced.url)
 	f.enableOnNodes(secondVoters, current.url)
 	f.startNodes(firstVoters)
-	f.waitUntil(func() bool { return f.RunCLI("garbage", "resume").ExitCode == 0 })
-	require.Equal(t, current.url, f.fetchBackupStatus().Settings.BackupUrl)
+	f.waitUntil(func() bool {
+		return f.RunCLI("backup", "enable", current.url, "--restore-window", "1s", "--confirm").ExitCode == 0
+	})
+	f.putObject(bucket, "key", "current")
+	return f, bucket, replaced
+}
 
-	stored, err := backup.OpenRegion(replaced.url, regionID)
+func (f fixture) startControlNodes() {
+	f.startNodes([]string{"control-1", "control-2", "control-3"})
+}
+
+func TestBackupThatAnotherPartitionReplacesIsRetiredBeforeItsGarbageIsReleased(t *testing.T) {
+	t.Parallel()
+	f, bucket, replaced := replaceInPartition(t)
+	f.startControlNodes()
+	f.waitForDelivery(bucket, "freed")
+
+	stored, err := backup.OpenRegion(replaced.url, f.fetchBackupStatus().RegionId)
 	require.NoError(t, err)
 	defer stored.Close()
 	_, err = stored.FindFirstRestorableRevision(t.Context())
-	knownissue.ExpectFailure(t, "backup-replaced-in-partition", err == nil)
+	require.ErrorIs(t, err, backup.ErrRetired)
+	f.RequireCLI("backup", "verify")
+}
+
+func TestGarbageOfAReplacedBackupIsWithheldUntilItsLostStoreIsAbandoned(t *testing.T) {
+	t.Parallel()
+	f, bucket, replaced := replaceInPartition(t)
+	replaced.stop()
+	f.startControlNodes()
+	f.waitUntil(func() bool { return strings.Contains(f.fetchBackupStatus().RoutingMapProblem, "--abandon-store") })
+	f.waitForBackup()
+	require.Empty(t, f.fetchGarbage())
+	f.RequireCLI("garbage", "resume", "--abandon-store")
+	f.waitForDelivery(bucket, "freed")
 }

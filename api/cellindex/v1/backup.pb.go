@@ -52,8 +52,10 @@ type RetentionSettings struct {
 	SettingRevisions  *SettingRevisions `protobuf:"bytes,60,opt,name=setting_revisions,json=settingRevisions,proto3" json:"setting_revisions,omitempty"`
 	// Set only in a stored retirement: the region whose update wrote it.
 	RetiringRegionId string `protobuf:"bytes,62,opt,name=retiring_region_id,json=retiringRegionId,proto3" json:"retiring_region_id,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The latest backups that backup_url has replaced, newest first.
+	ReplacedBackups []*ReplacedBackup `protobuf:"bytes,63,rep,name=replaced_backups,json=replacedBackups,proto3" json:"replaced_backups,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *RetentionSettings) Reset() {
@@ -191,6 +193,68 @@ func (x *RetentionSettings) GetRetiringRegionId() string {
 	return ""
 }
 
+func (x *RetentionSettings) GetReplacedBackups() []*ReplacedBackup {
+	if x != nil {
+		return x.ReplacedBackups
+	}
+	return nil
+}
+
+// ReplacedBackup is a period in which a backup was enabled.
+type ReplacedBackup struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	EnableTime *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=enable_time,json=enableTime,proto3" json:"enable_time,omitempty"`
+	// Empty once the backup is retired or abandoned. Until then, cells withhold all garbage. It is set
+	// if the update that replaced the backup had missed it, as on the other side of a partition.
+	UnretiredUrl  string `protobuf:"bytes,2,opt,name=unretired_url,json=unretiredUrl,proto3" json:"unretired_url,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReplacedBackup) Reset() {
+	*x = ReplacedBackup{}
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReplacedBackup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReplacedBackup) ProtoMessage() {}
+
+func (x *ReplacedBackup) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReplacedBackup.ProtoReflect.Descriptor instead.
+func (*ReplacedBackup) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ReplacedBackup) GetEnableTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.EnableTime
+	}
+	return nil
+}
+
+func (x *ReplacedBackup) GetUnretiredUrl() string {
+	if x != nil {
+		return x.UnretiredUrl
+	}
+	return ""
+}
+
 // SettingRevisions has, for each field of RetentionSettings, the revision of the last update that named it.
 // For each setting the highest one prevails, so an update never undoes another that it has missed.
 type SettingRevisions struct {
@@ -208,7 +272,7 @@ type SettingRevisions struct {
 
 func (x *SettingRevisions) Reset() {
 	*x = SettingRevisions{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -220,7 +284,7 @@ func (x *SettingRevisions) String() string {
 func (*SettingRevisions) ProtoMessage() {}
 
 func (x *SettingRevisions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -233,7 +297,7 @@ func (x *SettingRevisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingRevisions.ProtoReflect.Descriptor instead.
 func (*SettingRevisions) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{1}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *SettingRevisions) GetBackupUrl() uint64 {
@@ -290,7 +354,7 @@ type SourceBackup struct {
 
 func (x *SourceBackup) Reset() {
 	*x = SourceBackup{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +366,7 @@ func (x *SourceBackup) String() string {
 func (*SourceBackup) ProtoMessage() {}
 
 func (x *SourceBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +379,7 @@ func (x *SourceBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceBackup.ProtoReflect.Descriptor instead.
 func (*SourceBackup) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SourceBackup) GetRegionId() string {
@@ -361,7 +425,7 @@ type UpdateRetentionRequest struct {
 
 func (x *UpdateRetentionRequest) Reset() {
 	*x = UpdateRetentionRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +437,7 @@ func (x *UpdateRetentionRequest) String() string {
 func (*UpdateRetentionRequest) ProtoMessage() {}
 
 func (x *UpdateRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +450,7 @@ func (x *UpdateRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *UpdateRetentionRequest) GetBackupUrl() string {
@@ -465,7 +529,7 @@ type RetentionPlan struct {
 
 func (x *RetentionPlan) Reset() {
 	*x = RetentionPlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +541,7 @@ func (x *RetentionPlan) String() string {
 func (*RetentionPlan) ProtoMessage() {}
 
 func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +554,7 @@ func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionPlan.ProtoReflect.Descriptor instead.
 func (*RetentionPlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *RetentionPlan) GetCurrent() *RetentionSettings {
@@ -525,7 +589,7 @@ type UpdateRetentionResponse struct {
 
 func (x *UpdateRetentionResponse) Reset() {
 	*x = UpdateRetentionResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -537,7 +601,7 @@ func (x *UpdateRetentionResponse) String() string {
 func (*UpdateRetentionResponse) ProtoMessage() {}
 
 func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -550,7 +614,7 @@ func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionResponse.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UpdateRetentionResponse) GetSettings() *RetentionSettings {
@@ -575,7 +639,7 @@ type GetBackupStatusRequest struct {
 
 func (x *GetBackupStatusRequest) Reset() {
 	*x = GetBackupStatusRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -587,7 +651,7 @@ func (x *GetBackupStatusRequest) String() string {
 func (*GetBackupStatusRequest) ProtoMessage() {}
 
 func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -600,7 +664,7 @@ func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 type BackupStatus struct {
@@ -617,7 +681,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -629,7 +693,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -642,7 +706,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupStatus) GetRegionId() string {
@@ -695,7 +759,7 @@ type CellBackupStatus struct {
 
 func (x *CellBackupStatus) Reset() {
 	*x = CellBackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -707,7 +771,7 @@ func (x *CellBackupStatus) String() string {
 func (*CellBackupStatus) ProtoMessage() {}
 
 func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -720,7 +784,7 @@ func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellBackupStatus.ProtoReflect.Descriptor instead.
 func (*CellBackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CellBackupStatus) GetCell() string {
@@ -796,7 +860,7 @@ type RestoreCellRequest struct {
 
 func (x *RestoreCellRequest) Reset() {
 	*x = RestoreCellRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -808,7 +872,7 @@ func (x *RestoreCellRequest) String() string {
 func (*RestoreCellRequest) ProtoMessage() {}
 
 func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -821,7 +885,7 @@ func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreCellRequest) GetCell() string {
@@ -869,7 +933,7 @@ type AllocateRestoreIDRequest struct {
 
 func (x *AllocateRestoreIDRequest) Reset() {
 	*x = AllocateRestoreIDRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -881,7 +945,7 @@ func (x *AllocateRestoreIDRequest) String() string {
 func (*AllocateRestoreIDRequest) ProtoMessage() {}
 
 func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -894,7 +958,7 @@ func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRestoreIDRequest.ProtoReflect.Descriptor instead.
 func (*AllocateRestoreIDRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *AllocateRestoreIDRequest) GetAccount() string {
@@ -920,7 +984,7 @@ type AllocateRestoreIDResponse struct {
 
 func (x *AllocateRestoreIDResponse) Reset() {
 	*x = AllocateRestoreIDResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +996,7 @@ func (x *AllocateRestoreIDResponse) String() string {
 func (*AllocateRestoreIDResponse) ProtoMessage() {}
 
 func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1009,7 @@ func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRestoreIDResponse.ProtoReflect.Descriptor instead.
 func (*AllocateRestoreIDResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AllocateRestoreIDResponse) GetRestoreId() int64 {
@@ -972,7 +1036,7 @@ type RestoreBucketRequest struct {
 
 func (x *RestoreBucketRequest) Reset() {
 	*x = RestoreBucketRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -984,7 +1048,7 @@ func (x *RestoreBucketRequest) String() string {
 func (*RestoreBucketRequest) ProtoMessage() {}
 
 func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -997,7 +1061,7 @@ func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreBucketRequest) GetAccount() string {
@@ -1054,7 +1118,7 @@ type BucketRestorePlan struct {
 
 func (x *BucketRestorePlan) Reset() {
 	*x = BucketRestorePlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1066,7 +1130,7 @@ func (x *BucketRestorePlan) String() string {
 func (*BucketRestorePlan) ProtoMessage() {}
 
 func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1079,7 +1143,7 @@ func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketRestorePlan.ProtoReflect.Descriptor instead.
 func (*BucketRestorePlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BucketRestorePlan) GetRestoredVersionCount() int64 {
@@ -1107,7 +1171,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xed\x06\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\a\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -1124,7 +1188,12 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x12-\n" +
 	"\x12confirmed_revision\x18) \x01(\x04R\x11confirmedRevision\x12K\n" +
 	"\x11setting_revisions\x18< \x01(\v2\x1e.cellindex.v1.SettingRevisionsR\x10settingRevisions\x12,\n" +
-	"\x12retiring_region_id\x18> \x01(\tR\x10retiringRegionId\"\x89\x02\n" +
+	"\x12retiring_region_id\x18> \x01(\tR\x10retiringRegionId\x12G\n" +
+	"\x10replaced_backups\x18? \x03(\v2\x1c.cellindex.v1.ReplacedBackupR\x0freplacedBackups\"r\n" +
+	"\x0eReplacedBackup\x12;\n" +
+	"\venable_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
+	"enableTime\x12#\n" +
+	"\runretired_url\x18\x02 \x01(\tR\funretiredUrl\"\x89\x02\n" +
 	"\x10SettingRevisions\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\x04R\tbackupUrl\x12%\n" +
@@ -1215,65 +1284,68 @@ func file_api_cellindex_v1_backup_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_backup_proto_rawDescData
 }
 
-var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_cellindex_v1_backup_proto_goTypes = []any{
 	(*RetentionSettings)(nil),         // 0: cellindex.v1.RetentionSettings
-	(*SettingRevisions)(nil),          // 1: cellindex.v1.SettingRevisions
-	(*SourceBackup)(nil),              // 2: cellindex.v1.SourceBackup
-	(*UpdateRetentionRequest)(nil),    // 3: cellindex.v1.UpdateRetentionRequest
-	(*RetentionPlan)(nil),             // 4: cellindex.v1.RetentionPlan
-	(*UpdateRetentionResponse)(nil),   // 5: cellindex.v1.UpdateRetentionResponse
-	(*GetBackupStatusRequest)(nil),    // 6: cellindex.v1.GetBackupStatusRequest
-	(*BackupStatus)(nil),              // 7: cellindex.v1.BackupStatus
-	(*CellBackupStatus)(nil),          // 8: cellindex.v1.CellBackupStatus
-	(*RestoreCellRequest)(nil),        // 9: cellindex.v1.RestoreCellRequest
-	(*AllocateRestoreIDRequest)(nil),  // 10: cellindex.v1.AllocateRestoreIDRequest
-	(*AllocateRestoreIDResponse)(nil), // 11: cellindex.v1.AllocateRestoreIDResponse
-	(*RestoreBucketRequest)(nil),      // 12: cellindex.v1.RestoreBucketRequest
-	(*BucketRestorePlan)(nil),         // 13: cellindex.v1.BucketRestorePlan
-	(*durationpb.Duration)(nil),       // 14: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 15: google.protobuf.Timestamp
-	(*CellRecoveryPlan)(nil),          // 16: cellindex.v1.CellRecoveryPlan
+	(*ReplacedBackup)(nil),            // 1: cellindex.v1.ReplacedBackup
+	(*SettingRevisions)(nil),          // 2: cellindex.v1.SettingRevisions
+	(*SourceBackup)(nil),              // 3: cellindex.v1.SourceBackup
+	(*UpdateRetentionRequest)(nil),    // 4: cellindex.v1.UpdateRetentionRequest
+	(*RetentionPlan)(nil),             // 5: cellindex.v1.RetentionPlan
+	(*UpdateRetentionResponse)(nil),   // 6: cellindex.v1.UpdateRetentionResponse
+	(*GetBackupStatusRequest)(nil),    // 7: cellindex.v1.GetBackupStatusRequest
+	(*BackupStatus)(nil),              // 8: cellindex.v1.BackupStatus
+	(*CellBackupStatus)(nil),          // 9: cellindex.v1.CellBackupStatus
+	(*RestoreCellRequest)(nil),        // 10: cellindex.v1.RestoreCellRequest
+	(*AllocateRestoreIDRequest)(nil),  // 11: cellindex.v1.AllocateRestoreIDRequest
+	(*AllocateRestoreIDResponse)(nil), // 12: cellindex.v1.AllocateRestoreIDResponse
+	(*RestoreBucketRequest)(nil),      // 13: cellindex.v1.RestoreBucketRequest
+	(*BucketRestorePlan)(nil),         // 14: cellindex.v1.BucketRestorePlan
+	(*durationpb.Duration)(nil),       // 15: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 16: google.protobuf.Timestamp
+	(*CellRecoveryPlan)(nil),          // 17: cellindex.v1.CellRecoveryPlan
 }
 var file_api_cellindex_v1_backup_proto_depIdxs = []int32{
-	14, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
-	15, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
-	14, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
-	15, // 3: cellindex.v1.RetentionSettings.source_copy_time:type_name -> google.protobuf.Timestamp
-	2,  // 4: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
-	15, // 5: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
-	14, // 6: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
-	1,  // 7: cellindex.v1.RetentionSettings.setting_revisions:type_name -> cellindex.v1.SettingRevisions
-	15, // 8: cellindex.v1.SourceBackup.copy_time:type_name -> google.protobuf.Timestamp
-	14, // 9: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
-	14, // 10: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
-	14, // 11: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
-	0,  // 12: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
-	0,  // 13: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
-	0,  // 14: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
-	0,  // 15: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
-	8,  // 16: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
-	15, // 17: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
-	15, // 18: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
-	14, // 19: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
-	14, // 20: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
-	15, // 21: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
-	15, // 22: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
-	6,  // 23: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
-	3,  // 24: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	9,  // 25: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
-	10, // 26: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
-	12, // 27: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
-	7,  // 28: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
-	5,  // 29: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	16, // 30: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
-	11, // 31: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	13, // 32: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	28, // [28:33] is the sub-list for method output_type
-	23, // [23:28] is the sub-list for method input_type
-	23, // [23:23] is the sub-list for extension type_name
-	23, // [23:23] is the sub-list for extension extendee
-	0,  // [0:23] is the sub-list for field type_name
+	15, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
+	16, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
+	15, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
+	16, // 3: cellindex.v1.RetentionSettings.source_copy_time:type_name -> google.protobuf.Timestamp
+	3,  // 4: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
+	16, // 5: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
+	15, // 6: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
+	2,  // 7: cellindex.v1.RetentionSettings.setting_revisions:type_name -> cellindex.v1.SettingRevisions
+	1,  // 8: cellindex.v1.RetentionSettings.replaced_backups:type_name -> cellindex.v1.ReplacedBackup
+	16, // 9: cellindex.v1.ReplacedBackup.enable_time:type_name -> google.protobuf.Timestamp
+	16, // 10: cellindex.v1.SourceBackup.copy_time:type_name -> google.protobuf.Timestamp
+	15, // 11: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
+	15, // 12: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
+	15, // 13: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
+	0,  // 14: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
+	0,  // 15: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
+	0,  // 16: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
+	0,  // 17: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
+	9,  // 18: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
+	16, // 19: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
+	16, // 20: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
+	15, // 21: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
+	15, // 22: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
+	16, // 23: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
+	16, // 24: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
+	7,  // 25: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
+	4,  // 26: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	10, // 27: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
+	11, // 28: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
+	13, // 29: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
+	8,  // 30: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
+	6,  // 31: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	17, // 32: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
+	12, // 33: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	14, // 34: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	30, // [30:35] is the sub-list for method output_type
+	25, // [25:30] is the sub-list for method input_type
+	25, // [25:25] is the sub-list for extension type_name
+	25, // [25:25] is the sub-list for extension extendee
+	0,  // [0:25] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_backup_proto_init() }
@@ -1282,14 +1354,14 @@ func file_api_cellindex_v1_backup_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_recovery_proto_init()
-	file_api_cellindex_v1_backup_proto_msgTypes[3].OneofWrappers = []any{}
+	file_api_cellindex_v1_backup_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_backup_proto_rawDesc), len(file_api_cellindex_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -56,6 +56,12 @@ func UpdateSettings(
 	if request.BackupUrl != nil && !blob.IsSameURL(*request.BackupUrl, previous.BackupUrl) {
 		next.BackupUrl = *request.BackupUrl
 	}
+	if next.BackupUrl != previous.BackupUrl {
+		cell.AddReplacedBackups(next, listRetiredBackups(previous)...)
+	}
+	if request.AbandonStore {
+		cell.MarkBackupsRetired(next)
+	}
 	previousWindow := previous.RestoreWindow.AsDuration()
 	switch windowStart := now.Add(-previousWindow); {
 	case next.BackupUrl != previous.BackupUrl:
@@ -79,6 +85,14 @@ func UpdateSettings(
 		next.SourceRegionId, next.SourceBackupUrl, next.SourceCopyTime, next.EarlierSources = "", "", nil, nil
 	}
 	return next, nil
+}
+
+// listRetiredBackups returns the backup that an update of the URL of previous retires, if there is one.
+func listRetiredBackups(previous *cellindexv1.RetentionSettings) []*cellindexv1.ReplacedBackup {
+	if previous.BackupUrl == "" {
+		return nil
+	}
+	return []*cellindexv1.ReplacedBackup{{EnableTime: previous.BackupEnableTime}}
 }
 
 // stampSettings gives revision to each setting that request names.
@@ -132,5 +146,8 @@ func ListLosses(current, proposed *cellindexv1.RetentionSettings, now time.Time)
 func RedactSettings(settings *cellindexv1.RetentionSettings) *cellindexv1.RetentionSettings {
 	redacted := settings.CloneVT()
 	redacted.BackupUrl = redact.URL(settings.BackupUrl)
+	for _, replaced := range redacted.ReplacedBackups {
+		replaced.UnretiredUrl = redact.URL(replaced.UnretiredUrl)
+	}
 	return redacted
 }
