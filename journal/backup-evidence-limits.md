@@ -19,6 +19,11 @@ these records. Test: `TestRetirementAndForkOutliveTheirDirectories`.
 A check covered one of their intervals. It now lists them all, and reads one whose size has changed. That costs up to 87
 requests per check, for one window after the upgrade. Test: `TestOneCheckCoversEverySegmentOfLayout1`.
 
+That missed a segment that was truncated before the leader first listed it (`layout-1-truncation`). No stored size
+exists to compare with, so a new leader now reads each segment once, in consecutive checks of 8,192 segments. That costs
+up to 86,400 reads per term, for the same window. Tests: `TestCheckFindsALayout1SegmentTruncatedBeforeItsFirstListing`,
+`TestConsecutiveChecksReadEachSegmentOfALongLayout1LogOnce`.
+
 ## What no fix can cover
 
 - **A store that is rolled back.** Take one run in which the region is destroyed at time T, and one in which it runs on,

@@ -98,6 +98,9 @@ func (c *checker) checkHistory(ctx context.Context, stored inventory, windowStar
 	if err := c.history.checkIntervals(ctx, stored); err != nil {
 		return err
 	}
+	if c.history.hasUnreadSegments {
+		c.shipper.checkRequests.addRequest()
+	}
 	if c.history.removeRedundantSnapshot(ctx, stored) {
 		c.shipper.checkRequests.addRequest()
 		return nil

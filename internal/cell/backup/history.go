@@ -7,6 +7,13 @@ import (
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/storage/blob"
+)
+
+const (
+	// maxLayout1ReadCount bounds how long the reads of one check delay the next.
+	maxLayout1ReadCount       = 8192
+	maxConcurrentLayout1Reads = 32
 )
 
 // history checks the intervals before the newest snapshot. It follows the links of an interval once,
@@ -17,6 +24,10 @@ type history struct {
 	stateByPath map[string]blobState
 	// damageByInterval holds the result of each check since the last change.
 	damageByInterval map[interval]error
+	// readLayout1Entries holds the listed segments of layout 1 that need no read, and hasUnreadSegments
+	// is true if there are others.
+	readLayout1Entries map[blob.Entry]bool
+	hasUnreadSegments  bool
 }
 
 type blobState struct {
@@ -62,23 +73,41 @@ func (h *history) listPendingIntervals(intervals []interval) []interval {
 	})
 }
 
-// listLayout1Log reads each segment whose size has changed, because its name has no size.
+// listLayout1Log reads each segment once for each size that it has, because its name has no size.
 func (h *history) listLayout1Log(ctx context.Context, stored inventory) (listing, error) {
-	if stored.snapshots[0].volume.writer != layout1Writer {
+	first := stored.snapshots[0]
+	if first.volume.writer != layout1Writer {
+		h.readLayout1Entries, h.hasUnreadSegments = nil, false
 		return nil, nil
 	}
 	entries, err := h.layout1Log.listEntries(ctx, "")
-	for _, segment := range (volumeName{}).parseSegments(entries) {
-		previous, found := h.stateByPath[h.layout1Log.getPath(segment.entry.Name)]
-		if !found || previous.size == segment.entry.Size {
+	if err != nil {
+		return nil, err
+	}
+	var unread []segmentName
+	readEntries, hasUnreadSegments := map[blob.Entry]bool{}, false
+	for _, segment := range slices.Backward((volumeName{}).parseSegments(entries)) {
+		switch {
+		case h.readLayout1Entries[segment.entry] || !segment.isAfter(first.position):
+		case len(unread) < maxLayout1ReadCount:
+			unread = append(unread, segment.segmentName)
+		default:
+			hasUnreadSegments = true
 			continue
 		}
-		err := h.verifySegment(ctx, segment.segmentName, stored.snapshots[0])
-		if err != nil && !errors.Is(err, ErrDamaged) {
-			return nil, err
-		}
+		readEntries[segment.entry] = true
 	}
-	return entries, err
+	readSegment := func(ctx context.Context, _ int, name segmentName) error {
+		if err := h.verifySegment(ctx, name, first); !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		return nil
+	}
+	if err := concurrent.ForEach(ctx, maxConcurrentLayout1Reads, unread, readSegment); err != nil {
+		return nil, err
+	}
+	h.readLayout1Entries, h.hasUnreadSegments = readEntries, hasUnreadSegments
+	return entries, nil
 }
 
 // updateListing reports whether a blob of the previous listing has changed, other than by this leader's deletion.

@@ -6,18 +6,34 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/testing/filedamage"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
-func TestKnownIssueCheckMissesALayout1SegmentTruncatedBeforeItsFirstListing(t *testing.T) {
+func TestCheckFindsALayout1SegmentTruncatedBeforeItsFirstListing(t *testing.T) {
 	b, volume := newTestBackup(t), newVolume(1, 0, 0)
 	segments := b.addSegments(volume, link{}, "ab", "cd", "ef")
 	for index := range uint64(len(segments)) {
 		b.addSnapshot(volume, 2*index)
 	}
-	earlierLeader := newHistory(b.cellBackup)
-	require.Empty(t, b.findDamagedSnapshots(earlierLeader))
 	require.NoError(t, filedamage.Truncate(b.getSegmentPath(segments[1])))
-	knownissue.ExpectFailure(t, "layout-1-truncation", len(b.findDamagedSnapshots(newHistory(b.cellBackup))) == 0)
-	require.Len(t, b.findDamagedSnapshots(earlierLeader), 1)
+	require.NotEmpty(t, b.findDamagedSnapshots(newHistory(b.cellBackup)))
+}
+
+func TestConsecutiveChecksReadEachSegmentOfALongLayout1LogOnce(t *testing.T) {
+	b, volume := newTestBackup(t), newVolume(1, 0, 0)
+	b.addSnapshot(volume, 0)
+	damaged := b.addSegment(volume, link{}, "a")
+	end := damaged.getEnd()
+	for range maxLayout1ReadCount {
+		end = b.addSegment(volume, end, "a").getEnd()
+	}
+	b.addSnapshot(volume, end.index-1)
+	require.NoError(t, filedamage.Truncate(b.getSegmentPath(damaged)))
+	checked := newHistory(b.cellBackup)
+	b.findDamagedSnapshots(checked)
+	require.True(t, checked.hasUnreadSegments)
+
+	b.store.requestCount.Store(0)
+	require.Len(t, b.findDamagedSnapshots(checked), 1)
+	require.False(t, checked.hasUnreadSegments)
+	require.Less(t, b.store.requestCount.Load(), int64(50))
 }
