@@ -13,6 +13,12 @@ func ReadBackupWriters(reader kv.Reader) (*peerpb.BackupWriters, error) {
 	return writers, readMessage(reader, backupWritersKey, writers)
 }
 
+// DeleteBackupRecords removes what a cell of a restored region has recorded about the backup of its source.
+func DeleteBackupRecords(writer kv.Writer) {
+	writer.Delete(backupWritersKey)
+	writer.Delete(pendingHoldsKey)
+}
+
 // SetBackupWriters commits writers.
 func (r *Retention) SetBackupWriters(ctx context.Context, writers *peerpb.BackupWriters) error {
 	return r.proposeEntry(func(transaction kv.Transaction, _ *entry) error {

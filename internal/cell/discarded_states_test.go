@@ -8,28 +8,21 @@ import (
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 func TestGarbageIsWithheldWhileADiscardedStateIsRestorable(t *testing.T) {
-	const cellTime = 10 * time.Hour
-	recoveryTime := time.Unix(1e9, 0)
+	const cellTime, spanTime = 10 * time.Hour, 1000 * time.Hour
 	settings := &cellindexv1.RetentionSettings{BackupUrl: "file:///backup", RestoreWindow: durationpb.New(time.Hour)}
-	var effects kv.Batch
-	require.NoError(t, WriteRecoveredRetention(&effects, settings, recoveryTime))
-	stored, err := ParseSettings(effects)
-	require.NoError(t, err)
 	var retention Retention
-	retention.initialize(stored, cellTime)
+	retention.initialize(newCellSettings(settings), cellTime)
+	retention.SetBackupProgress(BackupProgress{
+		Activation: retention.GetBackupActivation(), CellTime: cellTime, ReleasedTime: cellTime,
+	})
 	for elapsed, expected := range map[time.Duration]time.Duration{
 		59 * time.Minute: indefiniteGarbageDelay, 61 * time.Minute: time.Hour,
 	} {
-		retention.SetBackupProgress(BackupProgress{
-			Activation:   retention.GetBackupActivation(),
-			CellTime:     cellTime,
-			ReleasedTime: cellTime,
-			LagStart:     recoveryTime.Add(elapsed),
-		})
-		require.Equal(t, expected, retention.getOrphanDelay(cellTime))
+		record := &ownership.Record{TimeOffset: spanTime - cellTime, ResumeTime: spanTime - elapsed}
+		require.Equal(t, expected, retention.getOrphanDelay(record, cellTime))
 	}
 }

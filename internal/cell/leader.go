@@ -151,7 +151,7 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 		Key:                key,
 		Span:               record.Span,
 		Time:               cellTime + record.TimeOffset,
-		GarbageGracePeriod: l.Retention.getGarbageDelay(cellTime),
+		GarbageGracePeriod: l.Retention.getGarbageDelay(record, cellTime),
 		BackupStartTime:    l.Retention.getBackupStartTime(),
 		SkippedTime:        record.SkippedTime,
 		Offers:             &l.entry.offers,

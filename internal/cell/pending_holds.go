@@ -2,7 +2,6 @@ package cell
 
 import (
 	"context"
-	"fmt"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -41,16 +40,4 @@ func (r *Retention) SetPendingHold(ctx context.Context, name string, request *ce
 		}
 		return writeMessage(transaction, pendingHoldsKey, &holds)
 	}).Wait(ctx)
-}
-
-// CheckCanHandOff fails while the backup store lacks a fact that a restore in another cell would need.
-func (r *Retention) CheckCanHandOff() error {
-	if !r.isBackupEnabled() {
-		return nil
-	}
-	holds, err := r.ReadPendingHolds()
-	if len(holds) > 0 {
-		return fmt.Errorf("the backup of %v has not recorded a bucket restore yet: %s", r.cell, r.describeBackupWait())
-	}
-	return err
 }

@@ -98,7 +98,7 @@ func (l *Leader) evaluateReads(
 		// restarts from the logged time.
 		switch call.Request.Body.(type) {
 		case *cellindexv1.Request_ResolveLocation:
-			scope.Time = record.GetEarlierTime(loggedTime, l.Retention.getOrphanDelay(loggedTime))
+			scope.Time = record.GetEarlierTime(loggedTime, l.Retention.getOrphanDelay(record, loggedTime))
 		case *cellindexv1.Request_GetBucket:
 			scope.Time = loggedTime + record.TimeOffset
 			if isRefreshed := call.leader == l; !isRefreshed && now-loggedTime > maxReportedTimeLag {

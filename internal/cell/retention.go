@@ -17,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -105,39 +106,38 @@ func (r *Retention) getBackupProgress() *BackupProgress {
 }
 
 // getOrphanDelay returns how long after its write deadline a location without a reference stays
-// pending at cellTime. A recovery can have lost that write, and a restore could bring it back.
+// pending at cellTime in the span of record. A recovery can have lost that write, and a restore could bring it back.
 //
 // Invariant: the delay reaches before every state that a restore may produce. The restore window
 // therefore ends at the end of the backup, not at cellTime. Cell time never runs faster than the wall clock.
-func (r *Retention) getOrphanDelay(cellTime time.Duration) time.Duration {
+func (r *Retention) getOrphanDelay(record *ownership.Record, cellTime time.Duration) time.Duration {
 	switch settings, progress := r.Settings(), r.getBackupProgress(); {
 	case settings.GetGarbagePaused() || r.holdCount.Load() > 0 || len(ListUnretiredURLs(settings)) > 0:
 		return indefiniteGarbageDelay
 	case settings.GetBackupUrl() == "":
 		return 0
-	case progress.CellTime == 0 || r.canRestoreDiscardedState(progress):
+	case progress.CellTime == 0:
 		return indefiniteGarbageDelay
 	case r.isOwnershipBackupPending():
 		// A restore takes a span that this backup lacks from the backup of its source, which can be of any age.
 		return indefiniteGarbageDelay
 	default:
 		windowStart := min(cellTime, progress.CellTime) - settings.RestoreWindow.AsDuration()
-		return cellTime - min(windowStart, progress.ReleasedTime)
+		releasedTime := min(windowStart, progress.ReleasedTime)
+		if record.ResumeTime != 0 && releasedTime+record.TimeOffset < record.ResumeTime {
+			// The window reaches a state that a recovery has discarded. It can reference a location for which
+			// the span has only an older garbage record, or none. The record follows the span to other cells.
+			return indefiniteGarbageDelay
+		}
+		return cellTime - releasedTime
 	}
 }
 
-// canRestoreDiscardedState reports whether the restore window reaches a state that a recovery has
-// discarded. That state can reference a location for which the cell has only an older garbage record.
-func (r *Retention) canRestoreDiscardedState(progress *BackupProgress) bool {
-	settings := r.settings.Load()
-	windowStart := progress.LagStart.Add(-settings.Retention.GetRestoreWindow().AsDuration())
-	return settings.DiscardedUntil != 0 && windowStart.Before(time.Unix(0, settings.DiscardedUntil))
-}
-
 // getGarbageDelay returns the age from which a garbage record is delivered at cellTime.
-func (r *Retention) getGarbageDelay(cellTime time.Duration) time.Duration {
+func (r *Retention) getGarbageDelay(record *ownership.Record, cellTime time.Duration) time.Duration {
 	// The limit keeps the sum from overflowing.
-	return r.getOrphanDelay(cellTime) + min(time.Duration(r.settings.Load().GarbageGracePeriod), indefiniteGarbageDelay)
+	gracePeriod := min(time.Duration(r.settings.Load().GarbageGracePeriod), indefiniteGarbageDelay)
+	return r.getOrphanDelay(record, cellTime) + gracePeriod
 }
 
 func (r *Retention) addToReport(report *peerpb.CellReport, now time.Time) {
@@ -162,13 +162,10 @@ func WriteRetention(writer kv.Writer, settings *cellindexv1.RetentionSettings) e
 	return writeMessage(writer, settingsKey, newCellSettings(settings))
 }
 
-// WriteRecoveredRetention is WriteRetention for an incarnation whose backup can hold discarded states
-// up to discardedUntil.
-func WriteRecoveredRetention(
-	writer kv.Writer, settings *cellindexv1.RetentionSettings, discardedUntil time.Time,
-) error {
+// WriteRecoveredRetention is WriteRetention for an incarnation that serves no call before startTime.
+func WriteRecoveredRetention(writer kv.Writer, settings *cellindexv1.RetentionSettings, startTime time.Time) error {
 	recovered := newCellSettings(settings)
-	recovered.DiscardedUntil = discardedUntil.UnixNano()
+	recovered.IncarnationStartTime = startTime.UnixNano()
 	return writeMessage(writer, settingsKey, recovered)
 }
 
@@ -183,6 +180,9 @@ func ParseSettings(writes kv.Batch) (*peerpb.CellSettings, error) {
 func (r *Retention) Settings() *cellindexv1.RetentionSettings {
 	return r.settings.Load().Retention
 }
+
+// GetIncarnationStartTime returns peerpb.CellSettings.IncarnationStartTime.
+func (r *Retention) GetIncarnationStartTime() int64 { return r.settings.Load().IncarnationStartTime }
 
 // UpdateSettings commits each of settings of which the cell has an earlier revision. term
 // must end only with the leadership, or the leader could miss that they have committed.
@@ -199,7 +199,7 @@ func (r *Retention) UpdateSettings(
 		return nil
 	}
 	next := newCellSettings(settings)
-	next.DiscardedUntil = r.settings.Load().DiscardedUntil
+	next.IncarnationStartTime = r.GetIncarnationStartTime()
 	write := func(transaction kv.Transaction, _ *entry) error { return writeMessage(transaction, settingsKey, next) }
 	if err := r.proposeEntry(write).Wait(term); err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 func TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem(t *testing.T) {
@@ -18,19 +19,20 @@ func TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem(t *testing.T) {
 	settings := &cellindexv1.RetentionSettings{BackupUrl: url, RestoreWindow: durationpb.New(time.Hour)}
 	var retention Retention
 	retention.initialize(newCellSettings(settings), now-2*time.Hour)
-	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(now))
+	record := &ownership.Record{}
+	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(record, now))
 
 	current := retention.GetBackupActivation()
 	retention.SetBackupProgress(BackupProgress{Activation: current, CellTime: now - 2*time.Hour, ReleasedTime: now})
 	release := retention.HoldGarbage()
-	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(now))
+	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(record, now))
 	release()
-	require.Equal(t, 3*time.Hour, retention.getOrphanDelay(now))
+	require.Equal(t, 3*time.Hour, retention.getOrphanDelay(record, now))
 	retention.ownershipChangeTime.Store(int64(now))
-	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(now))
+	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(record, now))
 
 	retention.SetBackupProgress(BackupProgress{Activation: current, CellTime: now, ReleasedTime: now - 4*time.Hour})
-	require.Equal(t, 4*time.Hour, retention.getOrphanDelay(now))
+	require.Equal(t, 4*time.Hour, retention.getOrphanDelay(record, now))
 }
 
 func TestBackupThatIsEnabledAgainDoesNotReportItsEarlierInterval(t *testing.T) {

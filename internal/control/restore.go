@@ -28,10 +28,11 @@ const maxPlacementAttemptCount = 3
 // cellRestoration is the state of one RestoreCell. Its reads of the backup run between
 // commands, so that they delay no repair.
 type cellRestoration struct {
-	request  *cellindexv1.RestoreCellRequest
-	id       routing.CellID
-	settings *cellindexv1.RetentionSettings
-	source   *backup.PastState
+	request   *cellindexv1.RestoreCellRequest
+	id        routing.CellID
+	settings  *cellindexv1.RetentionSettings
+	wallClock func() time.Time
+	source    *backup.PastState
 	// point is that of source, or nil if reading it has failed.
 	point    *peerpb.RestorePoint
 	voters   []string
@@ -44,7 +45,7 @@ func (s BackupService) RestoreCell(
 ) (*cellindexv1.CellRecoveryPlan, error) {
 	ctx, cancel := context.WithTimeout(s.NodeContext, restoreTimeout)
 	defer cancel()
-	restoration := &cellRestoration{request: request}
+	restoration := &cellRestoration{request: request, wallClock: s.WallClock}
 	stored, err := runCommand(ctx, s.Controller, restoration.openBackup)
 	if err != nil {
 		return nil, err
@@ -193,7 +194,7 @@ func (c *cellRestoration) startCell(ctx context.Context, l *leader) (*cellindexv
 		return nil, err
 	}
 	plan, effects := restart.Summary, restart.Effects
-	if err := cell.WriteRecoveredRetention(&effects, l.findRetention(), c.source.Time); err != nil {
+	if err := cell.WriteRecoveredRetention(&effects, l.findRetention(), c.wallClock()); err != nil {
 		return nil, err
 	}
 	plan.Voters, plan.Applied = c.voters, true

@@ -25,6 +25,7 @@ func (n *Node) openBackups() (err error) {
 		},
 		GetRegionID:   n.directory.RegionID,
 		GetMapVersion: func() routing.Version { return routing.ParseVersion(n.getMapVersion()) },
+		GetFence:      func(id routing.CellID) uint64 { return n.fences.GetIncarnation(id) },
 		Pool:          n.pool,
 		WallClock:     n.config.WallClock,
 		Logger:        n.config.Logger,

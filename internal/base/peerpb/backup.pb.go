@@ -394,10 +394,12 @@ func (x *ShipSegmentResponse) GetSegment() string {
 type BackupWriters struct {
 	state   protoimpl.MessageState  `protogen:"open.v1"`
 	Writers []*BackupWriters_Writer `protobuf:"bytes,1,rep,name=writers,proto3" json:"writers,omitempty"`
-	// When the first leader of each recent incarnation began, as a Unix time in nanoseconds.
+	// When each recent incarnation began, as a Unix time in nanoseconds.
 	StartTimeByIncarnation map[uint64]int64 `protobuf:"bytes,2,rep,name=start_time_by_incarnation,json=startTimeByIncarnation,proto3" json:"start_time_by_incarnation,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The incarnations whose time is only an upper bound, because they lack CellSettings.incarnation_start_time.
+	UndatedIncarnations []uint64 `protobuf:"varint,3,rep,packed,name=undated_incarnations,json=undatedIncarnations,proto3" json:"undated_incarnations,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *BackupWriters) Reset() {
@@ -440,6 +442,13 @@ func (x *BackupWriters) GetWriters() []*BackupWriters_Writer {
 func (x *BackupWriters) GetStartTimeByIncarnation() map[uint64]int64 {
 	if x != nil {
 		return x.StartTimeByIncarnation
+	}
+	return nil
+}
+
+func (x *BackupWriters) GetUndatedIncarnations() []uint64 {
+	if x != nil {
+		return x.UndatedIncarnations
 	}
 	return nil
 }
@@ -1003,10 +1012,11 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12#\n" +
 	"\rprevious_hash\x18\x06 \x01(\x06R\fpreviousHash\"/\n" +
 	"\x13ShipSegmentResponse\x12\x18\n" +
-	"\asegment\x18\x01 \x01(\tR\asegment\"\xf4\x04\n" +
+	"\asegment\x18\x01 \x01(\tR\asegment\"\xa7\x05\n" +
 	"\rBackupWriters\x12A\n" +
 	"\awriters\x18\x01 \x03(\v2'.cellindex.peer.v1.BackupWriters.WriterR\awriters\x12w\n" +
-	"\x19start_time_by_incarnation\x18\x02 \x03(\v2<.cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntryR\x16startTimeByIncarnation\x1a\xdb\x02\n" +
+	"\x19start_time_by_incarnation\x18\x02 \x03(\v2<.cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntryR\x16startTimeByIncarnation\x121\n" +
+	"\x14undated_incarnations\x18\x03 \x03(\x04R\x13undatedIncarnations\x1a\xdb\x02\n" +
 	"\x06Writer\x12\x12\n" +
 	"\x04term\x18\x01 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05nonce\x18\x02 \x01(\x06R\x05nonce\x12\x1d\n" +

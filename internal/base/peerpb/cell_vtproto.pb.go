@@ -28,7 +28,7 @@ func (m *CellSettings) CloneVT() *CellSettings {
 	}
 	r := new(CellSettings)
 	r.GarbageGracePeriod = m.GarbageGracePeriod
-	r.DiscardedUntil = m.DiscardedUntil
+	r.IncarnationStartTime = m.IncarnationStartTime
 	if rhs := m.Retention; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RetentionSettings }); ok {
 			r.Retention = vtpb.CloneVT()
@@ -557,7 +557,7 @@ func (this *CellSettings) EqualVT(that *CellSettings) bool {
 	} else if !proto.Equal(this.Retention, that.Retention) {
 		return false
 	}
-	if this.DiscardedUntil != that.DiscardedUntil {
+	if this.IncarnationStartTime != that.IncarnationStartTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1376,12 +1376,12 @@ func (m *CellSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.DiscardedUntil != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiscardedUntil))
+	if m.IncarnationStartTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncarnationStartTime))
 		i--
 		dAtA[i] = 0x3
 		i--
-		dAtA[i] = 0xe0
+		dAtA[i] = 0xe8
 	}
 	if m.Retention != nil {
 		if vtmsg, ok := interface{}(m.Retention).(interface {
@@ -2718,8 +2718,8 @@ func (m *CellSettings) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if m.DiscardedUntil != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DiscardedUntil))
+	if m.IncarnationStartTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.IncarnationStartTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3352,11 +3352,11 @@ func (m *CellSettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
-		case 60:
+		case 61:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DiscardedUntil", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field IncarnationStartTime", wireType)
 			}
-			m.DiscardedUntil = 0
+			m.IncarnationStartTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3366,7 +3366,7 @@ func (m *CellSettings) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.DiscardedUntil |= int64(b&0x7F) << shift
+				m.IncarnationStartTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

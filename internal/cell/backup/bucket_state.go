@@ -127,12 +127,15 @@ func (a restoreAttempt) readCellState(
 	if err != nil {
 		return nil, err
 	}
-	if err := a.checkNotDiscarded(ctx, source, instant); err != nil {
+	state, err := a.service.readState(ctx, source, newWallTime(instant), ranges...)
+	if err != nil {
 		return nil, err
 	}
-	state, err := a.service.readState(ctx, source, newWallTime(instant), ranges...)
-	if err != nil || !state.hasSuccessor() || state.step.measureSkip(instant) == 0 {
-		return state, err
+	if err := a.checkNotDiscarded(ctx, source, instant, state.nextIndex); err != nil {
+		return nil, errors.Join(err, state.Close())
+	}
+	if !state.hasSuccessor() || state.step.measureSkip(instant) == 0 {
+		return state, nil
 	}
 	closest, found, err := a.findCloserStep(ctx, source, state.step, instant)
 	if err == nil && !found {

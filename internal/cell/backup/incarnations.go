@@ -1,14 +1,16 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"maps"
 	"slices"
-	"time"
+	"strings"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 )
@@ -17,7 +19,7 @@ import (
 // incarnation therefore records when it began: in its state, and in the store even before it may upload.
 const (
 	incarnationsDirectory = "incarnations"
-	firstIncarnation      = 1
+	undatedSuffix         = "-or-earlier"
 	// maxIncarnationCount bounds the starts in the state of a cell.
 	maxIncarnationCount = 64
 )
@@ -26,12 +28,21 @@ const (
 type incarnationStart struct {
 	incarnation uint64
 	time        wallTime
+	// isUndated means that time is only an upper bound, because an earlier release began the incarnation.
+	isUndated bool
 }
 
-func (s incarnationStart) String() string { return fmt.Sprintf("%020d-%d", s.incarnation, s.time) }
+func (s incarnationStart) String() string {
+	text := fmt.Sprintf("%020d-%d", s.incarnation, s.time)
+	if s.isUndated {
+		return text + undatedSuffix
+	}
+	return text
+}
 
 func parseIncarnationStart(text string) (s incarnationStart, err error) {
 	_, err = fmt.Sscanf(text, "%d-%d", &s.incarnation, &s.time)
+	s.isUndated = strings.HasSuffix(text, undatedSuffix)
 	return s, err
 }
 
@@ -52,59 +63,47 @@ func findDiscardTime(starts []incarnationStart, incarnation uint64) wallTime {
 
 func (t *term) getIncarnation() uint64 { return t.leader.Replica().Descriptor().Incarnation }
 
-// readStartTimes returns the committed start times by incarnation, and else that of the term for its own.
-func (t *term) readStartTimes() (map[uint64]int64, error) {
+// readStarts returns the committed starts, oldest first, and that of the term's incarnation.
+func (t *term) readStarts() (starts []incarnationStart, _ error) {
 	view := t.store.NewView()
 	defer view.Close()
 	stored, err := cell.ReadBackupWriters(view)
-	startTimes := map[uint64]int64{t.getIncarnation(): int64(t.startTime)}
-	maps.Copy(startTimes, stored.StartTimeByIncarnation)
-	delete(startTimes, firstIncarnation)
-	if len(startTimes) > maxIncarnationCount {
-		delete(startTimes, slices.Min(slices.Collect(maps.Keys(startTimes))))
+	for _, incarnation := range slices.Sorted(maps.Keys(stored.StartTimeByIncarnation)) {
+		startTime := wallTime(stored.StartTimeByIncarnation[incarnation])
+		isUndated := slices.Contains(stored.UndatedIncarnations, incarnation)
+		starts = append(starts, incarnationStart{incarnation, startTime, isUndated})
 	}
-	return startTimes, err
+	own, orderTime := t.getIncarnation(), wallTime(t.leader.Retention.GetIncarnationStartTime())
+	if _, isStored := stored.StartTimeByIncarnation[own]; !isStored && own != cell.FirstIncarnation {
+		starts = append(starts, incarnationStart{own, cmp.Or(orderTime, t.startTime), orderTime == 0})
+	}
+	return starts[max(len(starts)-maxIncarnationCount, 0):], err
+}
+
+func newWritersRecord(writers writerHistory, starts []incarnationStart) *peerpb.BackupWriters {
+	record := &peerpb.BackupWriters{Writers: writers, StartTimeByIncarnation: map[uint64]int64{}}
+	for _, start := range starts {
+		record.StartTimeByIncarnation[start.incarnation] = int64(start.time)
+		if start.isUndated {
+			record.UndatedIncarnations = append(record.UndatedIncarnations, start.incarnation)
+		}
+	}
+	return record
 }
 
 // recordIncarnationStarts writes the starts that the store lacks.
 func (s *shipper) recordIncarnationStarts(ctx context.Context) error {
-	startTimes, err := s.readStartTimes()
-	if err != nil || len(startTimes) == 0 {
+	starts, err := s.readStarts()
+	if err != nil || len(starts) == 0 {
 		return err
 	}
 	stored, err := s.target.listIncarnationStarts(ctx)
-	for incarnation, startTime := range startTimes {
-		start := incarnationStart{incarnation, wallTime(startTime)}
+	for _, start := range starts {
 		if err == nil && !slices.Contains(stored, start) {
 			err = s.target.incarnations.writeEmptyBlob(ctx, start.String())
 		}
 	}
 	return err
-}
-
-// checkNotDiscarded refuses a chain whose incarnation had a successor at instant.
-func (t *term) checkNotDiscarded(ctx context.Context, source chain, instant time.Time) error {
-	starts, err := source.listIncarnationStarts(ctx)
-	if err != nil {
-		return err
-	}
-	if source.cell == t.cell {
-		// A later incarnation than this one belongs to another copy of the cell.
-		starts = slices.DeleteFunc(starts, func(s incarnationStart) bool { return s.incarnation > t.getIncarnation() })
-		startTimes, err := t.readStartTimes()
-		if err != nil {
-			return err
-		}
-		for incarnation, startTime := range startTimes {
-			starts = append(starts, incarnationStart{incarnation, wallTime(startTime)})
-		}
-	}
-	if discardTime := findDiscardTime(starts, source.snapshot.incarnation); discardTime <= newWallTime(instant) {
-		return fmt.Errorf("%s is %w: %v was recovered at %s, and its new incarnation had no snapshot yet; "+
-			"choose an earlier time, or one that 'cellindex backup status' shows",
-			formatTime(instant), ErrNotRestorable, source.cell, formatTime(discardTime.toTime()))
-	}
-	return nil
 }
 
 // deleteForeignStarts deletes the starts of the incarnations after each cell's newest snapshot.

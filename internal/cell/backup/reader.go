@@ -44,6 +44,8 @@ type PastState struct {
 
 	// step leads from the last entry to the next, whose time is zero if the chain lacks it.
 	step clockStep
+	// nextIndex is the index of that next entry, or 0.
+	nextIndex uint64
 }
 
 // hasSuccessor reports whether the backup shows that s lasted until the requested instant.
@@ -118,7 +120,7 @@ func (s *PastState) replayLog(ctx context.Context, c chain, instant wallTime) er
 			return err
 		}
 		if newWallTime(logged.Wall) > instant {
-			s.step.to = logged
+			s.step.to, s.nextIndex = logged, entry.index
 			return kv.ErrStopScan
 		}
 		if err := c.readTables(ctx, entry, effects, s.IngestTable); err != nil {

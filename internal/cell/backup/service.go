@@ -35,9 +35,11 @@ type Config struct {
 	GetRegionID func() string
 	// GetMapVersion returns the version of the node's routing map, or zero.
 	GetMapVersion func() routing.Version
-	Pool          *transport.Pool
-	WallClock     func() time.Time
-	Logger        *slog.Logger
+	// GetFence returns the latest incarnation of a cell that a recovery has announced to the node, or 0.
+	GetFence  func(routing.CellID) uint64
+	Pool      *transport.Pool
+	WallClock func() time.Time
+	Logger    *slog.Logger
 }
 
 // Service writes the backups of the cells that a node leads, and reads backups for it.

@@ -106,12 +106,11 @@ func (s *shipper) loadWriters(ctx context.Context) error {
 // saveWriters commits nothing while a later leader could be of a release that writes without a record.
 func (s *shipper) saveWriters(ctx context.Context, writers writerHistory) error {
 	if s.getWriter() != layout1Writer {
-		startTimes, err := s.readStartTimes()
+		starts, err := s.readStarts()
 		if err != nil {
 			return err
 		}
-		record := &peerpb.BackupWriters{Writers: writers, StartTimeByIncarnation: startTimes}
-		if err := s.leader.Retention.SetBackupWriters(ctx, record); err != nil {
+		if err := s.leader.Retention.SetBackupWriters(ctx, newWritersRecord(writers, starts)); err != nil {
 			return err
 		}
 	}

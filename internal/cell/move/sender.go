@@ -55,7 +55,7 @@ type sender struct {
 
 // transferSpan returns nil once the handoff is applied. It can fail with the span fenced.
 func (s *source) transferSpan(ctx context.Context) error {
-	if err := cmp.Or(s.checkDestinationFormats(ctx), s.leader.Retention.CheckCanHandOff()); err != nil {
+	if err := cmp.Or(s.checkDestinationFormats(ctx), s.leader.CheckCanHandOff()); err != nil {
 		return err
 	}
 	view := s.leader.Moves.OpenView(s.move)
@@ -155,7 +155,7 @@ func (s *sender) cutOver(ctx context.Context) error {
 	}
 	s.logger.InfoContext(ctx, "move is fenced")
 	// A bucket restore can have begun during the copy, and none begins behind the fence.
-	if err := s.leader.Retention.CheckCanHandOff(); err != nil {
+	if err := s.leader.CheckCanHandOff(); err != nil {
 		return err
 	}
 	if err := s.synchronize(); err != nil {

@@ -194,6 +194,7 @@ func newRestoredEffects(
 		if err := errors.Join(err, cell.WriteRetention(&effects, settings)); err != nil {
 			return nil, err
 		}
+		cell.DeleteBackupRecords(&effects)
 		effectsByCell[restored.ID] = slices.Concat(restored.state, effects)
 	}
 	return effectsByCell, nil

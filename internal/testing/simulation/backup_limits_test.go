@@ -62,31 +62,3 @@ func TestKnownIssueMoveDoesNotFinishWhileTheStoreIsFull(t *testing.T) {
 		p.waitForOperations()
 	})
 }
-
-func TestKnownIssueRestoreReadsADiscardedIncarnationOfAFormerOwner(t *testing.T) {
-	Run(t, separateCells, func(t *testing.T, region *Region) {
-		p := startRestoreProbe(region, time.Hour)
-		p.putETag("before the recovery")
-		p.waitForBackup()
-		heal := p.isolateMachines(region.WaitForVoters(p.source)[:2]...)
-		p.recoverCell(p.source)
-		// An attempt on a connection to the isolated leader would have an unknown outcome.
-		p.writer.client = region.NewClient(bulkName)
-		afterRecovery := p.putETag("after the recovery")
-		p.putETag("latest")
-		time.Sleep(20 * time.Second)
-		heal()
-		region.WaitUntilHealthy()
-		p.waitForBackup()
-		p.startMove()
-		p.waitForOperations()
-		require.ErrorContains(t, p.restoreBucket(afterRecovery), "was recovered at")
-
-		// A recovery by an earlier release writes no such file.
-		starts := p.listBlobs("incarnations", p.source.String(), "*")
-		require.Len(t, starts, 1)
-		require.NoError(t, os.Remove(starts[0]))
-		require.NoError(t, p.restoreBucket(afterRecovery))
-		knownissue.ExpectFailure(t, "discarded-side-restore", p.fetchLocation() == "before the recovery")
-	})
-}

@@ -112,12 +112,14 @@ func (i *injector) recoverControl() {
 }
 
 // shortenRepairDelay makes later faults start repairs, which further faults interrupt.
-func (i *injector) shortenRepairDelay() {
+func (i *injector) shortenRepairDelay() { i.setRepairDelay(time.Second) }
+
+func (i *injector) setRepairDelay(delay time.Duration) {
 	// The controller starts to lead shortly after its replica.
 	i.WaitUntil("the repair delay is set", func(*cellindexv1.RegionStatus) bool {
 		adminService := cellindexv1.NewAdminServiceClient(i.ConnectToControl())
 		_, err := adminService.UpdateAutomation(i.t.Context(), &cellindexv1.Automation{
-			RepairDelay: durationpb.New(time.Second),
+			RepairDelay: durationpb.New(delay),
 		})
 		return err == nil
 	})
