@@ -96,6 +96,10 @@ func callBucketLeader[Response any](
 		}
 		concurrent.Sleep(ctx, restoreRetryDelay)
 		route := config.Maps.Current().Lookup(routing.Key(order.RoutingKey))
+		// A recovered source has no redirect while it disputes a span that it had handed off.
+		if order.CellId == uint32(route.Cell) {
+			route.Cell = cmp.Or(route.MoveDestination, route.Cell)
+		}
 		order.CellId = cmp.Or(failure.Redirect.GetCell(), uint32(route.Cell))
 	}
 }

@@ -33,16 +33,17 @@ func (a restoreAttempt) readBucket(
 	if err != nil {
 		return nil, err
 	}
-	mappedCell := routingMap.Lookup(key).Cell
-	state, err := a.followOwners(ctx, region, mappedCell, key, instant)
-	// The map can be from before the backup was last enabled, and name a cell that was removed since.
-	// A pending hold keeps no other cell from expiring instant.
-	if (errors.Is(err, errMissingLog) || errors.Is(err, errNoEarlierSnapshot)) && mappedCell != a.cell {
-		if state, ownErr := a.followOwners(ctx, region, a.cell, key, instant); !errors.Is(ownErr, ErrNotRestorable) {
-			return state, ownErr
+	route := routingMap.Lookup(key)
+	state, refusal := a.followOwners(ctx, region, route.Cell, key, instant)
+	// The mapped cell may name no owner: it can be removed, have expired instant, or have lost a handoff in a recovery.
+	for _, id := range slices.Compact([]routing.CellID{a.cell, route.MoveDestination}) {
+		if errors.Is(refusal, ErrNotRestorable) && id != route.Cell {
+			if state, err := a.followOwners(ctx, region, id, key, instant); !errors.Is(err, ErrNotRestorable) {
+				return state, err
+			}
 		}
 	}
-	return state, err
+	return state, refusal
 }
 
 // followOwners is readBucket for a search that begins in the backup of firstCell.
@@ -86,11 +87,9 @@ func (a restoreAttempt) followOwners(
 	return nil, refusal
 }
 
-var errMissingLog = errors.New("lacks the log")
-
 func newMissingLogError(instant time.Time, id routing.CellID, endTime time.Time) error {
-	return fmt.Errorf("%s is %w: the backup of %v %w after %s",
-		formatTime(instant), ErrNotRestorable, id, errMissingLog, formatTime(endTime))
+	return fmt.Errorf("%s is %w: the backup of %v lacks the log after %s",
+		formatTime(instant), ErrNotRestorable, id, formatTime(endTime))
 }
 
 // findNextOwner returns the cell that has the data of key according to state, or the control cell.

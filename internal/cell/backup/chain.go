@@ -16,9 +16,6 @@ import (
 // ErrNotRestorable is wrapped by the error for a state that a backup does not include.
 var ErrNotRestorable = errors.New("not restorable")
 
-// errNoEarlierSnapshot is the ErrNotRestorable of a time before every snapshot of a cell.
-var errNoEarlierSnapshot = fmt.Errorf("%w", ErrNotRestorable)
-
 // chain is a snapshot and the segments that link to it, of which none is known to be damaged.
 type chain struct {
 	cellBackup
@@ -114,7 +111,7 @@ func (c chain) measureSilence(instant wallTime) time.Duration {
 // findChainIn starts from the last intact snapshot of stored that is not after instant.
 func (b cellBackup) findChainIn(ctx context.Context, stored inventory, instant wallTime) (chain, error) {
 	if len(stored.snapshots) == 0 {
-		return chain{}, fmt.Errorf("%v is %w: its backup has no snapshot", b.cell, errNoEarlierSnapshot)
+		return chain{}, fmt.Errorf("%v is %w: its backup has no snapshot", b.cell, ErrNotRestorable)
 	}
 	var skipped snapshotName
 	var skippedDamage error
@@ -135,7 +132,7 @@ func (b cellBackup) findChainIn(ctx context.Context, stored inventory, instant w
 		return found, err
 	}
 	return chain{}, cmp.Or(skippedDamage, fmt.Errorf("%s is %w: the backup of %v starts at %s",
-		formatTime(instant.toTime()), errNoEarlierSnapshot, b.cell, formatTime(stored.snapshots[0].time.toTime())))
+		formatTime(instant.toTime()), ErrNotRestorable, b.cell, formatTime(stored.snapshots[0].time.toTime())))
 }
 
 // findLastChain searches twice before it returns a broken chain, because a listing can miss a

@@ -137,3 +137,24 @@ func TestRestoredRegionDoesNotInheritTheRecoveriesOfItsSource(t *testing.T) {
 		p.requireVerifiedBackup()
 	})
 }
+
+func TestBucketIsRestoredWhileTheRecoveredSourceOfItsMoveDisputesIt(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		beforeMove := p.putETag("before the move")
+		p.waitForBackup()
+		acceptUploads := p.recoverSourceOfStalledMove()
+		time.Sleep(30 * time.Second)
+		p.reconnect()
+		duringDispute := p.putETag("during the dispute")
+		p.putETag("latest")
+		// The first request reaches the owner, whose store refuses the hold.
+		require.ErrorContains(t, p.restoreBucket(beforeMove), "until the backup store accepts a write")
+
+		acceptUploads()
+		p.waitForOperations()
+		p.waitForBackup()
+		require.NoError(t, p.restoreBucket(duringDispute))
+		p.requireETag("during the dispute")
+	})
+}

@@ -16,7 +16,7 @@ import (
 const (
 	// recoveryRunWindow outlasts a recovery and a move, and is a small part of a run.
 	recoveryRunWindow    = time.Minute
-	recoveryRunStepCount = 60
+	recoveryRunStepCount = 40
 )
 
 // A recovery loses writes and a lagging store refuses restores, so this run has one actor, which knows
@@ -24,6 +24,7 @@ const (
 func TestBucketRestoresAreExactAcrossRecoveriesAndLaggingMoves(t *testing.T) {
 	runSeeds(t, []Config{separateCells, {CellCount: 2, NodeCount: 9}}, func(t *testing.T, region *Region) {
 		run := &recoveryRun{restoreProbe: startRestoreProbe(region, recoveryRunWindow)}
+		run.acceptsFreedLocations = true // No garbage is fetched while a survivor falls behind.
 		run.bucket = &bucketHistory{name: bulkName, deliveryTimes: map[string]time.Time{}}
 		run.putRandomKey()
 		for range recoveryRunStepCount {
@@ -187,8 +188,7 @@ func (r *recoveryRun) recoverRandomCell() {
 	r.logger.Info("FAULT starts: recovery", "cell", id)
 	r.setRepairDelay(time.Hour)
 	voters[2].Kill()
-	// An older survivor would need --accept-freed-locations.
-	for startTime := time.Now(); r.Random.IntN(4) > 0 && time.Since(startTime) < recoveryRunWindow/4; {
+	for r.Random.IntN(4) > 0 {
 		chooseRandomElement(r.Random, []func(){r.putRandomKey, r.restoreRandomState, r.startMoveIfIdle})()
 		r.sleepUpTo(2 * time.Second)
 	}

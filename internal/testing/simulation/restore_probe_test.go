@@ -18,6 +18,8 @@ type restoreProbe struct {
 	writer bulkWriter
 	// source is the first cell of the bucket, and destination the other one of two.
 	source, destination routing.CellID
+	// acceptsFreedLocations is the flag of recoverCell.
+	acceptsFreedLocations bool
 }
 
 // separateCells is a region whose two cells share no machine.
@@ -97,7 +99,9 @@ func (p restoreProbe) applyToVoters(id routing.CellID, startFault func(*Machine)
 func (p restoreProbe) recoverCell(id routing.CellID) {
 	recoveries := cellindexv1.NewRecoveryServiceClient(p.ConnectToControl())
 	p.WaitUntil("the recovery is accepted", func(*cellindexv1.RegionStatus) bool {
-		request := &cellindexv1.RecoverCellRequest{Cell: id.String(), DryRun: true}
+		request := &cellindexv1.RecoverCellRequest{
+			Cell: id.String(), DryRun: true, AcceptFreedLocations: p.acceptsFreedLocations,
+		}
 		plan, err := recoveries.RecoverCell(p.t.Context(), request)
 		if err == nil {
 			request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
