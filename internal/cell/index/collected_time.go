@@ -15,7 +15,9 @@ func (r *bucketRecord) getCollectedTimeMs() int64 {
 }
 
 func (b *bucketWriter) raiseCollectedTime(timeMs int64) {
-	if next := max(b.getCollectedTimeMs(), timeMs); b.supportsProtocolV4 && next != b.collectedTimeMs {
+	// A restore during an upgrade can put a record with the field into a cell of protocol version 3.
+	canStoreTime := b.supportsProtocolV4 || b.collectedTimeMs != 0
+	if next := max(b.getCollectedTimeMs(), timeMs); canStoreTime && next != b.collectedTimeMs {
 		b.collectedTimeMs, b.modified = next, true
 	}
 }

@@ -114,3 +114,16 @@ func TestBucketRecordKeepsItsEncodingBeforeProtocolV4(t *testing.T) {
 	require.Zero(t, bucket.collectedTimeMs)
 	require.Zero(t, bucket.identifierOffset)
 }
+
+func TestStoredCollectedTimeRisesBeforeProtocolV4(t *testing.T) {
+	h := buildHistory(t, "put:A")
+	h.scope.MinIdentifier = resumedIdentifier
+	h.collectObject()
+	h.evaluator.Flush(h.store)
+	h.scope.SupportsProtocolV4 = false
+	h.advanceClock(time.Hour)
+	h.applySteps("put:B")
+	exported := h.exportVersions()
+	h.collectObject()
+	require.ErrorContains(t, h.importSegment(newLastSegment(0, exported...)), freedLocationError)
+}
