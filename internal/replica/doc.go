@@ -41,6 +41,7 @@
 //	readQueue          the callers of ConfirmRead and AwaitBarrier
 //	lease              promises not to vote
 //	speedMonitor       the delay that this replica adds to a call
+//	roundTripMonitor   the round trip that extends the timeouts on a slow network
 //	election           campaigns and votes
 //	transferrer        leadership transfers
 //
@@ -137,6 +138,9 @@
 //   - Only a leader calls Tick. The others call ForgetLeader and Campaign by timeouts of
 //     their own (election).
 //     TestVotersLeadInDescriptorOrderWithOneElectionEach, TestPartialPartitionsKeepLeader.
+//   - On a slow network, a leader replaces most calls of Tick by MsgBeat, which lengthens the quorum check
+//     (Replica.sendHeartbeatLocked), and a pre-candidate withholds grants from the library (election.isDeferring).
+//     TestFailoverWithLongRoundTripsTakesOneElection.
 //   - An empty replica, or one that has promised a lease, withholds vote requests from the
 //     library (election.receiveVoteRequest).
 //     TestWipedReplicaDoesNotVote, TestEachGrantOfALeaseExcludesAVote.

@@ -22,6 +22,8 @@ const (
 	// The wait for an election's result doubles up to maxVoteBackoff times, so
 	// that one succeeds even if syncing a vote takes several election timeouts.
 	maxVoteBackoff = 4
+	// On a slow network, a replica gives a candidate candidateRoundTripCount round trips after a vote or pre-vote.
+	candidateRoundTripCount = 2
 )
 
 // election decides when a replica without a leader campaigns.
@@ -31,11 +33,12 @@ const (
 // connection closes or that leader campaigns. Voters campaign in descriptor order, slow ones last.
 // A wrong guess is harmless: a pre-vote fails while a majority has a leader.
 type election struct {
-	local *localState
-	raft  *raftNode
-	log   *logView
-	lease *lease
-	speed *speedMonitor
+	local      *localState
+	raft       *raftNode
+	log        *logView
+	lease      *lease
+	speed      *speedMonitor
+	roundTrips *roundTripMonitor
 	// isWritingLog and isStalled describe the replica's disk.
 	isWritingLog, isStalled func() bool
 
@@ -43,11 +46,15 @@ type election struct {
 	timer    *time.Timer
 	deadline time.Time
 	// silentTicks counts the ticks since the leader's last message.
-	silentTicks int
+	silentTicks uint64
 	// lostLeader takes no turn in the order of campaigns.
 	lostLeader uint64
 	// campaignCount and voteCount count since a leader was last known.
 	campaignCount, voteCount int
+	// voteTick is the tick of the last vote, if voteCount is positive.
+	voteTick uint64
+	// deferredTerm is 0, or the term of the last pre-vote for a lower replica ID. The first was at deferredTick.
+	deferredTerm, deferredTick uint64
 	// transferOrder is nil or a leader's order to campaign, received at transferOrderTick.
 	transferOrder     *peerpb.RaftMessage
 	transferOrderTick uint64
@@ -55,10 +62,10 @@ type election struct {
 
 func (e *election) recordLeaderMessage() { e.silentTicks = 0 }
 
-// recordTick drops a leader that has been silent for electionTicks.
+// recordTick drops a leader that has been silent for too long.
 func (e *election) recordTick() {
 	e.silentTicks++
-	if e.silentTicks >= electionTicks {
+	if e.silentTicks >= e.local.getSilenceTimeoutTicks() {
 		e.raft.dropLeader()
 	}
 }
@@ -71,7 +78,7 @@ func (e *election) observeLeaderChange(previousLeader uint64) {
 	}
 	e.local.counters.LeaderChanges++
 	e.timer.Stop()
-	e.silentTicks, e.campaignCount, e.voteCount = 0, 0, 0
+	e.silentTicks, e.campaignCount, e.voteCount, e.deferredTerm = 0, 0, 0, 0
 }
 
 // scheduleFirstCampaign lets the previous leader win after a restart of the
@@ -109,11 +116,27 @@ func (e *election) startCampaign() {
 		return
 	}
 	e.scheduleCampaign(campaignRetryDelay << min(e.campaignCount, maxCampaignBackoff))
+	if e.voteCount > 0 && e.awaitsCandidate(e.voteTick) {
+		return
+	}
 	// A log write in progress may be a vote, whose election a campaign would disturb.
 	if e.local.descriptor.Load().FindMember(e.local.id).IsVoter() && !e.isWritingLog() && !e.isStalled() {
 		e.campaignCount++
+		// The response to a ping then precedes the one to the pre-vote.
+		e.roundTrips.pingVoters()
 		_ = e.raft.Campaign() // It only ever returns nil.
 	}
+}
+
+// awaitsCandidate reports whether the network is too slow for a candidate to have used a grant of grantTick.
+func (e *election) awaitsCandidate(grantTick uint64) bool {
+	return e.local.ticksSince(grantTick) < candidateRoundTripCount*e.local.slowRoundTripTicks
+}
+
+// isDeferring reports whether this replica leaves the next term to a pre-candidate with a lower ID. On a slow
+// network, campaignStagger is shorter than the way of a pre-vote, so both would become candidates and split the vote.
+func (e *election) isDeferring() bool {
+	return e.deferredTerm == e.raft.term()+1 && e.awaitsCandidate(e.deferredTick)
 }
 
 func (e *election) receiveTransferOrder(order *peerpb.RaftMessage) {
@@ -138,7 +161,7 @@ func (e *election) followTransferOrder() {
 func (e *election) postponeCampaign() {
 	if !e.raft.hasLeader() {
 		e.scheduleCampaign(electionTimeout << min(e.voteCount, maxVoteBackoff))
-		e.voteCount++
+		e.voteCount, e.voteTick = e.voteCount+1, e.local.tickCount
 	}
 }
 
@@ -173,6 +196,9 @@ func (e *election) observeVoteRequest(request *peerpb.RaftMessage) {
 }
 
 func (e *election) receiveVoteResponse(response *peerpb.RaftMessage) {
+	if response.Type == peerpb.RaftMessage_PRE_VOTE_RESPONSE && !response.Reject && e.isDeferring() {
+		return
+	}
 	// A pre-candidate that has since promised a lease must not vote for itself.
 	if response.Type == peerpb.RaftMessage_VOTE_RESPONSE || e.lease.getRemainingPromise() <= 0 {
 		e.raft.stepPeerMessage(response)
@@ -183,7 +209,7 @@ func (e *election) receiveVoteResponse(response *peerpb.RaftMessage) {
 // preparePreVoteResponse yields after a grant, and adds the applied entry to a refusal.
 func (e *election) preparePreVoteResponse(response *peerpb.RaftMessage) {
 	if !response.Reject {
-		e.yieldToPreCandidate()
+		e.yieldToPreCandidate(response)
 	} else if term, err := e.log.Term(e.log.appliedIndex); err == nil {
 		response.Commit, response.LogTerm = e.log.appliedIndex, term
 	}
@@ -191,7 +217,11 @@ func (e *election) preparePreVoteResponse(response *peerpb.RaftMessage) {
 
 // yieldToPreCandidate gives a replica that was granted a pre-vote time
 // to ask for the vote.
-func (e *election) yieldToPreCandidate() {
+func (e *election) yieldToPreCandidate(grant *peerpb.RaftMessage) {
+	// Repeated grants do not prolong the deferral, because their recipient may be unable to receive them.
+	if grant.To < e.local.id && grant.Term != e.deferredTerm {
+		e.deferredTerm, e.deferredTick = grant.Term, e.local.tickCount
+	}
 	if time.Until(e.deadline) < campaignRetryDelay {
 		e.scheduleCampaign(campaignRetryDelay)
 	}

@@ -126,8 +126,9 @@ func (s *entryPartSender) receiveResponse(sender *peer, response *peerpb.RaftMes
 
 // recordTick abandons the transfers whose messages may have been lost. Raft then repeats their appends.
 func (s *entryPartSender) recordTick(peers *peerSet) {
+	timeoutTicks := partTimeoutTicks + s.local.slowRoundTripTicks
 	for _, peer := range peers.byID {
-		if peer.transfer != nil && s.local.ticksSince(peer.transfer.progressTick) > partTimeoutTicks {
+		if peer.transfer != nil && s.local.ticksSince(peer.transfer.progressTick) > timeoutTicks {
 			peer.transfer = nil
 		}
 	}

@@ -94,6 +94,7 @@ func (r *Replica) tickLocked(heartbeatDue bool) {
 	r.committed.recordTick()
 	r.reads.recordTick()
 	r.assembler.recordTick()
+	r.roundTrips.recordTick(heartbeatDue)
 	r.writer.scheduleTruncationLocked()
 	switch {
 	case r.role.leading != nil:
@@ -111,9 +112,21 @@ func (r *Replica) tickLeaderLocked(lead *leadership, heartbeatDue bool) {
 	r.transfers.transferIfStalledLocked(lead)
 	r.transfers.transferIfSlowLocked(lead)
 	if heartbeatDue {
-		// A new round makes the heartbeat measure the round trips and renew the lease.
-		r.quorum.requestRound()
-		r.raft.Tick()
+		r.sendHeartbeatLocked(lead)
 	}
 	r.transfers.detectAbortLocked(lead)
+}
+
+// sendHeartbeatLocked ticks raft less often on a slow network. That extends the
+// quorum check, and the timeout of a transfer, by about two round trips.
+func (r *Replica) sendHeartbeatLocked(lead *leadership) {
+	// A new round makes the heartbeat measure the round trips and renew the lease.
+	r.quorum.requestRound()
+	if lead.skippedRaftTickCount < r.local.slowRoundTripTicks/quorumCheckHeartbeats {
+		lead.skippedRaftTickCount++
+		r.raft.broadcastHeartbeat()
+		return
+	}
+	lead.skippedRaftTickCount = 0
+	r.raft.Tick()
 }

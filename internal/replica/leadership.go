@@ -40,6 +40,8 @@ type leadership struct {
 	hasOrderedTransfer bool
 	// mayBeSlow makes heartbeats ask the followers to measure their round trips.
 	mayBeSlow bool
+	// skippedRaftTickCount counts the heartbeats since raft's last tick.
+	skippedRaftTickCount uint64
 
 	proposals proposalQueue
 	peers     peerSet
@@ -120,7 +122,7 @@ func (l *leadership) probeMembers(ctx context.Context) ([]uint64, error) {
 		for id, peer := range l.peers.byID {
 			if peer.matchIndex >= index {
 				healthy = append(healthy, id)
-			} else if l.local.ticksSince(peer.lastResponseTick) <= electionTicks && peer.cancelSnapshot == nil {
+			} else if !l.peers.isSilent(peer) && peer.cancelSnapshot == nil {
 				complete = false
 			}
 		}

@@ -7,7 +7,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
-// localState is what all parts know about their replica. Of its methods, only ticksSince needs executor.mu.
+// localState is what all parts know about their replica. Only its methods that count ticks need executor.mu.
 type localState struct {
 	id     uint64
 	logger *slog.Logger
@@ -15,9 +15,11 @@ type localState struct {
 	termState  atomic.Pointer[TermState]
 	descriptor atomic.Pointer[peerpb.CellDescriptor]
 
-	// executor.mu guards tickCount and counters.
+	// executor.mu guards the fields below.
 	tickCount uint64
-	counters  peerpb.ReplicaCounters
+	// slowRoundTripTicks is the round trip to a majority of the voters if that is slow, and otherwise 0.
+	slowRoundTripTicks uint64
+	counters           peerpb.ReplicaCounters
 }
 
 // TermState is an immutable summary of who leads. A replica publishes a term
@@ -46,6 +48,9 @@ func (s *localState) publishTermState(state *TermState) {
 }
 
 func (s *localState) ticksSince(tick uint64) uint64 { return s.tickCount - tick }
+
+// getSilenceTimeoutTicks returns how long a working member may be silent.
+func (s *localState) getSilenceTimeoutTicks() uint64 { return electionTicks + s.slowRoundTripTicks }
 
 func (s *localState) isRecipient(cellID uint32, incarnation, replicaID uint64) bool {
 	descriptor := s.descriptor.Load()

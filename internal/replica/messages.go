@@ -50,6 +50,7 @@ func (r *Replica) receiveMessageLocked(message *peerpb.RaftMessage) {
 		r.speed.answerProbe(message)
 	case peerpb.RaftMessage_PING_RESPONSE:
 		r.speed.receiveProbeResponse(message)
+		r.roundTrips.receiveResponse(message)
 	case peerpb.RaftMessage_LEADER_UNREACHABLE:
 		peer := r.role.observeResponseLocked(message)
 		if peer != nil {

@@ -74,9 +74,11 @@ func (s *peerSet) recordTick(commitIndex uint64) {
 	}
 }
 
-func (s *peerSet) isActive(peer *peer) bool {
-	return !peer.isDisconnected && s.local.ticksSince(peer.lastResponseTick) <= electionTicks
+func (s *peerSet) isSilent(peer *peer) bool {
+	return s.local.ticksSince(peer.lastResponseTick) > s.local.getSilenceTimeoutTicks()
 }
+
+func (s *peerSet) isActive(peer *peer) bool { return !peer.isDisconnected && !s.isSilent(peer) }
 
 func (s *peerSet) isHealthy(peer *peer) bool {
 	oldestRecentCommit := s.recentCommits[(s.local.tickCount+1)%maxLagTicks]

@@ -29,11 +29,12 @@ type Replica struct {
 	quorum   readQuorum
 
 	// Roles and their changes.
-	role      role
-	follower  follower
-	speed     speedMonitor
-	election  election
-	transfers transferrer
+	role       role
+	follower   follower
+	speed      speedMonitor
+	roundTrips roundTripMonitor
+	election   election
+	transfers  transferrer
 
 	// The log and copies of the store.
 	scrubber       scrubber

@@ -42,8 +42,7 @@ type speedMonitor struct {
 	logSync scheduling.RecentDelay
 
 	// A follower measures its round trips only while its leader asks for them.
-	probeRound uint64
-	probed     map[uint64]*link
+	probed map[uint64]*link
 
 	slowTickCount  int
 	declineEndTick uint64
@@ -142,7 +141,7 @@ func (m *speedMonitor) probeVoters(leaderID uint64) {
 	if m.probed == nil {
 		return
 	}
-	m.probeRound++
+	round := m.local.tickCount // The roundTripMonitor reads the responses too.
 	for _, id := range m.local.termState.Load().Voters {
 		if id == m.local.id || id == leaderID {
 			continue
@@ -150,8 +149,8 @@ func (m *speedMonitor) probeVoters(leaderID uint64) {
 		if m.probed[id] == nil {
 			m.probed[id] = &link{}
 		}
-		m.probed[id].recordPromptMessage(m.probeRound, time.Now())
-		m.outbox.sendMessage(&peerpb.RaftMessage{Type: peerpb.RaftMessage_PING, To: id, ReadRound: m.probeRound})
+		m.probed[id].recordPromptMessage(round, time.Now())
+		m.outbox.sendMessage(&peerpb.RaftMessage{Type: peerpb.RaftMessage_PING, To: id, ReadRound: round})
 	}
 }
 

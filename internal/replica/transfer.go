@@ -31,7 +31,7 @@ func (t *transferrer) transferLeadership(ctx context.Context, lead *leadership, 
 		if successor != raft.None {
 			t.startTransferLocked(lead, successor)
 		}
-		return successor != raft.None || t.local.ticksSince(lead.startTick) > electionTicks
+		return successor != raft.None || t.local.ticksSince(lead.startTick) > t.local.getSilenceTimeoutTicks()
 	})
 	if err != nil {
 		return err

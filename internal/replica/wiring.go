@@ -44,7 +44,11 @@ func (r *Replica) connectBase() {
 func (r *Replica) connectRoles() {
 	r.role = role{executor: &r.executor, local: &r.local, raft: &r.raft, quorum: &r.quorum, lease: &r.lease}
 	r.follower = follower{raft: &r.raft, outbox: &r.outbox, lease: &r.lease}
+	r.roundTrips = roundTripMonitor{
+		local: &r.local, outbox: &r.outbox, quorum: &r.quorum, samples: make(map[uint64]*roundTripSamples),
+	}
 	r.election = election{
+		roundTrips:   &r.roundTrips,
 		local:        &r.local,
 		raft:         &r.raft,
 		log:          &r.log,

@@ -19,7 +19,7 @@ import (
 )
 
 // countFailedPuts starts putCount PUTs of 2 KB, one per interval, and waits for their results.
-func (w bulkWriter) countFailedPuts(putCount int, interval time.Duration) int {
+func (w bulkWriter) countFailedPuts(putCount int, interval, timeout time.Duration) int {
 	var pending sync.WaitGroup
 	var failedCount atomic.Int64
 	metadata := map[string]string{"padding": strings.Repeat("m", 2000)}
@@ -28,7 +28,7 @@ func (w bulkWriter) countFailedPuts(putCount int, interval time.Duration) int {
 		request := &cellindexv1.PutObjectRequest{
 			Account: bulkName, Bucket: bulkName, Key: key, Etag: bulkName, UserMetadata: metadata,
 		}
-		w.client.Start(request.Envelope(), client.DefaultCallTimeout, func(_ *cellindexv1.Response, err error) {
+		w.client.Start(request.Envelope(), timeout, func(_ *cellindexv1.Response, err error) {
 			if err != nil {
 				failedCount.Add(1)
 			}
@@ -40,17 +40,16 @@ func (w bulkWriter) countFailedPuts(putCount int, interval time.Duration) int {
 	return int(failedCount.Load())
 }
 
-func TestKnownIssueLongRoundTripsBetweenNodesPreventAFailover(t *testing.T) {
+func TestFailoverSucceedsWithLongRoundTripsBetweenNodes(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
-		const putCount, interval = 300, 100 * time.Millisecond
+		// A round trip takes up to 4 s. The election and the first PUT need four of them.
+		const putCount, interval, timeout = 300, 100 * time.Millisecond, 20 * time.Second
 		writer, hosts := newBulkWriter(region), ListHosts(region.DataMachines()...)
-		require.Zero(t, writer.countFailedPuts(10, interval))
+		require.Zero(t, writer.countFailedPuts(10, interval, timeout))
 		leader := region.WaitForVoters(faultedCell)[0]
 		region.DegradeLinks(ListLinks(hosts, hosts), faultnet.Conditions{Jitter: 2 * time.Second})
 		leader.Kill()
-		failedCount := writer.countFailedPuts(putCount, interval)
-		t.Logf("%d of %d PUTs failed", failedCount, putCount)
-		knownissue.ExpectFailure(t, "slow-network", failedCount > 0)
+		require.Zero(t, writer.countFailedPuts(putCount, interval, timeout))
 	})
 }
 
@@ -97,7 +96,7 @@ func TestKnownIssueLeaderWithLittleInboundBandwidthKeepsLeading(t *testing.T) {
 				client.Config{Endpoints: region.listAddresses(), Network: network, Logger: region.logger})
 			require.NoError(t, err)
 			defer connected.Close()
-			return bulkWriter{connected}.countFailedPuts(putCount, interval)
+			return bulkWriter{connected}.countFailedPuts(putCount, interval, client.DefaultCallTimeout)
 		}
 		require.Zero(t, countFailures(voters[1]))
 		failedCount := countFailures(voters[0])

@@ -1,0 +1,90 @@
+package replica_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica/replicatest"
+)
+
+// newDelayFilter delays all messages by half of roundTrip, and keeps their order.
+func newDelayFilter(roundTrip time.Duration) replicatest.Filter {
+	var lastTime time.Time
+	return func(_, _ *node, _ *peerpb.RaftMessage) deliveryRule {
+		delay := max(roundTrip/2, time.Until(lastTime)+time.Nanosecond)
+		lastTime = time.Now().Add(delay)
+		return deliveryRule{Delay: delay}
+	}
+}
+
+// waitForServingNode does not confirm the leadership, for which Group.WaitForLeader allows too little time.
+func waitForServingNode(g *group, excluded ...*node) *node {
+	candidates, index := g.ListOthers(excluded...), -1
+	g.WaitUntil("a leader serves", func() bool {
+		index = slices.IndexFunc(candidates, func(n *node) bool { return n.Replica().TermState().Serving })
+		return index >= 0
+	})
+	return candidates[index]
+}
+
+// measureFailover returns the next leader once that serves, and the time since the crash of leader.
+func measureFailover(g *group, leader *node) (*node, time.Duration) {
+	startTime := time.Now()
+	leader.Crash()
+	return waitForServingNode(g, leader), time.Since(startTime)
+}
+
+func TestFailoverWithLongRoundTripsTakesOneElection(t *testing.T) {
+	for _, options := range []replicatest.Options{{VoterCount: 3}, {VoterCount: 5}, {VoterCount: 3, GrantLeases: true}} {
+		for _, roundTrip := range []time.Duration{400 * time.Millisecond, time.Second, 2 * time.Second} {
+			name := fmt.Sprintf("%d voters, leases %t, %v", options.VoterCount, options.GrantLeases, roundTrip)
+			t.Run(name, func(t *testing.T) {
+				runGroup(t, options, func(t *testing.T, g *group, _ *node) {
+					g.SetFilter(newDelayFilter(roundTrip))
+					time.Sleep(20 * time.Second)
+					leader := waitForServingNode(g)
+					term := leader.Replica().TermState().Term
+					successor, duration := measureFailover(g, leader)
+					// The pre-vote, the vote and the first entry take one round trip each, and the
+					// detection up to one and a half besides the election timeout.
+					require.Less(t, duration, 1100*time.Millisecond+roundTrip*9/2)
+					putValues(t, successor, "key", 20)
+					require.Equal(t, term+1, successor.Replica().TermState().Term)
+				})
+			})
+		}
+	}
+}
+
+func TestFailoverIsFastOnceRoundTripsAreShortAgain(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		g.SetFilter(newDelayFilter(2 * time.Second))
+		successor, _ := measureFailover(g, leader)
+		leader.Restart()
+		g.SetFilter(nil)
+		time.Sleep(5 * time.Second)
+		startTime := time.Now()
+		g.Isolate(successor)
+		waitForServingNode(g, successor)
+		require.Less(t, time.Since(startTime), 800*time.Millisecond)
+	})
+}
+
+func TestPreCandidateThatCannotReceiveDelaysASlowElectionOnce(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		require.EqualValues(t, 1, leader.ReplicaID())
+		delayFilter := newDelayFilter(time.Second)
+		g.SetFilter(func(from, to *node, message *peerpb.RaftMessage) deliveryRule {
+			if to == leader {
+				return deliveryRule{Drop: true}
+			}
+			return delayFilter(from, to, message)
+		})
+		putValues(t, waitForServingNode(g, leader), "key", 20)
+	})
+}

@@ -1,0 +1,29 @@
+# Long round trips prevented elections
+
+**Found by** the simulations of [routing](routing.md), and reproduced by an independent tester of histories.
+
+**Symptom.** With round trips of 1.8 s between nodes, the leader was killed, and 10 of 10 PUTs failed after 20 s.
+
+**Causes.** Every timeout was a constant.
+
+- Campaigns are 30 ms apart, so both survivors granted each other's pre-vote, became candidates and split the vote.
+- A candidate campaigned again after 0.7 s, before its votes arrived.
+- A winner stepped down after 0.8 s, before the first response to its first append.
+
+**Fix.** A replica pings the voters before each campaign, and for as long as a majority takes 0.3 s or more. That round trip extends the
+timeouts. Of two pre-candidates, the one with the higher replica ID ignores its grants for two round trips, once per term. Leases and
+reads are unchanged: a promise counts from the leader's send time, and no result depends on these timeouts. The previous release answers
+the same pings, so this needs no protocol version.
+
+| Rejected option | Reason |
+|---|---|
+| Double the timeouts after each failed election | A partition or a lost majority fails elections too, and would delay the next failover. It also needs several failed elections to reach 2 s |
+| Use the leader's round trips | A candidate has none, and one slow leader would extend its followers' timeouts |
+| Scale the 30 ms between campaigns | The first campaigns start before any measurement has returned |
+
+**Cost.** Two pings per campaign, and per heartbeat while round trips are long. Such a network detects a silent leader one round trip later.
+The timeout of a dial stays 2 s.
+
+**Tests.** `internal/replica/slow_network_test.go` and `TestFailoverSucceedsWithLongRoundTripsBetweenNodes`. The expected failure that
+the latter replaces gave each PUT 5 s, which is less than the four round trips of up to 4 s that an election and a write need. It gives
+20 s, as the tester's case does, and fails without the fix.
