@@ -56,6 +56,15 @@ type leaderRoute struct {
 	state *callpb.ReplicaState
 	// startTime is when the session found the route.
 	startTime time.Duration
+	// backlogProbeTime is the time of the last probe of checkBacklogLocked.
+	backlogProbeTime   time.Duration
+	awaitsBacklogProbe bool
+	// A forwarded route that works is kept until directRouteTime.
+	directRouteTime time.Duration
+}
+
+func (r *leaderRoute) mayBecomeDirect(now time.Duration) bool {
+	return r.state.Forwarded && now >= r.directRouteTime
 }
 
 // leaderSearch finds the leader of one cell. The session's mutex guards it.
@@ -137,7 +146,7 @@ func (l *leaderSearch) runRound(routingMap *routing.Map, now, outageDuration tim
 			l.probeMember(m, now)
 		}
 	}
-	if l.isUnreachable(outageDuration) && now >= l.nextForwardedProbeTime {
+	if (l.isUnreachable(outageDuration) || l.leader.isBacklogged(now)) && now >= l.nextForwardedProbeTime {
 		l.probeThroughFollowers(now)
 	}
 }
@@ -259,6 +268,9 @@ func (l *leaderSearch) handleProbeReply(
 ) *leaderRoute {
 	m, state := l.findMember(stream), reply.Replica
 	l.resumeRounds(m)
+	if l.isLeader(m) {
+		l.leader.awaitsBacklogProbe = false
+	}
 	switch {
 	case m == nil, reply.Error != nil && state.Forwarded:
 		return nil
@@ -285,8 +297,10 @@ func (l *leaderSearch) handleProbeReply(
 	isUnreachable := l.isUnreachable(outageDuration)
 	switch {
 	case order < 0, order == 0 && l.isLeader(m):
-	case state.IsLeader && (order > 0 || isUnreachable || l.leader.state.Forwarded && !state.Forwarded):
+	case state.IsLeader && (order > 0 || isUnreachable || !state.Forwarded && l.leader.mayBecomeDirect(now)):
 		return &leaderRoute{member: m, state: state, startTime: now}
+	case state.IsLeader && l.leader.isBacklogged(now):
+		return &leaderRoute{member: m, state: state, startTime: now, directRouteTime: now + backlogAvoidanceDuration}
 	case state.LeaderAddress != "" && !state.Forwarded:
 		added := l.addMember(state.LeaderAddress)
 		if added != nil {

@@ -41,6 +41,7 @@ func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Repl
 		sent.member.load.recordReply(reply, s.now)
 	}
 	s.updateProxyLocked(sent, reply)
+	s.checkBacklogLocked(sent, reply)
 	if isResult && c.isObjectRead {
 		s.recordReadLocked(c, deliveryIndex)
 	}

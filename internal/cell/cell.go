@@ -92,6 +92,13 @@ func (c *Cell) ReportLeaderUnreachable() {
 	}
 }
 
+// ReportLeaderBacklogged passes the report to the replica. It does not block.
+func (c *Cell) ReportLeaderBacklogged() {
+	if running := c.replica.Load(); running != nil {
+		running.ReportLeaderBacklogged()
+	}
+}
+
 // Restore implements replica.StateMachine. A follower keeps no state in memory.
 func (c *Cell) Restore(kv.Reader) error { return nil }
 

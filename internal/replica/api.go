@@ -159,13 +159,16 @@ func (r *Replica) ReportDisconnected(address string) {
 // ReportLeaderUnreachable tells a follower that neither a client nor its own node can
 // connect to the leader's address. It asks the leader, over their open link, for a transfer.
 func (r *Replica) ReportLeaderUnreachable() {
+	r.sendLeaderReport(peerpb.RaftMessage_LEADER_UNREACHABLE)
+}
+
+// ReportLeaderBacklogged is ReportLeaderUnreachable for connections on which calls or replies wait for bandwidth.
+func (r *Replica) ReportLeaderBacklogged() { r.sendLeaderReport(peerpb.RaftMessage_LEADER_BACKLOGGED) }
+
+func (r *Replica) sendLeaderReport(reportType peerpb.RaftMessage_Type) {
 	r.executor.runEvent(func() {
 		if r.role.leading == nil && r.raft.hasLeader() {
-			r.outbox.sendMessage(&peerpb.RaftMessage{
-				Type: peerpb.RaftMessage_LEADER_UNREACHABLE,
-				To:   r.raft.leaderID(),
-				Term: r.raft.term(),
-			})
+			r.outbox.sendMessage(&peerpb.RaftMessage{Type: reportType, To: r.raft.leaderID(), Term: r.raft.term()})
 		}
 	})
 }

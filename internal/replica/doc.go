@@ -149,6 +149,9 @@
 //     TestElectionSucceedsWhenOnlyDemotedMemberKnowsLastCommit, TestRefusedPreVoteCommitsOnlyTheSameEntry.
 //   - MsgTimeoutNow is stepped again after each apply (election.followTransferOrder).
 //     TestTransferSucceedsWhileSuccessorAppliesSystemEntry.
+//   - A slow leader sends MsgTimeoutNow before its successor has acknowledged all entries
+//     (transferrer.orderEarlyCampaignLocked).
+//     TestLeaderWithRoundTripsAboveTheTransferTimeoutLeaves.
 //   - A synthetic MsgForgetLeader raises the term without an election (raftNode.adoptTerm).
 //     TestAdoptedTermDeposesTheLeaderAndIsDurable, TestLeaderThatHasForgottenEntriesOfItsTermIsDeposed.
 //

@@ -111,6 +111,7 @@ func (r *Replica) tickLeaderLocked(lead *leadership, heartbeatDue bool) {
 	r.reconciler.startIfNeededLocked(lead)
 	r.transfers.transferIfStalledLocked(lead)
 	r.transfers.transferIfSlowLocked(lead)
+	r.transfers.orderEarlyCampaignLocked(lead, r.writer.lastQueuedIndex)
 	if heartbeatDue {
 		r.sendHeartbeatLocked(lead)
 	}

@@ -38,6 +38,8 @@ type leadership struct {
 	transferring bool
 	// hasOrderedTransfer is true from the start of the term's first transfer.
 	hasOrderedTransfer bool
+	// earlyOrderTick is 0, or the tick from which the transfer does not wait for the successor's acknowledgement.
+	earlyOrderTick uint64
 	// mayBeSlow makes heartbeats ask the followers to measure their round trips.
 	mayBeSlow bool
 	// skippedRaftTickCount counts the heartbeats since raft's last tick.

@@ -51,10 +51,10 @@ func (r *Replica) receiveMessageLocked(message *peerpb.RaftMessage) {
 	case peerpb.RaftMessage_PING_RESPONSE:
 		r.speed.receiveProbeResponse(message)
 		r.roundTrips.receiveResponse(message)
-	case peerpb.RaftMessage_LEADER_UNREACHABLE:
+	case peerpb.RaftMessage_LEADER_UNREACHABLE, peerpb.RaftMessage_LEADER_BACKLOGGED:
 		peer := r.role.observeResponseLocked(message)
 		if peer != nil {
-			r.transfers.transferToReporterLocked(r.role.leading, peer.id)
+			r.transfers.transferToReporterLocked(r.role.leading, message)
 		}
 	case peerpb.RaftMessage_DIGEST_REQUEST:
 		r.scrubber.answerDigestRequestLocked(message)

@@ -80,6 +80,11 @@ func (s *peerSet) isSilent(peer *peer) bool {
 
 func (s *peerSet) isActive(peer *peer) bool { return !peer.isDisconnected && !s.isSilent(peer) }
 
+// hasActiveMajorityOfOthers reports whether an election can succeed without the leader.
+func (s *peerSet) hasActiveMajorityOfOthers() bool {
+	return s.quorum.hasMajority(false, func(voter *respondent) bool { return s.isActive(s.byID[voter.id]) })
+}
+
 func (s *peerSet) isHealthy(peer *peer) bool {
 	oldestRecentCommit := s.recentCommits[(s.local.tickCount+1)%maxLagTicks]
 	return s.isActive(peer) && !peer.stalled && peer.matchIndex >= oldestRecentCommit

@@ -40,9 +40,9 @@ func measureFailover(g *group, leader *node) (*node, time.Duration) {
 }
 
 func TestFailoverWithLongRoundTripsTakesOneElection(t *testing.T) {
-	for _, options := range []replicatest.Options{{VoterCount: 3}, {VoterCount: 5}, {VoterCount: 3, GrantLeases: true}} {
+	for _, options := range []replicatest.Options{{VoterCount: 3}, {VoterCount: 5}, {GrantLeases: true}} {
 		for _, roundTrip := range []time.Duration{400 * time.Millisecond, time.Second, 2 * time.Second} {
-			name := fmt.Sprintf("%d voters, leases %t, %v", options.VoterCount, options.GrantLeases, roundTrip)
+			name := fmt.Sprintf("%d voters, leases %t, %v", max(options.VoterCount, 3), options.GrantLeases, roundTrip)
 			t.Run(name, func(t *testing.T) {
 				runGroup(t, options, func(t *testing.T, g *group, _ *node) {
 					g.SetFilter(newDelayFilter(roundTrip))
@@ -87,4 +87,42 @@ func TestPreCandidateThatCannotReceiveDelaysASlowElectionOnce(t *testing.T) {
 		})
 		putValues(t, waitForServingNode(g, leader), "key", 20)
 	})
+}
+
+func TestLeaderWithRoundTripsAboveTheTransferTimeoutLeaves(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		// The queue before the leader grows without a gap in its messages. The followers decline until it is full.
+		startTime := time.Now()
+		g.SetFilter(func(_, to *node, message *peerpb.RaftMessage) deliveryRule {
+			if to != leader {
+				return deliveryRule{}
+			}
+			message.DeclinesLeadership = time.Since(startTime) < 5*time.Second
+			return deliveryRule{Delay: min(time.Since(startTime)/2, 1500*time.Millisecond)}
+		})
+		for leader.Replica().Status().Counters.SlowTransfers == 0 {
+			require.Less(t, time.Since(startTime), 10*time.Second, "no transfer has started")
+			// This many commands start a further entry while others are in flight.
+			for range 128 {
+				proposeIncrement(leader.Replica(), "counter")
+			}
+			time.Sleep(200 * time.Millisecond)
+		}
+		transferTime := time.Now()
+		successor := waitForServingNode(g, leader)
+		require.Less(t, time.Since(transferTime), 500*time.Millisecond)
+		putValues(t, successor, "key", 1)
+	})
+}
+
+func TestBacklogReportMovesOnlyALeaderWithShortRoundTrips(t *testing.T) {
+	for roundTrip, expectedToStay := range map[time.Duration]bool{0: false, 300 * time.Millisecond: true} {
+		runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+			g.SetFilter(newDelayFilter(roundTrip))
+			time.Sleep(5 * time.Second)
+			g.ListOthers(leader)[0].Replica().ReportLeaderBacklogged()
+			time.Sleep(2 * time.Second)
+			require.Equal(t, expectedToStay, leader.Replica().TermState().Serving, "round trip %v", roundTrip)
+		})
+	}
 }

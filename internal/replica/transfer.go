@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
 
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/replica/membership"
 )
 
@@ -14,10 +16,18 @@ import (
 // the rate of elections when every disk is slow.
 const minTransferTicks = 10
 
+const (
+	// earlyOrderTicks is how long a slow leader waits for its successor to acknowledge its entries.
+	earlyOrderTicks = 3
+	// Above maxDelayForBacklogReport, the leader's own load can explain a backlog of its calls.
+	maxDelayForBacklogReport = 200 * time.Millisecond
+)
+
 // transferrer transfers a leadership on request, or because the leader is stalled, slow or unreachable.
 type transferrer struct {
 	local     *localState
 	raft      *raftNode
+	outbox    *outbox
 	speed     *speedMonitor
 	isStalled func() bool
 }
@@ -95,9 +105,38 @@ func (t *transferrer) rankSuccessorLocked(voter *peer, now time.Time) time.Durat
 }
 
 func (t *transferrer) startTransferLocked(lead *leadership, successor uint64) {
-	lead.transferring, lead.hasOrderedTransfer = true, true
+	lead.transferring, lead.hasOrderedTransfer, lead.earlyOrderTick = true, true, 0
 	lead.updateLeaseLocked()
 	t.raft.TransferLeader(successor)
+}
+
+// leaveLeadershipLocked starts the transfer of a leader that is slow or unreachable.
+func (t *transferrer) leaveLeadershipLocked(lead *leadership, successor uint64) {
+	t.speed.declineLeadership()
+	t.startTransferLocked(lead, successor)
+	lead.earlyOrderTick = t.local.tickCount + earlyOrderTicks
+}
+
+// orderEarlyCampaignLocked orders the successor to campaign before it has acknowledged the entries up to lastIndex.
+// Raft waits for that, which over a congested link outlasts every transfer. The order follows those entries
+// on their stream. If some were lost, the other voters elect a leader without this one.
+func (t *transferrer) orderEarlyCampaignLocked(lead *leadership, lastIndex uint64) {
+	if !lead.transferring || lead.earlyOrderTick == 0 || t.local.tickCount < lead.earlyOrderTick {
+		return
+	}
+	successor, hasSentAll := lead.peers.byID[t.raft.BasicStatus().LeadTransferee], false
+	if successor == nil || successor.transfer != nil || !lead.peers.hasActiveMajorityOfOthers() {
+		return
+	}
+	t.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		hasSentAll = hasSentAll || id == successor.id && progress.Next > lastIndex
+	})
+	if hasSentAll {
+		lead.earlyOrderTick = 0
+		t.outbox.sendMessage(&peerpb.RaftMessage{
+			Type: peerpb.RaftMessage_TIMEOUT_NOW, To: successor.id, Term: lead.term,
+		})
+	}
 }
 
 // detectAbortLocked resumes proposals once raft has given up a transfer.
@@ -147,20 +186,21 @@ func (t *transferrer) transferIfSlowLocked(lead *leadership) {
 			"successor", successor,
 			"successor_delay", lead.peers.byID[successor].estimateCallDelay(now))
 		t.local.counters.SlowTransfers++
-		t.speed.declineLeadership()
-		t.startTransferLocked(lead, successor)
+		t.leaveLeadershipLocked(lead, successor)
 	}
 }
 
-// transferToReporterLocked chooses the follower that has reported the leader's address as unreachable.
-func (t *transferrer) transferToReporterLocked(lead *leadership, reporterID uint64) {
-	if lead.transferring {
+// transferToReporterLocked chooses the follower that has sent report, a LEADER_UNREACHABLE or LEADER_BACKLOGGED.
+func (t *transferrer) transferToReporterLocked(lead *leadership, report *peerpb.RaftMessage) {
+	isBacklog, reason := report.Type == peerpb.RaftMessage_LEADER_BACKLOGGED, "the advertised address is unreachable"
+	if lead.transferring || isBacklog && t.speed.getLeaderDelay(lead, time.Now()) > maxDelayForBacklogReport {
 		return
 	}
-	if successor := t.chooseSuccessorLocked(lead, reporterID); successor != raft.None {
-		t.local.logger.Warn("transferring leadership because the advertised address is unreachable",
-			"successor", successor)
-		t.speed.declineLeadership()
-		t.startTransferLocked(lead, successor)
+	if isBacklog {
+		reason = "calls exceed the bandwidth of the node"
+	}
+	if successor := t.chooseSuccessorLocked(lead, report.From); successor != raft.None {
+		t.local.logger.Warn("transferring leadership because "+reason, "successor", successor)
+		t.leaveLeadershipLocked(lead, successor)
 	}
 }

@@ -62,7 +62,9 @@ func (r *Replica) connectRoles() {
 		local: &r.local, outbox: &r.outbox, process: r.config.Node.ProcessDelay, congestion: r.config.Node.Congestion,
 		hasOtherHotReplica: r.config.Node.HasOtherHotReplica,
 	}
-	r.transfers = transferrer{local: &r.local, raft: &r.raft, speed: &r.speed, isStalled: r.isStalledLocked}
+	r.transfers = transferrer{
+		local: &r.local, raft: &r.raft, outbox: &r.outbox, speed: &r.speed, isStalled: r.isStalledLocked,
+	}
 }
 
 func (r *Replica) connectLog() {

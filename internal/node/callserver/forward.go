@@ -24,11 +24,14 @@ func findLeaderAddress(c *call, hosted CellReplica) string {
 // forwardToLeader serves a client that cannot reach the leader. The leadership stays unless
 // this node cannot either, so no client can cause an election by itself.
 func (s *Server) forwardToLeader(c *call, hosted CellReplica, address string) {
-	stream := s.proxy.replicas.Stream(address)
-	if stream.IsUnreachable(connectTimeout) {
+	stream, now := s.proxy.replicas.Stream(address), time.Now()
+	switch {
+	case stream.IsUnreachable(connectTimeout):
 		hosted.ReportLeaderUnreachable()
+	case s.proxy.backlogs.measureDelay(stream, now) >= maxBacklogDelay:
+		hosted.ReportLeaderBacklogged()
 	}
-	s.proxy.forwardCall(c, stream, time.Now())
+	s.proxy.forwardCall(c, stream, now)
 }
 
 // forwardToNode serves the client of a hot replica. It connects to no address outside of routingMap.

@@ -40,7 +40,8 @@ var errProxyFull = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 type proxy struct {
 	replicas *transport.Mesh
 	// maxRate is in calls per second.
-	maxRate int
+	maxRate  int
+	backlogs backlogMeter
 
 	mutex       sync.Mutex
 	lastID      uint64
@@ -68,6 +69,7 @@ type forwardedCall struct {
 func newProxy(dialer transport.Dialer, maxRate int) *proxy {
 	p := &proxy{maxRate: maxRate, pending: make(map[uint64]forwardedCall)}
 	p.replyTimes = make(map[*transport.Stream]time.Duration)
+	p.backlogs.pings = make(map[*transport.Stream]backlogPing)
 	p.unreachableAddresses = make(map[string]bool)
 	p.replicas = transport.NewMesh(transport.MeshConfig{Dialer: dialer, Protocol: callpb.Protocol, Receiver: p})
 	return p
@@ -169,11 +171,14 @@ func (p *proxy) takeCall(id uint64) *call {
 }
 
 // Receive implements transport.Receiver.
-func (p *proxy) Receive(_ *transport.Stream, messages [][]byte) error {
+func (p *proxy) Receive(stream *transport.Stream, messages [][]byte) error {
 	for _, message := range messages {
 		id, fields, err := cutReplyID(message)
 		if err != nil {
 			return err
+		}
+		if id == backlogPingID {
+			p.backlogs.recordAnswer(stream)
 		}
 		c := p.takeCall(id)
 		if c == nil {
@@ -202,7 +207,10 @@ func cutReplyID(reply []byte) (id uint64, otherFields []byte, err error) {
 }
 
 // Closed implements transport.Receiver.
-func (p *proxy) Closed(stream *transport.Stream, cause error) { p.failCalls(stream, cause) }
+func (p *proxy) Closed(stream *transport.Stream, cause error) {
+	p.backlogs.removeStream(stream)
+	p.failCalls(stream, cause)
+}
 
 func (p *proxy) failCalls(stream *transport.Stream, cause error) {
 	var ids []uint64

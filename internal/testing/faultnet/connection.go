@@ -68,7 +68,17 @@ func (c *connection) isReadableLocked() bool {
 		!c.endpoint.network.conditions[c.peer.getOutboundLink()].Blocked
 }
 
-func (c *connection) Write(data []byte) (int, error) {
+func (c *connection) Write(data []byte) (writtenSize int, err error) {
+	for isFirst := true; err == nil && (isFirst || writtenSize < len(data)); isFirst = false {
+		size, delay := c.endpoint.network.reservePacket(c.getOutboundLink(), len(data)-writtenSize)
+		time.Sleep(delay)
+		size, err = c.writeSegment(data[writtenSize:][:size])
+		writtenSize += size
+	}
+	return writtenSize, err
+}
+
+func (c *connection) writeSegment(data []byte) (int, error) {
 	c.changed.L.Lock()
 	defer c.changed.L.Unlock()
 	for c.err == nil && c.peer.inboundSize >= windowSize {

@@ -38,6 +38,7 @@ type Network struct {
 	mutex      sync.Mutex
 	random     *rand.Rand
 	conditions map[Link]Conditions
+	interfaces map[interfaceID]*limitedInterface
 	// endpoints holds the latest endpoint of each host that has power.
 	endpoints map[string]*Endpoint
 }
@@ -48,6 +49,7 @@ func New(seed uint64, latency time.Duration) *Network {
 		latency:    latency,
 		random:     rand.New(rand.NewPCG(seed, 0)),
 		conditions: map[Link]Conditions{},
+		interfaces: map[interfaceID]*limitedInterface{},
 		endpoints:  map[string]*Endpoint{},
 	}
 }
@@ -60,11 +62,12 @@ func (n *Network) SetConditions(link Link, conditions Conditions) {
 	n.wakeReadersLocked(link.To)
 }
 
-// Heal removes the conditions of every link.
+// Heal removes the conditions of every link, and all bandwidth limits.
 func (n *Network) Heal() {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	clear(n.conditions)
+	clear(n.interfaces)
 	for host := range n.endpoints {
 		n.wakeReadersLocked(host)
 	}

@@ -15,7 +15,6 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // countFailedPuts starts putCount PUTs of 2 KB, one per interval, and waits for their results.
@@ -85,7 +84,7 @@ func (c throttledConnection) Write(data []byte) (writtenSize int, _ error) {
 	return writtenSize, nil
 }
 
-func TestKnownIssueLeaderWithLittleInboundBandwidthKeepsLeading(t *testing.T) {
+func TestClientAvoidsAConnectionToTheLeaderWithLittleBandwidth(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
 		const putCount, interval, bytesPerSecond = 3000, 10 * time.Millisecond, 50_000
 		newBulkWriter(region)
@@ -99,9 +98,19 @@ func TestKnownIssueLeaderWithLittleInboundBandwidthKeepsLeading(t *testing.T) {
 			return bulkWriter{connected}.countFailedPuts(putCount, interval, client.DefaultCallTimeout)
 		}
 		require.Zero(t, countFailures(voters[1]))
-		failedCount := countFailures(voters[0])
-		t.Logf("%d of %d PUTs failed", failedCount, putCount)
-		knownissue.ExpectFailure(t, "slow-leader-link",
-			failedCount > 0 && region.WaitForVoters(faultedCell)[0] == voters[0])
+		require.Zero(t, countFailures(voters[0]))
+		require.Same(t, voters[0], region.WaitForVoters(faultedCell)[0], "one client has caused an election")
+	})
+}
+
+// The calls need 1.1 MB/s. The followers' responses get their share of the link, and so are not slow.
+func TestLeaderWithLittleInboundBandwidthLeavesBeforeCallsFail(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		const putCount, interval, bytesPerSecond = 4000, 2 * time.Millisecond, 500_000
+		writer, leader := newBulkWriter(region), region.WaitForVoters(faultedCell)[0]
+		region.Network.LimitBandwidth(leader.Name, faultnet.Inbound, bytesPerSecond)
+		require.Zero(t, writer.countFailedPuts(putCount, interval, client.DefaultCallTimeout))
+		region.Network.Heal()
+		require.NotSame(t, leader, region.WaitForVoters(faultedCell)[0])
 	})
 }

@@ -1,0 +1,39 @@
+package client
+
+import (
+	"time"
+
+	"github.com/vokara/cellindex/internal/rpc/callpb"
+)
+
+// This file finds a connection to the leader on which calls or replies wait for bandwidth. The leader
+// keeps answering on it, and may exchange its small messages with the followers without any delay.
+
+const (
+	// Fewer calls than minBacklogCallCount are no sign of a backlog, and their delay causes no probe.
+	minBacklogCallCount = 8
+	// backlogAvoidanceDuration is how long calls go through a follower after a backlog.
+	backlogAvoidanceDuration = 30 * time.Second
+)
+
+// checkBacklogLocked takes the reply to sent. After a slow one, it probes the leader, whose node answers that
+// at once. If the probe is slow too, a probe through a follower can overtake it and then replaces the route.
+func (s *session) checkBacklogLocked(sent delivery, reply *callpb.Reply) {
+	route := s.search.leader
+	latency := s.now - sent.sendTime - time.Duration(reply.QueueDelayMilliseconds)*time.Millisecond
+	if latency < forwardTimeout || route == nil || route.state.Forwarded || sent.stream != route.member.stream ||
+		reply.Hot || len(s.inFlight) < minBacklogCallCount {
+		return
+	}
+	switch {
+	case route.isBacklogged(s.now):
+		s.search.probeMembers(s.now, s.now-route.backlogProbeTime)
+	case !route.awaitsBacklogProbe && s.now >= route.backlogProbeTime+forwardTimeout:
+		route.backlogProbeTime, route.awaitsBacklogProbe = s.now, true
+		s.search.sendProbe(route.member, &callpb.Call{})
+	}
+}
+
+func (r *leaderRoute) isBacklogged(now time.Duration) bool {
+	return r != nil && r.awaitsBacklogProbe && now-r.backlogProbeTime >= forwardTimeout
+}

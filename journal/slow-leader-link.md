@@ -1,0 +1,32 @@
+# A leader with too little bandwidth kept leading
+
+**Found by** the simulations that were written for the list of known issues.
+
+**Symptom.** A client sent 220 KB/s of PUTs over a connection of 50 KB/s to the leader. Most calls failed for as long as that lasted. With
+`tc tbf` at 400 kbit/s and a queue of 2 s before a real leader, 699 calls failed in the first 7.7 s.
+
+| Cause | Fix |
+|---|---|
+| The leader kept answering on the full connection, so the client never took it for unreachable | After a slow reply the client probes the leader. If a later probe through a follower overtakes that one, it uses the follower for 30 s |
+| The followers' small responses got their share of the leader's link, so its round trips were short | A follower that forwards calls pings the leader on that connection. After 0.9 s without the answer it asks for a transfer |
+| With a long queue the leader did detect that it was slow. But Raft orders the campaign only after the successor's acknowledgement, and gives up after 0.8 s. Each attempt ended that way | After 0.3 s, a slow leader sends the order behind its entries, without waiting |
+
+The first two follow the rule for [unreachable leaders](slow-leaders.md#unreachable-leaders): one client's connection causes no election.
+A leader that is short of CPU delays both probes alike, so neither overtakes, and it ignores the report while its call delay exceeds
+200 ms. The previous release ignores the report too.
+
+| Rejected option | Reason |
+|---|---|
+| The leader compares the send times in its calls | It cannot tell its own link from that of its busiest client |
+| A longer timeout for the transfer | The leader holds its writes meanwhile, for a whole round trip of the congested link |
+| The leader steps down | It then chooses no successor, and may win again because its log is the longest |
+
+**Measurements.** Three real nodes in network namespaces had 100 PUTs/s of 2 KB from one or eight clients. `tc tbf` limited the leader to
+400 or 1,200 kbit/s in one direction, with a queue of 50 ms or 2 s. Before the fix, 1 of these 16 runs failed calls. After it none did, and the slowest call took 4.8 s.
+The known issue also said that too little outbound bandwidth fails calls for 7 to 20 s. That did not show before the fix in 20 such runs at
+400 to 3,000 kbit/s, whose slowest call took 4.3 s, nor in 8 simulations.
+
+**Cost.** A change of the route repeats the calls in flight. A client whose own link is the bottleneck can change it twice in 30 s.
+
+**Tests.** `TestClientAvoidsAConnectionToTheLeaderWithLittleBandwidth`, `TestLeaderWithLittleInboundBandwidthLeavesBeforeCallsFail`,
+`TestLeaderWithRoundTripsAboveTheTransferTimeoutLeaves` and `TestBacklogReportMovesOnlyALeaderWithShortRoundTrips`.
