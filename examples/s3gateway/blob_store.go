@@ -36,8 +36,8 @@ const (
 )
 
 // locationPattern matches a locationPrefix and the output of rand.Text. It keeps a location that
-// another writer put into the index from naming a file outside the store.
-var locationPattern = regexp.MustCompile(`^([A-Z2-7]+-)?[A-Z2-7]{26,}$`)
+// another writer put into the index from naming a file outside the store, or one with too long a name.
+var locationPattern = regexp.MustCompile(`^([A-Z2-7]{1,64}-)?[A-Z2-7]{26,128}$`)
 
 var errForeignLocation = errors.New("location was not written by this gateway")
 

@@ -100,6 +100,13 @@ func TestLostCellDoesNotDelayCollection(t *testing.T) {
 	})
 }
 
+func TestLongForeignLocationDoesNotStopCollection(t *testing.T) {
+	store, foreign := requireResult(openBlobStore(t.TempDir()))(t), strings.Repeat("A", 256)
+	index := &fakeIndex{garbageLocations: []string{foreign, writeCommittedBlob(t, store)}}
+	require.NoError(t, collector{index, store}.collectSpan(t.Context(), healthySpan))
+	require.Equal(t, []string{foreign}, index.garbageLocations)
+}
+
 func TestCollectorAcknowledgesOnlyGarbageOfItsDirectory(t *testing.T) {
 	for _, hasPrefix := range []bool{true, false} {
 		directory := t.TempDir()

@@ -98,7 +98,7 @@ func (g *gateway) DeleteObjects(
 		return output, s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	err := checkElements(getConditions(ctx).deleteDocument,
-		"Quiet", "Object", "Key", "VersionId", "ETag", "Size", "LastModifiedTime")
+		"Quiet", "Object/Key", "Object/VersionId", "Object/ETag", "Object/Size", "Object/LastModifiedTime")
 	if err != nil {
 		return output, err
 	}

@@ -123,11 +123,21 @@ func parseCopyRange(sourceSize int64, header string) (offset, length int64, err 
 	return offset, length, err
 }
 
+var completionElements = []string{
+	"Part/PartNumber", "Part/ETag", "Part/ChecksumCRC32", "Part/ChecksumCRC32C", "Part/ChecksumCRC64NVME",
+	"Part/ChecksumMD5", "Part/ChecksumSHA1", "Part/ChecksumSHA256", "Part/ChecksumSHA512", "Part/ChecksumXXHASH3",
+	"Part/ChecksumXXHASH64", "Part/ChecksumXXHASH128",
+}
+
 func (g *gateway) CompleteMultipartUpload(
 	ctx context.Context,
 	input *s3.CompleteMultipartUploadInput,
 ) (_ s3response.CompleteMultipartUploadResult, versionID string, _ error) {
-	if err := g.verifyCompletion(ctx, input); err != nil {
+	err := checkElements(getExchange(ctx).Request.Body(), completionElements...)
+	if err == nil {
+		err = g.verifyCompletion(ctx, input)
+	}
+	if err != nil {
 		return s3response.CompleteMultipartUploadResult{}, "", err
 	}
 	request := &cellindexv1.CompleteMultipartUploadRequest{

@@ -185,9 +185,10 @@ func checkFormFields(ctx context.Context) error {
 }
 
 // checkElements refuses an XML document with an element below its root that encoding/xml would skip.
-func checkElements(document []byte, supportedNames ...string) error {
+// Each of supportedPaths is relative to the root, and includes the elements above it.
+func checkElements(document []byte, supportedPaths ...string) error {
 	decoder := xml.NewDecoder(bytes.NewReader(document))
-	for isRoot := true; ; {
+	for names := []string(nil); ; {
 		token, err := decoder.Token()
 		if errors.Is(err, io.EOF) {
 			return nil
@@ -195,11 +196,16 @@ func checkElements(document []byte, supportedNames ...string) error {
 		if err != nil {
 			return s3err.GetAPIError(s3err.ErrMalformedXML)
 		}
-		if element, isStart := token.(xml.StartElement); isStart {
-			if !isRoot && !slices.Contains(supportedNames, element.Name.Local) {
-				return newNotImplemented("element %s is not supported", element.Name.Local)
+		switch element := token.(type) {
+		case xml.StartElement:
+			names = append(names, element.Name.Local)
+			path := strings.Join(names[1:], "/")
+			includesPath := func(supported string) bool { return strings.HasPrefix(supported+"/", path+"/") }
+			if path != "" && !slices.ContainsFunc(supportedPaths, includesPath) {
+				return newNotImplemented("element %s is not supported", path)
 			}
-			isRoot = false
+		case xml.EndElement:
+			names = names[:len(names)-1]
 		}
 	}
 }

@@ -52,6 +52,11 @@ func testRefusedRequests(t *testing.T, h *harness) {
 		{"POST", "photos?delete", "If-Match: other", "<Delete><Object><Key>k</Key></Object></Delete>", 501},
 		{"POST", "photos?delete", "", "<Delete><Object><Key>k</Key><Etag>x</Etag></Object></Delete>", 501},
 		{"POST", "photos?delete", "", "<Delete><Object><Key>k</Key><VersionId/></Object></Delete>", 400},
+		{"POST", "photos?delete", "", "<Delete><Object><Key>k</Key></Object><VersionId>1</VersionId></Delete>", 501},
+		{"PUT", "photos/k?tagging", "", "<Tagging><Tagset><Tag><Key>a</Key></Tag></Tagset></Tagging>", 501},
+		{"PUT", "photos/k?tagging", "", "<Tagging><Tag><Key>a</Key><Value>b</Value></Tag></Tagging>", 501},
+		{"POST", "photos/k?uploadId=1", "", "<CompleteMultipartUpload>" +
+			"<Part><PartNumber>1</PartNumber><ETag>a</ETag></Part><part/></CompleteMultipartUpload>", 501},
 		{"GET", "photos?metadataConfiguration", "", "", 501},
 		{"DELETE", "empty?metadataConfiguration", "", "", 501},
 		{"DELETE", "empty//", "", "", 400},

@@ -24,6 +24,9 @@ func (g *gateway) GetObjectTagging(ctx context.Context, bucket, key, versionID s
 }
 
 func (g *gateway) PutObjectTagging(ctx context.Context, bucket, key, versionID string, tags map[string]string) error {
+	if err := checkElements(getExchange(ctx).Request.Body(), "TagSet/Tag/Key", "TagSet/Tag/Value"); err != nil {
+		return err
+	}
 	_, err := g.index.PutObjectTagging(ctx, &cellindexv1.PutObjectTaggingRequest{
 		Account: g.getAccount(ctx), Bucket: bucket, Key: key, VersionId: versionID, Tags: convertTags(tags),
 	})

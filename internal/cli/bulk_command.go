@@ -8,6 +8,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/time/rate"
 
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/cell/bulk"
@@ -43,13 +44,21 @@ func newBulkRunner(
 				pool := env.newPool()
 				defer pool.Close()
 				path := arguments[len(arguments)-1]
-				return run(&bulkCommand{address, path, env, region, bulk.NewClient(region, pool), time.Now()}, ctx)
+				calls := bulk.NewClient(region, pool)
+				calls.ReportWait = newWaitReporter(env)
+				return run(&bulkCommand{address, path, env, region, calls, time.Now()}, ctx)
 			},
 		)(
 			command,
 			arguments,
 		)
 	}
+}
+
+// newWaitReporter returns a function that logs a reason at most every 10 s. It is safe for concurrent use.
+func newWaitReporter(env *environment) func(reason string) {
+	limit := &rate.Sometimes{Interval: 10 * time.Second}
+	return func(reason string) { limit.Do(func() { env.logger.Info("waiting", "reason", reason) }) }
 }
 
 // reportProgress prints at most one line a second. Each %s in format stands for one of counts.

@@ -4,7 +4,8 @@ import (
 	"encoding/csv"
 	"errors"
 	"fmt"
-	"math"
+	"math/big"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -47,13 +48,26 @@ func (s *byteSize) String() string {
 	return humanize.IBytes(uint64(*s))
 }
 
+// sizePattern separates a decimal number from its unit.
+var sizePattern = regexp.MustCompile(`^([0-9]*\.?[0-9]*)\s*([a-zA-Z]*)\s*$`)
+
+// Set computes exactly: with humanize's floating point, 4.1MB is 4,099,999. It rounds a multiple of a unit down.
 func (s *byteSize) Set(text string) error {
-	size, err := humanize.ParseBytes(text)
-	// ParseBytes drops commas, and would read 1,5GiB as 15 GiB.
-	if err != nil || size > math.MaxInt64 || strings.Contains(text, ",") {
-		return fmt.Errorf("size is %q, expected a value such as 512MiB or 1.5GiB", text)
+	invalid := fmt.Errorf("size is %q, expected a value such as 512MiB or 1.5GiB", text)
+	match := sizePattern.FindStringSubmatch(text)
+	if match == nil {
+		return invalid
 	}
-	*s = byteSize(size)
+	number, isNumber := new(big.Rat).SetString(match[1])
+	unit, err := humanize.ParseBigBytes("1" + match[2])
+	if !isNumber || err != nil || (unit.BitLen() == 1 && !number.IsInt()) {
+		return invalid
+	}
+	size := new(big.Int).Quo(new(big.Int).Mul(number.Num(), unit), number.Denom())
+	if !size.IsInt64() {
+		return invalid
+	}
+	*s = byteSize(size.Int64())
 	return nil
 }
 

@@ -1,16 +1,13 @@
 package cli
 
 import (
-	"context"
 	"net"
-	"time"
 
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/client/clientmetrics"
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/router"
 	"github.com/vokara/cellindex/internal/rpc/processmetrics"
@@ -60,19 +57,18 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 			config := options.newClientConfig(env)
 			callMetrics := clientmetrics.NewCollector()
 			config.ObserveCall = callMetrics.ObserveCall
-			region := connectWithRetries(command.Context(), config)
+			region := startRouterClient(command.Context(), config)
 			if region == nil {
 				return nil
 			}
-			defer region.Close()
-			go region.ConnectAll(command.Context())
+			defer region.close()
 			listener, err := net.Listen("tcp", options.listenAddress)
 			if err != nil {
 				return err
 			}
 			env.logger.Info("router is serving", "address", listener.Addr().String())
 			return router.Serve(command.Context(), listener, router.Config{
-				Execute:     region.Do,
+				Execute:     region.executeRequest,
 				Credentials: env.credentials,
 				Logger:      env.logger,
 				Metrics:     processmetrics.NewHandler(getBuildVersion(), env.credentials, callMetrics),
@@ -81,19 +77,4 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 	}
 	options.addFlags(command.Flags())
 	return command
-}
-
-// connectWithRetries returns nil if ctx ends first. After a power loss a router
-// starts before the nodes do.
-func connectWithRetries(ctx context.Context, config client.Config) *client.Client {
-	for {
-		region, err := client.New(ctx, config)
-		if err == nil {
-			return region
-		}
-		if !concurrent.Sleep(ctx, 100*time.Millisecond) {
-			return region
-		}
-		config.Logger.Warn("router has no routing map yet", "error", err)
-	}
 }

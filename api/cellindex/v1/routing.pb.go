@@ -24,7 +24,9 @@ const (
 type GetRoutingMapRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version that the caller holds. Absent if it holds no map.
-	KnownVersion  *RoutingMapVersion `protobuf:"bytes,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	KnownVersion *RoutingMapVersion `protobuf:"bytes,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
+	// The region of known_version. A node of another region returns its full map.
+	KnownRegionId string `protobuf:"bytes,2,opt,name=known_region_id,json=knownRegionId,proto3" json:"known_region_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -64,6 +66,13 @@ func (x *GetRoutingMapRequest) GetKnownVersion() *RoutingMapVersion {
 		return x.KnownVersion
 	}
 	return nil
+}
+
+func (x *GetRoutingMapRequest) GetKnownRegionId() string {
+	if x != nil {
+		return x.KnownRegionId
+	}
+	return ""
 }
 
 // RoutingMapUpdate is empty if the sender has nothing newer than the receiver.
@@ -771,9 +780,10 @@ var File_api_cellindex_v1_routing_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/cellindex/v1/routing.proto\x12\fcellindex.v1\"\\\n" +
+	"\x1eapi/cellindex/v1/routing.proto\x12\fcellindex.v1\"\x84\x01\n" +
 	"\x14GetRoutingMapRequest\x12D\n" +
-	"\rknown_version\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\fknownVersion\"w\n" +
+	"\rknown_version\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\fknownVersion\x12&\n" +
+	"\x0fknown_region_id\x18\x02 \x01(\tR\rknownRegionId\"w\n" +
 	"\x10RoutingMapUpdate\x12,\n" +
 	"\x04full\x18\x01 \x01(\v2\x18.cellindex.v1.RoutingMapR\x04full\x125\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x1d.cellindex.v1.RoutingMapDeltaR\x06deltas\"T\n" +

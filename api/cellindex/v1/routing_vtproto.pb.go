@@ -25,6 +25,7 @@ func (m *GetRoutingMapRequest) CloneVT() *GetRoutingMapRequest {
 	}
 	r := new(GetRoutingMapRequest)
 	r.KnownVersion = m.KnownVersion.CloneVT()
+	r.KnownRegionId = m.KnownRegionId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -325,6 +326,9 @@ func (this *GetRoutingMapRequest) EqualVT(that *GetRoutingMapRequest) bool {
 		return false
 	}
 	if !this.KnownVersion.EqualVT(that.KnownVersion) {
+		return false
+	}
+	if this.KnownRegionId != that.KnownRegionId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -762,6 +766,13 @@ func (m *GetRoutingMapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KnownRegionId) > 0 {
+		i -= len(m.KnownRegionId)
+		copy(dAtA[i:], m.KnownRegionId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KnownRegionId)))
+		i--
+		dAtA[i] = 0x12
 	}
 	if m.KnownVersion != nil {
 		size, err := m.KnownVersion.MarshalToSizedBufferVT(dAtA[:i])
@@ -1442,6 +1453,10 @@ func (m *GetRoutingMapRequest) SizeVT() (n int) {
 		l = m.KnownVersion.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.KnownRegionId)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1779,6 +1794,38 @@ func (m *GetRoutingMapRequest) UnmarshalVT(dAtA []byte) error {
 			if err := m.KnownVersion.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KnownRegionId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KnownRegionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

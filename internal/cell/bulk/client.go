@@ -43,6 +43,8 @@ type Client struct {
 	caller *peer.Caller
 	// BatchSize is the size of versions at which a batch ends.
 	BatchSize int
+	// ReportWait, if set, gets the reason each time that a call waits for a move or a busy node.
+	ReportWait func(reason string)
 }
 
 // NewClient returns a Client that takes its connections from pool.
@@ -68,6 +70,9 @@ func (c *Client) callLeader(
 			return nil
 		case cellindexv1.Error_MOVING, cellindexv1.Error_OVERLOADED:
 			answerTime = time.Now()
+			if c.ReportWait != nil {
+				c.ReportWait(cellindexv1.AsError(err).Message)
+			}
 		case cellindexv1.Error_WRONG_CELL, cellindexv1.Error_NOT_LEADER, cellindexv1.Error_UNAVAILABLE,
 			cellindexv1.Error_OUTCOME_UNKNOWN:
 			// If these fail, the next attempt uses the same route.

@@ -30,7 +30,8 @@ const (
 	// A batch with more is committed in several steps.
 	maxBatchRowCount = 1 << 19
 
-	maxConcurrentExportCount = 4
+	maxConcurrentExportCount = 8
+	maxExtraExportCount      = 2
 	maxConcurrentBatchCount  = 8
 	// slotTimeout bounds the requests that wait with buffered messages.
 	slotTimeout = 5 * time.Second
@@ -56,7 +57,7 @@ func NewService(getMap func() *routing.Map, findCell func(routing.CellID) *cell.
 	return &Service{
 		getMap:      getMap,
 		findCell:    findCell,
-		exportSlots: newSlotPool(maxConcurrentExportCount, maxConcurrentExportCount-1),
+		exportSlots: newSlotPool(maxConcurrentExportCount, maxExtraExportCount),
 		batchSlots:  newSlotPool(batchSlotCount, batchSlotCount),
 	}
 }

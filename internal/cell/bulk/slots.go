@@ -7,57 +7,53 @@ import (
 	"golang.org/x/sync/semaphore"
 )
 
-// slotPool limits the concurrent tasks of a node, and those of each account. It serves waiters in order.
+// slotPool limits the concurrent tasks of a node. Tasks beyond the first of their account share
+// extraSlots too, so the remaining slots go to as many accounts. It serves waiters in order.
 type slotPool struct {
-	slots           *semaphore.Weighted
-	slotsPerAccount int
+	slots, extraSlots *semaphore.Weighted
 
-	mutex    sync.Mutex
-	accounts map[string]*accountSlots
+	mutex sync.Mutex
+	// hasFirstTask has the accounts with a task, running or waiting, that needs no extra slot.
+	hasFirstTask map[string]bool
 }
 
-type accountSlots struct {
-	slots *semaphore.Weighted
-	// taskCount includes the tasks that wait.
-	taskCount int
-}
-
-func newSlotPool(slotCount, slotsPerAccount int) *slotPool {
+func newSlotPool(slotCount, extraSlotCount int) *slotPool {
 	return &slotPool{
-		slots:           semaphore.NewWeighted(int64(slotCount)),
-		slotsPerAccount: slotsPerAccount,
-		accounts:        make(map[string]*accountSlots),
+		slots:        semaphore.NewWeighted(int64(slotCount)),
+		extraSlots:   semaphore.NewWeighted(int64(extraSlotCount)),
+		hasFirstTask: make(map[string]bool),
 	}
 }
 
 // acquireSlot fails only if ctx ends.
 func (p *slotPool) acquireSlot(ctx context.Context, account string) (release func(), err error) {
-	own := p.countTasks(account, 1)
-	if err = own.Acquire(ctx, 1); err == nil {
-		if err = p.slots.Acquire(ctx, 1); err == nil {
-			return func() {
-				p.slots.Release(1)
-				own.Release(1)
-				p.countTasks(account, -1)
-			}, nil
+	releaseShare := func() { p.endFirstTask(account) }
+	if isFirst := p.beginFirstTask(account); !isFirst {
+		if err := p.extraSlots.Acquire(ctx, 1); err != nil {
+			return nil, err
 		}
-		own.Release(1)
+		releaseShare = func() { p.extraSlots.Release(1) }
 	}
-	p.countTasks(account, -1)
-	return nil, err
+	if err := p.slots.Acquire(ctx, 1); err != nil {
+		releaseShare()
+		return nil, err
+	}
+	return func() {
+		p.slots.Release(1)
+		releaseShare()
+	}, nil
 }
 
-// countTasks returns the slots of account, which exist for as long as it has tasks.
-func (p *slotPool) countTasks(account string, change int) *semaphore.Weighted {
+func (p *slotPool) beginFirstTask(account string) (isFirst bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	own := p.accounts[account]
-	if own == nil {
-		own = &accountSlots{slots: semaphore.NewWeighted(int64(p.slotsPerAccount))}
-		p.accounts[account] = own
-	}
-	if own.taskCount += change; own.taskCount == 0 {
-		delete(p.accounts, account)
-	}
-	return own.slots
+	isFirst = !p.hasFirstTask[account]
+	p.hasFirstTask[account] = true
+	return isFirst
+}
+
+func (p *slotPool) endFirstTask(account string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	delete(p.hasFirstTask, account)
 }

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestOneAccountCannotHoldEveryExportSlot(t *testing.T) {
+func TestFewAccountsCannotHoldEveryExportSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := NewService(nil, nil).exportSlots
 		var releases []func()
@@ -23,11 +23,14 @@ func TestOneAccountCannotHoldEveryExportSlot(t *testing.T) {
 				releases = append(releases, release)
 			}
 		}
-		require.Equal(t, maxConcurrentExportCount-1, acquireAll("acme"))
-		require.Equal(t, 1, acquireAll("globex"))
+		require.Equal(t, 3, acquireAll("acme"))
+		for _, account := range []string{"b", "c", "d", "e", "f"} {
+			require.Equal(t, 1, acquireAll(account))
+		}
+		require.Zero(t, acquireAll("g"))
 		for _, release := range releases {
 			release()
 		}
-		require.Empty(t, pool.accounts)
+		require.Empty(t, pool.hasFirstTask)
 	})
 }

@@ -46,7 +46,11 @@ func (s *Store) GetRoutingMap(
 			"node has no routing map: it has not been initialized or has not joined a region",
 		)
 	}
-	update := s.UpdateFor(routing.ParseVersion(request.GetKnownVersion()))
+	known := routing.ParseVersion(request.GetKnownVersion())
+	if regionID := request.GetKnownRegionId(); regionID != "" && regionID != s.Current().RegionID() {
+		known = routing.Version{}
+	}
+	update := s.UpdateFor(known)
 	if security.IdentifyCaller(ctx).Authorize(security.Observe) != nil {
 		return omitControlBackup(update), nil
 	}
@@ -69,7 +73,7 @@ func omitControlBackup(update *cellindexv1.RoutingMapUpdate) *cellindexv1.Routin
 func (s *Store) Refresh(ctx context.Context, node cellindexv1.RoutingServiceClient) error {
 	request := &cellindexv1.GetRoutingMapRequest{}
 	if current := s.Current(); current != nil {
-		request.KnownVersion = current.Version().Proto()
+		request.KnownVersion, request.KnownRegionId = current.Version().Proto(), current.RegionID()
 	}
 	update, err := node.GetRoutingMap(ctx, request, grpc.MaxCallRecvMsgSize(maxUpdateBytes))
 	if err != nil {
