@@ -1,19 +1,17 @@
 # Locations that break the API's conditions
 
 Earlier checks left these cases open ([imports](import-completeness.md), [reuse](location-reuse.md)), and an independent
-tester of histories reproduced the shared location. In these, evidence existed or could be required.
+tester of histories reproduced the shared location. In these, evidence existed.
 
 | Input | Cause | Fix | Test |
 |---|---|---|---|
 | An import of a freed location without `writeId` | Only a write ID was compared with the bucket's last delivery | `lastModifiedMs` replaces it, and a version with neither counts as old | `TestImportRefusesAFreedLocationWithoutAWriteID` |
 | A write of a location that another key's delivered record has | The leader's cache of deliveries was indexed by key and location | It is also indexed by location | `TestDeliveredLocationIsRefusedUnderAnotherKey` |
 | The same, while the deliveries exceed that cache | The fallback searched by key | Each delivered record has a storage key by location until its acknowledgement, from protocol version 4 | `TestDeliveredLocationIsRefusedUnderAnotherKeyBeyondTheCache` |
-| A file without counts that is cut at a line end | It equals a complete, shorter file, and passed as one | The command requires `bucketVersionCount` or `--confirm-count`. Its error does not state the number of lines | `TestFileWithoutACountIsRefusedWhereverItEnds` |
 
 A scan of the delivered records instead of that key was rejected: behind a collector that cannot acknowledge, writes would each read millions.
-`ImportBatch` needs no count, because its caller sends `is_last` only after the last version.
 
-**Cost.** A delivery writes one more key, and its acknowledgement deletes it. Another system's file needs a count. Under a name that has delivered garbage, another system's older versions need `--confirm-bytes-exist`. A data
+**Cost.** A delivery writes one more key, and its acknowledgement deletes it. Under a name that has delivered garbage, another system's older versions need `--confirm-bytes-exist`. A data
 plane that counts references can get `LOCATION_COLLECTED` until it acknowledges the other key's record. The cache has a
 second map.
 
@@ -26,5 +24,10 @@ Each case has a valid twin that sends the cell the same requests, and in which a
 | A location that two keys reference, or that another key's undelivered record has | A data plane that counts references, which the API permits. It needs a record for each key that releases the location, or the bytes leak. The other key can also be in another cell, on which a cell must not depend |
 | A location that is offered after its acknowledgement | A data plane that has written new bytes to the freed location. Locations are opaque, so keeping every record would not decide it |
 | An imported location that another bucket has freed | The same file, while that bucket has freed nothing. The bucket can be in another region or system, and frees the location without a message to this cell, also after the import |
+| A file without counts that is cut at a line end | A complete, shorter file with the same bytes |
 
-The tests named `TestKnownIssue...` in `internal/cell/index` show them.
+2c5ee05 refused every file without `bucketVersionCount` or `--confirm-count`. That was undone: the manual says that only `key` is
+required, so every complete file of another system, or of the second release, stopped importing. The usual remedy, a count of the
+file's own lines, would also have confirmed a truncated file.
+
+The tests named `TestKnownIssue...` in `internal/cell/index` and `internal/cli/bucketfile` show them.

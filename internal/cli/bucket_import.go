@@ -34,7 +34,7 @@ again with the same input to continue, or run 'bucket cancel-import'.`,
 		RunE:    newBulkRunner(env, importBucket),
 	}
 	flags := command.Flags()
-	flags.Func("confirm-count", "Import a filtered export or a file without a count, which must have `COUNT` versions",
+	flags.Func("confirm-count", "Import a filtered or edited export, which must have `COUNT` versions",
 		newOptionalIntegerSetter(&options.ConfirmedVersionCount))
 	flags.BoolVar(&options.AllowSharedLocations, "allow-shared-locations", false,
 		"Accept one location under several keys; the data plane must count references")

@@ -15,8 +15,8 @@ type checker struct {
 	versions index.ImportChecker
 
 	// previous and versioningLine are nil until there is such a line.
-	previous, versioningLine        *line
-	needsVersioning, hasStatedCount bool
+	previous, versioningLine *line
+	needsVersioning          bool
 }
 
 func (c *checker) addLine(current *line) error {
@@ -33,7 +33,6 @@ func (c *checker) addLine(current *line) error {
 	if isEmptyBucket(current) {
 		return nil
 	}
-	c.hasStatedCount = c.hasStatedCount || current.BucketVersionCount != nil
 	c.needsVersioning = c.needsVersioning || index.NeedsVersioning(current)
 	return c.versions.AddVersion(current, previousKey, c.options)
 }
@@ -42,11 +41,6 @@ func (c *checker) addLine(current *line) error {
 func (c *checker) checkCompleteness() error {
 	if c.previous == nil && c.options.ConfirmedVersionCount == nil {
 		return errors.New("the input is empty, as after a failed export. To import it as it is, pass --confirm-count 0")
-	}
-	if c.versions.VersionCount > 0 && !c.hasStatedCount && c.options.ConfirmedVersionCount == nil {
-		// The number of lines is omitted, because it would confirm a truncated file too.
-		return errors.New("the input has no line with bucketVersionCount, so it may be truncated. " +
-			"Add one, or pass --confirm-count with its number of versions according to its source")
 	}
 	return c.versions.CheckCompleteness(c.options)
 }
