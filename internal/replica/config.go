@@ -48,7 +48,9 @@ type Config struct {
 	// ReportDamage, unless it is nil, receives what a scrub has found, and the replica runs
 	// until its owner calls Fail. It must not block.
 	ReportDamage func(Damage)
-	Node         NodeConfig
+	// LeaderDelayAllowance is the part of the leader's call delay that does not make it slow.
+	LeaderDelayAllowance time.Duration
+	Node                 NodeConfig
 	// Logger may be nil.
 	Logger *slog.Logger
 }

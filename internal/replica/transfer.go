@@ -30,6 +30,8 @@ type transferrer struct {
 	outbox    *outbox
 	speed     *speedMonitor
 	isStalled func() bool
+
+	delayAllowance time.Duration
 }
 
 // transferLeadership returns nil once lead has ended. With replicaID 0 it chooses the successor.
@@ -166,6 +168,7 @@ func (t *transferrer) transferIfSlowLocked(lead *leadership) {
 	}
 	now := time.Now()
 	delay, sharesNode := t.speed.publishLeaderDelay(lead, now), t.speed.sharesNodeWithHotReplica()
+	delay -= t.delayAllowance
 	// Congestion explains a delay, unless the cause is known to be local.
 	if !sharesNode {
 		delay -= congestionFactor * t.speed.congestion.GetExcessDelay()

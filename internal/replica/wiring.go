@@ -64,6 +64,7 @@ func (r *Replica) connectRoles() {
 	}
 	r.transfers = transferrer{
 		local: &r.local, raft: &r.raft, outbox: &r.outbox, speed: &r.speed, isStalled: r.isStalledLocked,
+		delayAllowance: r.config.LeaderDelayAllowance,
 	}
 }
 

@@ -17,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
@@ -30,6 +31,8 @@ const (
 	diskFullQuarantine = time.Second
 	// stableRunDuration is how long a replica must run for earlier failures to be forgotten.
 	stableRunDuration = time.Minute
+	// controlLeaderDelayAllowance is several times the delay of a round with 1,000 nodes on one core.
+	controlLeaderDelayAllowance = 250 * time.Millisecond
 )
 
 // hostedReplica is one replica directory, and the goroutines that supervise it.
@@ -187,6 +190,8 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		FinishScrub:  r.rewriteManifest,
 		ReportDamage: damage.recordDamage,
 		Logger:       r.logger,
+
+		LeaderDelayAllowance: getLeaderDelayAllowance(r.name.Cell),
 	})
 	if err != nil {
 		return err
@@ -204,6 +209,14 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		r.serveInstance(application, started, files.store, damage, cancelExports)
 	}
 	return started.Err()
+}
+
+// getLeaderDelayAllowance covers the delay that the control leader's own rounds cause, whichever node leads.
+func getLeaderDelayAllowance(cell routing.CellID) time.Duration {
+	if cell == routing.ControlCell {
+		return controlLeaderDelayAllowance
+	}
+	return 0
 }
 
 // serveInstance connects a started replica to its peers and clients until it fails or must stop.
