@@ -24,16 +24,35 @@ exists to compare with, so a new leader now reads each segment once, in consecut
 up to 86,400 reads per term, for the same window. Tests: `TestCheckFindsALayout1SegmentTruncatedBeforeItsFirstListing`,
 `TestConsecutiveChecksReadEachSegmentOfALongLayout1LogOnce`.
 
+## A gap after 10 minutes
+
+A review of the limits below found that the argument for `backup-gap` covers a bound on size, but not the bound on time.
+A cell released its log after 10 minutes without the store, however small it was, and the next flush left a gap. That
+bound existed only for the ingested tables, which the size of the log omits. The cell now measures those, and keeps its
+log for as long as they have at most 256 MiB. Drains still proceed after 10 minutes. It costs up to that much disk per
+replica during an outage. Test: `TestLongStoreOutageLeavesNoGapWhileTheLogIsSmall`.
+
 ## What no fix can cover
 
-- **A store that is rolled back.** Take one run in which the region is destroyed at time T, and one in which it runs on,
-  is destroyed, and the store returns to T. A restore reads only the store, and both stores are equal. It must succeed
-  in the first run, so it succeeds in the second.
-- **A copy of whole disks with the same identifiers, whose original stays stopped.** Every input of the copy equals that
-  of the original after a restart, which must continue its backup without an operator. Host names, addresses and machine
-  IDs do not separate the two: an isolated copy keeps them, and reattached disks change them.
-- **A gap after a long outage of the store.** The entries must be kept on a bounded disk, refused, or dropped. No call
-  may wait for the store, so they are dropped at some bound. The same holds when every replica that has them is lost.
-  A restore to such a time is refused.
-- **A move that waits for a stalled store.** The bucket is served, and only the deletion of the source's copy waits.
-  Any bound on that wait deletes the only copy that a backup has. A shorter window now empties a full store.
+- **A store that is rolled back** (`store-rollback`). Take one run in which the region is destroyed at time T, and one
+  in which it runs on, frees locations and is destroyed, and the store returns to T. A restore at the same later time
+  reads only the store and its clock, which are equal in both. It must succeed in the first run, so it succeeds in the
+  second. The index never calls the data plane, which alone knows what it has freed.
+
+  *Failed attempt:* require `--accept-freed-locations` for a backup that is older than its window plus the grace period.
+  That refused the first version of the test. It passed a rollback that also hides a shorter window, which the test now
+  does. It would also refuse every exact restore that begins a window after the loss, and so make routine a flag that
+  disables the checks with evidence.
+- **A copy of whole disks with the same identifiers, whose original stays stopped** (`identical-disk-copy`). Every input
+  of the copy equals that of the original after a restart, which must continue its backup without an operator. Host
+  names, addresses and machine IDs do not separate the two: an isolated copy keeps them, and reattached disks change
+  them. A lease in the store does not either, because a stopped original renews none. Asking an operator after every
+  restart of a whole cell would leave a region without a backup after each power loss. Once the original runs again, it
+  records a fork.
+- **A gap once the retained log is full** (`backup-gap`). The entries must be kept on a bounded disk, refused, or
+  dropped. No call may wait for the store, so they are dropped at some size. When every replica that has them is lost,
+  they exist nowhere. A restore to such a time is refused.
+- **A move that waits for a stalled store** (`move-waits-for-store`). The bucket is served, and only the deletion of the
+  source's copy waits. A source that still reaches the store would upload that deletion. The end of no cell's backup
+  would then have the bucket, so any bound on the wait loses it in a restore of the region. Reporting the move as
+  finished would only hide that the source cannot be removed. A shorter window empties a full store.

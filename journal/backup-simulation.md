@@ -40,3 +40,9 @@ nodes; `test/backup` does.
 - One run reported a diverged backup without any clone. The likely cause was the simulation: the goroutines of a node
   that has lost power run on for a while, and could still upload to the store, a real directory. Each process now has its
   own connection to the store, which ends with it, and the report has not recurred.
+
+## Recoveries and lagging moves
+
+`TestBucketRestoresAreExactAcrossRecoveriesAndLaggingMoves` adds `cell recover` and a store that refuses one cell's
+uploads for minutes. Both lose states, which the tenants above take for a bug, so it has one actor that records each
+state that the bucket has shown. It found [restore-during-dispute](restore-during-dispute.md).

@@ -3,7 +3,9 @@ package storage
 import (
 	"context"
 	"errors"
+	"maps"
 	"os"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -174,6 +176,19 @@ func (t *TableFiles) RetainAll(lastIndex uint64) {
 	for _, file := range t.byName {
 		file.lastIndex = lastIndex
 	}
+}
+
+// MeasureSize returns the bytes of the files. It omits one that is incomplete or unreadable.
+func (t *TableFiles) MeasureSize() (size int64) {
+	t.mutex.Lock()
+	names := slices.Collect(maps.Keys(t.byName))
+	t.mutex.Unlock()
+	for _, name := range names {
+		if info, err := t.fs.Stat(t.fs.PathJoin(t.directory, name)); err == nil {
+			size += info.Size()
+		}
+	}
+	return size
 }
 
 // Release removes, in the background, the files that no entry after truncatedIndex needs.

@@ -78,7 +78,7 @@ type term struct {
 	nonce uint64
 	// writers is nil until the first shipper has loaded it.
 	writers atomic.Pointer[writerHistory]
-	// firstRetainedIndex is the first entry that the members keep for the backup, or 0.
+	// firstRetainedIndex is the first entry for whose upload the replacement of a member waits, or 0.
 	firstRetainedIndex atomic.Uint64
 	// A request ends the current upload interval, or check interval.
 	uploadRequests, checkRequests requests

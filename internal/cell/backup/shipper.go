@@ -19,8 +19,10 @@ const (
 	maxUnshippedSize = 16 << 20
 	// maxVolumeSegmentCount lets one request list a volume, and keeps directories small.
 	maxVolumeSegmentCount = 990
-	// maxRetentionWithoutProgress bounds the ingested tables that the log keeps for a failed store.
+	// After maxRetentionWithoutProgress, a failed store delays no replacement of a member, and the log is
+	// kept for it only while its ingested tables have at most maxRetainedTableSize.
 	maxRetentionWithoutProgress = 10 * time.Minute
+	maxRetainedTableSize        = 256 << 20
 	// maxNoAnswerCount attempts outlast the restart of the only member that has an entry.
 	maxNoAnswerCount = 8
 )
@@ -118,9 +120,17 @@ func (s *shipper) run(ctx context.Context) {
 			state.lagStart = cmp.Or(s.estimateBackupEnd(), state.lagStart)
 		}
 		s.progress.updateState(func(next *progressState) { next.lagStart, next.logFailure = state.lagStart, err })
-		if time.Since(s.lastSuccessTime) > maxRetentionWithoutProgress || s.service.IsDiskFull() {
-			s.retainLog(0)
-		}
+		s.limitRetention()
+	}
+}
+
+// limitRetention follows a failed attempt. The replica itself bounds the size of the entries.
+func (s *shipper) limitRetention() {
+	switch isOverdue := time.Since(s.lastSuccessTime) > maxRetentionWithoutProgress; {
+	case s.service.IsDiskFull(), isOverdue && s.store.Tables().MeasureSize() > maxRetainedTableSize:
+		s.retainLog(0)
+	case isOverdue:
+		s.firstRetainedIndex.Store(0)
 	}
 }
 

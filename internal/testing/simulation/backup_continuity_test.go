@@ -46,3 +46,19 @@ func TestStatusCoversTheRestoreWindowDuringSlowUploads(t *testing.T) {
 		run.waitForBackup()
 	})
 }
+
+func TestLongStoreOutageLeavesNoGapWhileTheLogIsSmall(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		reconnect := p.applyToVoters(p.source, (*Machine).DisconnectFromStore)
+		instant := p.putETag("during the outage")
+		p.putETag("latest")
+		time.Sleep(11 * time.Minute)
+		p.writer.startBurst()() // The flush truncates the log.
+		time.Sleep(backupDelay)
+		reconnect()
+		p.waitForBackup()
+		require.NoError(t, p.restoreBucket(instant))
+		p.requireETag("during the outage")
+	})
+}

@@ -21,13 +21,15 @@ func (p restoreProbe) fetchLocation() string {
 	return string(response.Object.Location)
 }
 
+// The rollback also hides a shorter window, so not even the age of the backup shows the risk.
 func TestKnownIssueRestoreFromARolledBackStoreReferencesDeliveredGarbage(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
-		p, earlierStore := startRestoreProbe(region, restoreWindow), t.TempDir()
+		p, earlierStore := startRestoreProbe(region, time.Hour), t.TempDir()
 		p.putETag("freed")
 		p.waitForBackup()
 		synctest.Wait()
 		require.NoError(t, os.CopyFS(earlierStore, os.DirFS(p.store.directory)))
+		p.setWindow(restoreWindow)
 		p.putETag("current")
 		region.WaitUntil("the garbage is delivered", func(*cellindexv1.RegionStatus) bool {
 			return p.countGarbage() == 1

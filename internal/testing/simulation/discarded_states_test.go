@@ -87,13 +87,9 @@ func TestRecoveredCellHandsNoSpanOffBeforeTheStoreHasItsStart(t *testing.T) {
 		p := startRestoreProbe(region, time.Hour)
 		p.putETag("before the recovery")
 		p.waitForBackup()
-		discarded := region.WaitForVoters(p.source)[:2]
-		var acceptFuncs []func()
-		for _, machine := range region.DataMachines() {
-			if machine != discarded[0] && machine != discarded[1] {
-				acceptFuncs = append(acceptFuncs, machine.RefuseUploads())
-			}
-		}
+		p.setRepairDelay(time.Hour)
+		voters := region.WaitForVoters(p.source)
+		acceptUploads := voters[2].RefuseUploads()
 		p.recoverBehindPartition()
 		p.reconnect()
 		afterRecovery := p.putETag("after the recovery")
@@ -103,10 +99,8 @@ func TestRecoveredCellHandsNoSpanOffBeforeTheStoreHasItsStart(t *testing.T) {
 		require.ErrorContains(t, p.restoreBucket(afterRecovery), "was recovered at 2000-")
 		require.Equal(t, p.source, p.writer.client.Locate(bulkName, bulkName))
 
-		for _, acceptUploads := range acceptFuncs {
-			acceptUploads()
-		}
-		PowerOff(discarded...)
+		acceptUploads()
+		PowerOff(voters[:2]...)
 		p.waitForOperations()
 		require.ErrorContains(t, p.restoreBucket(afterRecovery), "was recovered at 2000-")
 		p.requireETag("latest")
