@@ -10,14 +10,17 @@ import (
 const (
 	// rateLimitPause costs no throughput, because a node accumulates a second of unused allowance.
 	rateLimitPause = 100 * time.Millisecond
-	// An entry of a recentMap lasts for one to two generations after it was last set.
-	generationDuration = time.Second
+	// An entry of a recentMap lasts for one to two generations after it was last set. One generation
+	// of allowance pays for a burst of reads on each of three replicas, so older counts can be dropped.
+	generationDuration = 3 * time.Second
 )
 
 // limitScope has an empty bucket for the calls that only the limit of their account covers.
 type limitScope struct{ account, bucket string }
 
 func (c *call) getLimitScope() limitScope { return limitScope{c.account, c.request.Bucket()} }
+
+func (c *call) getAccountScope() limitScope { return limitScope{account: c.account} }
 
 // recentMap forgets the entries that are not set again. The zero value is empty.
 type recentMap[V any] struct {
@@ -35,32 +38,59 @@ func (m *recentMap[V]) expireEntries(now time.Duration) {
 	}
 }
 
-func (m *recentMap[V]) getEntry(c *call, now time.Duration) (value V) {
+func (m *recentMap[V]) getEntry(scope limitScope, now time.Duration) V {
 	m.expireEntries(now)
-	if m.current == nil && m.previous == nil {
-		return value
-	}
-	scope := c.getLimitScope()
 	if value, found := m.current[scope]; found {
 		return value
 	}
 	return m.previous[scope]
 }
 
-func (m *recentMap[V]) setEntry(c *call, value V, now time.Duration) {
+func (m *recentMap[V]) setEntry(scope limitScope, value V, now time.Duration) {
 	m.expireEntries(now)
 	if m.current == nil {
 		m.current = make(map[limitScope]V)
 	}
-	m.current[c.getLimitScope()] = value
+	m.current[scope] = value
+}
+
+func (m *recentMap[V]) takeEntry(scope limitScope, now time.Duration) V {
+	value := m.getEntry(scope, now)
+	delete(m.current, scope)
+	delete(m.previous, scope)
+	return value
 }
 
 // rateLimitCache is the part of a session that repeats the cell's RATE_LIMITED answers
 // for up to rateLimitPause. A refusal by the node costs it almost as much as a read.
 type rateLimitCache struct {
 	refusals recentMap[cachedRefusal]
-	// followerReadCounts holds the next values of Call.bucket_follower_read_count.
-	followerReadCounts recentMap[uint32]
+	// limitedAccounts holds the accounts that have exceeded their own limit, not only that of a bucket.
+	limitedAccounts recentMap[bool]
+	// bucketReads and accountReads count each follower read once. An account can be at its
+	// limit although none of its buckets is called often enough to report its reads.
+	bucketReads, accountReads recentMap[unreportedReads]
+}
+
+// unreportedReads describes the follower reads of a limitScope that the leader has not been told about.
+type unreportedReads struct {
+	count         uint32
+	firstReadTime time.Duration
+}
+
+func (u unreportedReads) addRead(now time.Duration) unreportedReads {
+	if u.count == 0 {
+		u.firstReadTime = now
+	}
+	u.count++
+	return u
+}
+
+func (u unreportedReads) buildReport(now time.Duration) (count, ageMilliseconds uint32) {
+	if u.count == 0 {
+		return 0, 0
+	}
+	return u.count, uint32((now - u.firstReadTime).Milliseconds())
 }
 
 type cachedRefusal struct {
@@ -70,34 +100,43 @@ type cachedRefusal struct {
 
 func (r *rateLimitCache) addRefusal(c *call, now time.Duration) {
 	if r.findRefusal(c, now) == nil {
-		r.refusals.setEntry(c, cachedRefusal{c.failure, now + rateLimitPause}, now)
+		r.refusals.setEntry(c.getLimitScope(), cachedRefusal{c.failure, now + rateLimitPause}, now)
 	}
+}
+
+func (r *rateLimitCache) addAccountRefusal(c *call, now time.Duration) {
+	r.limitedAccounts.setEntry(c.getAccountScope(), true, now)
 }
 
 // findRefusal returns nil if the cell must decide.
 func (r *rateLimitCache) findRefusal(c *call, now time.Duration) *cellindexv1.Error {
-	if refusal := r.refusals.getEntry(c, now); now < refusal.expiryTime {
+	if refusal := r.refusals.getEntry(c.getLimitScope(), now); now < refusal.expiryTime {
 		return refusal.failure
 	}
 	return nil
 }
 
-// wasRefused reports whether the bucket of c is at its limit. Only the leader can enforce that exactly.
+// wasRefused reports whether the bucket or account of c is at its limit. Only the leader can enforce that exactly.
 func (r *rateLimitCache) wasRefused(c *call, now time.Duration) bool {
-	return r.refusals.getEntry(c, now).failure != nil
+	return r.refusals.getEntry(c.getLimitScope(), now).failure != nil ||
+		r.limitedAccounts.getEntry(c.getAccountScope(), now)
 }
 
 func (r *rateLimitCache) addFollowerRead(c *call, now time.Duration) {
-	r.followerReadCounts.setEntry(c, r.followerReadCounts.getEntry(c, now)+1, now)
+	bucket, account := c.getLimitScope(), c.getAccountScope()
+	r.bucketReads.setEntry(bucket, r.bucketReads.getEntry(bucket, now).addRead(now), now)
+	r.accountReads.setEntry(account, r.accountReads.getEntry(account, now).addRead(now), now)
 }
 
 // describeChargeLocked sets the fields by which the leader's rate limits count an attempt of c.
 func (s *session) describeChargeLocked(c *call, message *callpb.Call) {
 	// The calls that have waited for a leader arrive together, and can exceed the burst of a limit.
-	message.ChargeUnusedAllowance = c.isCharged || s.search.leader.startTime-c.startTime >= silenceTimeout
+	// They wait in the session while it has no leader, and in the connection while its leader is silent.
+	waitDuration := max(s.search.leader.startTime-c.startTime, s.progress.getWaitDuration(s.now))
+	message.ChargeUnusedAllowance = c.isCharged || waitDuration >= silenceTimeout
 	c.isCharged = c.isCharged || c.commitDeadline != callpb.PassedDeadline
-	message.BucketFollowerReadCount = s.limits.followerReadCounts.getEntry(c, s.now)
-	if message.BucketFollowerReadCount > 0 {
-		s.limits.followerReadCounts.setEntry(c, 0, s.now)
-	}
+	reads := s.limits.bucketReads.takeEntry(c.getLimitScope(), s.now)
+	message.BucketFollowerReadCount, message.BucketFollowerReadAgeMilliseconds = reads.buildReport(s.now)
+	reads = s.limits.accountReads.takeEntry(c.getAccountScope(), s.now)
+	message.AccountFollowerReadCount, message.AccountFollowerReadAgeMilliseconds = reads.buildReport(s.now)
 }

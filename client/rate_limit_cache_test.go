@@ -1,6 +1,7 @@
 package client
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -60,5 +61,63 @@ func TestClient_ChargesCallsThatWaitedForALeaderToUnusedAllowance(t *testing.T) 
 		require.Len(t, attempts, 2)
 		require.True(t, attempts[0].ChargeUnusedAllowance)
 		require.False(t, attempts[1].ChargeUnusedAllowance)
+	})
+}
+
+// readDistinctBuckets reads each of bucketCount buckets once, 10 ms apart.
+func readDistinctBuckets(t *testing.T, c *Client, account string, bucketCount int) {
+	for i := range bucketCount {
+		request := newGet(account)
+		request.Bucket = fmt.Sprint("bucket-", i)
+		_, err := c.GetObject(t.Context(), request)
+		require.NoError(t, err)
+		time.Sleep(10 * time.Millisecond)
+	}
+}
+
+func TestClient_ChargesFollowerReadsOfManyBucketsToTheirAccount(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		const bucketCount = 900
+		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
+		readDistinctBuckets(t, c, account, bucketCount)
+		requirePut(t, c, account, 2)
+		require.NotZero(t, c.Stats().FollowerReads)
+		var chargedCount uint32
+		for _, attempt := range region.takeAttempts() {
+			chargedCount += 1 + attempt.AccountFollowerReadCount
+			require.Equal(t, 10*attempt.AccountFollowerReadCount, attempt.AccountFollowerReadAgeMilliseconds)
+		}
+		require.EqualValues(t, bucketCount+1, chargedCount)
+	})
+}
+
+func TestClient_SpreadsReadsOfOtherBucketsUnlessTheAccountIsLimited(t *testing.T) {
+	for _, isAccountLimited := range []bool{false, true} {
+		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+			c, account := connectAndWrite(t, region, Config{FollowerReads: true})
+			region.updateState(func() { region.isAccountLimited = isAccountLimited })
+			refuseAccount(region, account, cellindexv1.Error_RATE_LIMITED)
+			require.ErrorIs(t, <-startPuts(c, account, 1), cellindexv1.Error_RATE_LIMITED)
+			region.updateState(func() { region.refuse = nil })
+			readDistinctBuckets(t, c, account, 100)
+			require.Equal(t, isAccountLimited, c.Stats().FollowerReads == 0)
+		})
+	}
+}
+
+func TestClient_ChargesCallsToASilentLeaderToUnusedAllowance(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		region.updateState(func() { region.cells[1].nodes[0].replyDelay = 2 * time.Second })
+		first := startPuts(c, account, 1)
+		time.Sleep(time.Second)
+		require.NoError(t, <-startPuts(c, account, 1))
+		require.NoError(t, <-first)
+		require.NoError(t, <-startPuts(c, account, 1))
+		var flags []bool
+		for _, attempt := range region.takeAttempts() {
+			flags = append(flags, attempt.ChargeUnusedAllowance)
+		}
+		require.Equal(t, []bool{false, true, false}, flags)
 	})
 }

@@ -56,6 +56,8 @@ type fakeRegion struct {
 	timeOffsets map[string]time.Duration
 	// refuse, if set, can fail a call before it is executed.
 	refuse func(*callpb.Call) *cellindexv1.Error
+	// isAccountLimited is the Reply.account_rate_limited of the failures of refuse.
+	isAccountLimited bool
 }
 
 type countedNetwork struct {
@@ -343,6 +345,7 @@ func (n *fakeNode) executeCall(received *callpb.Call, reply *callpb.Reply) (*cel
 	}
 	if r.refuse != nil {
 		if failure := r.refuse(received); failure != nil {
+			reply.AccountRateLimited = r.isAccountLimited
 			return nil, failure
 		}
 	}

@@ -109,6 +109,9 @@ func (s *session) handleResultLocked(c *call, reply *callpb.Reply) {
 	}
 	s.endAttemptLocked(c)
 	c.failure = failure
+	if reply.AccountRateLimited {
+		s.limits.addAccountRefusal(c, s.now)
+	}
 	isRetried := s.retryLocked(c)
 	if !isRetried {
 		s.failLocked(c, failure)

@@ -37,18 +37,27 @@ type rateLimit struct {
 }
 
 // AdmitCall charges call to its bucket and then to its account, so that the excess of a
-// bucket does not use up the allowance of the account. It returns nil or RATE_LIMITED.
-func (r *RateLimits) AdmitCall(routingMap *routing.Map, call *callpb.Call) *cellindexv1.Error {
+// bucket does not use up the allowance of the account. refusal is nil or RATE_LIMITED.
+func (r *RateLimits) AdmitCall(
+	routingMap *routing.Map, call *callpb.Call,
+) (refusal *cellindexv1.Error, isAccountLimited bool) {
 	limits := r.loadLimits(routingMap)
 	if len(limits) == 0 {
-		return nil
+		return nil, false
 	}
 	account, bucket := call.Request.Account(), call.Request.Bucket()
-	refusal := limits[limitScope{account, bucket}].chargeCall(call)
-	if refusal != nil || bucket == "" {
-		return refusal
+	accountLimit := limits[limitScope{account: account}]
+	if bucket != "" {
+		bucketLimit := limits[limitScope{account, bucket}]
+		refusal = bucketLimit.chargeCall(call)
+		bucketLimit.chargeFollowerReads(call.Cell, call.BucketFollowerReadCount, call.BucketFollowerReadAgeMilliseconds)
 	}
-	return limits[limitScope{account: account}].chargeCall(call)
+	if refusal == nil {
+		refusal = accountLimit.chargeCall(call)
+		isAccountLimited = refusal != nil
+	}
+	accountLimit.chargeFollowerReads(call.Cell, call.AccountFollowerReadCount, call.AccountFollowerReadAgeMilliseconds)
+	return refusal, isAccountLimited
 }
 
 func (r *RateLimits) loadLimits(routingMap *routing.Map) map[limitScope]*rateLimit {
@@ -93,12 +102,26 @@ func (l *rateLimit) chargeCall(call *callpb.Call) *cellindexv1.Error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	cell := routing.CellID(call.Cell)
-	if l.limiters[cell] == nil {
-		l.limiters[cell] = new(allowance)
-	}
-	if !l.limiters[cell].chargeCall(call, float64(l.callsPerSecond), time.Now()) {
+	if !l.getAllowanceLocked(routing.CellID(call.Cell)).chargeCall(call, float64(l.callsPerSecond), time.Now()) {
 		return l.refusal
 	}
 	return nil
+}
+
+// chargeFollowerReads does nothing if l is nil.
+func (l *rateLimit) chargeFollowerReads(cell, count, ageMilliseconds uint32) {
+	if l == nil || count == 0 {
+		return
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	age := time.Duration(ageMilliseconds) * time.Millisecond
+	l.getAllowanceLocked(routing.CellID(cell)).chargeFollowerReads(count, age, float64(l.callsPerSecond), time.Now())
+}
+
+func (l *rateLimit) getAllowanceLocked(cell routing.CellID) *allowance {
+	if l.limiters[cell] == nil {
+		l.limiters[cell] = new(allowance)
+	}
+	return l.limiters[cell]
 }

@@ -101,8 +101,9 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 		received.proxyCandidate = c
 	}
 	executor.statistics.Clients.AddReport(&received.message, now)
-	refusal := c.server.limits.AdmitCall(routingMap, &received.message)
+	refusal, isAccountLimited := c.server.limits.AdmitCall(routingMap, &received.message)
 	if refusal != nil {
+		received.reply.AccountRateLimited = isAccountLimited
 		return refusal
 	}
 	received.prepare(routingMap.Hasher(), size, now)

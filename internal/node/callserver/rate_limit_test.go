@@ -68,6 +68,31 @@ func TestRateLimitsRefuseOnlyTheirScopeAndAreReported(t *testing.T) {
 	})
 }
 
+func TestRateLimitOfAnAccountCountsFollowerReadsOfAllBuckets(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := startTestNodeOn(t, transporttest.NewNetwork(), nil)
+		account := node.findAccount(1)
+		node.setRateLimits(
+			&cellindexv1.RateLimit{Account: account, CallsPerSecond: 100},
+			&cellindexv1.RateLimit{Account: account, Bucket: "logs", CallsPerSecond: 1})
+		stream, replies := node.openStream()
+		checkRead := func(bucket string, followerReadCount uint32, isRefused, isAccountLimited bool) {
+			request := &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: "k"}
+			require.NoError(t, stream.Send(&callpb.Call{
+				Cell: 1, Request: request.Envelope(), TimeoutMilliseconds: 1000,
+				AccountFollowerReadCount: followerReadCount,
+			}))
+			reply := <-replies
+			require.Equal(t, isRefused, reply.Error.GetReason() == cellindexv1.Error_RATE_LIMITED)
+			require.Equal(t, isAccountLimited, reply.AccountRateLimited)
+		}
+		checkRead("logs", 0, false, false)
+		// The bucket's limit refuses the call, and the account is charged its report nevertheless.
+		checkRead("logs", 100, true, false)
+		checkRead("photos", 0, true, true)
+	})
+}
+
 func TestRateLimitCountsARequestOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := startTestNodeOn(t, transporttest.NewNetwork(), nil)

@@ -108,8 +108,12 @@ type Call struct {
 	// leader, at most 32. The leader's load statistics attribute them to this read's bucket.
 	FollowerReadCount uint32 `protobuf:"varint,13,opt,name=follower_read_count,json=followerReadCount,proto3" json:"follower_read_count,omitempty"`
 	// The reads of this call's bucket that followers have answered, and no earlier call has
-	// reported. They count against its rate limits.
-	BucketFollowerReadCount uint32 `protobuf:"varint,23,opt,name=bucket_follower_read_count,json=bucketFollowerReadCount,proto3" json:"bucket_follower_read_count,omitempty"`
+	// reported, and the age of the oldest. They count against the rate limit of the bucket.
+	BucketFollowerReadCount           uint32 `protobuf:"varint,23,opt,name=bucket_follower_read_count,json=bucketFollowerReadCount,proto3" json:"bucket_follower_read_count,omitempty"`
+	BucketFollowerReadAgeMilliseconds uint32 `protobuf:"varint,25,opt,name=bucket_follower_read_age_milliseconds,json=bucketFollowerReadAgeMilliseconds,proto3" json:"bucket_follower_read_age_milliseconds,omitempty"`
+	// The same for all buckets of this call's account, and the rate limit of the account.
+	AccountFollowerReadCount           uint32 `protobuf:"varint,26,opt,name=account_follower_read_count,json=accountFollowerReadCount,proto3" json:"account_follower_read_count,omitempty"`
+	AccountFollowerReadAgeMilliseconds uint32 `protobuf:"varint,27,opt,name=account_follower_read_age_milliseconds,json=accountFollowerReadAgeMilliseconds,proto3" json:"account_follower_read_age_milliseconds,omitempty"`
 	// Charges the call to what its rate limits have recently left unused, if possible. It is set if the
 	// caller's request has been charged already, or has waited for a leader.
 	ChargeUnusedAllowance bool `protobuf:"varint,24,opt,name=charge_unused_allowance,json=chargeUnusedAllowance,proto3" json:"charge_unused_allowance,omitempty"`
@@ -269,6 +273,27 @@ func (x *Call) GetBucketFollowerReadCount() uint32 {
 	return 0
 }
 
+func (x *Call) GetBucketFollowerReadAgeMilliseconds() uint32 {
+	if x != nil {
+		return x.BucketFollowerReadAgeMilliseconds
+	}
+	return 0
+}
+
+func (x *Call) GetAccountFollowerReadCount() uint32 {
+	if x != nil {
+		return x.AccountFollowerReadCount
+	}
+	return 0
+}
+
+func (x *Call) GetAccountFollowerReadAgeMilliseconds() uint32 {
+	if x != nil {
+		return x.AccountFollowerReadAgeMilliseconds
+	}
+	return 0
+}
+
 func (x *Call) GetChargeUnusedAllowance() bool {
 	if x != nil {
 		return x.ChargeUnusedAllowance
@@ -358,6 +383,8 @@ type Reply struct {
 	SpareProxyRate uint32 `protobuf:"varint,15,opt,name=spare_proxy_rate,json=spareProxyRate,proto3" json:"spare_proxy_rate,omitempty"`
 	// How long the call waited in the cell's queue before it was executed.
 	QueueDelayMilliseconds uint32 `protobuf:"varint,11,opt,name=queue_delay_milliseconds,json=queueDelayMilliseconds,proto3" json:"queue_delay_milliseconds,omitempty"`
+	// With RATE_LIMITED: the exceeded limit is that of the account, not that of the bucket.
+	AccountRateLimited bool `protobuf:"varint,17,opt,name=account_rate_limited,json=accountRateLimited,proto3" json:"account_rate_limited,omitempty"`
 	// Set in every reply to PROBE. It is empty if error is set.
 	Replica       *ReplicaState `protobuf:"bytes,8,opt,name=replica,proto3" json:"replica,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -485,6 +512,13 @@ func (x *Reply) GetQueueDelayMilliseconds() uint32 {
 	return 0
 }
 
+func (x *Reply) GetAccountRateLimited() bool {
+	if x != nil {
+		return x.AccountRateLimited
+	}
+	return false
+}
+
 func (x *Reply) GetReplica() *ReplicaState {
 	if x != nil {
 		return x.Replica
@@ -591,7 +625,7 @@ var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xe3\a\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xc8\t\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -609,7 +643,10 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\tsend_time\x18\x0e \x01(\x10R\bsendTime\x12%\n" +
 	"\x0eallow_follower\x18\f \x01(\bR\rallowFollower\x12.\n" +
 	"\x13follower_read_count\x18\r \x01(\rR\x11followerReadCount\x12;\n" +
-	"\x1abucket_follower_read_count\x18\x17 \x01(\rR\x17bucketFollowerReadCount\x126\n" +
+	"\x1abucket_follower_read_count\x18\x17 \x01(\rR\x17bucketFollowerReadCount\x12P\n" +
+	"%bucket_follower_read_age_milliseconds\x18\x19 \x01(\rR!bucketFollowerReadAgeMilliseconds\x12=\n" +
+	"\x1baccount_follower_read_count\x18\x1a \x01(\rR\x18accountFollowerReadCount\x12R\n" +
+	"&account_follower_read_age_milliseconds\x18\x1b \x01(\rR\"accountFollowerReadAgeMilliseconds\x126\n" +
 	"\x17charge_unused_allowance\x18\x18 \x01(\bR\x15chargeUnusedAllowance\x12\x1b\n" +
 	"\tregion_id\x18\v \x01(\tR\bregionId\x12\x18\n" +
 	"\aforward\x18\x0f \x01(\bR\aforward\x12'\n" +
@@ -624,7 +661,7 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\aEXECUTE\x10\x00\x12\t\n" +
 	"\x05PROBE\x10\x01\x12\b\n" +
 	"\x04PING\x10\x02J\x04\b\n" +
-	"\x10\v\"\x90\x04\n" +
+	"\x10\v\"\xc2\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x122\n" +
@@ -639,7 +676,8 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"leaveProxy\x12!\n" +
 	"\fproxy_failed\x18\x0e \x01(\bR\vproxyFailed\x12(\n" +
 	"\x10spare_proxy_rate\x18\x0f \x01(\rR\x0espareProxyRate\x128\n" +
-	"\x18queue_delay_milliseconds\x18\v \x01(\rR\x16queueDelayMilliseconds\x129\n" +
+	"\x18queue_delay_milliseconds\x18\v \x01(\rR\x16queueDelayMilliseconds\x120\n" +
+	"\x14account_rate_limited\x18\x11 \x01(\bR\x12accountRateLimited\x129\n" +
 	"\areplica\x18\b \x01(\v2\x1f.cellindex.call.v1.ReplicaStateR\areplicaJ\x04\b\a\x10\bJ\x04\b\n" +
 	"\x10\v\"\xe6\x01\n" +
 	"\fReplicaState\x12 \n" +

@@ -39,6 +39,9 @@ func (m *Call) CloneVT() *Call {
 	r.AllowFollower = m.AllowFollower
 	r.FollowerReadCount = m.FollowerReadCount
 	r.BucketFollowerReadCount = m.BucketFollowerReadCount
+	r.BucketFollowerReadAgeMilliseconds = m.BucketFollowerReadAgeMilliseconds
+	r.AccountFollowerReadCount = m.AccountFollowerReadCount
+	r.AccountFollowerReadAgeMilliseconds = m.AccountFollowerReadAgeMilliseconds
 	r.ChargeUnusedAllowance = m.ChargeUnusedAllowance
 	r.RegionId = m.RegionId
 	r.Forward = m.Forward
@@ -94,6 +97,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.ProxyFailed = m.ProxyFailed
 	r.SpareProxyRate = m.SpareProxyRate
 	r.QueueDelayMilliseconds = m.QueueDelayMilliseconds
+	r.AccountRateLimited = m.AccountRateLimited
 	r.Replica = m.Replica.CloneVT()
 	if rhs := m.Response; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Response }); ok {
@@ -241,6 +245,15 @@ func (this *Call) EqualVT(that *Call) bool {
 	if this.ChargeUnusedAllowance != that.ChargeUnusedAllowance {
 		return false
 	}
+	if this.BucketFollowerReadAgeMilliseconds != that.BucketFollowerReadAgeMilliseconds {
+		return false
+	}
+	if this.AccountFollowerReadCount != that.AccountFollowerReadCount {
+		return false
+	}
+	if this.AccountFollowerReadAgeMilliseconds != that.AccountFollowerReadAgeMilliseconds {
+		return false
+	}
 	if !this.KnownState.EqualVT(that.KnownState) {
 		return false
 	}
@@ -312,6 +325,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.ClockId != that.ClockId {
+		return false
+	}
+	if this.AccountRateLimited != that.AccountRateLimited {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -402,6 +418,27 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if m.AccountFollowerReadAgeMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccountFollowerReadAgeMilliseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd8
+	}
+	if m.AccountFollowerReadCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AccountFollowerReadCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd0
+	}
+	if m.BucketFollowerReadAgeMilliseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.BucketFollowerReadAgeMilliseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xc8
 	}
 	if m.ChargeUnusedAllowance {
 		i--
@@ -641,6 +678,18 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AccountRateLimited {
+		i--
+		if m.AccountRateLimited {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x88
 	}
 	if m.ClockId != 0 {
 		i -= 8
@@ -970,6 +1019,15 @@ func (m *Call) SizeVT() (n int) {
 	if m.ChargeUnusedAllowance {
 		n += 3
 	}
+	if m.BucketFollowerReadAgeMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.BucketFollowerReadAgeMilliseconds))
+	}
+	if m.AccountFollowerReadCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccountFollowerReadCount))
+	}
+	if m.AccountFollowerReadAgeMilliseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.AccountFollowerReadAgeMilliseconds))
+	}
 	if m.KnownState != nil {
 		l = m.KnownState.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -1048,6 +1106,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.ClockId != 0 {
 		n += 10
+	}
+	if m.AccountRateLimited {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1700,6 +1761,63 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.ChargeUnusedAllowance = bool(v != 0)
+		case 25:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BucketFollowerReadAgeMilliseconds", wireType)
+			}
+			m.BucketFollowerReadAgeMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.BucketFollowerReadAgeMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 26:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountFollowerReadCount", wireType)
+			}
+			m.AccountFollowerReadCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccountFollowerReadCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 27:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountFollowerReadAgeMilliseconds", wireType)
+			}
+			m.AccountFollowerReadAgeMilliseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.AccountFollowerReadAgeMilliseconds |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field KnownState", wireType)
@@ -2152,6 +2270,26 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ClockId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 17:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AccountRateLimited", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AccountRateLimited = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
