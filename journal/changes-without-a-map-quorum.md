@@ -33,3 +33,16 @@ The quorum is over the nodes in the map, so removing nodes that still run behind
 `TestCellIsCreatedOnlyAfterAQuorumHasStoredItsID`, `TestMoveStartsOnlyAfterAQuorumHasStoredItsAnnouncement`,
 `TestMapQuorumIntersectsEveryRecovery`, `TestStoreReportsAndRepeatsAFailedWrite`. `TestRecoveryLosesNoBucketToAMoveOnTheSmallSide` and
 `TestControlRecoveryLosesNoBucketToACellAddedOnTheSmallSide` run the four rows above to their end, and read every acknowledged write.
+
+The four cases also ran on real processes, changed to expect the wait. Each ends within 2 minutes.
+
+| Case | Third release | Now, and with the change before the partition |
+|---|---|---|
+| Move, then `cell recover` of the source | Two owners; 3 of 8 reads lacked a write | Every write is read, except one on the discarded side that the plan names |
+| Move, then `cell recover` of the destination | 4 of 4 reads failed | Every write is read |
+| `cell add`, then `control recover` | 24 of 40 reads failed | Every write is read |
+| The same, then `cell add` | 18 of 48 reads failed | Every write is read |
+
+On the small side, `bucket move` and `cell add` print how many nodes lack the map and the remedy, and exit 4 at `--wait-timeout`. The move
+stays announced, and no replica of the new cell exists. In the last case the large side waited too, until `node remove` of the destroyed
+control nodes.

@@ -63,6 +63,15 @@ The repair model now plants false claims in the peers of disputes too. Two thing
 oldest version instead of an unknown one, and a planted claim passes on an `empty` outcome that a disputing cell's plan has shown. All
 models cancel a stalled move, as its source does after 10 minutes, and require that no record names another cell above the owner's epoch.
 
+| Model | Seeds | Failures |
+|---|---|---|
+| False claims, also in the peers of disputes | 200,000 | 0 |
+| False claims of served spans, without an operator | 200,000 | 0 |
+| Harsh | 2 million | 1, [an announced move](announced-move-epoch.md) |
+| Harsh with fenced replicas, with rarer stops, and with four cells | 1.1 million | 0 |
+| Harsh, after the fix for announced moves | 1 million | 1 span without a copy or an owner |
+| Bursts of stops after that fix, half of them with fenced replicas | 600,000 | 1 span without a copy or an owner |
+
 **Cost:** a dispute that ends with a new owner first asks every node for a report, which takes 2 s if one hangs, and inspects stopped
 cells. In a region with a fence, each control round compares all reported spans.
 
@@ -70,11 +79,11 @@ cells. In a region with a fence, each control round compares all reported spans.
 `TestMapDoesNotFollowTheRecordOfAThirdCell`, `TestFalseClaimsOfAServedSpanNeedNoOperator`,
 `TestNewestCopyIsServedIfItsDisputeAwaitsAForgottenActivation`, `TestAutomationRepairsARouteToACellThatForgotItsActivation`.
 
-## What cannot be fixed
+## What remains
 
-`known_issues_test.go` scripts both.
+`known_issues_test.go` has both.
 
-**`late-copy-only-archived`.** Cell C has moved a span away and deleted its copy. One replica of C was cut off before that, and still
+**`late-copy-only-archived` cannot be fixed.** Cell C has moved a span away and deleted its copy. One replica of C was cut off before that, and still
 has it. The span's owner is then recovered without the span, and the operator confirms `empty`.
 
 1. No reachable node can tell that run from one in which the cut-off replica is destroyed. There the span must be served, because a
@@ -85,6 +94,9 @@ has it. The span's owner is then recovered without the span, and the operator co
 
 The copy is therefore archived, and `cell export-archive` reads it. No write is lost that the confirmed plan did not name.
 
-**`span-needs-repair`.** A cell is recreated while a false claim names another owner of its span, before the control cell has overridden
-that claim. It takes three earlier recoveries. No copy is left, so the span can only be served empty, which no plan has shown. That needs
-the operator's confirmation, and `cell repair-spans` asks for it.
+**`span-needs-repair`** remains only where no cell has a copy, so that the span can only be served empty.
+
+- A cell is recreated while a false claim names another owner of its span, before the control cell has overridden that claim. The plan
+  does not show the span, so the operator has to confirm its loss.
+- A third cell records an offer, and both cells of the offer then forget it. A plan has shown `empty` here, so a fix can exist: the dispute
+  could read the named cell, and take the span back. It is untried. Two such disputes could both win, which is worse than the command.

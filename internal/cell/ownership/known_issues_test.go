@@ -28,3 +28,10 @@ func TestSpanWithoutACopyNeedsARepair(t *testing.T) {
 	knownissue.ExpectFailure(t, "span-needs-repair", len(m.listOwners(m.routes[0])) == 0)
 	require.NoError(t, m.repairSpans(), m.formatTrace())
 }
+
+func TestSpanWithoutACopyNeedsARepairAfterAForgottenOffer(t *testing.T) {
+	m, _ := newHarshModel(157_862)
+	require.ErrorContains(t, m.runBursts(4), "ends with the owners")
+	knownissue.ExpectFailure(t, "span-needs-repair", len(m.listOwners(m.routes[0])) == 0)
+	require.NoError(t, m.repairSpans(), m.formatTrace())
+}

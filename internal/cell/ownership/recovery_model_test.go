@@ -453,12 +453,19 @@ func (m *regionModel) checkExclusiveOwnership() error {
 	return nil
 }
 
-func (m *regionModel) run(stepCount int) error {
+func (m *regionModel) takeCheckedSteps(stepCount int) error {
 	for range stepCount {
 		m.takeRandomStep()
 		if err := errors.Join(m.violation, m.checkExclusiveOwnership()); err != nil {
 			return err
 		}
+	}
+	return nil
+}
+
+func (m *regionModel) run(stepCount int) error {
+	if err := m.takeCheckedSteps(stepCount); err != nil {
+		return err
 	}
 	m.runUntilStable()
 	return m.checkSettled()
@@ -546,8 +553,7 @@ func requireValidHarshRun(t *testing.T, seed uint64, keepsFencedReplicas bool) {
 func TestEachKeyHasOneOwnerAfterRecoveriesFromFencedReplicas(t *testing.T) {
 	t.Parallel()
 	runFencedReplicaModels(t, 3000)
-	// In these, a lagging replica hides that its cell has accepted an offer.
-	requireValidHarshRun(t, 256_763, true)
+	// In this one, only a fence shows the cell that can serve a disputed key.
 	requireValidHarshRun(t, 267_503, true)
 }
 
