@@ -22,27 +22,36 @@ func (s cellInventory) hasFencedMajority() bool {
 func (r Region) recoverFencedMajority(
 	ctx context.Context, initial plan, request *cellindexv1.RecoverCellRequest,
 ) (*cellindexv1.CellRecoveryPlan, error) {
+	s := initial.inventory
+	earlierArchives := r.inspectArchives(ctx, s)
 	if err := r.archiveCell(ctx, initial, request); err != nil {
 		return nil, err
 	}
-	recovery, err := r.planFromArchivedMajority(ctx, initial.inventory, request)
-	if id := initial.inventory.cell; err != nil {
+	recovery, err := r.planFromArchivedMajority(ctx, s, earlierArchives, request)
+	if err != nil {
 		return nil, fmt.Errorf("%s: run 'cellindex cell recover %s --from-archive'",
-			grpcstatus.Convert(err).Message(), id)
+			grpcstatus.Convert(err).Message(), s.cell)
 	}
 	return r.startIncarnation(ctx, recovery)
 }
 
-// planFromArchivedMajority takes the inventory from before the replicas were archived.
+// inspectArchives covers the nodes that answered for s.
+func (r Region) inspectArchives(ctx context.Context, s cellInventory) cellInventory {
+	return r.inspectDirectories(ctx, s.cell, s.listReachableNodes(), peerpb.HostServiceClient.InspectArchives)
+}
+
+// planFromArchivedMajority takes both inventories from before the replicas were archived. A sequence
+// does not identify a replica's archive, because the node chooses another if an earlier archive has it.
 func (r Region) planFromArchivedMajority(
-	ctx context.Context, s cellInventory, request *cellindexv1.RecoverCellRequest,
+	ctx context.Context, s, earlierArchives cellInventory, request *cellindexv1.RecoverCellRequest,
 ) (plan, error) {
-	archives := r.inspectDirectories(ctx, s.cell, s.listReachableNodes(), peerpb.HostServiceClient.InspectArchives)
+	archives := r.inspectArchives(ctx, earlierArchives)
 	archives.copies = slices.DeleteFunc(archives.copies, func(c replicaCopy) bool {
-		return c.OpenError != "" || !slices.ContainsFunc(s.copies, c.isSameDirectory)
+		return c.OpenError != "" || slices.ContainsFunc(earlierArchives.copies, c.isSameDirectory) ||
+			!slices.ContainsFunc(s.copies, c.isSameReplica)
 	})
 	for _, c := range s.copies {
-		if c.isIntactVoter(s.findNewestDescriptor()) && !slices.ContainsFunc(archives.copies, c.isSameDirectory) {
+		if c.isIntactVoter(s.findNewestDescriptor()) && !slices.ContainsFunc(archives.copies, c.isSameReplica) {
 			return plan{}, fmt.Errorf("%s has no readable archive of replica %d", c.node.Name, c.Manifest.ReplicaId)
 		}
 	}
@@ -57,4 +66,9 @@ func (r Region) planFromArchivedMajority(
 
 func (c replicaCopy) isSameDirectory(other replicaCopy) bool {
 	return c.node.Name == other.node.Name && c.Sequence == other.Sequence
+}
+
+func (c replicaCopy) isSameReplica(other replicaCopy) bool {
+	return c.node.Name == other.node.Name && c.Manifest.GetReplicaId() == other.Manifest.GetReplicaId() &&
+		c.Manifest.GetCell().GetIncarnation() == other.Manifest.GetCell().GetIncarnation()
 }

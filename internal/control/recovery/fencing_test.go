@@ -46,7 +46,7 @@ func (h *scriptedHost) ArchiveReplicas(context.Context, *peerpb.HostTarget) (*pe
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if h.archiveErr == nil {
-		h.replicas[0].Archive = "cell-001.2"
+		h.replicas[0].Sequence, h.replicas[0].Archive = 2, "cell-001.2"
 		h.replicas, h.archives = nil, append(h.archives, h.replicas...)
 	}
 	return &peerpb.ArchiveReplicasResponse{}, h.archiveErr
@@ -182,4 +182,17 @@ func TestRecoveryFailsUnlessTheFencedMajorityHasStopped(t *testing.T) {
 	host.archiveErr = context.DeadlineExceeded
 	require.ErrorContains(t, recoverTestCell(t.Context(), region), "node-1 has no readable archive")
 	require.Nil(t, host.recovered)
+}
+
+// A node archives a replica under the next free sequence if an earlier archive has that of the replica.
+func TestRecoveryOfAFencedMajorityIgnoresAnEarlierArchiveWithItsSequence(t *testing.T) {
+	host, region := startFencedMajority(t)
+	host.replicas[0].Sequence = 1
+	require.NoError(t, recoverTestCell(t.Context(), region))
+	require.Equal(t, host.archives[1].LastIndex, host.recovered.LastIndex)
+	require.EqualValues(t, 2, host.recovered.Sequence)
+
+	host, region = startFencedMajority(t)
+	host.replicas[0].Sequence, host.archiveErr = 1, context.DeadlineExceeded
+	require.ErrorContains(t, recoverTestCell(t.Context(), region), "node-1 has no readable archive")
 }
