@@ -38,9 +38,11 @@ type Store struct {
 
 	config  Config
 	current atomic.Pointer[state]
-	// updateSlot serializes updates, including their file writes. Waiting for a
-	// mutex behind a stalled disk would stop the clock of testing/synctest.
-	updateSlot chan struct{}
+	// updateMutex serializes changes of current. It is not held during I/O.
+	updateMutex sync.Mutex
+	// saveSlot serializes file writes. Waiting for a mutex behind a stalled
+	// disk would stop the clock of testing/synctest.
+	saveSlot chan struct{}
 }
 
 // state is one immutable version of a Store's content.
@@ -68,7 +70,7 @@ func Open(config Config) *Store {
 	if config.Logger == nil {
 		config.Logger = slog.Default()
 	}
-	store := &Store{config: config, updateSlot: make(chan struct{}, 1)}
+	store := &Store{config: config, saveSlot: make(chan struct{}, 1)}
 	routingMap, err := store.readFile()
 	if err != nil && !errors.Is(err, os.ErrNotExist) {
 		config.Logger.Warn("ignoring unreadable routing map", "error", err)
@@ -94,22 +96,31 @@ func (s *Store) Watch() (*routing.Map, <-chan struct{}) {
 
 // Set adopts next if it is newer than the current map, and ignores it
 // otherwise. A failure to persist it is logged, so that a full disk does not
-// stop routing.
+// stop routing. A stalled disk delays the return, but not the adoption.
 func (s *Store) Set(next *routing.Map) error {
-	s.updateSlot <- struct{}{}
-	defer func() { <-s.updateSlot }()
+	isAdopted, err := s.adoptMap(next)
+	if isAdopted {
+		s.saveNewMap()
+	}
+	return err
+}
+
+func (s *Store) adoptMap(next *routing.Map) (isAdopted bool, _ error) {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
 	var deltas []*cellindexv1.RoutingMapDelta
 	if current := s.Current(); current != nil {
 		if next.RegionID() != current.RegionID() || next.Hasher() != current.Hasher() {
-			return fmt.Errorf("%w: region is %q, expected %q", ErrOtherRegion, next.RegionID(), current.RegionID())
+			return false, fmt.Errorf("%w: region is %q, expected %q",
+				ErrOtherRegion, next.RegionID(), current.RegionID())
 		}
 		if next.Version().Compare(current.Version()) <= 0 {
-			return nil
+			return false, nil
 		}
 		deltas = append(deltas, next.DeltaFrom(current))
 	}
 	s.publishLocked(next, deltas)
-	return nil
+	return true, nil
 }
 
 // Apply validates update and adopts it as Set does.
@@ -124,29 +135,37 @@ func (s *Store) Apply(update *cellindexv1.RoutingMapUpdate) error {
 	return s.Set(next)
 }
 
-func (s *Store) applyDeltas(deltas []*cellindexv1.RoutingMapDelta) (err error) {
-	s.updateSlot <- struct{}{}
-	defer func() { <-s.updateSlot }()
+func (s *Store) applyDeltas(deltas []*cellindexv1.RoutingMapDelta) error {
+	isAdopted, err := s.adoptDeltas(deltas)
+	if isAdopted {
+		s.saveNewMap()
+	} else if err == nil && !s.IsSaved() {
+		_ = s.saveCurrentMap() // saveNewMap has logged the first failure.
+	}
+	return err
+}
+
+func (s *Store) adoptDeltas(deltas []*cellindexv1.RoutingMapDelta) (isAdopted bool, err error) {
+	s.updateMutex.Lock()
+	defer s.updateMutex.Unlock()
 	next := s.Current()
 	var applied []*cellindexv1.RoutingMapDelta
 	for _, delta := range deltas {
 		if next == nil {
-			return errors.New("received a routing map delta without holding a map")
+			return false, errors.New("received a routing map delta without holding a map")
 		}
 		if routing.ParseVersion(delta.GetVersion()).Compare(next.Version()) <= 0 {
 			continue
 		}
 		if next, err = next.ApplyDelta(delta); err != nil {
-			return err
+			return false, err
 		}
 		applied = append(applied, delta)
 	}
 	if len(applied) > 0 {
 		s.publishLocked(next, applied)
-	} else if !s.IsSaved() {
-		_ = s.saveLocked() // publishLocked has logged the first failure.
 	}
-	return nil
+	return len(applied) > 0, nil
 }
 
 func (s *Store) publishLocked(next *routing.Map, newDeltas []*cellindexv1.RoutingMapDelta) {
@@ -156,13 +175,21 @@ func (s *Store) publishLocked(next *routing.Map, newDeltas []*cellindexv1.Routin
 	published.isUnsaved.Store(true)
 	s.current.Store(published)
 	close(previous.replaced)
-	if err := s.saveLocked(); err != nil {
-		s.config.Logger.Error("failed to persist routing map", "version", next.Version(), "error", err)
+}
+
+func (s *Store) saveNewMap() {
+	if err := s.saveCurrentMap(); err != nil {
+		s.config.Logger.Error("failed to persist routing map", "version", s.Current().Version(), "error", err)
 	}
 }
 
-func (s *Store) saveLocked() error {
+func (s *Store) saveCurrentMap() error {
+	s.saveSlot <- struct{}{}
+	defer func() { <-s.saveSlot }()
 	current := s.current.Load()
+	if !current.isUnsaved.Load() {
+		return nil
+	}
 	err := s.writeFile(current.routingMap)
 	current.isUnsaved.Store(err != nil)
 	return err

@@ -3,9 +3,11 @@ package mapstore
 import (
 	"log/slog"
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/atomicfile"
@@ -90,4 +92,39 @@ func TestStoreReportsAndRepeatsAFailedWrite(t *testing.T) {
 	require.NoError(t, fs.MkdirAll("missing", 0o750))
 	require.NoError(t, store.Apply(&cellindexv1.RoutingMapUpdate{}))
 	require.True(t, store.IsSaved())
+}
+
+// stalledFile blocks each write until resumed is closed.
+type stalledFile struct {
+	File
+	resumed chan struct{}
+}
+
+func (f stalledFile) WriteContent(content []byte) error {
+	<-f.resumed
+	return f.File.WriteContent(content)
+}
+
+func TestStoreAdoptsMapsWhileAWriteIsStalled(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		file := stalledFile{atomicfile.ChecksummedFile{FS: vfs.NewMem(), Path: "map"}, make(chan struct{})}
+		store := Open(Config{File: file})
+		second, third := newMap(t, "east", 1, 2), newMap(t, "east", 1, 3)
+		var updates errgroup.Group
+		for _, update := range []*cellindexv1.RoutingMapUpdate{
+			{Full: newMap(t, "east", 1, 1).Proto()},
+			{Full: second.Proto()},
+			{Deltas: []*cellindexv1.RoutingMapDelta{third.DeltaFrom(second)}},
+		} {
+			updates.Go(func() error { return store.Apply(update) })
+			synctest.Wait()
+		}
+		stalledVersion, wasSaved := store.Current().Version(), store.IsSaved()
+		close(file.resumed)
+		require.NoError(t, updates.Wait())
+		require.Equal(t, third.Version(), stalledVersion)
+		require.False(t, wasSaved)
+		require.True(t, store.IsSaved())
+		require.Equal(t, third.Version(), Open(Config{File: file}).Current().Version())
+	})
 }
