@@ -27,6 +27,7 @@ func newObservation(routingMap *routing.Map, reports status.Reports) observation
 	cells := status.ObserveCells(routingMap, reports)
 	for _, cell := range cells {
 		markFullVoters(cell, reports)
+		markDamagedVoters(cell)
 	}
 	return observation{reports: reports, cells: cells, disputingCells: findDisputingCells(cells)}
 }
@@ -47,6 +48,17 @@ func markFullVoters(cell *status.CellView, reports status.Reports) {
 	for _, member := range full {
 		member.Healthy, member.State = false, "disk full"
 		cell.Status.HealthyVoterCount--
+	}
+}
+
+// markDamagedVoters makes the voters in which a scrub has found damage unhealthy, because
+// any call or compaction that reads the damage stops them.
+func markDamagedVoters(cell *status.CellView) {
+	for _, member := range cell.Status.Replicas {
+		if member.Voter && member.Healthy && cell.Replicas[member.Node].GetStatus().GetDamage() != "" {
+			member.Healthy, member.State = false, "damaged"
+			cell.Status.HealthyVoterCount--
+		}
 	}
 }
 

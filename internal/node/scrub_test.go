@@ -1,6 +1,7 @@
 package node
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -166,6 +168,24 @@ func TestDamagedReplicaRunsWhileTheMajorityNeedsIt(t *testing.T) {
 		require.Contains(t, r.listProblemCodes(), "cell_damaged")
 
 		r.c.start()
+		r.waitForRebuild(r.b, testCell)
+	})
+}
+
+// The control cell would move the leadership off the reserved voter again.
+func TestDamagedLeaderTransfersToNoReservedVoter(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		require.NoError(t, r.findLeader(testCell).TransferLeadership(t.Context(), 2))
+		r.waitUntilHealthy()
+		permit := &peerpb.Permit{OperationId: "maintenance", Nodes: []string{r.a.name}}
+		require.NoError(t, r.findLeader(testCell).GrantPermit(t.Context(), 1, permit))
+		r.b.rewriteFiles("store", ".sst", flipFirstByte)
+		require.False(t, r.scrubCell(testCell).Consistent)
+		time.Sleep(5 * time.Second)
+		require.EqualValues(t, 3, r.findLeader(testCell).Status().ReplicaId)
+		require.Contains(t, fmt.Sprint(r.getStatus().Problems), "which waits for "+r.a.name+" (reserved)")
+
+		require.NoError(t, r.findLeader(testCell).ReleasePermit(t.Context(), 1, permit.OperationId))
 		r.waitForRebuild(r.b, testCell)
 	})
 }

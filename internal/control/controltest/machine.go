@@ -28,6 +28,8 @@ type Machine struct {
 	IsDiskFull bool
 	// HasFailedDisk stops the node's replicas, although the node answers.
 	HasFailedDisk bool
+	// HasDamage makes the replicas on the node report that a scrub has found damage.
+	HasDamage bool
 	// UnreachablePeers are the nodes that do not answer the node's probes.
 	UnreachablePeers []string
 	IsControlOnly    bool

@@ -71,6 +71,9 @@ func (n *node) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*pe
 		if replica := n.cells[id].reportReplicaLocked(n.self.Name); replica != nil {
 			replica.Status.DeclinesLeadership = n.machine.DeclinesLeadership &&
 				replica.ReplicaId < n.cells[id].firstCopyID
+			if n.machine.HasDamage {
+				replica.Status.Damage = "checksum mismatch"
+			}
 			report.Replicas = append(report.Replicas, replica)
 		}
 	}

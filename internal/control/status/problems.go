@@ -11,6 +11,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/replica/membership"
 )
 
 const (
@@ -121,10 +122,30 @@ func describeDamage(cell *CellView) string {
 	var descriptions []string
 	for _, node := range cell.Status.Voters {
 		if damage := cell.Replicas[node].GetStatus().GetDamage(); damage != "" {
-			descriptions = append(descriptions, fmt.Sprintf("its replica on %s awaits a rebuild: %s", node, damage))
+			descriptions = append(descriptions,
+				fmt.Sprintf("its replica on %s awaits a rebuild%s: %s", node, describeRebuildWait(cell, node), damage))
 		}
 	}
 	return strings.Join(descriptions, "; ")
+}
+
+// describeRebuildWait names the unavailable voters, if the cell has no majority without them and damagedNode.
+func describeRebuildWait(cell *CellView, damagedNode string) string {
+	var unavailable []string
+	for _, replica := range cell.Status.Replicas {
+		switch {
+		case !replica.Voter || replica.Node == damagedNode:
+		case !replica.Healthy:
+			unavailable = append(unavailable, fmt.Sprintf("%s (%s)", replica.Node, replica.State))
+		case membership.HasPermit(cell.Descriptor, replica.Node):
+			unavailable = append(unavailable, replica.Node+" (reserved)")
+		}
+	}
+	voterCount := len(cell.Status.Voters)
+	if len(unavailable) == 0 || voterCount-1-len(unavailable) > voterCount/2 {
+		return ""
+	}
+	return ", which waits for " + strings.Join(unavailable, ", ")
 }
 
 func describeVoters(cell *CellView) string {

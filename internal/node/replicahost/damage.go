@@ -115,11 +115,16 @@ func (m memberReports) canSpareReplica(replicaID uint64) bool {
 	return true
 }
 
-// transferToIntactVoter does nothing unless the replica leads.
+// transferToIntactVoter does nothing unless the replica leads. It skips a reserved or full voter,
+// from which the leadership would return.
 func (i *instance) transferToIntactVoter(members memberReports) {
 	for _, id := range members.listHealthyIDs() {
-		member := i.replica.Descriptor().FindMember(id)
-		if i.replica.TermState().Serving && member.IsVoter() && members[id].Status.Damage == "" {
+		descriptor := i.replica.Descriptor()
+		member := descriptor.FindMember(id)
+		if !i.replica.TermState().Serving || !member.IsVoter() || members[id].Status.Damage != "" {
+			continue
+		}
+		if !membership.HasPermit(descriptor, member.Node) && (!i.host.isFullVoter(member) || i.isCellFull()) {
 			err := i.replica.TransferLeadership(i.ctx, id)
 			i.logger.Warn("transferred leadership because of damage", "successor", member.Node, "error", err)
 		}
