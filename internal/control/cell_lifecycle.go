@@ -19,9 +19,10 @@ const maxCreationsPerRound = 16
 // createPendingCells creates the replicas of new cells, and then adds the cells to the map.
 func (r *resizer) createPendingCells(ctx context.Context) error {
 	if len(r.state.PendingCells) == 0 || r.isPaused() {
+		r.failedDiskNodes = nil
 		return nil
 	}
-	acceptingNodes := r.listAcceptingDataNodes()
+	acceptingNodes := subtract(r.listAcceptingDataNodes(), r.failedDiskNodes)
 	isPlaceable := func(pending *cellindexv1.RoutingCell) bool {
 		return len(subtract(pending.Nodes, acceptingNodes)) == 0
 	}
@@ -38,10 +39,13 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 	for _, pending := range r.state.PendingCells[:min(len(r.state.PendingCells), maxCreationsPerRound)] {
 		planned := routing.Cell{ID: routing.CellID(pending.Id), Nodes: pending.Nodes}
 		if !isPlaceable(pending) {
+			// No other nodes can take the cell, so it waits for a disk that works again.
+			r.failedDiskNodes = r.findFailedDisks(ctx, r.failedDiskNodes)
 			break
 		}
 		if err := r.createDataCell(ctx, planned); err != nil {
 			r.blockReasons[planned.ID.String()] = []string{err.Error()}
+			r.failedDiskNodes = union(r.failedDiskNodes, r.findFailedDisks(ctx, planned.Nodes))
 			break
 		}
 		created = append(created, planned)
@@ -55,7 +59,7 @@ func (r *resizer) createPendingCells(ctx context.Context) error {
 // more, so the guard need not know pending cells. Each gets a new ID, because some
 // of its replicas may exist already; deleteRemovedCells deletes those.
 func (r *resizer) replanPendingCells(ctx context.Context, isPlaceable func(*cellindexv1.RoutingCell) bool) error {
-	layout := r.newPlanner().dataLayout
+	layout := r.newPlanner(r.failedDiskNodes...).dataLayout
 	return r.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
 		for _, pending := range state.PendingCells {
 			if isPlaceable(pending) {
@@ -64,7 +68,7 @@ func (r *resizer) replanPendingCells(ctx context.Context, isPlaceable func(*cell
 			oldName, newID := routing.CellID(pending.Id).String(), routing.CellID(state.NextCellId)
 			nodes, err := layout.PlaceCell(newID, 0)
 			if err != nil {
-				r.blockReasons[oldName] = []string{err.Error()}
+				r.blockReasons[oldName] = []string{explainFailedDisks(err, r.failedDiskNodes).Error()}
 				return
 			}
 			for _, operation := range state.Operations {

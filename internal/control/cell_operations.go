@@ -26,6 +26,8 @@ type resizer struct {
 	*region
 	mover        *mover
 	blockReasons blockReasons
+	// failedDiskNodes are the sorted nodes that the pending cells avoid.
+	failedDiskNodes []string
 }
 
 // resizeCells takes the next steps of the running addition or removal.

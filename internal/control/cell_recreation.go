@@ -36,7 +36,7 @@ func (c *Controller) RecreateCell(
 			return nil, err
 		}
 		plan := restart.Summary
-		if plan.Voters, err = l.placeLostCell(lost.ID); err != nil {
+		if plan.Voters, err = l.placeLostCell(ctx, lost.ID); err != nil {
 			return nil, newRefusal(err.Error(), nil)
 		}
 		effects, err := l.newCellEffects(lost.ID)
@@ -59,12 +59,15 @@ func (r *region) listReachableNodes() []routing.Node {
 }
 
 // placeLostCell chooses the nodes of a cell as if it had no replicas.
-func (l *leader) placeLostCell(id routing.CellID) ([]string, error) {
+func (l *leader) placeLostCell(ctx context.Context, id routing.CellID) ([]string, error) {
 	otherCells := slices.DeleteFunc(
 		l.newPlanner().dataLayout.Cells(),
 		func(cell placement.CellPlacement) bool { return cell.ID == id },
 	)
-	return placement.NewLayout(l.describeNodes(isDataNode), otherCells, int(l.state.ReplicaCount)).PlaceCell(id, 0)
+	return l.placeOnWorkingDisks(ctx, func(failedNodes []string) ([]string, error) {
+		nodes := l.describeNodes(isDataNode, failedNodes...)
+		return placement.NewLayout(nodes, otherCells, int(l.state.ReplicaCount)).PlaceCell(id, 0)
+	})
 }
 
 // startIncarnation publishes the new nodes before it creates their replicas,

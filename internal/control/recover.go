@@ -33,12 +33,12 @@ func (c *Controller) RecoverControl(
 	if err := r.checkRecovery(ctx); err != nil {
 		return nil, err
 	}
-	recoveredMap, err := r.planRecovery(epoch)
+	recoveredMap, err := r.planRecovery(ctx, epoch)
 	if err == nil && !request.DryRun {
 		if err := r.fenceControlCell(ctx, epoch); err != nil {
 			return nil, err
 		}
-		recoveredMap, err = r.planRecovery(epoch)
+		recoveredMap, err = r.planRecovery(ctx, epoch)
 	}
 	if err != nil {
 		return nil, err
@@ -78,11 +78,11 @@ func (r *region) chooseControlEpoch() uint64 {
 }
 
 // planRecovery sets the state of the new control cell, and returns its map.
-func (r *region) planRecovery(epoch uint64) (_ *routing.Map, err error) {
+func (r *region) planRecovery(ctx context.Context, epoch uint64) (_ *routing.Map, err error) {
 	if r.state, err = r.recoverState(); err != nil {
 		return nil, err
 	}
-	return r.recoverMap(epoch)
+	return r.recoverMap(ctx, epoch)
 }
 
 // fenceControlCell reserves epoch for this recovery. Afterwards r has observed every
@@ -268,15 +268,10 @@ func importPermits(state *peerpb.ControlState, knownOperations []*cellindexv1.Op
 }
 
 // recoverMap returns the first map of a new control epoch, with a new control cell.
-func (r *region) recoverMap(epoch uint64) (*routing.Map, error) {
-	planner := r.newPlanner()
-	planner.controlCell = placement.CellPlacement{ID: routing.ControlCell}
-	for range r.state.ReplicaCount {
-		// Repair adds the voters for which no node is available now.
-		_, err := planner.chooseNode(routing.ControlCell, "")
-		if err != nil && len(planner.controlCell.Nodes) < MinReplicaCount {
-			return nil, newRefusal(err.Error(), nil)
-		}
+func (r *region) recoverMap(ctx context.Context, epoch uint64) (*routing.Map, error) {
+	voters, err := r.placeOnWorkingDisks(ctx, r.placeControlCell)
+	if err != nil {
+		return nil, newRefusal(err.Error(), nil)
 	}
 	routingMap, err := adoptNewerRoutes(r.routingMap, r.cells)
 	if err != nil {
@@ -288,10 +283,24 @@ func (r *region) recoverMap(epoch uint64) (*routing.Map, error) {
 		Hasher:   routingMap.Hasher(),
 		Nodes:    routingMap.Nodes(),
 		Cells: append(
-			routingMap.DataCells(), routing.Cell{ID: routing.ControlCell, Nodes: planner.controlCell.Nodes},
+			routingMap.DataCells(), routing.Cell{ID: routing.ControlCell, Nodes: voters},
 		),
 		Routes:        slices.Collect(routingMap.Routes()),
 		ControlBackup: routingMap.ControlBackup(),
 	}
 	return routing.NewMap(config)
+}
+
+// placeControlCell chooses the voters of a new control cell outside the sorted failedNodes.
+func (r *region) placeControlCell(failedNodes []string) ([]string, error) {
+	planner := r.newPlanner(failedNodes...)
+	planner.controlCell = placement.CellPlacement{ID: routing.ControlCell}
+	for range r.state.ReplicaCount {
+		// Repair adds the voters for which no node is available now.
+		_, err := planner.chooseNode(routing.ControlCell, "")
+		if err != nil && len(planner.controlCell.Nodes) < MinReplicaCount {
+			return nil, err
+		}
+	}
+	return planner.controlCell.Nodes, nil
 }

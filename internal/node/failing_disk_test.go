@@ -2,6 +2,7 @@ package node
 
 import (
 	"crypto/rand"
+	"path"
 	"strings"
 	"sync"
 	"syscall"
@@ -108,5 +109,19 @@ func TestFollowerWithABadSectorIsRebuilt(t *testing.T) {
 			require.NoError(t, r.putObject(testCell, rand.Text()+strings.Repeat("k", 900)))
 		}
 		r.waitForRebuild(r.b, testCell)
+	})
+}
+
+func TestDiskProbeFailsOnlyWhileWritesDo(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		expected := r.b.listDirectory(path.Dir(testReplicaPath))
+		r.b.disk.fault.Store(&writeFault{"probe", func() error { return syscall.EIO }})
+		_, err := r.b.node.host.ProbeDisk(t.Context(), &peerpb.ProbeDiskRequest{})
+		require.ErrorIs(t, err, syscall.EIO)
+
+		r.b.disk.fault.Store(nil)
+		_, err = r.b.node.host.ProbeDisk(t.Context(), &peerpb.ProbeDiskRequest{})
+		require.NoError(t, err)
+		require.ElementsMatch(t, expected, r.b.listDirectory(path.Dir(testReplicaPath)))
 	})
 }

@@ -29,6 +29,7 @@ const (
 	HostService_ArchiveReplicas_FullMethodName  = "/cellindex.peer.v1.HostService/ArchiveReplicas"
 	HostService_CheckStopped_FullMethodName     = "/cellindex.peer.v1.HostService/CheckStopped"
 	HostService_ProbePeers_FullMethodName       = "/cellindex.peer.v1.HostService/ProbePeers"
+	HostService_ProbeDisk_FullMethodName        = "/cellindex.peer.v1.HostService/ProbeDisk"
 	HostService_PrepareProtocol_FullMethodName  = "/cellindex.peer.v1.HostService/PrepareProtocol"
 	HostService_RecoverReplica_FullMethodName   = "/cellindex.peer.v1.HostService/RecoverReplica"
 )
@@ -60,6 +61,8 @@ type HostServiceClient interface {
 	CheckStopped(ctx context.Context, in *CheckStoppedRequest, opts ...grpc.CallOption) (*CheckStoppedResponse, error)
 	// ProbePeers calls other nodes from this one. It needs protocol version 4.
 	ProbePeers(ctx context.Context, in *ProbePeersRequest, opts ...grpc.CallOption) (*ProbePeersResponse, error)
+	// ProbeDisk fails unless the node can create and sync a file. It needs protocol version 4.
+	ProbeDisk(ctx context.Context, in *ProbeDiskRequest, opts ...grpc.CallOption) (*ProbeDiskResponse, error)
 	// PrepareProtocol durably makes the releases that lack a protocol version refuse the node's
 	// data directory. It needs protocol version 4.
 	PrepareProtocol(ctx context.Context, in *PrepareProtocolRequest, opts ...grpc.CallOption) (*PrepareProtocolResponse, error)
@@ -187,6 +190,16 @@ func (c *hostServiceClient) ProbePeers(ctx context.Context, in *ProbePeersReques
 	return out, nil
 }
 
+func (c *hostServiceClient) ProbeDisk(ctx context.Context, in *ProbeDiskRequest, opts ...grpc.CallOption) (*ProbeDiskResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ProbeDiskResponse)
+	err := c.cc.Invoke(ctx, HostService_ProbeDisk_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *hostServiceClient) PrepareProtocol(ctx context.Context, in *PrepareProtocolRequest, opts ...grpc.CallOption) (*PrepareProtocolResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PrepareProtocolResponse)
@@ -234,6 +247,8 @@ type HostServiceServer interface {
 	CheckStopped(context.Context, *CheckStoppedRequest) (*CheckStoppedResponse, error)
 	// ProbePeers calls other nodes from this one. It needs protocol version 4.
 	ProbePeers(context.Context, *ProbePeersRequest) (*ProbePeersResponse, error)
+	// ProbeDisk fails unless the node can create and sync a file. It needs protocol version 4.
+	ProbeDisk(context.Context, *ProbeDiskRequest) (*ProbeDiskResponse, error)
 	// PrepareProtocol durably makes the releases that lack a protocol version refuse the node's
 	// data directory. It needs protocol version 4.
 	PrepareProtocol(context.Context, *PrepareProtocolRequest) (*PrepareProtocolResponse, error)
@@ -278,6 +293,9 @@ func (UnimplementedHostServiceServer) CheckStopped(context.Context, *CheckStoppe
 }
 func (UnimplementedHostServiceServer) ProbePeers(context.Context, *ProbePeersRequest) (*ProbePeersResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbePeers not implemented")
+}
+func (UnimplementedHostServiceServer) ProbeDisk(context.Context, *ProbeDiskRequest) (*ProbeDiskResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ProbeDisk not implemented")
 }
 func (UnimplementedHostServiceServer) PrepareProtocol(context.Context, *PrepareProtocolRequest) (*PrepareProtocolResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PrepareProtocol not implemented")
@@ -468,6 +486,24 @@ func _HostService_ProbePeers_Handler(srv interface{}, ctx context.Context, dec f
 	return interceptor(ctx, in, info, handler)
 }
 
+func _HostService_ProbeDisk_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ProbeDiskRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HostServiceServer).ProbeDisk(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HostService_ProbeDisk_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HostServiceServer).ProbeDisk(ctx, req.(*ProbeDiskRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _HostService_PrepareProtocol_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PrepareProtocolRequest)
 	if err := dec(in); err != nil {
@@ -542,6 +578,10 @@ var HostService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ProbePeers",
 			Handler:    _HostService_ProbePeers_Handler,
+		},
+		{
+			MethodName: "ProbeDisk",
+			Handler:    _HostService_ProbeDisk_Handler,
 		},
 		{
 			MethodName: "PrepareProtocol",

@@ -141,9 +141,21 @@ func (n *node) ProbePeers(_ context.Context, request *peerpb.ProbePeersRequest) 
 	return response, nil
 }
 
+func (n *node) ProbeDisk(context.Context, *peerpb.ProbeDiskRequest) (*peerpb.ProbeDiskResponse, error) {
+	n.fleet.mutex.Lock()
+	defer n.fleet.mutex.Unlock()
+	if n.machine.HasFailedDisk {
+		return nil, status.Error(codes.Unknown, "input/output error")
+	}
+	return &peerpb.ProbeDiskResponse{}, nil
+}
+
 func (n *node) BootstrapReplica(
-	_ context.Context, request *peerpb.BootstrapReplicaRequest,
+	ctx context.Context, request *peerpb.BootstrapReplicaRequest,
 ) (*peerpb.BootstrapReplicaResponse, error) {
+	if _, err := n.ProbeDisk(ctx, nil); err != nil {
+		return nil, err
+	}
 	n.fleet.CreateCell(request.Cell, request.InitialEffects)
 	return &peerpb.BootstrapReplicaResponse{}, nil
 }

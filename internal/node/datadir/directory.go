@@ -49,12 +49,14 @@ type Directory struct {
 	// bindSlot serializes writes of the identity.
 	bindSlot *semaphore.Weighted
 	identity atomic.Pointer[identity]
+	// probeSlot serializes ProbeWrite, so that a stalled disk blocks only one call.
+	probeSlot *semaphore.Weighted
 }
 
 // Open locks the directory at path, creating it if necessary. It fails if
 // another process uses it, another node owns it, or its format is newer.
 func Open(fs vfs.FS, path, nodeName string) (*Directory, error) {
-	directory := &Directory{fs: fs, path: path, bindSlot: semaphore.NewWeighted(1)}
+	directory := &Directory{fs: fs, path: path, bindSlot: semaphore.NewWeighted(1), probeSlot: semaphore.NewWeighted(1)}
 	if err := makeDurableDirectory(fs, path); err != nil {
 		return nil, fmt.Errorf("create data directory %s: %w", path, err)
 	}
@@ -192,6 +194,18 @@ func (d *Directory) RaiseFormatVersion(ctx context.Context) error {
 	}
 	next.FormatVersion = FormatVersion
 	return d.writeIdentity(next)
+}
+
+// ProbeWrite creates, syncs and deletes a file beside the replicas. Open deletes one that a crash has left.
+func (d *Directory) ProbeWrite(ctx context.Context) error {
+	if err := d.probeSlot.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer d.probeSlot.Release(1)
+	path := d.Path(ReplicasName, "probe"+temporarySuffix)
+	return errors.Join(d.populateDirectory(path, func(path string) error {
+		return atomicfile.WriteChecksummed(d.fs, d.fs.PathJoin(path, "content"), nil)
+	}), d.fs.RemoveAll(path))
 }
 
 // FS returns the file system that holds the directory.

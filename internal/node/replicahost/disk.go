@@ -138,3 +138,12 @@ func (h *Host) DiskReport() *peerpb.DiskReport { return h.disk.report.Load() }
 
 // IsDiskFull reports whether the free space is below the reserve.
 func (h *Host) IsDiskFull() bool { return h.DiskReport().Full }
+
+// ProbeDisk implements peerpb.HostServiceServer.
+func (h *Host) ProbeDisk(ctx context.Context, _ *peerpb.ProbeDiskRequest) (*peerpb.ProbeDiskResponse, error) {
+	err := h.config.Directory.ProbeWrite(ctx)
+	if err != nil {
+		h.config.Logger.Error("disk failed a write probe", "error", err)
+	}
+	return &peerpb.ProbeDiskResponse{}, err
+}
