@@ -80,3 +80,16 @@ func TestRegistrationChecksNameAndRack(t *testing.T) {
 		require.ErrorContains(t, r.registerNode(&peerpb.RegisterNodeRequest{}), "expected all three")
 	})
 }
+
+func TestNodeOfAnotherRegionDoesNotRegister(t *testing.T) {
+	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
+		node := r.addRunningNode("node-09", "rack-1")
+		r.SetMachine(controltest.Machine{RegionID: "lost-region"}, node.Name)
+		require.ErrorContains(t, r.registerNode(newRegistration(node)), `node-09 belongs to region "lost-region"`)
+		_, isInMap := r.controller.config.Maps.Current().Node(node.Name)
+		require.False(t, isInMap)
+
+		r.SetMachine(controltest.Machine{RegionID: "test-region"}, node.Name)
+		require.NoError(t, r.registerNode(newRegistration(node)))
+	})
+}

@@ -116,7 +116,11 @@ func checkRegistration(r *region, call registration) error {
 	// then move the other's voters to it, so the result is stable.
 	running := r.reports[node.Name]
 	hasMoreVoters := call.report.HasMoreCurrentVoters(running, r.routingMap)
-	switch {
+	switch regionID := call.report.RegionId; {
+	case regionID != "" && regionID != r.routingMap.RegionID():
+		return grpcstatus.Errorf(codes.FailedPrecondition,
+			"%s belongs to region %q, expected %q: empty its data directory to join this region",
+			node.Name, regionID, r.routingMap.RegionID())
 	case !call.isNew && containsSorted(r.state.RemovedNodes, node.Name):
 		return grpcstatus.Errorf(codes.FailedPrecondition,
 			"%s was removed from the region: empty its data directory to join again", node.Name)

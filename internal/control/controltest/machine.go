@@ -33,6 +33,8 @@ type Machine struct {
 	// UnreachablePeers are the nodes that do not answer the node's probes.
 	UnreachablePeers []string
 	IsControlOnly    bool
+	// RegionID is the region to which the data directory is bound, or "".
+	RegionID string
 	// IsLagging makes the followers on the node unhealthy.
 	IsLagging bool
 	// IsRefusedAsLeader makes every cell refuse a transfer to the node.

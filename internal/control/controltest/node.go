@@ -66,7 +66,7 @@ func (n *node) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*pe
 		Process: &peerpb.ProcessReport{UptimeSeconds: uint64(time.Since(n.startTime).Seconds())},
 	}
 	report.Disk.Full, report.Machine = n.machine.IsDiskFull, n.reportMachineLocked()
-	report.ControlOnly = n.machine.IsControlOnly
+	report.ControlOnly, report.RegionId = n.machine.IsControlOnly, n.machine.RegionID
 	for _, id := range slices.Sorted(maps.Keys(n.cells)) {
 		if replica := n.cells[id].reportReplicaLocked(n.self.Name); replica != nil {
 			replica.Status.DeclinesLeadership = n.machine.DeclinesLeadership &&
