@@ -98,7 +98,8 @@ func (l *Leader) evaluateReads(
 		// restarts from the logged time.
 		switch call.Request.Body.(type) {
 		case *cellindexv1.Request_ResolveLocation:
-			scope.Time = record.GetEarlierTime(loggedTime, l.Retention.getOrphanDelay(record, loggedTime))
+			// A recovery can commit the write from a survivor's log, and relies on the grace period too.
+			scope.Time = record.GetEarlierTime(loggedTime, l.Retention.getGarbageDelay(record, loggedTime))
 		case *cellindexv1.Request_GetBucket:
 			scope.Time = loggedTime + record.TimeOffset
 			if isRefreshed := call.leader == l; !isRefreshed && now-loggedTime > maxReportedTimeLag {

@@ -105,8 +105,8 @@ func (r *Retention) getBackupProgress() *BackupProgress {
 	return noBackupProgress
 }
 
-// getOrphanDelay returns how long after its write deadline a location without a reference stays
-// pending at cellTime in the span of record. A recovery can have lost that write, and a restore could bring it back.
+// getOrphanDelay returns the part of getGarbageDelay that precedes the grace period, in the span of record. It
+// also covers a location without a reference: a recovery can have lost its write, and a restore could bring it back.
 //
 // Invariant: the delay reaches before every state that a restore may produce. The restore window
 // therefore ends at the end of the backup, not at cellTime. Cell time never runs faster than the wall clock.
@@ -133,7 +133,8 @@ func (r *Retention) getOrphanDelay(record *ownership.Record, cellTime time.Durat
 	}
 }
 
-// getGarbageDelay returns the age from which a garbage record is delivered at cellTime.
+// getGarbageDelay returns the age from which a garbage record is delivered at cellTime. A location without
+// a reference stays pending for as long after its write deadline.
 func (r *Retention) getGarbageDelay(record *ownership.Record, cellTime time.Duration) time.Duration {
 	// The limit keeps the sum from overflowing.
 	gracePeriod := min(time.Duration(r.settings.Load().GarbageGracePeriod), indefiniteGarbageDelay)

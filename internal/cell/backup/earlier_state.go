@@ -25,9 +25,12 @@ type EarlierState struct {
 	// Writes reproduce the cell.OwnershipKeyspaces as of a committed entry. An uncommitted one
 	// proves nothing, because a replaced leader can append it long after its successor's entries.
 	Writes kv.Batch
+	// HasUncommittedV3Entries means that a leader of protocol version 3 can have discarded the end of the log.
+	// It then reports the locations of those entries as unreferenced without a grace period.
+	HasUncommittedV3Entries bool
 }
 
-// CheckLocations returns nil only if it can show that the cell has delivered no garbage of an entry
+// CheckLocations returns nil only if it can show that the cell has released no location of an entry
 // after s. newest are the last known settings of the region, or nil if they were never changed.
 func (s EarlierState) CheckLocations(ctx context.Context, newest *cellindexv1.RetentionSettings, now time.Time) error {
 	if len(s.Writes) == 0 {
@@ -40,6 +43,9 @@ func (s EarlierState) CheckLocations(ctx context.Context, newest *cellindexv1.Re
 	}
 	if lastEntry.IsInitial() || isPausedThroughout(settings.Retention, newest) {
 		return nil
+	}
+	if s.HasUncommittedV3Entries {
+		settings.GarbageGracePeriod = 0
 	}
 	delay, hasBackup := getMinGarbageDelay(settings, newest)
 	if now.Before(lastEntry.Wall.Add(delay)) {

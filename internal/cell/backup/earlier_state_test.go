@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"encoding/binary"
 	"testing"
 	"time"
 
@@ -102,4 +103,15 @@ func TestInitialStateReferencesNoLocation(t *testing.T) {
 	initial, err := cell.InitialEffects(1, time.Second)
 	require.NoError(t, err)
 	require.NoError(t, EarlierState{Writes: initial}.CheckLocations(t.Context(), nil, time.Now()))
+}
+
+func TestGracePeriodDoesNotProtectUncommittedEntriesOfProtocolV3(t *testing.T) {
+	const headKeyspace = 0x02
+	writes, err := cell.InitialEffects(1, time.Hour)
+	require.NoError(t, err)
+	writes.Set([]byte{headKeyspace}, binary.BigEndian.AppendUint64(make([]byte, 16), uint64(time.Now().UnixNano())))
+	state := EarlierState{Writes: writes}
+	require.NoError(t, state.CheckLocations(t.Context(), nil, time.Now().Add(time.Minute)))
+	state.HasUncommittedV3Entries = true
+	require.ErrorContains(t, state.CheckLocations(t.Context(), nil, time.Now().Add(time.Minute)), "only for 0s")
 }

@@ -27,6 +27,8 @@ func (r Region) protectLocations(
 		Incarnation: recovery.source.Manifest.Cell.Incarnation,
 		Writes:      recovery.source.getCommittedState(),
 	}
+	source.HasUncommittedV3Entries = len(recovery.source.State) > len(source.Writes) &&
+		!recovery.source.Manifest.Cell.SupportsProtocol(peerpb.ProtocolV4)
 	risk := source.CheckLocations(ctx, newest, r.WallClock())
 	if risk == nil {
 		return nil
