@@ -26,6 +26,13 @@ it expires nothing and hands no span off, so no other cell needs to know. That c
 owner, so such a restore is refused before its first step. Refusing every restore was rejected: an operator may well
 make the store read-only during an incident.
 
+**Two finds of an independent tester of the operator's tools.** The file outlived `backup disable` and stopped all expiry
+(`restore-hold-outlives-backup`); it is now deleted once its time precedes the backup. A recovery from a replica that had
+stopped within a restore brought back the bucket's hold without the file, so its garbage was withheld and nothing reported
+it (`recovery-revives-restore-hold`). A new incarnation now writes the file of each unfinished restore before its first
+snapshot, at the cost of one read per bucket. Doing that before it serves was rejected, because it lengthens the outage.
+`TestHoldOfAnInterruptedRestoreEndsWithItsBackup` and `TestRestoreWhoseEndARecoveryHasLostIsReportedAndCanFinish` show them.
+
 **Cost.** One upload per restore, one listing per expiry, and one read per bucket in a page of garbage. An abandoned
 restore keeps garbage and backup files until a restore of that bucket finishes.
 

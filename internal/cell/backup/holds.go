@@ -13,6 +13,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/index"
 )
 
@@ -70,6 +71,25 @@ func (t *term) storePendingHolds(ctx context.Context, b cellBackup) error {
 		if err := t.leader.Retention.SetPendingHold(ctx, name, nil); err != nil {
 			return err
 		}
+	}
+	return err
+}
+
+// storeRecoveredHolds precedes the first snapshot of an incarnation. Its recovery can have lost the last
+// steps of a restore whose hold was deleted.
+func (t *term) storeRecoveredHolds(ctx context.Context, b cellBackup) error {
+	if t.getIncarnation() == cell.FirstIncarnation {
+		return nil
+	}
+	view := t.store.NewBackgroundView()
+	restores, err := index.ListUnfinishedRestores(view, t.leader.Retention.Settings().GetBackupEnableTime().AsTime())
+	view.Close()
+	for i := 0; err == nil && i < len(restores); i++ {
+		restore := restores[i]
+		name := holdName{newWallTime(restore.TargetTime), restore.Key}
+		err = b.holds.writeMessage(ctx, name.String(), &cellindexv1.RestoreBucketRequest{
+			Account: restore.Account, Bucket: restore.Bucket, Time: timestamppb.New(restore.TargetTime),
+		})
 	}
 	return err
 }
@@ -137,6 +157,6 @@ func (b cellBackup) checkHolds(ctx context.Context, expiryTime time.Time) error 
 
 func newUnfinishedRestoreError(request *cellindexv1.RestoreBucketRequest) error {
 	return fmt.Errorf("an unfinished restore keeps the backup from expiring; unless it still runs, repeat "+
-		"'cellindex bucket restore %s/%s --time %s --confirm'",
+		"'cellindex bucket restore %s/%s --time %s --confirm', or restore a later time if that is refused",
 		request.Account, request.Bucket, formatTime(request.Time.AsTime()))
 }

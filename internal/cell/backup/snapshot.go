@@ -112,6 +112,11 @@ func (s *shipper) writeSnapshotIfDue(ctx context.Context) error {
 		return nil
 	}
 	before := s.progress.getState()
+	if before.snapshot == nil {
+		if err := s.storeRecoveredHolds(ctx, s.target); err != nil {
+			return err
+		}
+	}
 	name, snapshot, err := s.uploadCheckpoint(ctx)
 	if err != nil {
 		return err

@@ -32,6 +32,31 @@ func hasRestoreHold(reader kv.Reader, routingKey routing.Key, backupStartTime ti
 	return record.Result == nil && !record.targetTime.Before(backupStartTime), err
 }
 
+// UnfinishedRestore names a bucket that withholds its garbage.
+type UnfinishedRestore struct {
+	Key             routing.Key
+	Account, Bucket string
+	TargetTime      time.Time
+}
+
+// ListUnfinishedRestores reads every bucket record. It omits the restores to a time before backupStartTime.
+func ListUnfinishedRestores(reader kv.Reader, backupStartTime time.Time) (restores []UnfinishedRestore, _ error) {
+	var bucket bucketReader
+	err := kv.Scan(reader, BucketRecordRange(), func(storageKey, value []byte) error {
+		if err := bucket.decodeScanned(storageKey, value); err != nil {
+			return err
+		}
+		if isHeld, err := hasRestoreHold(reader, bucket.routingKey, backupStartTime); !isHeld || err != nil {
+			return err
+		}
+		record, err := readRestoreRecord(reader, bucket.routingKey)
+		restores = append(restores,
+			UnfinishedRestore{bucket.routingKey, string(bucket.account), string(bucket.name), record.targetTime})
+		return err
+	})
+	return restores, err
+}
+
 // IsRestoreUnfinished reports whether the last restore of a bucket has targetTime, and lacks its last step.
 func IsRestoreUnfinished(reader kv.Reader, routingKey routing.Key, targetTime time.Time) (bool, error) {
 	record, err := readRestoreRecord(reader, routingKey)
