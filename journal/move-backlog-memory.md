@@ -16,6 +16,23 @@ The limit in flight alone was not enough: the source still reached 1,811 MiB.
 **Result.** In one run, the destination's leader reached 612 MiB, and the slowest PUT took 0.6 s. The source's nodes reached 1,031 to
 1,172 MiB, which is still up to 15% above the budget. A move doubles each entry, here to 56 MB.
 
-**Cost.** Batches above 8 MiB no longer overlap.
+## Second attempt
 
-**Tests.** `TestStreamBoundsTheBytesInFlight`, `TestLargeEntryIsJournaledInPartsAndCopiedAsAWhole`.
+A heap profile of the source's leader showed four live copies of an entry: the effects, the Raft library's clone, the log record and
+Pebble's batch. The runtime's memory limit was twice that.
+
+| Change | Peak of the source's nodes in MiB, one figure per run | Load average on 32 cores |
+|---|---|---|
+| Entries [travel in parts](large-entries.md), so no stream buffers a whole one | 990 | Not recorded |
+| The effects grow by doubling; the log record and the batch are allocated once | 896, 962, 1,043; 1,167 | About 30 to 65; 95 |
+| The limit's headroom follows the scanned heap, and is at least half of the live one | 966; 986, 1,134, 1,156 | 95; 115 |
+
+The runs with 1,167 and 966 MiB ran side by side. The last change was not measured on a quiet machine. **The bug remains on an overloaded
+machine,** by up to 13%. Those peaks were not profiled. The probable cause is the entries that the leader holds or reads for a lagging
+follower. Waiting for that follower would let a minority slow the cell. What is left to try is a journal record that refers to the
+entry's own writes, which halves the entry.
+
+**Cost.** A heap of mostly buffers is collected up to twice as often once it nears the budget. Batches above 8 MiB no longer overlap.
+
+**Tests.** `TestStreamBoundsTheBytesInFlight`, `TestLargeEntryIsJournaledInPartsAndCopiedAsAWhole`,
+`TestLargeEffectsAreNotCopiedRepeatedly`, `TestMemoryLimitAllowsLessHeadroomForBuffers`.

@@ -68,7 +68,7 @@ func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
 		pin := s.state.Load().pin
 		pin.seal()
 		defer pin.release()
-		err = s.commitEffects(position{index, term}, effects)
+		err = s.commitEffects(position{index, term}, effects, size)
 	}
 	if err != nil {
 		s.health.fail(err)
@@ -114,7 +114,7 @@ func (s *Store) waitForCompactions() error {
 	return nil
 }
 
-func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
+func (s *Store) commitEffects(applied position, effects []kv.Batch, size int) error {
 	next := *s.state.Load()
 	if applied.index <= next.applied.index {
 		next.caches = s.engine.newCachePartitions(applied.index) // Their versions must increase.
@@ -122,7 +122,7 @@ func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 	next.applied, next.pin = applied, &versionPin{db: s.db}
 	next.caches.ranges.BeginVersion(applied.index)
 
-	batch := s.db.NewBatch()
+	batch := s.newBatch(size)
 	defer batch.Close()
 	for _, entryEffects := range effects {
 		for operation, err := range entryEffects.All() {
@@ -144,6 +144,15 @@ func (s *Store) commitEffects(applied position, effects []kv.Batch) error {
 	}
 	s.state.Store(&next)
 	return nil
+}
+
+// newBatch allocates a large batch once, and not by doubling. Pebble encodes a write in as many bytes as kv.Batch.
+func (s *Store) newBatch(effectsSize int) *pebble.Batch {
+	const batchOverhead = 4 << 10
+	if effectsSize <= maxReusedEffectsSize {
+		return s.db.NewBatch()
+	}
+	return s.db.NewBatchWithSize(effectsSize + batchOverhead)
 }
 
 // commitAndRecord adds effects to the memtable, through batch, and to the filter and caches of state.

@@ -12,6 +12,12 @@ import (
 // maxReusedEffectsSize is the largest buffer that an Overlay keeps for later transactions.
 const maxReusedEffectsSize = 4 << 20
 
+const (
+	minDoubledEffectsSize = 1 << 20
+	// minSpareSize leaves room for the header of a write, and for the deletions that follow it.
+	minSpareSize = 16 << 10
+)
+
 // Overlay lets a leader read the effects that it has evaluated and the store has
 // not applied. It is not safe for concurrent use. Meanwhile the store may apply
 // only effects that the overlay still holds.
@@ -85,7 +91,16 @@ type Transaction struct {
 // Set implements kv.Writer.
 func (t *Transaction) Set(key, value []byte) {
 	t.indexNextWrite(key)
+	t.reserveSpace(len(key) + len(value))
 	t.effects.Set(key, value)
+}
+
+// reserveSpace doubles a large buffer that lacks room for size bytes. append would grow it by a
+// quarter at a time, and allocate five times its final size.
+func (t *Transaction) reserveSpace(size int) {
+	if len(t.effects) >= minDoubledEffectsSize && cap(t.effects)-len(t.effects) < size+minSpareSize {
+		t.effects = append(make(kv.Batch, 0, 2*len(t.effects)+size), t.effects...)
+	}
 }
 
 // Delete implements kv.Writer.

@@ -40,17 +40,17 @@ func (b MemoryBudget) TuneGarbageCollector(ctx context.Context) {
 	isPercentFixed := os.Getenv("GOGC") != ""
 	maxLimit := debug.SetMemoryLimit(-1) // A negative argument only reads the limit.
 	headroomBytes := min(GetMemoryBytes()/headroomDivisor, int64(scheduling.GetCoreCount())*headroomBytesPerCore)
-	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	targetBytes := b.HeapBytes - b.HeapBytes/reserveDivisor
 	for currentPercent, currentLimit := 0, int64(0); ctx.Err() == nil; concurrent.Sleep(ctx, tuningInterval) {
 		metrics.Read(liveHeap)
-		liveBytes := int64(liveHeap[0].Value.Uint64())
+		liveBytes, scannedBytes := int64(liveHeap[0].Value.Uint64()), int64(liveHeap[1].Value.Uint64())
 		percent := chooseGCPercent(liveBytes, min(headroomBytes, targetBytes-liveBytes))
 		if percent != currentPercent && !isPercentFixed {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}
-		if limit := min(chooseMemoryLimit(liveBytes, targetBytes), maxLimit); limit != currentLimit {
+		if limit := min(chooseMemoryLimit(liveBytes, scannedBytes, targetBytes), maxLimit); limit != currentLimit {
 			debug.SetMemoryLimit(limit)
 			currentLimit = limit
 		}
@@ -68,9 +68,11 @@ func chooseGCPercent(liveBytes, headroomBytes int64) int {
 
 // chooseMemoryLimit bounds a heap that grows between two adjustments of GOGC. It stays well
 // above liveBytes, because the runtime spends half of the CPU collecting near its limit.
-func chooseMemoryLimit(liveBytes, targetBytes int64) int64 {
-	limit := targetBytes
-	for limit < 2*liveBytes+runtimeOverheadBytes {
+//
+// The cost of a collection follows scannedBytes, which excludes buffers such as large log entries.
+func chooseMemoryLimit(liveBytes, scannedBytes, targetBytes int64) int64 {
+	limit, headroomBytes := targetBytes, min(max(scannedBytes, liveBytes*minGCPercent/100), liveBytes)
+	for limit < liveBytes+headroomBytes+runtimeOverheadBytes {
 		limit += limit / 4
 	}
 	return limit

@@ -32,6 +32,10 @@ func TestDivideMemory(t *testing.T) {
 
 func TestMemoryLimitStaysAboveTheLiveHeap(t *testing.T) {
 	for liveBytes, expected := range map[int64]int64{0: 256 << 20, 120 << 20: 256 << 20, 180 << 20: 400 << 20} {
-		require.Equal(t, expected, chooseMemoryLimit(liveBytes, 256<<20), "liveBytes=%d", liveBytes)
+		require.Equal(t, expected, chooseMemoryLimit(liveBytes, liveBytes, 256<<20), "liveBytes=%d", liveBytes)
 	}
+}
+
+func TestMemoryLimitAllowsLessHeadroomForBuffers(t *testing.T) {
+	require.EqualValues(t, 320<<20, chooseMemoryLimit(180<<20, 20<<20, 256<<20))
 }

@@ -17,6 +17,7 @@ package raftlog
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -55,6 +56,8 @@ type Log struct {
 // the same or a later index.
 func (l *Log) Append(state *raftpb.HardState, entries []*raftpb.Entry) {
 	for _, entry := range entries {
+		// The spare blocks take the hard state and the padding, which would otherwise copy a large record again.
+		l.record = slices.Grow(l.record, len(entry.Data)+2*blockSize)
 		l.record = newEntryOperation(entry).appendTo(l.record)
 	}
 	if state != nil {

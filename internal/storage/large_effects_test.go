@@ -1,0 +1,38 @@
+package storage
+
+import (
+	"runtime"
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+)
+
+func measureAllocatedSize(function func()) int {
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	function()
+	runtime.ReadMemStats(&after)
+	return int(after.TotalAlloc - before.TotalAlloc)
+}
+
+func TestLargeEffectsAreNotCopiedRepeatedly(t *testing.T) {
+	store, value := openStore(t, vfs.NewMem()), make([]byte, 28<<10)
+	transaction := store.NewOverlay().Begin()
+	defer transaction.Discard()
+	allocatedSize := measureAllocatedSize(func() {
+		for i := range 1000 {
+			transaction.Set(makeKey(i), value)
+		}
+	})
+	require.Less(t, allocatedSize, 7*transaction.Size()/2, "bytes allocated by the transaction")
+
+	allocatedSize = measureAllocatedSize(func() {
+		batch := store.newBatch(transaction.Size())
+		defer batch.Close()
+		for i := range 1000 {
+			require.NoError(t, batch.Set(makeKey(i), value, nil))
+		}
+	})
+	require.Less(t, allocatedSize, 3*transaction.Size()/2, "bytes allocated by the batch")
+}
