@@ -63,7 +63,8 @@ type Leader struct {
 // entry is the state after the last evaluated command, which may not commit.
 type entry struct {
 	head
-	supportsProtocolV4 bool
+	supportsProtocolV4    bool
+	storedProtocolVersion uint32
 	// isOpen is true from an entry's first command until finishEntry.
 	isOpen     bool
 	state      *ownership.State
@@ -87,6 +88,10 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	if state.Cell != c.config.ID {
 		return nil, fmt.Errorf("the store belongs to %v, expected %v", state.Cell, c.config.ID)
 	}
+	protocolVersion, err := readProtocolVersion(reader)
+	if err != nil {
+		return nil, err
+	}
 	results, err := dedup.Load(reader, logged.time)
 	if err != nil {
 		return nil, fmt.Errorf("load retry results: %w", err)
@@ -97,7 +102,7 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 		startTime:     time.Now(),
 		startWallTime: logged.wallTime,
 		clockSeed:     ClockID(rand.Uint64()),
-		entry:         entry{head: logged, state: state, results: results},
+		entry:         entry{head: logged, state: state, results: results, storedProtocolVersion: protocolVersion},
 		changed:       make(chan struct{}),
 	}
 	l.term, l.endTerm = context.WithCancel(context.Background())
@@ -184,6 +189,7 @@ func (l *Leader) finishEntry(transaction kv.Transaction) error {
 	e.results.Flush(transaction)
 	l.load.resultCount.Store(int64(e.results.Count()))
 	transaction.Set(headKey, e.encode(e.headBuffer[:0]))
+	l.recordProtocolVersion(transaction)
 	e.journal.canSplitRecords = e.supportsProtocolV4
 	return e.journal.flush(transaction, e.sequence)
 }

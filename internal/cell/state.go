@@ -18,6 +18,7 @@ import (
 //	head      none            head
 //	state     "holds"         peerpb.PendingRestoreHolds
 //	state     "ownership"     peerpb.Ownership
+//	state     "protocol"      protocol version, 4 bytes; see protocolKey
 //	state     "recovery"      empty; present until Leader.finishRecovery
 //	state     "settings"      peerpb.CellSettings
 //	state     "writers"       peerpb.BackupWriters

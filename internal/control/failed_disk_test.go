@@ -75,7 +75,7 @@ func TestLostCellAvoidsFailedDisks(t *testing.T) {
 		failedNodes := r.failDisksOfEmptyNodes()
 		r.StopNodes(r.listFirstCellVoters()...)
 		placeCell := func(ctx context.Context, l *leader) (*[]string, error) {
-			nodes, err := l.placeLostCell(ctx, 1)
+			nodes, err := l.placeLostCell(ctx, 1, 0)
 			return &nodes, err
 		}
 		nodes, err := runCommand(t.Context(), r.controller, placeCell)

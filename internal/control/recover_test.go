@@ -106,7 +106,7 @@ func TestStalePermitDoesNotReturnAReleasedNodeToItsRemoval(t *testing.T) {
 func TestLostCellDoesNotStartOnANodeThatWasReservedSinceItsPlan(t *testing.T) {
 	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
 		voters, err := runCommand(t.Context(), r.controller, func(ctx context.Context, l *leader) (*[]string, error) {
-			planned, err := l.placeLostCell(ctx, 1)
+			planned, err := l.placeLostCell(ctx, 1, 0)
 			return &planned, err
 		})
 		require.NoError(t, err)

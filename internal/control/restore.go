@@ -161,7 +161,11 @@ func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellin
 	if err != nil {
 		return nil, err
 	}
-	if c.voters, err = l.placeLostCell(ctx, c.id); err != nil {
+	protocolVersion, err := cell.ParseProtocolVersion(state)
+	if err != nil {
+		return nil, err
+	}
+	if c.voters, err = l.placeLostCell(ctx, c.id, protocolVersion); err != nil {
 		return nil, newRefusal(err.Error(), nil)
 	}
 	restart.Summary.Voters = c.voters

@@ -12,6 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
@@ -90,6 +91,14 @@ func stageStores(ctx context.Context, node initialNode, cells []restoredCell) er
 		if err != nil {
 			err = fmt.Errorf("restore %v on %s: %s", restored.ID, node.report.Name, status.Convert(err).Message())
 			return stagingError{err, i}
+		}
+		requiredVersion, err := cell.ParseProtocolVersion(staged.State)
+		if err != nil {
+			return stagingError{err, i}
+		}
+		if node.report.ProtocolVersion < requiredVersion {
+			return fmt.Errorf("upgrade %s: it has protocol version %d, and the backup of %v needs %d",
+				node.report.Name, node.report.ProtocolVersion, restored.ID, requiredVersion)
 		}
 		if restored.Nodes[0] == node.report.Name {
 			restored.state = staged.State

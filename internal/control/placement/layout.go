@@ -182,10 +182,19 @@ func (l *Layout) PlaceCell(id routing.CellID, sizeBytes int64) ([]string, error)
 
 // PlaceBusyCell is PlaceCell for a cell whose work is known.
 func (l *Layout) PlaceBusyCell(id routing.CellID, sizeBytes int64, work float64) ([]string, error) {
-	if l.cellsByID[id] != nil {
-		return nil, fmt.Errorf("place %v: the cell already exists", id)
+	return l.placeNewCell(CellPlacement{ID: id, SizeBytes: sizeBytes, Work: work})
+}
+
+// PlaceRestoredCell is PlaceCell for a cell whose state needs nodes of at least protocolVersion.
+func (l *Layout) PlaceRestoredCell(id routing.CellID, protocolVersion uint32) ([]string, error) {
+	return l.placeNewCell(CellPlacement{ID: id, ProtocolVersion: protocolVersion})
+}
+
+func (l *Layout) placeNewCell(placement CellPlacement) ([]string, error) {
+	if l.cellsByID[placement.ID] != nil {
+		return nil, fmt.Errorf("place %v: the cell already exists", placement.ID)
 	}
-	cell := &cellState{CellPlacement: CellPlacement{ID: id, SizeBytes: sizeBytes, Work: work}}
+	cell := &cellState{CellPlacement: placement}
 	for len(cell.members) < l.replicaCount {
 		target := l.chooseNode(cell, nil, anyLoad)
 		if target == nil {
