@@ -3,7 +3,9 @@ package bulk
 import (
 	"fmt"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -86,5 +88,24 @@ func TestBucketIsListedAfterACanceledImport(t *testing.T) {
 		_, err = r.client.CancelImport(t.Context(), account, bucket, "")
 		require.NoError(t, err)
 		require.Equal(t, otherBucketCount+1, countBuckets())
+	})
+}
+
+func TestImportLeavesALeaderWhoseDiskStalls(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		var resumeDisk func()
+		startTime := time.Now()
+		_, err := r.importBucket(versionCount, func() error {
+			if resumeDisk == nil {
+				resumeDisk = sync.OnceFunc(r.WaitForLeader().Disk().Stall())
+				t.Cleanup(resumeDisk)
+			}
+			return nil
+		})
+		require.NoError(t, err)
+		require.Less(t, time.Since(startTime), 10*time.Second)
+		resumeDisk()
+		time.Sleep(time.Second)
+		r.requireVersions(bucket, versionCount)
 	})
 }

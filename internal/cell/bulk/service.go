@@ -89,7 +89,7 @@ func (s *Service) runAsLeader(
 	ctx context.Context,
 	request bucketRequest,
 	slots *slotPool,
-	run func(*cell.Cell, context.Context, cell.LeaderTask) error,
+	run func(context.Context, *cell.Cell, cell.LeaderTask) error,
 	task leaderTask,
 ) error {
 	key, err := s.authorizeBucket(ctx, request)
@@ -101,7 +101,7 @@ func (s *Service) runAsLeader(
 	if hosted == nil {
 		return cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "the node has no running replica of %v", cellID)
 	}
-	return run(hosted, ctx, func(ctx context.Context, leader *cell.Leader) error {
+	return run(ctx, hosted, func(ctx context.Context, leader *cell.Leader) error {
 		slotContext, cancel := context.WithTimeout(ctx, slotTimeout)
 		defer cancel()
 		release, err := slots.acquireSlot(slotContext, request.GetAccount())
@@ -133,7 +133,7 @@ func (s *Service) ImportBatch(stream cellindexv1.BulkService_ImportBatchServer) 
 		response.Results, err = batch.Commit(ctx)
 		return err
 	}
-	if err := s.runAsLeader(stream.Context(), first, s.batchSlots, (*cell.Cell).RunAsLeader, task); err != nil {
+	if err := s.runAsLeader(stream.Context(), first, s.batchSlots, runImportTask, task); err != nil {
 		return err
 	}
 	return stream.SendAndClose(response)
@@ -190,5 +190,8 @@ func (s *Service) CancelImport(
 		response.Canceled, err = cell.NewImporter(leader).CancelImport(ctx, key, request)
 		return err
 	}
-	return response, s.runAsLeader(ctx, request, s.batchSlots, (*cell.Cell).RunAsLeader, task)
+	if err := s.runAsLeader(ctx, request, s.batchSlots, runImportTask, task); err != nil {
+		return nil, err
+	}
+	return response, nil
 }

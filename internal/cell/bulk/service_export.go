@@ -23,7 +23,11 @@ func (s *Service) ExportBucket(
 			return sendPages(ctx, stream, export)
 		})
 	}
-	return s.runAsLeader(stream.Context(), request, s.exportSlots, (*cell.Cell).RunExport, task)
+	return s.runAsLeader(stream.Context(), request, s.exportSlots, runExportTask, task)
+}
+
+func runExportTask(ctx context.Context, hosted *cell.Cell, task cell.LeaderTask) error {
+	return hosted.RunExport(ctx, task)
 }
 
 // sendPages sends at least one page.
