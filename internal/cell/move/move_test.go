@@ -310,3 +310,25 @@ func TestConvergence(t *testing.T) {
 	require.NoError(t, recordRounds(70, 80, 90, 1, 100, 110, 120), "bursts end")
 	require.ErrorIs(t, recordRounds(70, 80, 90, 85, 100, 110, 120), errNotConverging)
 }
+
+func TestMoveIsCanceledIfEveryFenceTimesOut(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		w := r.startWriter(bucketKey)
+		resume := r.startUntil(bucketMove, "move is fenced")
+		deadline := time.Now().Add(3 * time.Minute)
+		for r.reconcileMove(bucketMove, "").State == peerpb.TransferStatus_RUNNING {
+			require.True(t, time.Now().Before(deadline), "the move still delays writes")
+			time.Sleep(fenceTimeout + time.Millisecond)
+			next := &breakpoint{"move is fenced", make(chan struct{}), make(chan struct{})}
+			r.breakpoint.Store(next)
+			resume()
+			resume = func() { close(next.resumed) }
+			select {
+			case <-next.reached:
+			case <-time.After(10 * time.Second):
+			}
+		}
+		require.Contains(t, r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED), errFenceTimeout.Error())
+		w.finish(1)
+	})
+}

@@ -159,6 +159,9 @@ func (s *sender) cutOver(ctx context.Context) error {
 		return err
 	}
 	if err := s.synchronize(); err != nil {
+		if errors.Is(err, context.Canceled) {
+			return cmp.Or(context.Cause(s.stream.ctx), err)
+		}
 		return err
 	}
 	s.logger.InfoContext(ctx, "move is prepared")

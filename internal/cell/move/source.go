@@ -22,6 +22,9 @@ const (
 	// stallTimeout cancels a move whose destination commits nothing. It bounds the
 	// journal that the source accumulates.
 	stallTimeout = 10 * time.Minute
+	// maxFailedFenceCount cancels a move whose destination commits batches, but never
+	// the last one in time. It bounds the time for which fences delay writes.
+	maxFailedFenceCount = 60
 )
 
 // rpcErrorPrefix is what gRPC puts before a message. It tells an operator nothing.
@@ -32,6 +35,8 @@ type source struct {
 	*worker
 	// progressTime is when the destination last committed a batch.
 	progressTime time.Time
+	// failedFenceCount is the number of attempts that have failed with the span fenced.
+	failedFenceCount int
 }
 
 // runSource takes an outgoing move from its committed phase to its end, which cancels ctx.
@@ -77,6 +82,9 @@ func (s *source) removeFence(ctx context.Context) error {
 func (s *source) runAttempt(ctx context.Context) error {
 	if s.getOutgoing().Phase == ownership.Copying {
 		if err := s.transferSpan(ctx); err != nil {
+			if s.getOutgoing().Phase == ownership.Fenced {
+				s.failedFenceCount++
+			}
 			return s.cancelIfPermanent(ctx, err)
 		}
 	}
@@ -113,6 +121,8 @@ func (s *source) cancelIfPermanent(ctx context.Context, failure error) error {
 		errors.Is(failure, cell.ErrCopyRegressed):
 	case cellindexv1.AsError(failure).Reason == cellindexv1.Error_DISK_FULL:
 		failure = cellindexv1.AsError(failure)
+	case s.failedFenceCount >= maxFailedFenceCount:
+		failure = fmt.Errorf("%d fences have delayed writes without a handoff: %w", s.failedFenceCount, failure)
 	case time.Since(s.progressTime) > stallTimeout:
 		failure = fmt.Errorf("no progress for %v: %w", stallTimeout, failure)
 	default:
