@@ -112,6 +112,12 @@ func (s *stager) stageRequest(
 }
 
 func (s *stager) stageBatch(ctx context.Context, batch *peerpb.TransferBatch) (*cell.StagedBatch, error) {
+	// Discarded replicas can continue a move until they learn of the recovery, whose incarnation owns the span.
+	fence := s.config.Fences.GetIncarnation(s.move.Source)
+	if batch.SourceIncarnation != 0 && batch.SourceIncarnation < fence {
+		return nil, fmt.Errorf("%w: a recovery has replaced incarnation %d of %v by %d",
+			ownership.ErrRefused, batch.SourceIncarnation, s.move.Source, fence)
+	}
 	if len(batch.TableChunk) > 0 {
 		s.tableCount.Add(1)
 		defer s.tableCount.Add(-1)
