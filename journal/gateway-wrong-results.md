@@ -22,4 +22,6 @@ gateway sets each only if the copy takes that part from its source, so copies th
 `TestPutConditionsDetectAChangeOfOnlyTagsOrMetadata` covers the index.
 
 **Cost.** Two fields in the API; the log is unchanged. A node of 2a452cb answers them with `NOT_IMPLEMENTED`, so gateways
-are upgraded after nodes, as the changelog says.
+are upgraded after nodes, as the changelog says. An independent tester of this fix found that a new leader accepted them during the upgrade, and
+an old one then rejected the retry of the committed write. A cell now refuses them before protocol version 4
+(`TestPutConditionsOfProtocolV4AreRefusedBeforeIt`).

@@ -17,8 +17,15 @@ Where IDs are ahead of that time, a version is old only if it is below both boun
 | Only the wall time of the last delivery | Rejected: a version from a leader with a fast clock would pass as new |
 | Raise the time of the garbage record itself | Rejected: `creation_time_ms` would be wrong |
 
-**Cost.** Seven bytes in the record of a bucket that has delivered garbage, from protocol version 4. Earlier commands cannot read it.
-Garbage from before that version is dated by its ID, unless that is over a day ahead of its time.
+**Cost.** Seven bytes in the record of a bucket that has had garbage, from protocol version 4. Earlier commands cannot read it.
+The first release or delivery under that version dates older garbage by the bucket's last ID.
+
+**Two gaps** were found by an independent tester of this fix. In both, an import accepted a freed location.
+
+| Trigger | Cause | Fix |
+|---|---|---|
+| A version dated over a day ahead was deleted before the upgrade (a regression) | An ID that far ahead of its time was taken for a jump | Every release under version 4 stores the time, so a record without it has only older garbage. No threshold remains |
+| An imported version from a fast clock was relocated | Its write ID was above that of its garbage chunk | A relocation reserves the write ID as a deletion does, and that closes an open chunk with a lower ID |
 
 **Tests.** `TestImportAcceptsNewVersionsAfterIdentifiersHaveJumped`, `TestImportRefusesAFreedLocationWhateverTheClocksShow`,
-`TestBucketRecordKeepsItsEncodingBeforeProtocolV4`.
+`TestImportRefusesAFreedLocationOfAnImportedVersionFromAFastClock`, `TestBucketRecordKeepsItsEncodingBeforeProtocolV4`.

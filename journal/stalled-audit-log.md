@@ -15,3 +15,6 @@ record. The interceptors now see it without a request.
 
 **Tests.** `TestCommandLeavesANodeWhoseAuditLogIsStalled`, `TestAuditLogResumesAfterAStall`,
 `TestCallThatIsRefusedBeforeItsDecodingIsAudited`.
+
+**A regression.** An independent tester of this fix found that it dropped every line during a stall: 1 of 8 remained. Such lines now wait in
+memory, and `TestAuditLogResumesAfterAStall` counts them.

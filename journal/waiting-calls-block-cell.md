@@ -18,3 +18,9 @@ backlog, which leaves 16 MiB to the others.
 
 **Tests.** `TestQueue_SuspendedCallsBlockAndDisplaceNoOtherAccount`, and the mutants `QueuedScanStaysActive` and
 `FencedWriteStaysActive`.
+
+## The first fix was incomplete
+
+An independent tester of it filled 32 MiB with 26 suspended deletions. From then on, every account counted as having a backlog once two of
+its calls arrived together, and 60 to 81% of a neighbor's PUTs failed. The suspended calls of other accounts now count toward neither limit,
+up to 64 MiB. **Cost:** a cell can hold 112 MiB of calls, where it was 48. The test now sends several calls at once, and failed before.

@@ -12,6 +12,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 // newLargestPut returns a request whose stored version has about the largest size that the limits allow.
@@ -74,6 +75,7 @@ func TestLargestDeletionTravelsInSmallMessages(t *testing.T) {
 		defer mutex.Unlock()
 		t.Logf("the entry has %d bytes, and the largest message %d", entrySize, largestSize)
 		require.Less(t, largestSize, 1<<20)
+		require.Less(t, entrySize, transport.MaxMessageSize, "protocol version 3 sends an entry as one message")
 		require.Greater(t, entrySize, len(objects)*template.SizeVT())
 	})
 }

@@ -287,6 +287,16 @@ func buildSingleBatch(t *testing.T, source Source) (merged []*cellindexv1.Import
 	return append(merged, builder.segments...)
 }
 
+func TestClientImportsMoreSmallVersionsThanOneStepHolds(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		const count = maxBatchRowCount + 1
+		r.client.BatchSize = maxBatchSize / 2
+		addedCount, err := r.importBucket(count, continueImport)
+		require.NoError(t, err)
+		require.EqualValues(t, count, addedCount)
+	})
+}
+
 func TestBatchOfManySmallVersionsIsCommittedInBoundedSteps(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		const count = maxBatchRowCount + 1

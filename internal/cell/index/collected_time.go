@@ -6,15 +6,16 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-// maxChunkLeadMs is how far the ID of a garbage chunk can exceed its wall time and still count as a time.
-const maxChunkLeadMs = 24 * 60 * 60 * 1000
-
 // getCollectedTimeMs returns a time that no version with delivered garbage exceeds, whatever the clocks have shown.
 func (r *bucketRecord) getCollectedTimeMs() int64 {
 	return cmp.Or(r.collectedTimeMs, r.delivered.last.chunk.toMilliseconds())
 }
 
 func (b *bucketWriter) raiseCollectedTime(timeMs int64) {
+	if b.collectedTimeMs == 0 && b.usage.garbage.count > 0 {
+		// Garbage from before protocol version 4 has had no recordReleaseTime, but this ID exceeds its versions'.
+		timeMs = max(timeMs, b.lastSequence.toMilliseconds())
+	}
 	// A restore during an upgrade can put a record with the field into a cell of protocol version 3.
 	canStoreTime := b.supportsProtocolV4 || b.collectedTimeMs != 0
 	if next := max(b.getCollectedTimeMs(), timeMs); canStoreTime && next != b.collectedTimeMs {
@@ -31,12 +32,14 @@ func (b *bucketWriter) recordReleaseTime(released *version) {
 
 // recordDeliveryTime must precede the extension of the deliveredRange to delivered.
 func (b *bucketWriter) recordDeliveryTime(delivered *dueRecord) {
-	timeMs := delivered.message.CreationTimeMs
-	// A chunk from before protocol version 4 has had no recordReleaseTime, but its ID exceeds those of its versions.
-	if chunkMs := delivered.id.chunk.toMilliseconds(); chunkMs-timeMs < maxChunkLeadMs {
-		timeMs = max(timeMs, chunkMs)
+	b.raiseCollectedTime(delivered.message.CreationTimeMs)
+}
+
+// startCollectedTime precedes each new garbage record, so a bucket without the time has only older garbage.
+func (b *bucketWriter) startCollectedTime() {
+	if b.collectedTimeMs == 0 {
+		b.raiseCollectedTime(1)
 	}
-	b.raiseCollectedTime(timeMs)
 }
 
 // mayHaveCollected reports whether imported can have been in the bucket before its last delivered garbage.

@@ -63,16 +63,17 @@ func TestImportRefusesAFreedLocationWhateverTheClocksShow(t *testing.T) {
 
 // checkFreedLocationIsRefused releases a location after the clock has gone back, and imports it after its collection.
 func checkFreedLocationIsRefused(t *testing.T, upgradeStep, jumpStep int, isRelocated bool) {
+	const clockError = 48 * time.Hour
 	h := buildHistory(t, "")
 	var exported []*pb.ObjectVersion
 	for step, run := range []func(){
 		func() {
-			h.advanceClock(time.Hour)
+			h.advanceClock(clockError)
 			h.applySteps("suspend put:A")
 			exported = h.exportVersions()
 		},
 		func() {
-			h.advanceClock(-time.Hour)
+			h.advanceClock(-clockError)
 			if isRelocated {
 				h.executeRequest(&pb.UpdateObjectLocationRequest{
 					Key: "k", ExpectedLocation: []byte("A"), Location: []byte("B"),
@@ -98,6 +99,35 @@ func checkFreedLocationIsRefused(t *testing.T, upgradeStep, jumpStep int, isRelo
 	}
 	require.ErrorContains(t, h.importSegment(newLastSegment(0, exported...)), freedLocationError,
 		"upgrade at step %d, jump at step %d", upgradeStep, jumpStep)
+}
+
+// An import of a version whose write ID follows from its time does not advance the bucket's IDs.
+func TestImportRefusesAFreedLocationOfAnImportedVersionFromAFastClock(t *testing.T) {
+	for _, isRelocated := range []bool{false, true} {
+		h := buildHistory(t, "")
+		timeMs := h.scope.WallTime.Add(2 * time.Minute).UnixMilli()
+		newSegment := func() *pb.ImportSegment {
+			return newLastSegment(0, &pb.ObjectVersion{
+				Key: "k", Location: []byte("A"), LastModifiedMs: timeMs, WriteId: timeMs * 1000,
+				BucketVersionCount: new(int64(1)),
+			})
+		}
+		require.NoError(t, h.importSegment(newSegment()))
+		// This opens a garbage chunk in the batch that releases the location.
+		h.requireRejection(pb.Error_NO_SUCH_KEY, &pb.PutObjectRequest{Key: "other", Location: []byte("C"), IfMatch: "x"})
+		if isRelocated {
+			h.executeRequest(
+				&pb.UpdateObjectLocationRequest{Key: "k", ExpectedLocation: []byte("A"), Location: []byte("B")})
+			h.acknowledgeGarbage(h.fetchGarbage(0)...)
+			h.applySteps("delete:null")
+		} else {
+			h.applySteps("delete:null")
+			h.acknowledgeGarbage(h.fetchGarbage(0)...)
+		}
+		segment := newSegment()
+		segment.ImportId, segment.RequestId = "second", "second"
+		require.ErrorContains(t, h.importSegment(segment), freedLocationError, "isRelocated=%v", isRelocated)
+	}
 }
 
 func TestBucketRecordKeepsItsEncodingBeforeProtocolV4(t *testing.T) {

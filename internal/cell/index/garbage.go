@@ -181,6 +181,7 @@ func (b *bucketWriter) discardParts(key string, upload sequence, parts totals) {
 }
 
 func (b *bucketWriter) addGarbage(key string, item garbageItem) {
+	b.startCollectedTime()
 	if b.pendingGarbageCount == 0 {
 		b.pendingChunk = b.allocateSequence()
 	}

@@ -170,9 +170,12 @@ func (b *bucketWriter) addVersion(key string, latest entry, next *version) error
 }
 
 // reserveWriteID gives every later write a higher ID than replaced, also within
-// the same millisecond or after the wall clock has gone back.
+// the same millisecond or after the wall clock has gone back. So has the garbage chunk that it enters.
 func (b *bucketWriter) reserveWriteID(replaced *version) {
-	b.lastSequence = max(b.lastSequence, replaced.writeID())
+	if writeID := replaced.writeID(); writeID > b.lastSequence {
+		b.flushGarbage()
+		b.lastSequence = writeID
+	}
 }
 
 // supersedeLatest moves latest into the history, and removes the null entry if next replaces it.

@@ -108,3 +108,12 @@ func TestPutConditionsDetectAChangeOfOnlyTagsOrMetadata(t *testing.T) {
 		&pb.PutObjectRequest{Key: "k", IfMatchWriteId: &firstID, IfMatchTags: noTags})
 	f.executeRequest(&pb.PutObjectRequest{Key: "k", IfMatchTags: noTags})
 }
+
+// A leader of protocol version 3 would reject the retry of such a write although it has committed.
+func TestPutConditionsOfProtocolV4AreRefusedBeforeIt(t *testing.T) {
+	f := newFixture(t)
+	f.scope.SupportsProtocolV4 = false
+	writeID := f.executeRequest(&pb.PutObjectRequest{Key: "k"}).GetPutObject().WriteId
+	f.requireRejection(pb.Error_NOT_IMPLEMENTED, &pb.PutObjectRequest{Key: "k", IfMatchWriteId: &writeID})
+	f.requireRejection(pb.Error_NOT_IMPLEMENTED, &pb.PutObjectRequest{Key: "k", IfMatchTags: &pb.TagList{}})
+}

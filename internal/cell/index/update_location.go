@@ -28,6 +28,7 @@ func (b *bucketWriter) updateObjectLocation(
 	}
 	b.set(b.encodeEntryKey(request.Key, &target), target.encode(b.valueBuffer))
 	if !bytes.Equal(request.ExpectedLocation, request.Location) {
+		b.reserveWriteID(&target.version)
 		b.recordReleaseTime(&target.version)
 		b.discardLocation(request.Key, request.ExpectedLocation, releasedSize)
 	}

@@ -18,6 +18,8 @@ const (
 	maxHeldSize    = 48 << 20
 	maxBacklogSize = 32 << 20
 	callOverhead   = 1 << 10
+	// The suspended calls of other accounts do not count against those limits, up to maxIgnoredSize.
+	maxIgnoredSize = 2 * maxBacklogSize
 
 	// A call is active from the start of its execution until Release, which
 	// includes replication. The limits keep a backlog in the fair queue, and out of
@@ -88,8 +90,9 @@ type Queue[C any] struct {
 	mutex                            sync.Mutex
 	waiting                          *fairqueue.Queue[*Ticket[C]]
 	heldSize, activeSize, activeCost int
-	// suspendedCounts has the accounts with suspended calls.
-	suspendedCounts map[string]int
+	// suspendedSizes has the part of heldSize that is suspended, by account. suspendedSize is its sum.
+	suspendedSizes map[string]int
+	suspendedSize  int
 	// refusals are delivered by dispatchAndUnlock.
 	refusals    []refusal[C]
 	closed      bool
@@ -115,7 +118,7 @@ func NewQueue[C any](controller *Controller, executor Executor[C]) *Queue[C] {
 		executor:   executor,
 		waiting:    fairqueue.New[*Ticket[C]](maxActiveCallsPerAccount),
 
-		suspendedCounts: map[string]int{},
+		suspendedSizes: map[string]int{},
 	}
 	q.batchTask = q.runBatch
 	return q
@@ -155,7 +158,14 @@ func (q *Queue[C]) Suspend(ticket *Ticket[C]) {
 	defer q.dispatchAndUnlock()
 	q.deactivateLocked(ticket)
 	ticket.isSuspended = true
-	q.suspendedCounts[ticket.Account]++
+	q.addSuspendedSizeLocked(ticket.Account, ticket.Size+callOverhead)
+}
+
+func (q *Queue[C]) addSuspendedSizeLocked(account string, size int) {
+	q.suspendedSize += size
+	if q.suspendedSizes[account] += size; q.suspendedSizes[account] == 0 {
+		delete(q.suspendedSizes, account)
+	}
 }
 
 // deactivateLocked takes a call that is active or suspended.
@@ -166,9 +176,7 @@ func (q *Queue[C]) deactivateLocked(ticket *Ticket[C]) {
 		return
 	}
 	ticket.isSuspended = false
-	if q.suspendedCounts[ticket.Account]--; q.suspendedCounts[ticket.Account] == 0 {
-		delete(q.suspendedCounts, ticket.Account)
-	}
+	q.addSuspendedSizeLocked(ticket.Account, -ticket.Size-callOverhead)
 }
 
 // Stats returns the current state and counts.
@@ -206,7 +214,9 @@ func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
 	for _, ticket := range tickets {
 		oldest, queuedCount := q.waiting.Peek(ticket.Account)
 		ticket.position = queuedCount + 1
-		hasBacklog := queuedCount > 0 || q.suspendedCounts[ticket.Account] > 0
+		ownSuspendedSize := q.suspendedSizes[ticket.Account]
+		hasBacklog := queuedCount > 0 || ownSuspendedSize > 0
+		countedSize := q.heldSize - min(q.suspendedSize-ownSuspendedSize, maxIgnoredSize)
 		switch {
 		case q.closed:
 			q.refuseLocked(ticket, errClosed)
@@ -214,7 +224,7 @@ func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
 			!q.delayLimits.admitCall(
 				ticket.Account, ticket.describeBacklog(oldest), ticket.ArrivalTime, ticket.ExpiryTime):
 			q.refuseLocked(ticket, errAccountBacklog)
-		case q.heldSize >= maxHeldSize, hasBacklog && q.heldSize >= maxBacklogSize:
+		case countedSize >= maxHeldSize, hasBacklog && countedSize >= maxBacklogSize:
 			q.delayLimits.shared.recordOverload(ticket.ArrivalTime)
 			q.refuseLocked(ticket, errQueueFull)
 		default:

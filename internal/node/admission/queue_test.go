@@ -139,13 +139,18 @@ func TestQueue_SuspendedCallsBlockAndDisplaceNoOtherAccount(t *testing.T) {
 		}
 		require.Len(t, suspended, maxBacklogSize/callSize)
 
-		cell.Enqueue(newReads("other", 1))
+		ownScan := newMutations("other", 1, 100)
+		cell.Enqueue(ownScan)
 		synctest.Wait()
-		require.Len(t, cell.executed, len(suspended)+1)
+		cell.Suspend(ownScan[0])
+		suspended = append(suspended, ownScan[0])
+		cell.Enqueue(newReads("other", 5))
+		synctest.Wait()
+		require.Len(t, cell.executed, len(suspended)+5)
 		for _, ticket := range suspended {
 			cell.Release(ticket)
 		}
-		require.Empty(t, cell.suspendedCounts)
+		require.Empty(t, cell.suspendedSizes)
 		require.Equal(t, []int{0, 0, 0}, []int{cell.heldSize, cell.activeSize, cell.activeCost})
 	})
 }

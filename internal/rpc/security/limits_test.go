@@ -72,8 +72,10 @@ func TestAuditLogResumesAfterAStall(t *testing.T) {
 		require.True(t, isStalled())
 		require.True(t, isStalled())
 		require.Equal(t, auditWriteTimeout, time.Since(startTime), "only the first call waits")
-		go func() { _, _ = io.Copy(io.Discard, reader) }()
+		var output bytes.Buffer
+		go func() { _, _ = io.Copy(&output, reader) }()
 		synctest.Wait()
+		require.Equal(t, 2, strings.Count(output.String(), "/Admin/Drain"), "the lines of the stall")
 		require.False(t, isStalled())
 	})
 }
