@@ -6,8 +6,8 @@ but the export failed with "the replica has stopped" once the node deleted the r
 **Cause.** An export ended with its replica, so that it could never keep a store open.
 
 **Fix.** A replica that its cell has removed stops voting and answering at once, but its store stays open until its
-exports end. Anything that needs the files ends them as before: the node's shutdown, a new replica of the cell on that
-node, a recovery, a suspicion, or a restart of the replica after a failure or a snapshot. The node omits such a replica
+exports end. Anything that needs the files ends them as before: the node's shutdown,
+a recovery, a suspicion, or a restart of the replica after a failure or a snapshot. The node omits such a replica
 from its report, so no operation waits for an export, and the status shows no failed replica.
 
 **Rejected.** Starting the export again in the command cannot help a pipe, which has already received lines of the first
@@ -18,3 +18,7 @@ after 10 minutes.
 
 **Tests.** `TestCellRemovalDoesNotInterruptAnExport` and `TestDrainDoesNotInterruptAnExport` both fail if
 `retire` ends the exports.
+
+The first fix also ended the exports when the cell returned to that node, which an independent tester showed with a second drain. The new
+replica now waits only until its predecessor has stopped everything else, and runs beside the open store.
+`TestReturnOfItsCellDoesNotInterruptAnExport` failed before.

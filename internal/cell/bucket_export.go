@@ -21,24 +21,31 @@ type LeaderTask func(context.Context, *Leader) error
 // RunAsLeader runs task if the replica leads, and keeps the store open until it returns.
 // The context of task ends when the replica stops, but not with its term.
 func (c *Cell) RunAsLeader(ctx context.Context, task LeaderTask) error {
-	return c.runTask(ctx, task, func(leader *Leader) <-chan struct{} { return leader.getReplica().Done() })
+	return c.runTask(ctx, task, &c.storeUsers, func(leader *Leader) <-chan struct{} {
+		return leader.getReplica().Done()
+	})
 }
 
 // RunExport is like RunAsLeader, but the context of task ends with Config.ExportsEnded.
 func (c *Cell) RunExport(ctx context.Context, task LeaderTask) error {
-	return c.runTask(ctx, task, func(*Leader) <-chan struct{} { return c.config.ExportsEnded })
+	return c.runTask(ctx, task, &c.exportUsers, func(*Leader) <-chan struct{} { return c.config.ExportsEnded })
 }
 
-func (c *Cell) runTask(ctx context.Context, task LeaderTask, getInterrupt func(*Leader) <-chan struct{}) error {
+// WaitForExports refuses further exports, and returns when none is running. Call it once, after Serve.
+func (c *Cell) WaitForExports() { c.exportUsers.Lock() }
+
+func (c *Cell) runTask(
+	ctx context.Context, task LeaderTask, users *sync.RWMutex, getInterrupt func(*Leader) <-chan struct{},
+) error {
 	leader := c.leader.Load()
 	if !c.TermState().Serving || leader == nil {
 		return ConvertError(&replica.NotLeaderError{Leader: c.TermState().Leader})
 	}
-	isOpen := c.storeUsers.TryRLock()
+	isOpen := users.TryRLock()
 	if !isOpen {
 		return ConvertError(replica.ErrStopped)
 	}
-	defer c.storeUsers.RUnlock()
+	defer users.RUnlock()
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go func() {

@@ -20,7 +20,7 @@ type Config struct {
 	Store *storage.Store
 	// ArchiveStore, if set, keeps the current content of a store until an operator deletes it.
 	ArchiveStore func(context.Context, *storage.Store) error
-	// ExportsEnded interrupts running exports, which outlast the replica and delay the return of Serve.
+	// ExportsEnded interrupts running exports, which outlast the replica until WaitForExports.
 	ExportsEnded <-chan struct{}
 	// IsDiskFull makes the cell refuse new data. It must not block.
 	IsDiskFull func() bool
@@ -45,6 +45,8 @@ type Cell struct {
 	termStarted chan struct{}
 	// storeUsers is read-locked while Submit reads the store. Serve locks it for good.
 	storeUsers sync.RWMutex
+	// exportUsers is the same for exports, and WaitForExports.
+	exportUsers sync.RWMutex
 
 	// ownership is the state that a read outside of a leadership has parsed last.
 	ownership  atomic.Pointer[parsedOwnership]
@@ -61,7 +63,7 @@ func New(config Config) *Cell {
 }
 
 // Serve lets the cell answer calls through running, until ctx ends. When it
-// returns, the cell no longer uses its store.
+// returns, only exports still use the store.
 func (c *Cell) Serve(ctx context.Context, running *replica.Replica) {
 	c.replica.Store(running)
 	defer c.storeUsers.Lock()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/control"
 	"github.com/vokara/cellindex/internal/node/callserver"
 	"github.com/vokara/cellindex/internal/node/replicahost"
 	"github.com/vokara/cellindex/internal/replica"
@@ -14,7 +15,7 @@ import (
 
 func (n *Node) newApplication(environment replicahost.Environment) replicahost.Application {
 	if environment.Cell == routing.ControlCell {
-		return n.control
+		return controlCell{n.control}
 	}
 	return dataCell{node: n, id: environment.Cell, Cell: cell.New(cell.Config{
 		ID:            environment.Cell,
@@ -36,6 +37,11 @@ func (n *Node) leadCell(ctx context.Context, leader *cell.Leader, store *storage
 	leader.Go(&tasks, func() { n.moves.Lead(ctx, leader) })
 }
 
+// controlCell has no exports.
+type controlCell struct{ *control.Controller }
+
+func (controlCell) WaitForExports() {}
+
 // dataCell exposes a cell to clients for as long as the host lets it serve.
 type dataCell struct {
 	*cell.Cell
@@ -45,13 +51,8 @@ type dataCell struct {
 
 func (c dataCell) Serve(ctx context.Context, running *replica.Replica) {
 	c.node.cells.Store(c.id, c.Cell)
-	removeMember := c.node.backups.AddMember(c.id, running)
-	unregister := sync.OnceFunc(func() {
-		removeMember()
-		c.node.cells.Delete(c.id)
-	})
-	defer unregister()
-	context.AfterFunc(ctx, unregister) // Serve also waits for exports.
+	defer c.node.cells.Delete(c.id)
+	defer c.node.backups.AddMember(c.id, running)()
 	c.Cell.Serve(ctx, running)
 }
 

@@ -102,3 +102,22 @@ func TestDrainDoesNotInterruptAnExport(t *testing.T) {
 	export.requireCompleteOutput(t)
 	export.waitForReplicaCount(t, export.leader, 0)
 }
+
+func TestReturnOfItsCellDoesNotInterruptAnExport(t *testing.T) {
+	t.Parallel()
+	export := startPausedExport(t)
+	export.region.RequireCLI("node", "drain", export.leader)
+	export.waitUntilUnreported()
+	export.region.RequireCLI("node", "drain", export.leader, "--cancel")
+	exporting := export.region.FindNode(export.leader)
+	for _, node := range export.region.ListDataNodes() {
+		if node.Rack == exporting.Rack && node != exporting {
+			export.region.RequireCLI("node", "drain", node.Name, "--confirm-count", "1")
+		}
+	}
+	cell := export.region.NewClient().Locate("acme", "photos")
+	require.Contains(t, export.region.WaitForCell(cell).Voters, export.leader)
+
+	export.requireCompleteOutput(t)
+	export.waitForReplicaCount(t, export.leader, 1)
+}

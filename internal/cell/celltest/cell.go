@@ -72,7 +72,9 @@ func Start(t testing.TB, options Options) *ReplicatedCell {
 			c.mutex.Lock()
 			context.AfterFunc(ctx, c.cancelExports[node])
 			c.mutex.Unlock()
-			c.GetReplica(node).Serve(ctx, running)
+			served := c.GetReplica(node)
+			defer served.WaitForExports()
+			served.Serve(ctx, running)
 		},
 	})
 	c.WaitForLeader()

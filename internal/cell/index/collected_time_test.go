@@ -107,14 +107,16 @@ func TestImportRefusesAFreedLocationOfAnImportedVersionFromAFastClock(t *testing
 		h := buildHistory(t, "")
 		timeMs := h.scope.WallTime.Add(2 * time.Minute).UnixMilli()
 		newSegment := func() *pb.ImportSegment {
-			return newLastSegment(0, &pb.ObjectVersion{
+			segment := newLastSegment(0, &pb.ObjectVersion{
 				Key: "k", Location: []byte("A"), LastModifiedMs: timeMs, WriteId: timeMs * 1000,
 				BucketVersionCount: new(int64(1)),
 			})
+			segment.Versioning = pb.Bucket_UNVERSIONED
+			return segment
 		}
 		require.NoError(t, h.importSegment(newSegment()))
 		// This opens a garbage chunk in the batch that releases the location.
-		h.requireRejection(pb.Error_NO_SUCH_KEY, &pb.PutObjectRequest{Key: "other", Location: []byte("C"), IfMatch: "x"})
+		h.requireRejection(pb.Error_NO_SUCH_KEY, &pb.PutObjectRequest{Key: "x", Location: []byte("C"), IfMatch: "x"})
 		if isRelocated {
 			h.executeRequest(
 				&pb.UpdateObjectLocationRequest{Key: "k", ExpectedLocation: []byte("A"), Location: []byte("B")})

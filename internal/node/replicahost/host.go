@@ -45,9 +45,11 @@ import (
 type Application interface {
 	replica.StateMachine
 	// Serve is called once the replica may answer, and returns after ctx has
-	// ended and the application no longer uses the store. Calls for one cell
+	// ended and only exports still use the store. Calls for one cell
 	// never overlap.
 	Serve(ctx context.Context, running *replica.Replica)
+	// WaitForExports follows Serve, and returns once the application no longer uses the store.
+	WaitForExports()
 }
 
 // Environment is what the host provides to an Application.
@@ -57,7 +59,7 @@ type Environment struct {
 	// ArchiveStore keeps the current content of a store until an operator deletes it.
 	ArchiveStore func(context.Context, *storage.Store) error
 	// ExportsEnded is closed when exports must stop reading Store. For a removed replica, that
-	// is only when the node stops or needs the cell's files, so a removal interrupts no export.
+	// is only when the node stops or recovers the cell, so a removal interrupts no export.
 	ExportsEnded <-chan struct{}
 	// IsDiskFull reports whether the cell's majority depends on a voter that is within its disk reserve.
 	IsDiskFull func() bool
@@ -214,9 +216,13 @@ func (h *Host) Close() {
 	h.snapshots.pool.Close()
 }
 
-// addReplica makes r the current replica of its cell, and its predecessor suspect.
+// addReplica makes r the current replica of its cell, and its predecessor suspect unless the cell has removed it.
 func (h *Host) addReplica(r *hostedReplica) {
-	if predecessor := h.findCurrentReplica(r.name.Cell); predecessor != nil {
+	switch predecessor := h.findCurrentReplica(r.name.Cell); {
+	case predecessor == nil:
+	case predecessor.isOpenOnlyForExports():
+		r.predecessorStopped = predecessor.released
+	default:
 		r.predecessorStopped = predecessor.stopped
 		predecessor.markSuspectOrLog(&peerpb.Suspicion{Reason: "superseded by " + r.name.String()})
 	}

@@ -55,6 +55,9 @@ type hostedReplica struct {
 	// stopped when neither it nor a predecessor has open files any more.
 	replayed, stopped  chan struct{}
 	predecessorStopped <-chan struct{}
+	// released is closed with stopped, or earlier if a removed replica waits only for exports.
+	released     chan struct{}
+	markReleased func()
 	// inspectionDue makes the monitor inspect the cell before its next tick.
 	inspectionDue chan struct{}
 	// waitingTasks passes a task to a replica that waits for admission.
@@ -109,11 +112,13 @@ func (h *Host) newHostedReplica(name datadir.ReplicaName, manifest *peerpb.Repli
 		logger:        h.config.Logger.With("cell", name.Cell, "replica", manifest.ReplicaId),
 		replayed:      make(chan struct{}),
 		stopped:       make(chan struct{}),
+		released:      make(chan struct{}),
 		waitingTasks:  make(chan func(*replica.Replica)),
 		inspectionDue: make(chan struct{}, 1),
 		manifestSlot:  semaphore.NewWeighted(1),
 		manifest:      manifest,
 	}
+	r.markReleased = sync.OnceFunc(func() { close(r.released) })
 	r.exportContext, r.stopRunning = context.WithCancel(h.ctx)
 	r.runContext, r.stopAsRemoved = context.WithCancel(r.exportContext)
 	r.admitted, r.admit = context.WithCancel(h.admitted)
@@ -131,6 +136,7 @@ func (r *hostedReplica) start() {
 // superviseInstances runs the replica, and restarts it after failures that leave its files valid.
 func (r *hostedReplica) superviseInstances() {
 	defer close(r.stopped)
+	defer r.markReleased()
 	finishReplay := sync.OnceFunc(func() { close(r.replayed) })
 	defer finishReplay()
 	if r.predecessorStopped != nil {
@@ -206,7 +212,15 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 
 	isAdmitted := r.waitForAdmission(started)
 	if isAdmitted {
-		r.serveInstance(application, started, files.store, damage, cancelExports)
+		defer func() {
+			if r.runContext.Err() != nil || errors.Is(started.Err(), replica.ErrRemoved) {
+				r.markReleased()
+			} else {
+				cancelExports() // The next run needs the store.
+			}
+			application.WaitForExports()
+		}()
+		r.serveInstance(application, started, files.store, damage)
 	}
 	return started.Err()
 }
@@ -222,7 +236,6 @@ func getLeaderDelayAllowance(cell routing.CellID) time.Duration {
 // serveInstance connects a started replica to its peers and clients until it fails or must stop.
 func (r *hostedReplica) serveInstance(
 	application Application, started *replica.Replica, store *storage.Store, damage *damageState,
-	cancelExports context.CancelFunc,
 ) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
@@ -242,9 +255,6 @@ func (r *hostedReplica) serveInstance(
 	helpers.Go(func() {
 		_ = concurrent.WaitForClose(ctx, started.Done())
 		cancel()
-		if r.runContext.Err() == nil && !errors.Is(started.Err(), replica.ErrRemoved) {
-			cancelExports() // The next run needs the store.
-		}
 		r.retractInstance(running)
 		// Stop fails the calls for which the application may be waiting.
 		started.Stop()
