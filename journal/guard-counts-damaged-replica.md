@@ -16,3 +16,15 @@ Copying it to another node during the maintenance was not built; its rebuild sta
 **Cost.** The other voters of a cell of three cannot be reserved, drained or removed until the rebuild. A lost one is still repaired.
 
 **Tests.** `TestGuardDoesNotCountADamagedVoter`, `TestDamagedLeaderTransfersToNoReservedVoter`, `TestLostVoterIsRepairedBesideADamagedOne`.
+
+## Regression: a dead voter could not be drained
+
+**Found by** an independent tester of the fixes (`damage-blocks-dead-node-drain`). The rebuild of the damaged voter waited for the dead one,
+whose drain the guard refused because of the damage. Only the automatic repair ended that, after its delay.
+
+**Fix.** A drain is accepted for a serving cell whose selected voters are all unreachable. It makes the same replacement as the repair.
+
+Accepting the removal too was rejected: it permits destroying the node at once, and a node that is only down may have the copy that the
+cell needs when the damaged voter stops. Its refusal names the drain, after which it is accepted.
+
+**Cost.** One more command. **Test.** `TestLostVoterIsDrainedBesideADamagedOne`.

@@ -22,6 +22,26 @@ func TestGuardDoesNotCountADamagedVoter(t *testing.T) {
 	})
 }
 
+func TestLostVoterIsDrainedBesideADamagedOne(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 6, rackCount: 3, cellCount: 1}, func(t *testing.T, r *testRegion) {
+		voters := r.listFirstCellVoters()
+		r.SetMachine(controltest.Machine{HasDamage: true}, voters[0])
+		r.StopNodes(voters[1])
+		r.waitUntil("cell-001 has a running leader", func() bool {
+			leader := r.ListCells()[1].Leader
+			return leader != "" && leader != voters[1]
+		})
+		r.requireRefused(maintenance, voters[1])
+		r.requireRefused(drain, voters[2])
+		r.requireRefused(drain, voters[1], voters[2])
+		message, _ := r.requireRefused(removal, voters[1])
+		require.Contains(t, message, "run 'cellindex node drain' first")
+
+		r.waitForSuccess(r.requireAccepted(drain, voters[1]))
+		r.waitForSuccess(r.requireAccepted(removal, voters[1]))
+	})
+}
+
 func TestLostVoterIsRepairedBesideADamagedOne(t *testing.T) {
 	runInRegion(t, topology{nodeCount: 6, rackCount: 3, cellCount: 1}, func(t *testing.T, r *testRegion) {
 		voters := r.listFirstCellVoters()

@@ -85,19 +85,42 @@ func (g *guard) checkExclusiveMaintenance(operation *cellindexv1.Operation) erro
 
 // checkMajorities checks an operation as a whole: with all of its nodes stopped,
 // every cell on them must keep a majority of healthy, unreserved voters.
-//
-// A drain stops nothing and adds each replica before it removes one, so it may
-// hold the majority of a cell whose other voters are all available.
 func (g *guard) checkMajorities(operation *cellindexv1.Operation) error {
 	reserved := g.listReservations()
 	var checkedCells []placement.CellHealth
 	for _, cell := range g.cells {
-		if operation.Kind != cellindexv1.Operation_DRAIN || !cell.Status.Serving ||
-			len(reserved.listUnavailableVoters(cell, operation.Nodes...)) > 0 {
+		if operation.Kind != cellindexv1.Operation_DRAIN || !g.canDrain(cell, operation.Nodes, reserved) {
 			checkedCells = append(checkedCells, reserved.describeHealth(cell))
 		}
 	}
-	return g.checkStop(checkedCells, operation.Nodes, reserved)
+	err := g.checkStop(checkedCells, operation.Nodes, reserved)
+	if err == nil || operation.Kind != cellindexv1.Operation_REMOVE {
+		return err
+	}
+	for _, violation := range placement.CheckStop(checkedCells, operation.Nodes) {
+		if !g.servesWithout(g.findCell(violation.Cell), operation.Nodes) {
+			return err
+		}
+	}
+	refusal := grpcstatus.Convert(err).Proto()
+	refusal.Message += "; to replace the unreachable replicas, run 'cellindex node drain' first"
+	return grpcstatus.ErrorProto(refusal)
+}
+
+// canDrain reports whether cell permits a drain of the sorted nodes even if they could not stop.
+// A drain stops nothing, and adds each replica before it removes one.
+func (g *guard) canDrain(cell *status.CellView, nodes []string, reserved reservations) bool {
+	return g.servesWithout(cell, nodes) ||
+		(cell.Status.Serving && len(reserved.listUnavailableVoters(cell, nodes...)) == 0)
+}
+
+// servesWithout reports whether cell serves while each of its voters on the sorted nodes is unreachable.
+func (g *guard) servesWithout(cell *status.CellView, nodes []string) bool {
+	isRunningVoter := func(replica *cellindexv1.CellReplicaStatus) bool {
+		isRunning := replica.Healthy || g.reports[replica.Node] != nil
+		return replica.Voter && isRunning && containsSorted(nodes, replica.Node)
+	}
+	return cell.Status.Serving && !slices.ContainsFunc(cell.Status.Replicas, isRunningVoter)
 }
 
 // checkStop returns a refusal if stopping nodes leaves one of checkedCells without a majority.
