@@ -25,3 +25,20 @@ the same check first. Three cases needed more:
 **Cost.** One listing per cell of each source. The flag is also needed, although nothing may be freed, if the source's store is lost, its backup
 has no marks, or a cell was restored with a loss of more than one window. **Tests:** `TestBackupOfADrillIsRefusedOnceItsSourceHasFreedLocations`,
 `TestRetirementOfASourceCountsUnlessItEndedBeforeTheCopyOrIsTheCopysOwn`.
+
+## Regression: a paused source blocked the promotion
+
+**Found by** an independent tester of the fixes (`paused-source-blocks-promotion`). The marks of a paused cell kept advancing, so its copy
+counted as outdated after one restore window, although nothing was delivered.
+
+**Fix.** A paused cell keeps the released times of its last mark, which bound everything that it delivered before the pause.
+
+| Case | Decision |
+|---|---|
+| The incarnation has no recorded release, as after lost marks, an upgrade from layout 1 or a recovery | It advances once, as if it were not paused |
+| The cell is younger than the window | It records one window before the pause, because the marks of its spans' earlier owners expire with them |
+| Bound every mark by the time of the pause | Rejected: a cell can apply the pause late, and a repeated pause moves that time |
+
+**Cost.** After `garbage resume`, newer garbage waits for the next upload. A copy still needs the flag if a cell of its paused source is
+recovered more than one window after the copy. **Tests:** `TestPausedCellRecordsOnlyWhatItMayHaveReleasedEarlier`,
+`TestCopyOfAPausedSourceIsOutdatedOnlyByReleasesBeforeThePause`.

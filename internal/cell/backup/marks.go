@@ -58,8 +58,16 @@ func getLaterVersion(a, b routing.Version) routing.Version {
 
 // releaseGarbage raises the released times to those that settings permit if end is restorable.
 func (m *mark) releaseGarbage(end cell.EntryTime, settings *cellindexv1.RetentionSettings) {
-	if window := settings.RestoreWindow.AsDuration(); end.Cell-window > m.releasedCellTime {
+	switch window := settings.RestoreWindow.AsDuration(); {
+	case settings.GarbagePaused && m.releasedTime != 0:
+		// m covers every delivery before the pause. Without a recorded release, earlier marks may be missing.
+	case end.Cell-window > m.releasedCellTime:
 		m.releasedCellTime, m.releasedTime = end.Cell-window, max(newWallTime(end.Wall)-wallTime(window), 0)
+	case settings.GarbagePaused:
+		// A cell that is younger than window inherits the releases of its spans, whose earlier owners can be removed.
+		// A revision is at least the Unix time of its update in microseconds.
+		pauseTime := time.UnixMicro(int64(cell.GetSettingRevisions(settings).GarbagePaused))
+		m.releasedTime = max(min(newWallTime(pauseTime), newWallTime(end.Wall))-wallTime(window), 0)
 	}
 }
 

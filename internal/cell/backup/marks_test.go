@@ -52,6 +52,32 @@ func TestLongerWindowDoesNotLowerTheReleasedTime(t *testing.T) {
 	require.Equal(t, expected, written)
 }
 
+func TestPausedCellRecordsOnlyWhatItMayHaveReleasedEarlier(t *testing.T) {
+	paused := newWindow(time.Minute)
+	paused.GarbagePaused, paused.Revision = true, uint64(time.Unix(5000, 0).UnixMicro())
+	newEnd := func(cellSecond, wallSecond int64) cell.EntryTime {
+		return cell.EntryTime{Cell: time.Duration(cellSecond) * time.Second, Wall: time.Unix(wallSecond, 0)}
+	}
+	requireReleased := func(actual mark, expected cell.EntryTime) {
+		t.Helper()
+		require.Equal(t, mark{releasedCellTime: expected.Cell, releasedTime: newWallTime(expected.Wall)}, actual)
+	}
+	var marked, unmarked, added mark
+	marked.releaseGarbage(newEnd(1000, 5000), newWindow(time.Minute))
+	marked.releaseGarbage(newEnd(2000, 6000), paused)
+	requireReleased(marked, newEnd(940, 4940))
+	marked.releaseGarbage(newEnd(3000, 7000), newWindow(time.Minute))
+	requireReleased(marked, newEnd(2940, 6940))
+
+	unmarked.releaseGarbage(newEnd(2000, 6000), paused)
+	unmarked.releaseGarbage(newEnd(3000, 7000), paused)
+	requireReleased(unmarked, newEnd(1940, 5940))
+
+	added.releaseGarbage(newEnd(1, 6000), paused)
+	added.releaseGarbage(newEnd(1001, 7000), paused)
+	requireReleased(added, newEnd(0, 4940))
+}
+
 func TestBucketRestoreRefusesATimeThatALostIncarnationHasReleased(t *testing.T) {
 	b := newTestBackup(t)
 	b.addMark(mark{position: position{1, 9}, releasedTime: 100})

@@ -1,0 +1,43 @@
+package simulation
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+func TestCopyOfAPausedSourceIsOutdatedOnlyByReleasesBeforeThePause(t *testing.T) {
+	const window = 10 * time.Second
+	for _, pauseDelay := range []time.Duration{0, 3 * window} {
+		t.Run(fmt.Sprint("pauseDelay=", pauseDelay), func(t *testing.T) {
+			Run(t, Config{CellCount: 2}, func(t *testing.T, source *Region) {
+				p := startRestoreProbe(source, window)
+				p.putETag("copied")
+				p.waitForBackup()
+				drill := source.startEmptyRegion()
+				_, err := cellindexv1.NewBootstrapServiceClient(drill.Connect(drill.Machines[0])).InitializeRegion(
+					t.Context(),
+					&cellindexv1.InitializeRegionRequest{Addresses: drill.listAddresses(), BackupUrl: p.store.getURL()})
+				require.NoError(t, err)
+				time.Sleep(pauseDelay)
+				_, err = p.connectToBackups().UpdateRetention(t.Context(),
+					&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(true)})
+				require.NoError(t, err)
+				time.Sleep(3 * window)
+
+				drill.WaitUntilHealthy()
+				_, err = cellindexv1.NewBackupServiceClient(drill.ConnectToControl()).UpdateRetention(t.Context(),
+					&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(false), SourceRegionRetired: true})
+				if pauseDelay == 0 {
+					require.NoError(t, err)
+				} else {
+					require.ErrorContains(t, err, "has released the garbage")
+				}
+			})
+		})
+	}
+}
