@@ -8,18 +8,21 @@
 **Cause.** The [check for freed locations](recovery-freed-locations.md) takes a survivor as safe for the grace period plus the restore window.
 `ResolveLocation` released a location after the window alone, which is 0 without a backup.
 
-**Fix.** One delay now precedes both ways of releasing a location, so the check covers both. A leader of protocol version 3 still answers early, so
-the grace period does not count for a survivor of that version with uncommitted entries.
+**Fix.** `ResolveLocation` also waits for the grace period, for as long as some member has stored no entry of the leader's term. Only such a member can
+have a discarded entry. It waits likewise for a write from before a recovery, which an archive can hold. A leader does not wait for a replica that was removed, nor at protocol version 3, so the grace period does not count for
+such a survivor with uncommitted entries.
 
 | Option | Decision |
 |---|---|
+| Always wait for the grace period (880a8cf) | Undone: every failed write kept its bytes for another hour, and programs that wait for `UNREFERENCED` after the deadline timed out |
 | Discard the uncommitted entries | Rejected: the commit index lags, so they include acknowledged writes |
 | Require `--accept-freed-locations` whenever there are such entries | Rejected: nearly every survivor of a busy cell has some, and the flag does not protect the bytes |
 
 **What cannot be fixed.** The PUT still takes effect, with intact bytes. The survivor's files are the same if the followers had stored the entry
 and the next leader had committed and acknowledged it. A recovery sees only those files, and must keep the write in that history.
 
-**Cost.** The bytes of a failed write stay for one more grace period. The tester's script waits 45 s for `UNREFERENCED`, so it now needs a short
-grace period.
+**Cost.** After the loss of a leader, the bytes of a failed write stay until that replica has returned or been replaced.
 
-**Tests.** `TestLocationStaysPendingWhileARecoveryCanCommitItsWrite`, `TestGracePeriodDoesNotProtectUncommittedEntriesOfProtocolV3`.
+**Tests.** `TestLocationOfAWriteFromBeforeARecoveryStaysPending`,
+`TestLocationIsUnreferencedOnceEveryMemberHasHeardFromTheLeader`, `TestRecoveryFromARemovedLeaderWithUncommittedEntriesNeedsTheFlag`,
+`TestLocationStaysPendingWhileARecoveryCanCommitItsWrite`, `TestGracePeriodDoesNotProtectUncommittedEntriesOfProtocolV3`.

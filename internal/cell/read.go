@@ -3,6 +3,7 @@ package cell
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -98,8 +99,13 @@ func (l *Leader) evaluateReads(
 		// restarts from the logged time.
 		switch call.Request.Body.(type) {
 		case *cellindexv1.Request_ResolveLocation:
-			// A recovery can commit the write from a survivor's log, and relies on the grace period too.
-			scope.Time = record.GetEarlierTime(loggedTime, l.Retention.getGarbageDelay(record, loggedTime))
+			delay := l.Retention.getOrphanDelay(record, loggedTime)
+			precedesRecovery := time.Duration(call.Request.GetResolveLocation().GetWriteDeadline()) < record.ResumeTime
+			if precedesRecovery || running.MayHaveDiscardedEntries() {
+				// A recovery can commit the write from a discarded log, and relies on the grace period.
+				delay = l.Retention.getGarbageDelay(record, loggedTime)
+			}
+			scope.Time = record.GetEarlierTime(loggedTime, delay)
 		case *cellindexv1.Request_GetBucket:
 			scope.Time = loggedTime + record.TimeOffset
 			if isRefreshed := call.leader == l; !isRefreshed && now-loggedTime > maxReportedTimeLag {

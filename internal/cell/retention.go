@@ -133,8 +133,7 @@ func (r *Retention) getOrphanDelay(record *ownership.Record, cellTime time.Durat
 	}
 }
 
-// getGarbageDelay returns the age from which a garbage record is delivered at cellTime. A location without
-// a reference stays pending for as long after its write deadline.
+// getGarbageDelay returns the age from which a garbage record is delivered at cellTime.
 func (r *Retention) getGarbageDelay(record *ownership.Record, cellTime time.Duration) time.Duration {
 	// The limit keeps the sum from overflowing.
 	gracePeriod := min(time.Duration(r.settings.Load().GarbageGracePeriod), indefiniteGarbageDelay)

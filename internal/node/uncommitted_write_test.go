@@ -10,57 +10,105 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
+
+// discardWrite leaves a PUT only in the log of leader, which is powered off, and lets its deadline pass.
+func discardWrite(t *testing.T, r *testRegion) (
+	leader *testMachine, followers []*testMachine, resolveLocation func() cellindexv1.ResolveLocationResponse_State,
+) {
+	r.waitUntil("the cell has protocol version 4", func() bool {
+		return r.findLeader(testCell).Descriptor().SupportsProtocol(peerpb.ProtocolV4)
+	})
+	time.Sleep(time.Second)
+	bucket := r.findBucket(testCell)
+	described, err := r.client.GetBucket(t.Context(),
+		&cellindexv1.GetBucketRequest{Account: testAccount, Bucket: bucket})
+	require.NoError(t, err)
+	put := &cellindexv1.PutObjectRequest{
+		Account: testAccount, Bucket: bucket, Key: "key", Size: 1, Etag: "etag", Location: []byte("uncommitted"),
+		CommitDeadline: described.SpanTime + int64(5*time.Second),
+	}
+	resolveLocation = func() cellindexv1.ResolveLocationResponse_State {
+		response, err := r.client.ResolveLocation(t.Context(), &cellindexv1.ResolveLocationRequest{
+			Account: testAccount, Bucket: bucket, BucketId: described.Bucket.BucketId,
+			Key: put.Key, Location: put.Location, WriteDeadline: put.CommitDeadline,
+		})
+		require.NoError(t, err)
+		return response.State
+	}
+	leader = r.findMachine(r.getStatus().Cells[0].Leader)
+	followers = slices.DeleteFunc([]*testMachine{r.a, r.b, r.c}, func(m *testMachine) bool { return m == leader })
+	followers[0].powerOff()
+	followers[1].powerOff()
+	ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
+	defer cancel()
+	_, err = r.client.PutObject(ctx, put)
+	require.Error(t, err)
+	leader.powerOff()
+	followers[0].start()
+	followers[1].start()
+	time.Sleep(30 * time.Second)
+	r.requireKeys(testCell)
+	return leader, followers, resolveLocation
+}
+
+// recoverFromSurvivor destroys the other machines of the cell.
+func recoverFromSurvivor(r *testRegion, survivor *testMachine, others []*testMachine) error {
+	var names []string
+	for _, other := range others {
+		other.powerOff()
+		other.wipeDisk()
+		names = append(names, other.name)
+	}
+	for _, machine := range append(others, survivor) {
+		machine.start()
+	}
+	time.Sleep(5 * time.Second)
+	_, err := r.recoverCell(names...)
+	return err
+}
 
 // The survivor's log does not show whether its successor has kept or discarded the last entry.
 func TestLocationStaysPendingWhileARecoveryCanCommitItsWrite(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		r.waitUntil("the cell has protocol version 4", func() bool {
-			return r.findLeader(testCell).Descriptor().SupportsProtocol(peerpb.ProtocolV4)
-		})
-		time.Sleep(time.Second)
-		bucket := r.findBucket(testCell)
-		described, err := r.client.GetBucket(t.Context(),
-			&cellindexv1.GetBucketRequest{Account: testAccount, Bucket: bucket})
-		require.NoError(t, err)
-		put := &cellindexv1.PutObjectRequest{
-			Account: testAccount, Bucket: bucket, Key: "key", Size: 1, Etag: "etag", Location: []byte("uncommitted"),
-			CommitDeadline: described.SpanTime + int64(5*time.Second),
-		}
-		resolveLocation := func() cellindexv1.ResolveLocationResponse_State {
-			response, err := r.client.ResolveLocation(t.Context(), &cellindexv1.ResolveLocationRequest{
-				Account: testAccount, Bucket: bucket, BucketId: described.Bucket.BucketId,
-				Key: put.Key, Location: put.Location, WriteDeadline: put.CommitDeadline,
-			})
-			require.NoError(t, err)
-			return response.State
-		}
-		leader := r.findMachine(r.getStatus().Cells[0].Leader)
-		followers := slices.DeleteFunc([]*testMachine{r.a, r.b, r.c}, func(m *testMachine) bool { return m == leader })
-		followers[0].powerOff()
-		followers[1].powerOff()
-		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-		defer cancel()
-		_, err = r.client.PutObject(ctx, put)
-		require.Error(t, err)
-		leader.powerOff()
-		followers[0].start()
-		followers[1].start()
-		time.Sleep(30 * time.Second)
-		r.requireKeys(testCell)
-		stateBeforeRecovery := resolveLocation()
-
-		for _, follower := range followers {
-			follower.powerOff()
-			follower.wipeDisk()
-		}
-		for _, machine := range append(followers, leader) {
-			machine.start()
-		}
-		time.Sleep(5 * time.Second)
-		_, err = r.recoverCell(followers[0].name, followers[1].name)
-		require.NoError(t, err)
+		leader, followers, resolveLocation := discardWrite(t, r)
+		require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, resolveLocation())
+		require.NoError(t, recoverFromSurvivor(r, leader, followers))
 		require.Equal(t, cellindexv1.ResolveLocationResponse_REFERENCED, resolveLocation())
-		require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, stateBeforeRecovery)
+	})
+}
+
+func TestLocationIsUnreferencedOnceEveryMemberHasHeardFromTheLeader(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		leader, _, resolveLocation := discardWrite(t, r)
+		leader.start()
+		time.Sleep(10 * time.Second)
+		leader.powerOff()
+		require.Equal(t, cellindexv1.ResolveLocationResponse_UNREFERENCED, resolveLocation())
+	})
+}
+
+// A leader stops waiting for a replica once it has replaced it.
+func TestRecoveryFromARemovedLeaderWithUncommittedEntriesNeedsTheFlag(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		leader, followers, _ := discardWrite(t, r)
+		replaced, err := r.w.node.maps.Current().Apply(routing.Change{
+			SetCells: []routing.Cell{{ID: testCell, Nodes: []string{followers[0].name, followers[1].name, "w"}}},
+		})
+		require.NoError(t, err)
+		require.NoError(t, r.w.node.maps.Set(replaced))
+		require.ErrorContains(t, recoverFromSurvivor(r, leader, followers), "--accept-freed-locations")
+	})
+}
+
+// The discarded leader can return, and its archive be recovered.
+func TestLocationOfAWriteFromBeforeARecoveryStaysPending(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		leader, followers, resolveLocation := discardWrite(t, r)
+		followers[0].powerOff()
+		require.NoError(t, recoverFromSurvivor(r, followers[0], []*testMachine{leader, followers[1]}))
+		time.Sleep(30 * time.Second)
+		require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, resolveLocation())
 	})
 }

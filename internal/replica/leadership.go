@@ -40,6 +40,8 @@ type leadership struct {
 	hasOrderedTransfer bool
 	// earlyOrderTick is 0, or the tick from which the transfer does not wait for the successor's acknowledgement.
 	earlyOrderTick uint64
+	// hasReplacedAllLogs caches a false result of MayHaveDiscardedEntries.
+	hasReplacedAllLogs bool
 	// mayBeSlow makes heartbeats ask the followers to measure their round trips.
 	mayBeSlow bool
 	// skippedRaftTickCount counts the heartbeats since raft's last tick.

@@ -33,3 +33,20 @@ func (r *Replica) WaitForTermStart(ctx context.Context) (start TermStart, _ erro
 	}
 	return start, nil
 }
+
+// MayHaveDiscardedEntries is false only if the replica leads, and every member has stored an entry of
+// its term. Until then, a member's log can end in entries of an earlier term that will never commit.
+func (r *Replica) MayHaveDiscardedEntries() (mayHave bool) {
+	r.executor.readState(func() {
+		lead := r.role.leading
+		if mayHave = lead == nil; mayHave || lead.hasReplacedAllLogs {
+			return
+		}
+		for _, member := range lead.peers.byID {
+			term, err := r.log.Term(min(member.matchIndex, r.log.lastIndex))
+			mayHave = mayHave || err != nil || term != lead.term
+		}
+		lead.hasReplacedAllLogs = !mayHave
+	})
+	return mayHave
+}

@@ -24,8 +24,8 @@ const (
 type ResolveLocationResponse_State int32
 
 const (
-	// The write can still commit, or garbage is withheld for the grace period, a
-	// restore window or a pause. Ask again later.
+	// The write can still commit, if only through a recovery, or garbage is withheld
+	// for a restore window or a pause. Ask again later.
 	ResolveLocationResponse_PENDING ResolveLocationResponse_State = 0
 	// A version or an open upload has the location.
 	ResolveLocationResponse_REFERENCED ResolveLocationResponse_State = 1

@@ -25,9 +25,10 @@ type EarlierState struct {
 	// Writes reproduce the cell.OwnershipKeyspaces as of a committed entry. An uncommitted one
 	// proves nothing, because a replaced leader can append it long after its successor's entries.
 	Writes kv.Batch
-	// HasUncommittedV3Entries means that a leader of protocol version 3 can have discarded the end of the log.
-	// It then reports the locations of those entries as unreferenced without a grace period.
-	HasUncommittedV3Entries bool
+	// HasUnprotectedEntries means that a leader can have discarded the end of the log, and reported the locations
+	// of those entries as unreferenced without a grace period. It waits only for members and for earlier
+	// incarnations, and only from protocol version 4.
+	HasUnprotectedEntries bool
 }
 
 // CheckLocations returns nil only if it can show that the cell has released no location of an entry
@@ -44,7 +45,7 @@ func (s EarlierState) CheckLocations(ctx context.Context, newest *cellindexv1.Re
 	if lastEntry.IsInitial() || isPausedThroughout(settings.Retention, newest) {
 		return nil
 	}
-	if s.HasUncommittedV3Entries {
+	if s.HasUnprotectedEntries {
 		settings.GarbageGracePeriod = 0
 	}
 	delay, hasBackup := getMinGarbageDelay(settings, newest)

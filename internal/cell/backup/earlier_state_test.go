@@ -112,6 +112,6 @@ func TestGracePeriodDoesNotProtectUncommittedEntriesOfProtocolV3(t *testing.T) {
 	writes.Set([]byte{headKeyspace}, binary.BigEndian.AppendUint64(make([]byte, 16), uint64(time.Now().UnixNano())))
 	state := EarlierState{Writes: writes}
 	require.NoError(t, state.CheckLocations(t.Context(), nil, time.Now().Add(time.Minute)))
-	state.HasUncommittedV3Entries = true
+	state.HasUnprotectedEntries = true
 	require.ErrorContains(t, state.CheckLocations(t.Context(), nil, time.Now().Add(time.Minute)), "only for 0s")
 }

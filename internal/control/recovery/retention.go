@@ -2,9 +2,11 @@ package recovery
 
 import (
 	"context"
+	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/control/status"
@@ -27,8 +29,11 @@ func (r Region) protectLocations(
 		Incarnation: recovery.source.Manifest.Cell.Incarnation,
 		Writes:      recovery.source.getCommittedState(),
 	}
-	source.HasUncommittedV3Entries = len(recovery.source.State) > len(source.Writes) &&
-		!recovery.source.Manifest.Cell.SupportsProtocol(peerpb.ProtocolV4)
+	isMember := slices.ContainsFunc(r.Map.CellNodes(inventory.cell),
+		func(node routing.Node) bool { return node.Name == recovery.source.node.Name })
+	isAwaited := isMember || inventory.isFenced(recovery.source)
+	source.HasUnprotectedEntries = len(recovery.source.State) > len(source.Writes) &&
+		(!isAwaited || !recovery.source.Manifest.Cell.SupportsProtocol(peerpb.ProtocolV4))
 	risk := source.CheckLocations(ctx, newest, r.WallClock())
 	if risk == nil {
 		return nil
