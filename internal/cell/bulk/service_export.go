@@ -2,6 +2,8 @@ package bulk
 
 import (
 	"context"
+	"sync/atomic"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -14,34 +16,70 @@ import (
 func (s *Service) ExportBucket(
 	request *cellindexv1.ExportBucketRequest, stream cellindexv1.BulkService_ExportBucketServer,
 ) error {
+	var progress exportProgress
 	task := func(ctx context.Context, leader *cell.Leader, key routing.Key) error {
 		return cell.NewExporter(leader).ReadSnapshot(ctx, key, func(view kv.Reader) error {
 			export, err := index.OpenExport(view, key, request.Account, request.Bucket)
 			if err != nil {
 				return err
 			}
-			return sendPages(ctx, stream, export)
+			return sendPages(ctx, stream, export, &progress)
 		})
 	}
-	return s.runAsLeader(stream.Context(), request, s.exportSlots, runExportTask, task)
+	return s.runAsLeader(stream.Context(), request, s.exportSlots, progress.runExportTask, task)
 }
 
-func runExportTask(ctx context.Context, hosted *cell.Cell, task cell.LeaderTask) error {
-	return hosted.RunExport(ctx, task)
+// exportStallSeconds is how long the export of a former leader may read no version.
+const exportStallSeconds = 5
+
+// exportProgress distinguishes an export that waits for its disk from one that waits for its caller.
+type exportProgress struct {
+	versionCount atomic.Int64
+	isSending    atomic.Bool
+}
+
+// runExportTask is like hosted.RunExport, but does not wait for a task that a stalled disk blocks regardless of
+// its context. A leader with such a disk steps down, so one that merely skips many deleted keys is not affected.
+// After an error, the task may still be running.
+func (p *exportProgress) runExportTask(ctx context.Context, hosted *cell.Cell, task cell.LeaderTask) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	result := make(chan error, 1)
+	go func() { result <- hosted.RunExport(ctx, task) }()
+	// Ticks are counted, so that a pause of the process is no stall.
+	ticker := time.NewTicker(time.Second)
+	defer ticker.Stop()
+	for idleTickCount, previousCount := 0, int64(0); idleTickCount < exportStallSeconds; {
+		select {
+		case err := <-result:
+			return err
+		case <-ticker.C:
+		}
+		idleTickCount++
+		if count := p.versionCount.Load(); count != previousCount || p.isSending.Load() || hosted.TermState().Serving {
+			idleTickCount, previousCount = 0, count
+		}
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "the export's node no longer leads the cell and has "+
+		"read no version for %ds, so its disk may have stalled; repeat the export", exportStallSeconds)
 }
 
 // sendPages sends at least one page.
 func sendPages(
 	ctx context.Context, stream cellindexv1.BulkService_ExportBucketServer, export *index.BucketExport,
+	progress *exportProgress,
 ) error {
 	var versions []*cellindexv1.ObjectVersion
 	size := 0
 	flush := func() error {
 		page := export.NewPage(versions...)
 		versions, size = nil, 0
+		progress.isSending.Store(true)
+		defer progress.isSending.Store(false)
 		return startOperation(func() error { return stream.Send(page) }).wait(ctx, exportIdleTimeout)
 	}
 	err := export.ScanVersions(func(version *cellindexv1.ObjectVersion) error {
+		progress.versionCount.Add(1)
 		versions, size = append(versions, version), size+version.SizeVT()
 		if size < targetMessageSize {
 			return nil

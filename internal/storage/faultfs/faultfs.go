@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,8 +25,10 @@ type FS struct {
 	random *rand.Rand
 	// resumed is nil or closed, except during a stall.
 	resumed chan struct{}
-	full    bool
-	hook    func() error
+	// stallsReads extends the stall to reads.
+	stallsReads atomic.Bool
+	full        bool
+	hook        func() error
 }
 
 // New returns an empty disk. The seed determines how much of the unsynced data
@@ -63,11 +66,17 @@ func (fs *FS) LosePower() *FS {
 }
 
 // Stall blocks every modification and sync until resume is called, once.
-func (fs *FS) Stall() (resume func()) {
+func (fs *FS) Stall() (resume func()) { return fs.startStall(false) }
+
+// StallWithReads is like Stall, but blocks reads too, as a hung device does.
+func (fs *FS) StallWithReads() (resume func()) { return fs.startStall(true) }
+
+func (fs *FS) startStall(stallsReads bool) (resume func()) {
 	resumed := make(chan struct{})
 	fs.mu.Lock()
 	defer fs.mu.Unlock()
 	fs.resumed = resumed
+	fs.stallsReads.Store(stallsReads)
 	return func() { close(resumed) }
 }
 
@@ -97,7 +106,8 @@ func (fs *FS) GetDiskUsage(string) (vfs.DiskUsage, error) {
 }
 
 func (fs *FS) injectFault(operation errorfs.Op) error {
-	if operation.Kind.ReadOrWrite() == errorfs.OpIsRead {
+	isRead := operation.Kind.ReadOrWrite() == errorfs.OpIsRead
+	if isRead && !fs.stallsReads.Load() {
 		return nil
 	}
 	fs.mu.Lock()
@@ -109,7 +119,7 @@ func (fs *FS) injectFault(operation errorfs.Op) error {
 	if full && needsSpace(operation.Kind) {
 		return &os.PathError{Op: "write", Path: operation.Path, Err: syscall.ENOSPC}
 	}
-	if hook != nil {
+	if hook != nil && !isRead {
 		return hook()
 	}
 	return nil
