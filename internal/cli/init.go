@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -62,10 +63,11 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 					"restore refused: the nodes already form region %s, which was not changed", region.RegionId))
 			}
 			err = printResult(env, region, printLine(describeInitialization(region)))
-			if err != nil || len(region.UnacceptedLosses) == 0 {
+			problems := listRestoreProblems(region)
+			if err != nil || len(problems) == 0 {
 				return err
 			}
-			return fmt.Errorf("the region is restored and serves, but %s", strings.Join(region.UnacceptedLosses, "; "))
+			return fmt.Errorf("the region is restored and serves, but %s", strings.Join(problems, "; "))
 		},
 	}
 	flags := command.Flags()
@@ -86,6 +88,16 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 		command.MarkFlagsMutuallyExclusive("from-backup", restored)
 	}
 	return command
+}
+
+func listRestoreProblems(region *cellindexv1.InitializeRegionResponse) []string {
+	problems := slices.Clone(region.UnacceptedLosses)
+	for _, restore := range region.UnfinishedRestores {
+		problems = append(problems, fmt.Sprintf("its backup ends within a restore of %s/%s, which mixes two states. "+
+			"Before 'garbage resume', run 'cellindex bucket restore %[1]s/%[2]s --time %[3]s --confirm'",
+			restore.Account, restore.Bucket, restore.Time.AsTime().Format(time.RFC3339Nano)))
+	}
+	return problems
 }
 
 func describeInitialization(region *cellindexv1.InitializeRegionResponse) string {

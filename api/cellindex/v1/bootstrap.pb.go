@@ -148,8 +148,10 @@ type InitializeRegionResponse struct {
 	UnacceptedLosses []string `protobuf:"bytes,30,rep,name=unaccepted_losses,json=unacceptedLosses,proto3" json:"unaccepted_losses,omitempty"`
 	// The earliest end of the restored cells' backups. Any later write may be lost.
 	RestoredUntil *timestamppb.Timestamp `protobuf:"bytes,31,opt,name=restored_until,json=restoredUntil,proto3" json:"restored_until,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The bucket and time of each bucket restore within which the backup ends. RestoreBucket finishes it.
+	UnfinishedRestores []*RestoreBucketRequest `protobuf:"bytes,32,rep,name=unfinished_restores,json=unfinishedRestores,proto3" json:"unfinished_restores,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InitializeRegionResponse) Reset() {
@@ -224,11 +226,18 @@ func (x *InitializeRegionResponse) GetRestoredUntil() *timestamppb.Timestamp {
 	return nil
 }
 
+func (x *InitializeRegionResponse) GetUnfinishedRestores() []*RestoreBucketRequest {
+	if x != nil {
+		return x.UnfinishedRestores
+	}
+	return nil
+}
+
 var File_api_cellindex_v1_bootstrap_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"\n" +
-	" api/cellindex/v1/bootstrap.proto\x12\fcellindex.v1\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9a\x03\n" +
+	" api/cellindex/v1/bootstrap.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9a\x03\n" +
 	"\x17InitializeRegionRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
@@ -240,7 +249,7 @@ const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"backup_url\x18\x14 \x01(\tR\tbackupUrl\x12(\n" +
 	"\x10backup_region_id\x18\x15 \x01(\tR\x0ebackupRegionId\x124\n" +
 	"\x16accept_freed_locations\x18\x19 \x01(\bR\x14acceptFreedLocations\x12'\n" +
-	"\x0faccepted_losses\x18\x1e \x03(\tR\x0eacceptedLosses\"\xff\x01\n" +
+	"\x0faccepted_losses\x18\x1e \x03(\tR\x0eacceptedLosses\"\xd4\x02\n" +
 	"\x18InitializeRegionResponse\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12\x1d\n" +
@@ -249,7 +258,8 @@ const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"\n" +
 	"cell_count\x18\x04 \x01(\rR\tcellCount\x12+\n" +
 	"\x11unaccepted_losses\x18\x1e \x03(\tR\x10unacceptedLosses\x12A\n" +
-	"\x0erestored_until\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\rrestoredUntil2u\n" +
+	"\x0erestored_until\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\rrestoredUntil\x12S\n" +
+	"\x13unfinished_restores\x18  \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores2u\n" +
 	"\x10BootstrapService\x12a\n" +
 	"\x10InitializeRegion\x12%.cellindex.v1.InitializeRegionRequest\x1a&.cellindex.v1.InitializeRegionResponseB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
@@ -270,16 +280,18 @@ var file_api_cellindex_v1_bootstrap_proto_goTypes = []any{
 	(*InitializeRegionRequest)(nil),  // 0: cellindex.v1.InitializeRegionRequest
 	(*InitializeRegionResponse)(nil), // 1: cellindex.v1.InitializeRegionResponse
 	(*timestamppb.Timestamp)(nil),    // 2: google.protobuf.Timestamp
+	(*RestoreBucketRequest)(nil),     // 3: cellindex.v1.RestoreBucketRequest
 }
 var file_api_cellindex_v1_bootstrap_proto_depIdxs = []int32{
 	2, // 0: cellindex.v1.InitializeRegionResponse.restored_until:type_name -> google.protobuf.Timestamp
-	0, // 1: cellindex.v1.BootstrapService.InitializeRegion:input_type -> cellindex.v1.InitializeRegionRequest
-	1, // 2: cellindex.v1.BootstrapService.InitializeRegion:output_type -> cellindex.v1.InitializeRegionResponse
-	2, // [2:3] is the sub-list for method output_type
-	1, // [1:2] is the sub-list for method input_type
-	1, // [1:1] is the sub-list for extension type_name
-	1, // [1:1] is the sub-list for extension extendee
-	0, // [0:1] is the sub-list for field type_name
+	3, // 1: cellindex.v1.InitializeRegionResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	0, // 2: cellindex.v1.BootstrapService.InitializeRegion:input_type -> cellindex.v1.InitializeRegionRequest
+	1, // 3: cellindex.v1.BootstrapService.InitializeRegion:output_type -> cellindex.v1.InitializeRegionResponse
+	3, // [3:4] is the sub-list for method output_type
+	2, // [2:3] is the sub-list for method input_type
+	2, // [2:2] is the sub-list for extension type_name
+	2, // [2:2] is the sub-list for extension extendee
+	0, // [0:2] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bootstrap_proto_init() }
@@ -287,6 +299,7 @@ func file_api_cellindex_v1_bootstrap_proto_init() {
 	if File_api_cellindex_v1_bootstrap_proto != nil {
 		return
 	}
+	file_api_cellindex_v1_backup_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -69,6 +69,13 @@ func (m *InitializeRegionResponse) CloneVT() *InitializeRegionResponse {
 		copy(tmpContainer, rhs)
 		r.UnacceptedLosses = tmpContainer
 	}
+	if rhs := m.UnfinishedRestores; rhs != nil {
+		tmpContainer := make([]*RestoreBucketRequest, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.UnfinishedRestores = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -164,6 +171,23 @@ func (this *InitializeRegionResponse) EqualVT(that *InitializeRegionResponse) bo
 	}
 	if !(*timestamppb1.Timestamp)(this.RestoredUntil).EqualVT((*timestamppb1.Timestamp)(that.RestoredUntil)) {
 		return false
+	}
+	if len(this.UnfinishedRestores) != len(that.UnfinishedRestores) {
+		return false
+	}
+	for i, vx := range this.UnfinishedRestores {
+		vy := that.UnfinishedRestores[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &RestoreBucketRequest{}
+			}
+			if q == nil {
+				q = &RestoreBucketRequest{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -308,6 +332,20 @@ func (m *InitializeRegionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnfinishedRestores) > 0 {
+		for iNdEx := len(m.UnfinishedRestores) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.UnfinishedRestores[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0x82
+		}
+	}
 	if m.RestoredUntil != nil {
 		size, err := (*timestamppb1.Timestamp)(m.RestoredUntil).MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -434,6 +472,12 @@ func (m *InitializeRegionResponse) SizeVT() (n int) {
 	if m.RestoredUntil != nil {
 		l = (*timestamppb1.Timestamp)(m.RestoredUntil).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UnfinishedRestores) > 0 {
+		for _, e := range m.UnfinishedRestores {
+			l = e.SizeVT()
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -898,6 +942,40 @@ func (m *InitializeRegionResponse) UnmarshalVT(dAtA []byte) error {
 				m.RestoredUntil = &timestamppb.Timestamp{}
 			}
 			if err := (*timestamppb1.Timestamp)(m.RestoredUntil).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedRestores", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnfinishedRestores = append(m.UnfinishedRestores, &RestoreBucketRequest{})
+			if err := m.UnfinishedRestores[len(m.UnfinishedRestores)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

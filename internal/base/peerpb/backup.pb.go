@@ -588,9 +588,11 @@ func (x *RestorePoint) GetIncarnation() uint64 {
 type StageRestoreResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// An encoded key-value batch that reproduces the ownership keyspaces of the store.
-	State         []byte `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	State []byte `protobuf:"bytes,1,opt,name=state,proto3" json:"state,omitempty"`
+	// The bucket and time of each restore that lacks its last step in the store.
+	UnfinishedRestores []*v1.RestoreBucketRequest `protobuf:"bytes,2,rep,name=unfinished_restores,json=unfinishedRestores,proto3" json:"unfinished_restores,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *StageRestoreResponse) Reset() {
@@ -626,6 +628,13 @@ func (*StageRestoreResponse) Descriptor() ([]byte, []int) {
 func (x *StageRestoreResponse) GetState() []byte {
 	if x != nil {
 		return x.State
+	}
+	return nil
+}
+
+func (x *StageRestoreResponse) GetUnfinishedRestores() []*v1.RestoreBucketRequest {
+	if x != nil {
+		return x.UnfinishedRestores
 	}
 	return nil
 }
@@ -1044,9 +1053,10 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\bsnapshot\x18\x04 \x01(\tR\bsnapshot\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12 \n" +
-	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\",\n" +
+	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\"\x81\x01\n" +
 	"\x14StageRestoreResponse\x12\x14\n" +
-	"\x05state\x18\x01 \x01(\fR\x05state\"\xdb\x01\n" +
+	"\x05state\x18\x01 \x01(\fR\x05state\x12S\n" +
+	"\x13unfinished_restores\x18\x02 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\"\xdb\x01\n" +
 	"\x1aRestoreBucketInCellRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12\x1f\n" +
@@ -1109,8 +1119,8 @@ var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	nil,                                  // 16: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
 	(*BackupSnapshot_File)(nil),          // 17: cellindex.peer.v1.BackupSnapshot.File
 	(*v1.RetentionSettings)(nil),         // 18: cellindex.v1.RetentionSettings
-	(*timestamppb.Timestamp)(nil),        // 19: google.protobuf.Timestamp
-	(*v1.RestoreBucketRequest)(nil),      // 20: cellindex.v1.RestoreBucketRequest
+	(*v1.RestoreBucketRequest)(nil),      // 19: cellindex.v1.RestoreBucketRequest
+	(*timestamppb.Timestamp)(nil),        // 20: google.protobuf.Timestamp
 	(*v1.BucketRestorePlan)(nil),         // 21: cellindex.v1.BucketRestorePlan
 	(*v1.AllocateRestoreIDResponse)(nil), // 22: cellindex.v1.AllocateRestoreIDResponse
 }
@@ -1120,27 +1130,28 @@ var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
 	13, // 2: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
 	14, // 3: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
 	16, // 4: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	19, // 5: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
-	17, // 6: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	15, // 7: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	20, // 8: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
-	0,  // 9: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	2,  // 10: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
-	4,  // 11: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
-	8,  // 12: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	10, // 13: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	10, // 14: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	1,  // 15: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	3,  // 16: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
-	5,  // 17: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	9,  // 18: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	21, // 19: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	22, // 20: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	15, // [15:21] is the sub-list for method output_type
-	9,  // [9:15] is the sub-list for method input_type
-	9,  // [9:9] is the sub-list for extension type_name
-	9,  // [9:9] is the sub-list for extension extendee
-	0,  // [0:9] is the sub-list for field type_name
+	19, // 5: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	20, // 6: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
+	17, // 7: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
+	15, // 8: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	19, // 9: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
+	0,  // 10: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
+	2,  // 11: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
+	4,  // 12: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	8,  // 13: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	10, // 14: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	10, // 15: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	1,  // 16: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	3,  // 17: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
+	5,  // 18: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	9,  // 19: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	21, // 20: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	22, // 21: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	16, // [16:22] is the sub-list for method output_type
+	10, // [10:16] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_backup_proto_init() }

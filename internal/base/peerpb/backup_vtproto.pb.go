@@ -267,6 +267,19 @@ func (m *StageRestoreResponse) CloneVT() *StageRestoreResponse {
 		copy(tmpBytes, rhs)
 		r.State = tmpBytes
 	}
+	if rhs := m.UnfinishedRestores; rhs != nil {
+		tmpContainer := make([]*v1.RestoreBucketRequest, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface {
+				CloneVT() *v1.RestoreBucketRequest
+			}); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.RestoreBucketRequest)
+			}
+		}
+		r.UnfinishedRestores = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -715,6 +728,29 @@ func (this *StageRestoreResponse) EqualVT(that *StageRestoreResponse) bool {
 	}
 	if string(this.State) != string(that.State) {
 		return false
+	}
+	if len(this.UnfinishedRestores) != len(that.UnfinishedRestores) {
+		return false
+	}
+	for i, vx := range this.UnfinishedRestores {
+		vy := that.UnfinishedRestores[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.RestoreBucketRequest{}
+			}
+			if q == nil {
+				q = &v1.RestoreBucketRequest{}
+			}
+			if equal, ok := interface{}(p).(interface {
+				EqualVT(*v1.RestoreBucketRequest) bool
+			}); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1499,6 +1535,30 @@ func (m *StageRestoreResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UnfinishedRestores) > 0 {
+		for iNdEx := len(m.UnfinishedRestores) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.UnfinishedRestores[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.UnfinishedRestores[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if len(m.State) > 0 {
 		i -= len(m.State)
 		copy(dAtA[i:], m.State)
@@ -2016,6 +2076,18 @@ func (m *StageRestoreResponse) SizeVT() (n int) {
 	l = len(m.State)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.UnfinishedRestores) > 0 {
+		for _, e := range m.UnfinishedRestores {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3813,6 +3885,48 @@ func (m *StageRestoreResponse) UnmarshalVT(dAtA []byte) error {
 			m.State = append(m.State[:0], dAtA[iNdEx:postIndex]...)
 			if m.State == nil {
 				m.State = []byte{}
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedRestores", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnfinishedRestores = append(m.UnfinishedRestores, &v1.RestoreBucketRequest{})
+			if unmarshal, ok := interface{}(m.UnfinishedRestores[len(m.UnfinishedRestores)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.UnfinishedRestores[len(m.UnfinishedRestores)-1]); err != nil {
+					return err
+				}
 			}
 			iNdEx = postIndex
 		default:

@@ -47,7 +47,12 @@ type restoreAttempt struct {
 	isDryRun bool
 	// arrivalTime is a span time.
 	arrivalTime time.Duration
+	// readsSource means that the attempt reads the backup of the region's source, whose cells have the same IDs.
+	readsSource bool
 }
+
+// isOwnCell reports whether the backup of id that the attempt reads is that of the leader's cell.
+func (a restoreAttempt) isOwnCell(id routing.CellID) bool { return id == a.cell && !a.readsSource }
 
 // RestoreBucket implements peerpb.CellBackupServiceServer.
 func (s *Service) RestoreBucket(
@@ -113,6 +118,11 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 	if err != nil {
 		return nil, err
 	}
+	if isInherited, err := a.isInherited(); err != nil {
+		return nil, err
+	} else if isInherited && isUnfinished {
+		return a.finishInheritedRestore(ctx, settings, progress.StartTime)
+	}
 	if err := checkRestoreTime(settings, instant, a.service.config.WallClock(), isUnfinished); err != nil {
 		return nil, err
 	}
@@ -132,11 +142,9 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 		return nil, err
 	}
 	defer earlier.Close()
-	switch restore, found, err := index.NewBucketRestore(earlier, a.order); {
+	switch restore, err := a.newBucketRestore(earlier); {
 	case err != nil:
 		return nil, err
-	case !found:
-		return nil, fmt.Errorf("%s is %w: the bucket did not exist then", formatTime(instant), ErrNotRestorable)
 	case a.isDryRun:
 		return a.leader.Restorer.PlanRestore(ctx, restore)
 	default:
@@ -146,6 +154,14 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 		}
 		return a.applyRestore(ctx, region, restore, progress.StartTime)
 	}
+}
+
+func (a restoreAttempt) newBucketRestore(earlier *PastState) (*index.BucketRestore, error) {
+	restore, found, err := index.NewBucketRestore(earlier, a.order)
+	if err == nil && !found {
+		err = fmt.Errorf("%s is %w: the bucket did not exist then", formatTime(a.order.TargetTime), ErrNotRestorable)
+	}
+	return restore, err
 }
 
 // applyRestore starts restore if startTime is zero, and else resumes it.

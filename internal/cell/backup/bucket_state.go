@@ -117,7 +117,7 @@ func readAvoidingDamage(d directory, read func() (*PastState, error)) (*PastStat
 func (a restoreAttempt) readCellState(
 	ctx context.Context, region *Region, id routing.CellID, instant time.Time, ranges []kv.Range,
 ) (*PastState, error) {
-	if id != a.cell {
+	if !a.isOwnCell(id) {
 		if err := region.openCell(id).checkNotForked(ctx); err != nil {
 			return nil, err
 		}
@@ -165,7 +165,7 @@ func (a restoreAttempt) waitForChain(
 	maxDelay := a.getMaxUploadDelay()
 	for startTime := time.Now(); ; a.uploadRequests.addRequest() {
 		found, err := region.openCell(id).findChain(ctx, newWallTime(instant))
-		if err != nil || found.lastTime > newWallTime(instant) || (id != a.cell && isRemoved()) {
+		if err != nil || found.lastTime > newWallTime(instant) || (!a.isOwnCell(id) && isRemoved()) {
 			return found, err
 		}
 		// A backup that merely lags may be about to catch up.

@@ -66,7 +66,7 @@ func (a restoreAttempt) findCloserStep(
 		return search, false, err
 	}
 	appliedIndex, _ := a.store.Applied()
-	isOwnLog := source.cell == a.cell && source.snapshot.incarnation == a.getIncarnation()
+	isOwnLog := a.isOwnCell(source.cell) && source.snapshot.incarnation == a.getIncarnation()
 	for startTime := time.Now(); ; a.uploadRequests.addRequest() {
 		later, err := source.followLog(ctx, source.snapshot)
 		if err != nil {

@@ -51,7 +51,7 @@ func (a restoreAttempt) listSuccessors(ctx context.Context, source chain) ([]inc
 	for _, snapshot := range snapshots {
 		starts = append(starts, incarnationStart{snapshot.incarnation, endOfTime, true})
 	}
-	if source.cell == a.cell {
+	if a.isOwnCell(source.cell) {
 		// A later incarnation than this one belongs to another copy of the cell.
 		starts = slices.DeleteFunc(starts, func(s incarnationStart) bool { return s.incarnation > a.getIncarnation() })
 		committed, err := a.readStarts()
@@ -59,7 +59,7 @@ func (a restoreAttempt) listSuccessors(ctx context.Context, source chain) ([]inc
 			return nil, err
 		}
 		starts = append(starts, committed...)
-	} else {
+	} else if !a.readsSource {
 		starts = append(starts, incarnationStart{a.service.config.GetFence(source.cell), endOfTime, true})
 	}
 	slices.SortFunc(starts, func(a, b incarnationStart) int {
@@ -71,7 +71,7 @@ func (a restoreAttempt) listSuccessors(ctx context.Context, source chain) ([]inc
 
 // readLaterWriters returns the writers that an incarnation after that of source knows, or none.
 func (a restoreAttempt) readLaterWriters(ctx context.Context, source chain) (writerHistory, error) {
-	if source.cell == a.cell {
+	if a.isOwnCell(source.cell) {
 		return *a.writers.Load(), nil
 	}
 	last, err := readAvoidingDamage(source.files, func() (*PastState, error) {

@@ -85,13 +85,16 @@ func (t *term) storeRecoveredHolds(ctx context.Context, b cellBackup) error {
 	restores, err := index.ListUnfinishedRestores(view, t.leader.Retention.Settings().GetBackupEnableTime().AsTime())
 	view.Close()
 	for i := 0; err == nil && i < len(restores); i++ {
-		restore := restores[i]
-		name := holdName{newWallTime(restore.TargetTime), restore.Key}
-		err = b.holds.writeMessage(ctx, name.String(), &cellindexv1.RestoreBucketRequest{
-			Account: restore.Account, Bucket: restore.Bucket, Time: timestamppb.New(restore.TargetTime),
-		})
+		name := holdName{newWallTime(restores[i].TargetTime), restores[i].Key}
+		err = b.holds.writeMessage(ctx, name.String(), describeRestore(restores[i]))
 	}
 	return err
+}
+
+func describeRestore(restore index.UnfinishedRestore) *cellindexv1.RestoreBucketRequest {
+	return &cellindexv1.RestoreBucketRequest{
+		Account: restore.Account, Bucket: restore.Bucket, Time: timestamppb.New(restore.TargetTime),
+	}
 }
 
 // extendWindow returns settings whose restore window reaches from end back to every hold.

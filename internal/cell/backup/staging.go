@@ -11,6 +11,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -41,9 +42,23 @@ func (s *Service) StageRestore(
 		return nil, err
 	}
 	view := store.NewView()
-	state, err := kv.ReadKeyspaces(view, cell.OwnershipKeyspaces)
+	response, err := describeStagedStore(view)
 	view.Close()
-	return &peerpb.StageRestoreResponse{State: state}, errors.Join(err, store.Close())
+	return response, errors.Join(err, store.Close())
+}
+
+func describeStagedStore(reader kv.Reader) (*peerpb.StageRestoreResponse, error) {
+	state, readErr := kv.ReadKeyspaces(reader, cell.OwnershipKeyspaces)
+	settings, parseErr := cell.ParseSettings(state)
+	if err := errors.Join(readErr, parseErr); err != nil {
+		return nil, err
+	}
+	response := &peerpb.StageRestoreResponse{State: state}
+	restores, err := index.ListUnfinishedRestores(reader, settings.Retention.GetBackupEnableTime().AsTime())
+	for _, restore := range restores {
+		response.UnfinishedRestores = append(response.UnfinishedRestores, describeRestore(restore))
+	}
+	return response, err
 }
 
 func (s *Service) stageStore(ctx context.Context, point *peerpb.RestorePoint, path string) error {

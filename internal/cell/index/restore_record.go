@@ -1,6 +1,7 @@
 package index
 
 import (
+	"bytes"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -21,6 +22,23 @@ func encodeRestoreRecordKey(routingKey routing.Key) []byte {
 // the last. A record without it is from a release that withheld no garbage, and may never be finished.
 func encodeRestoreHoldKey(routingKey routing.Key) []byte {
 	return append(encodeKeyPrefix(releaseKeyspace, routingKey, 1), 'h')
+}
+
+// encodeInheritedRestoreKey returns a key like that of the record. Its value is the target time of a restore that
+// was unfinished when the region was restored, so that the earlier state is in the backup of the region's source.
+func encodeInheritedRestoreKey(routingKey routing.Key) []byte {
+	return append(encodeKeyPrefix(releaseKeyspace, routingKey, 1), 'i')
+}
+
+// MarkRestoreInherited records that the restore of a bucket to targetTime began in the region's source.
+func MarkRestoreInherited(writer kv.Writer, routingKey routing.Key, targetTime time.Time) {
+	writer.Set(encodeInheritedRestoreKey(routingKey), appendInteger(nil, targetTime.UnixNano()))
+}
+
+// IsRestoreInherited reports whether MarkRestoreInherited was called with these arguments.
+func IsRestoreInherited(reader kv.Reader, routingKey routing.Key, targetTime time.Time) (bool, error) {
+	encoded, _, err := reader.Get(encodeInheritedRestoreKey(routingKey))
+	return bytes.Equal(encoded, appendInteger(nil, targetTime.UnixNano())), err
 }
 
 // hasRestoreHold reports whether the bucket withholds its garbage, so that its restore can finish.

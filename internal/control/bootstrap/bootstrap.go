@@ -72,12 +72,13 @@ func (s *Service) InitializeRegion(
 		return nil, err
 	}
 	return &cellindexv1.InitializeRegionResponse{
-		RegionId:         routingMap.RegionID(),
-		Created:          isNew,
-		NodeCount:        uint32(len(routingMap.Nodes())),
-		CellCount:        uint32(len(routingMap.DataCells())),
-		UnacceptedLosses: plan.restore.GetUnacceptedLosses(),
-		RestoredUntil:    plan.restore.GetRetention().GetSourceCopyTime(),
+		RegionId:           routingMap.RegionID(),
+		Created:            isNew,
+		NodeCount:          uint32(len(routingMap.Nodes())),
+		CellCount:          uint32(len(routingMap.DataCells())),
+		UnacceptedLosses:   plan.restore.GetUnacceptedLosses(),
+		UnfinishedRestores: plan.unfinishedRestores,
+		RestoredUntil:      plan.restore.GetRetention().GetSourceCopyTime(),
 	}, nil
 }
 

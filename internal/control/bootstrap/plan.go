@@ -46,6 +46,8 @@ type regionPlan struct {
 	replicasByNode map[string][]*peerpb.BootstrapReplicaRequest
 	// restore is nil unless the region starts from a backup.
 	restore *peerpb.InitialRestore
+	// unfinishedRestores are the bucket restores within which that backup ends.
+	unfinishedRestores []*cellindexv1.RestoreBucketRequest
 }
 
 // planRegion requires nodes to be sorted by name.

@@ -13,6 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control"
 )
@@ -23,6 +24,8 @@ type restoredCell struct {
 	backup.End
 	// state reproduces cell.OwnershipKeyspaces as of Point.
 	state kv.Batch
+	// unfinishedRestores includes those in copies of spans that the cell does not own.
+	unfinishedRestores []*cellindexv1.RestoreBucketRequest
 	// lacksSpan means that Loss covers a span of which no cell has a copy.
 	lacksSpan bool
 }
@@ -95,7 +98,7 @@ func newRestoredPlan(
 	request *cellindexv1.InitializeRegionRequest, nodes []initialNode,
 	routingMap, sourceMap *routing.Map, cells []restoredCell, restore *peerpb.InitialRestore,
 ) (*regionPlan, error) {
-	effectsByCell, err := newRestoredEffects(sourceMap, cells, restore.Retention)
+	effectsByCell, unfinishedRestores, err := newRestoredEffects(sourceMap, cells, restore.Retention)
 	if err != nil {
 		return nil, err
 	}
@@ -105,7 +108,7 @@ func newRestoredPlan(
 		return nil, err
 	}
 	plan := newRegionPlan(routingMap, effectsByCell, listReports(nodes))
-	plan.restore = restore
+	plan.restore, plan.unfinishedRestores = restore, unfinishedRestores
 	for _, restored := range cells {
 		for _, order := range plan.replicasByNode[restored.Nodes[0]] {
 			if order.Cell.CellId == uint32(restored.ID) {
@@ -183,19 +186,25 @@ func recoverOwnership(source *routing.Map, cells []restoredCell) ([]ownership.Re
 // newRestoredEffects ends the moves of cells, and gives them settings.
 func newRestoredEffects(
 	source *routing.Map, cells []restoredCell, settings *cellindexv1.RetentionSettings,
-) (map[routing.CellID]kv.Batch, error) {
+) (_ map[routing.CellID]kv.Batch, unfinishedRestores []*cellindexv1.RestoreBucketRequest, _ error) {
 	recoveries, err := recoverOwnership(source, cells)
 	if err != nil {
-		return nil, fmt.Errorf("the backup is incomplete: %w", err)
+		return nil, nil, fmt.Errorf("the backup is incomplete: %w", err)
 	}
 	effectsByCell := map[routing.CellID]kv.Batch{}
 	for i, restored := range cells {
 		effects, err := cell.RecoveryEffects(recoveries[i])
 		if err := errors.Join(err, cell.WriteRetention(&effects, settings)); err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		cell.DeleteBackupRecords(&effects)
+		for _, restore := range restored.unfinishedRestores {
+			if key := source.Hasher().Key(restore.Account, restore.Bucket); recoveries[i].State.FindOwned(key) != nil {
+				index.MarkRestoreInherited(&effects, key, restore.Time.AsTime())
+				unfinishedRestores = append(unfinishedRestores, restore)
+			}
+		}
 		effectsByCell[restored.ID] = slices.Concat(restored.state, effects)
 	}
-	return effectsByCell, nil
+	return effectsByCell, unfinishedRestores, nil
 }

@@ -101,7 +101,7 @@ func stageStores(ctx context.Context, node initialNode, cells []restoredCell) er
 				node.report.Name, node.report.ProtocolVersion, restored.ID, requiredVersion)
 		}
 		if restored.Nodes[0] == node.report.Name {
-			restored.state = staged.State
+			restored.state, restored.unfinishedRestores = staged.State, staged.UnfinishedRestores
 		}
 	}
 	return nil

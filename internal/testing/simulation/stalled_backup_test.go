@@ -31,16 +31,17 @@ func (p restoreProbe) wipeRegion() {
 	p.StartAll()
 }
 
-func (p restoreProbe) restoreRegion() {
+func (p restoreProbe) restoreRegion() *cellindexv1.InitializeRegionResponse {
 	p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
 	request := &cellindexv1.InitializeRegionRequest{Addresses: p.listAddresses(), BackupUrl: p.store.getURL()}
 	bootstraps := cellindexv1.NewBootstrapServiceClient(p.Connect(p.Machines[0]))
-	_, err := bootstraps.InitializeRegion(p.t.Context(), request)
+	response, err := bootstraps.InitializeRegion(p.t.Context(), request)
 	if _, names, found := strings.Cut(fmt.Sprint(err), "--accept-loss "); found {
 		request.AcceptedLosses = strings.Split(names, ",")
-		_, err = bootstraps.InitializeRegion(p.t.Context(), request)
+		response, err = bootstraps.InitializeRegion(p.t.Context(), request)
 	}
 	require.NoError(p.t, err)
+	return response
 }
 
 func (p restoreProbe) recoverSourceOfStalledMove() (acceptUploads func()) {

@@ -1,0 +1,60 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell/index"
+)
+
+// A region can be restored from a backup that ends within a bucket restore. It inherits that restore, and finishes
+// it from the same backup, to which it writes nothing.
+
+func (a restoreAttempt) isInherited() (bool, error) {
+	view := a.store.NewView()
+	defer view.Close()
+	return index.IsRestoreInherited(view, a.order.Key, a.order.TargetTime)
+}
+
+// finishInheritedRestore takes the RestoreRecord.StartTime of the order.
+func (a restoreAttempt) finishInheritedRestore(
+	ctx context.Context, settings *cellindexv1.RetentionSettings, startTime time.Time,
+) (*cellindexv1.BucketRestorePlan, error) {
+	instant, sources := a.order.TargetTime, ListSources(settings)
+	if !startTime.IsZero() {
+		return nil, fmt.Errorf("repeat the command, because the start of the restore at %s is %w: "+
+			"the source's backup lacks it", formatTime(startTime), ErrNotRestorable)
+	}
+	if len(sources) == 0 {
+		return nil, fmt.Errorf("%s is %w: the region has no source", formatTime(instant), ErrNotRestorable)
+	}
+	// After the end of its backup, the source can have superseded the restore and delivered the bucket's garbage.
+	source := sources[len(sources)-1]
+	source.CopyTime = timestamppb.New(instant)
+	if err := CheckSources(ctx, sources, ""); err != nil {
+		return nil, fmt.Errorf("%s is %w: %w", formatTime(instant), ErrNotRestorable, err)
+	}
+	region, err := a.service.OpenRegion(source.Url, source.RegionId)
+	if err != nil {
+		return nil, err
+	}
+	defer region.Close()
+	a.readsSource = true
+	earlier, err := a.readBucket(ctx, region, a.order.Key, instant)
+	if err != nil {
+		return nil, err
+	}
+	defer earlier.Close()
+	switch restore, err := a.newBucketRestore(earlier); {
+	case err != nil:
+		return nil, err
+	case a.isDryRun:
+		return a.leader.Restorer.PlanRestore(ctx, restore)
+	default:
+		return a.leader.Restorer.StartRestore(ctx, restore)
+	}
+}

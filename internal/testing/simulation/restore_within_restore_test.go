@@ -1,0 +1,94 @@
+package simulation
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// endBackupWithinRestore leaves a backup that has only the first steps of a restore to the returned time.
+func (p restoreProbe) endBackupWithinRestore() (instant time.Time) {
+	instant = p.putETag("earlier")
+	p.writer.startBurst()()
+	p.waitForBackup()
+	p.interruptRestore(instant)
+	p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
+	p.WaitUntilHealthy()
+	p.waitForBackup()
+	return instant
+}
+
+func (p restoreProbe) requireRestoreFinishes(instant time.Time) {
+	p.reconnect()
+	require.Greater(p.t, p.countObjects(), int64(1))
+	require.NoError(p.t, p.restoreBucket(instant))
+	require.EqualValues(p.t, 1, p.countObjects())
+	p.requireETag("earlier")
+}
+
+func TestRestoredRegionNamesAndFinishesAnUnfinishedBucketRestore(t *testing.T) {
+	for _, enablesBackup := range []bool{false, true} {
+		t.Run(fmt.Sprint("enablesBackup=", enablesBackup), func(t *testing.T) {
+			Run(t, Config{}, func(t *testing.T, region *Region) {
+				p := startRestoreProbe(region, restoreWindow)
+				instant := p.endBackupWithinRestore()
+				p.wipeRegion()
+				response := p.restoreRegion()
+				p.WaitUntilHealthy()
+				if enablesBackup {
+					p.setWindow(restoreWindow)
+				}
+				time.Sleep(3 * restoreWindow)
+				require.Error(t, p.restoreBucket(instant.Add(time.Millisecond)))
+				p.requireRestoreFinishes(instant)
+				require.Len(t, response.UnfinishedRestores, 1)
+				require.Equal(t, bulkName, response.UnfinishedRestores[0].Bucket)
+				require.True(t, instant.Equal(response.UnfinishedRestores[0].Time.AsTime()))
+				require.Error(t, p.restoreBucket(instant))
+			})
+		})
+	}
+}
+
+func TestRestoredCellReportsAndFinishesAnUnfinishedBucketRestore(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		instant := p.endBackupWithinRestore()
+		for _, voter := range p.WaitForVoters(p.source) {
+			voter.WipeDisk()
+		}
+		// The lost cell can have finished the restore after the end of its backup.
+		for _, path := range p.listBlobs("restores", "*") {
+			require.NoError(t, os.Remove(path))
+		}
+		region.StartAll()
+		stop := p.restoreLostCells()
+		p.WaitForCell(p.source)
+		stop()
+		time.Sleep(3 * restoreWindow)
+		p.WaitUntil("the unfinished restore is reported", func(status *cellindexv1.RegionStatus) bool {
+			return strings.Contains(fmt.Sprint(status.Problems), "unfinished restore")
+		})
+		p.requireRestoreFinishes(instant)
+	})
+}
+
+func TestInheritedRestoreIsRefusedOnceItsSourceIsRetired(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		instant := p.endBackupWithinRestore()
+		p.wipeRegion()
+		p.restoreRegion()
+		p.WaitUntilHealthy()
+		_, err := p.connectToBackups().UpdateRetention(t.Context(),
+			&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(false), SourceRegionRetired: true})
+		require.NoError(t, err)
+		require.ErrorContains(t, p.restoreBucket(instant), "freed")
+	})
+}
