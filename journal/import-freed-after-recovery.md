@@ -15,8 +15,31 @@ ID shows its age, because IDs jump at the span's resume time, which moves with t
 | Accept a record that was not yet due at the recovery | Rejected: the grace period of the lost entries is unknown, and is not stored with the span |
 | Refuse every version that is older than the recovery | Rejected: importing an export is how lost writes return |
 
-**Cost.** The flag is also needed for a record that was never delivered. **Limits.** IDs do not jump before protocol version 4
-(`recovery-during-upgrade`). `cell recreate` and `--accept-freed-locations` can lose the record itself, and the import then knows as little as in
-another bucket (`unverifiable-import`).
+**Cost.** The flag is also needed for a record that was never delivered.
 
 **Test.** `TestImportRefusesALocationWhoseDeliveryARecoveryCanHaveLost`.
+
+## Recoveries that lose the record, or whose IDs do not jump
+
+**Found by** the developers, as limits of that fix.
+
+| Case | Fix |
+|---|---|
+| A recovery or restore that needed `--accept-freed-locations` can lose the write, its deletion and the record | The span stores the wall time of the command. In a bucket that was created before it, every earlier version with a location needs the flag, whatever record it has |
+| Before protocol version 4, IDs follow the wall clock and do not jump | The span stores the wall time of the recovery, which is then the bound for a record's ID |
+
+Both times move with the span. They compare the clocks of two nodes, so a slow clock at the recovery hides that much of the last writes. IDs were
+rejected for the first case, because after the jump they would refuse every later export of another cell. A leader of the previous release drops
+both times when it rewrites the span's record.
+
+**What remains** (`unverifiable-import`). After `cell recreate`, or a recovery from a state that precedes the bucket, take two histories with the
+same file. In one, the lost bucket had its versions and freed their locations. In the other, no bucket had that name, and the file is from another
+region. The surviving state and the file are the same in both, so any rule that accepts the second accepts the first. A backup could tell them
+apart, but `cell recreate` is for a cell without one. An export could name its origin, but that would not cover existing files, and earlier
+releases refuse unknown fields. A bucket that is deleted and created again after the recovery is also taken for a new one: it stores only its
+last creation time.
+
+**Cost.** Two fields per span. After such a recovery, the import that brings lost writes back needs the flag.
+
+**Tests.** `TestImportRefusesALostWriteAfterARecoveryThatAcceptedFreedLocations`, `TestImportAfterADeliveryLossRefusesOnlyWhatTheBucketCanHaveHad`,
+`TestImportRefusesGarbageFromBeforeARecoveryAtEveryProtocolVersion`, `TestKnownIssueImportAcceptsAFreedLocationOfALostBucket`.

@@ -108,6 +108,8 @@ func (i *Importer) newScope(key routing.Key) index.Scope {
 	if record := i.getOwnership().FindOwned(key); record != nil {
 		scope.Time = i.readClock() + record.TimeOffset
 		scope.SkippedTime = record.SkippedTime
+		scope.DeliveryLossTimeMs = record.DeliveryLossTimeMs
+		scope.RecoveryIdentifier = uint64(time.UnixMilli(record.V3RecoveryTimeMs).UnixMicro())
 		if record.ResumeTime >= ownership.MinResumeTime {
 			scope.RecoveryIdentifier = computeResumedIdentifier(record.ResumeTime)
 		}

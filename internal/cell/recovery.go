@@ -3,6 +3,7 @@ package cell
 import (
 	"context"
 	"maps"
+	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -59,6 +60,15 @@ func ParseRecoveredOwnership(effects kv.Batch) (*ownership.State, error) {
 		return nil, err
 	}
 	return readOwnership(values)
+}
+
+// MarkDeliveryLoss appends ownership.State.MarkDeliveryLoss to effects, which include a result of RecoveryEffects.
+func MarkDeliveryLoss(effects *kv.Batch, wallTime time.Time) error {
+	state, err := ParseRecoveredOwnership(*effects)
+	if err != nil {
+		return err
+	}
+	return writeMessage(effects, ownershipKey, state.MarkDeliveryLoss(wallTime).Proto())
 }
 
 // ArchiveStore precedes each step of a dispute that deletes a copy of a span. After

@@ -37,6 +37,8 @@ type cellRestoration struct {
 	point    *peerpb.RestorePoint
 	voters   []string
 	isStaged bool
+	// risksFreedLocations is set if the plan needs AcceptFreedLocations.
+	risksFreedLocations bool
 }
 
 // RestoreCell implements cellindexv1.BackupServiceServer.
@@ -154,9 +156,11 @@ func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellin
 	if err != nil {
 		return nil, err
 	}
-	if err := c.source.CheckGarbage(state, c.settings); err != nil && !c.request.AcceptFreedLocations {
-		return nil, newRefusal(err.Error(), nil)
+	risk := c.source.CheckGarbage(state, c.settings)
+	if risk != nil && !c.request.AcceptFreedLocations {
+		return nil, newRefusal(risk.Error(), nil)
 	}
+	c.risksFreedLocations = risk != nil || c.source.Time.Before(enableTime)
 	restart, err := l.newRecoveryRegion().PlanRestoration(ctx, c.source)
 	if err != nil {
 		return nil, err
@@ -200,6 +204,11 @@ func (c *cellRestoration) startCell(ctx context.Context, l *leader) (*cellindexv
 	plan, effects := restart.Summary, restart.Effects
 	if err := cell.WriteRecoveredRetention(&effects, l.findRetention(), c.wallClock()); err != nil {
 		return nil, err
+	}
+	if c.risksFreedLocations {
+		if err := cell.MarkDeliveryLoss(&effects, c.wallClock()); err != nil {
+			return nil, err
+		}
 	}
 	plan.Voters, plan.Applied = c.voters, true
 	placed := routing.Cell{ID: c.id, Nodes: c.voters}

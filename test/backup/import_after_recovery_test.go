@@ -29,3 +29,24 @@ func TestImportRefusesALocationWhoseDeliveryARecoveryCanHaveLost(t *testing.T) {
 	f.RequireCLI(append(earlierImport, "--confirm-bytes-exist")...)
 	f.RequireCLI(exportAndDelete(laterBucket)...)
 }
+
+func TestImportRefusesALostWriteAfterARecoveryThatAcceptedFreedLocations(t *testing.T) {
+	t.Parallel()
+	f := startSeparateCells(t)
+	bucket, path := f.createBucketIn(lostCell, "lost"), filepath.Join(t.TempDir(), "export")
+	name := account + "/" + bucket
+	survivor, lostVoters := f.killFollower()
+	f.putObject(bucket, "key", "freed")
+	f.RequireCLI("bucket", "export", name, path)
+	f.RequireCLI("object", "delete", name+"/key")
+	f.waitUntil(func() bool { return len(f.fetchGarbage()) == 1 })
+	f.RequireCLI(append(f.loseMajority(survivor, lostVoters), "--accept-freed-locations")...)
+	f.WaitForCell(lostCell)
+
+	require.Contains(t, f.RunCLI("bucket", "import", name, path).Stderr, "can have lost its delivery")
+	f.RequireCLI("bucket", "move", name)
+	require.Contains(t, f.RunCLI("bucket", "import", name, path).Stderr, "can have lost its delivery")
+	require.Empty(t, f.listKeys(bucket))
+	f.RequireCLI("bucket", "import", name, path, "--confirm-bytes-exist")
+	f.RequireCLI("bucket", "import", account+"/"+f.createBucketIn(lostCell, "new"), path)
+}

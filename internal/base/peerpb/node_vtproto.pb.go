@@ -137,6 +137,7 @@ func (m *InitialRestore) CloneVT() *InitialRestore {
 		return (*InitialRestore)(nil)
 	}
 	r := new(InitialRestore)
+	r.DeliveryLossTimeMs = m.DeliveryLossTimeMs
 	if rhs := m.SourceMap; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMap }); ok {
 			r.SourceMap = vtpb.CloneVT()
@@ -990,6 +991,9 @@ func (this *InitialRestore) EqualVT(that *InitialRestore) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.DeliveryLossTimeMs != that.DeliveryLossTimeMs {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2301,6 +2305,11 @@ func (m *InitialRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DeliveryLossTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryLossTimeMs))
+		i--
+		dAtA[i] = 0x28
 	}
 	if len(m.UnacceptedLosses) > 0 {
 		for iNdEx := len(m.UnacceptedLosses) - 1; iNdEx >= 0; iNdEx-- {
@@ -4066,6 +4075,9 @@ func (m *InitialRestore) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.DeliveryLossTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveryLossTimeMs))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5773,6 +5785,25 @@ func (m *InitialRestore) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnacceptedLosses = append(m.UnacceptedLosses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryLossTimeMs", wireType)
+			}
+			m.DeliveryLossTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DeliveryLossTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -61,7 +61,9 @@ func OpenImport(
 		sequences:    map[string]sequence{},
 	}
 	tally, err := bucket.readImportTally(next)
-	garbage := deliveryChecker{bucket: bucket, recoveryIdentifier: scope.RecoveryIdentifier}
+	garbage := deliveryChecker{
+		bucket: bucket, recoveryIdentifier: scope.RecoveryIdentifier, deliveryLossTimeMs: scope.DeliveryLossTimeMs,
+	}
 	claims := claimSet{garbage: garbage, storedCount: tally.claimCount}
 	return &BucketImport{
 		routingKey: scope.Key, account: segment.Account, name: segment.Bucket,

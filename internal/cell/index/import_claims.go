@@ -96,6 +96,11 @@ type claimSet struct {
 }
 
 func (s *claimSet) addVersion(imported *cellindexv1.ObjectVersion, lineNumber int64) error {
+	if s.garbage.mayHaveLostRelease(imported) && !s.options.GetConfirmBytesExist() {
+		return newInvalidArgument("a location may have been freed: the version precedes a recovery or restore with " +
+			"--accept-freed-locations, which can have lost its delivery. " +
+			"Pass --confirm-bytes-exist if the data plane has the bytes")
+	}
 	needsRecord := s.garbage.bucket.mayHaveCollected(imported)
 	if s.options.GetAllowSharedLocations() && !needsRecord && s.garbage.bucket.usage.garbage.count == 0 {
 		return nil // No check would read its claims.

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -92,4 +93,31 @@ func TestKnownIssueImportAcceptsAFreedLocationOfAnotherBucket(t *testing.T) {
 	opened, err := OpenImport(h.store, scope, segment, &sortedRows{t: t})
 	require.NoError(t, err)
 	knownissue.ExpectFailure(t, "unverifiable-import", opened.AddSegment(t.Context(), h.store, segment) == nil)
+}
+
+func TestImportAfterADeliveryLossRefusesOnlyWhatTheBucketCanHaveHad(t *testing.T) {
+	const lossTimeMs = 2_000_000_000_000
+	for name, test := range map[string]struct {
+		bucket         string
+		lastModifiedMs int64
+		expectedError  string
+	}{
+		"earlier version":        {"", lossTimeMs, "a location may have been freed"},
+		"version without a time": {"", 0, "a location may have been freed"},
+		"later version":          {"", lossTimeMs + 1, ""},
+		"new bucket":             {"other", lossTimeMs, ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := buildHistory(t, "put:A delete")
+			h.evaluator.Flush(h.store)
+			segment := newLastSegment(0,
+				&pb.ObjectVersion{Key: "k", Location: []byte("A"), LastModifiedMs: test.lastModifiedMs})
+			segment.Bucket = cmp.Or(test.bucket, segment.Bucket)
+			scope := h.buildScope(addressRequest(&pb.GetBucketRequest{Bucket: segment.Bucket}))
+			scope.DeliveryLossTimeMs = lossTimeMs
+			opened, err := OpenImport(h.store, scope, segment, &sortedRows{t: t})
+			require.NoError(t, err)
+			requireErrorText(t, test.expectedError, opened.AddSegment(t.Context(), h.store, segment))
+		})
+	}
 }

@@ -31,6 +31,8 @@ type Scope struct {
 	IdentifierClass IdentifierClass
 	// RecoveryIdentifier was MinIdentifier when the span was last recovered, or is 0. Only an import reads it.
 	RecoveryIdentifier uint64
+	// DeliveryLossTimeMs is when a recovery of the span last accepted freed locations, or 0. Only an import reads it.
+	DeliveryLossTimeMs int64
 	// SupportsProtocolV4 permits the encodings of that protocol version. Reads ignore it.
 	SupportsProtocolV4 bool
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.

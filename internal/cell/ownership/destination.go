@@ -56,6 +56,7 @@ func (r Receipt) applyTimes(record Record) (parts []Record) {
 			part := record
 			part.Span, part.TimeOffset = span, copied.TimeOffset
 			part.SkippedTime, part.ResumeTime = copied.SkippedTime, copied.ResumeTime
+			part.RecoveryTimes = copied.RecoveryTimes
 			parts = append(parts, part)
 		}
 	}

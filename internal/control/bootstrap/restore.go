@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -74,12 +75,13 @@ func planRestoredRegion(
 	if err != nil {
 		return nil, err
 	}
-	if !request.AcceptFreedLocations {
-		if err := checkNoFreedLocations(ctx, stored, cells, retention); err != nil {
-			return nil, err
-		}
-	}
 	restore := encodeRestore(sourceMap, cells, retention, unacceptedLosses)
+	if risk := checkNoFreedLocations(ctx, stored, cells, retention); risk != nil {
+		if !request.AcceptFreedLocations {
+			return nil, risk
+		}
+		restore.DeliveryLossTimeMs = time.Now().UnixMilli()
+	}
 	return newRestoredPlan(request, nodes, routingMap, sourceMap, cells, restore)
 }
 
@@ -98,7 +100,7 @@ func newRestoredPlan(
 	request *cellindexv1.InitializeRegionRequest, nodes []initialNode,
 	routingMap, sourceMap *routing.Map, cells []restoredCell, restore *peerpb.InitialRestore,
 ) (*regionPlan, error) {
-	effectsByCell, unfinishedRestores, err := newRestoredEffects(sourceMap, cells, restore.Retention)
+	effectsByCell, unfinishedRestores, err := newRestoredEffects(sourceMap, cells, restore)
 	if err != nil {
 		return nil, err
 	}
@@ -183,9 +185,9 @@ func recoverOwnership(source *routing.Map, cells []restoredCell) ([]ownership.Re
 	return ownership.RecoverAll(states, slices.Collect(source.Routes()), lostCells...)
 }
 
-// newRestoredEffects ends the moves of cells, and gives them settings.
+// newRestoredEffects ends the moves of cells, and gives them the settings of initial.
 func newRestoredEffects(
-	source *routing.Map, cells []restoredCell, settings *cellindexv1.RetentionSettings,
+	source *routing.Map, cells []restoredCell, initial *peerpb.InitialRestore,
 ) (_ map[routing.CellID]kv.Batch, unfinishedRestores []*cellindexv1.RestoreBucketRequest, _ error) {
 	recoveries, err := recoverOwnership(source, cells)
 	if err != nil {
@@ -193,8 +195,9 @@ func newRestoredEffects(
 	}
 	effectsByCell := map[routing.CellID]kv.Batch{}
 	for i, restored := range cells {
+		recoveries[i].State = recoveries[i].State.MarkDeliveryLoss(time.UnixMilli(initial.DeliveryLossTimeMs))
 		effects, err := cell.RecoveryEffects(recoveries[i])
-		if err := errors.Join(err, cell.WriteRetention(&effects, settings)); err != nil {
+		if err := errors.Join(err, cell.WriteRetention(&effects, initial.Retention)); err != nil {
 			return nil, nil, err
 		}
 		cell.DeleteBackupRecords(&effects)

@@ -40,7 +40,7 @@ func (r Region) protectLocations(
 	}
 	recovery.summary.FreedLocationRisk = risk.Error()
 	if request.DryRun || request.AcceptFreedLocations {
-		return nil
+		return cell.MarkDeliveryLoss(&recovery.effects, r.WallClock())
 	}
 	return newRefusal("the replica on %s can reference freed locations: %v. Use 'cellindex cell restore' "+
 		"if the cell has a later backup, or pass --accept-freed-locations", recovery.source.node.Name, risk)
