@@ -15,9 +15,12 @@ retried PUT quarantined every leader in turn.
 | Store the version with each snapshot | Rejected: the log after a snapshot can have a later one |
 | Always require the current version | Rejected: a cell of version 3 must stay restorable on nodes that can still return to that release |
 
-**Open.** A control leader or `init` endpoint of the previous release ignores the record (`restore-by-previous-release`). It would refuse only a
-backup that it cannot read, and then its `cell recover` and `bucket restore`, which parse the same records, would fail too. That was not tried.
+**A control leader or `init` endpoint of the previous release** ignores the record (`restore-by-previous-release`). That release does refuse a file
+with an unknown format version, and does not take it for damage, so it offers no older state. Snapshots and segments of protocol version 4 now have
+format version 2, with the same encoding, and a merged segment has the highest of its parts. Its `cell restore` and `init` fail before they create a
+replica. An unreadable record in the state was rejected, because its `cell recover` parses that too. `cell recover` reads no backup in that release.
 
-**Cost.** One key per cell. The restore waits for enough upgraded nodes.
+**Cost.** One key per cell. The restore waits for enough upgraded nodes, and for upgraded control nodes. A cell leader of the previous release
+cannot restore a bucket from the backup of an upgraded earlier owner, and its `backup status` cannot describe an upgraded cell that has no leader.
 
 **Test.** `TestStateOfThisReleaseIsRestoredOnlyOnUpgradedNodes`.

@@ -36,7 +36,8 @@ func (c *Controller) RecreateCell(
 			return nil, err
 		}
 		plan := restart.Summary
-		if plan.Voters, err = l.placeLostCell(ctx, lost.ID, 0); err != nil {
+		// An empty cell cannot tell how much span time was lost, so it needs the jump of protocol version 4.
+		if plan.Voters, err = l.placeLostCell(ctx, lost.ID, peerpb.ProtocolV4); err != nil {
 			return nil, newRefusal(err.Error(), nil)
 		}
 		effects, err := l.newCellEffects(lost.ID)

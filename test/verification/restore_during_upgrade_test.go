@@ -12,7 +12,6 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // startBackedUpCell returns a region whose one cell has the current protocol version, and its backup's URL.
@@ -50,46 +49,63 @@ func restartEmptyNodes(t *testing.T, binary string, nodes ...*devcluster.Process
 	restartNodes(t, binary, nodes...)
 }
 
-// restoreCell returns false once all three data nodes answer and are refused for their protocol version.
-func restoreCell(t *testing.T, region *devtest.Region) (isRestored bool) {
+// requireRefusal repeats a command until it fails with expectedError. It must not succeed.
+func requireRefusal(t *testing.T, region *devtest.Region, expectedError string, arguments ...string) {
 	for deadline := time.Now().Add(devtest.Timeout); ; time.Sleep(100 * time.Millisecond) {
-		result := region.RunCLI("cell", "restore", "cell-001", "--confirm")
-		if result.ExitCode == 0 || strings.Contains(result.Stderr, "3 run an older build") {
-			return result.ExitCode == 0
+		result := region.RunCLI(arguments...)
+		require.NotZero(t, result.ExitCode)
+		if strings.Contains(result.Stderr, expectedError) {
+			return
 		}
 		require.True(t, time.Now().Before(deadline), result.Stderr)
 	}
 }
 
+func waitUntilAccepted(t *testing.T, region *devtest.Region, arguments ...string) {
+	require.Eventually(t, func() bool { return region.RunCLI(arguments...).ExitCode == 0 },
+		devtest.Timeout, 100*time.Millisecond)
+}
+
+func newInitArguments(region *devtest.Region, url string) []string {
+	var addresses []string
+	for _, node := range region.Nodes {
+		addresses = append(addresses, node.Address)
+	}
+	return []string{"init", "--from-backup", url, "--endpoints", strings.Join(addresses, ",")}
+}
+
 func TestStateOfThisReleaseIsRestoredOnlyOnUpgradedNodes(t *testing.T) {
 	t.Parallel()
 	previous, current := getPreviousBinary(t), devtest.GetBinary(t)
+	restoreArguments := []string{"cell", "restore", "cell-001", "--confirm"}
 	t.Run("upgraded control nodes", func(t *testing.T) {
 		t.Parallel()
 		region, url := startBackedUpCell(t, current)
 		restartEmptyNodes(t, previous, region.Nodes[:3]...)
-		require.False(t, restoreCell(t, region))
+		requireRefusal(t, region, "3 run an older build", restoreArguments...)
+		require.Contains(t, region.RunCLI("cell", "recreate", "cell-001").Stderr, "3 run an older build")
 		restartNodes(t, current, region.Nodes[:3]...)
-		require.Eventually(t, func() bool {
-			return region.RunCLI("cell", "restore", "cell-001", "--confirm").ExitCode == 0
-		}, devtest.Timeout, 100*time.Millisecond)
+		waitUntilAccepted(t, region, restoreArguments...)
 		region.RequireCLI("object", "list", "acme/photos")
 
 		restartEmptyNodes(t, current, region.Nodes...)
 		restartNodes(t, previous, region.Nodes[2])
-		var addresses []string
-		for _, node := range region.Nodes {
-			addresses = append(addresses, node.Address)
-		}
-		initArguments := []string{"init", "--from-backup", url, "--endpoints", strings.Join(addresses, ",")}
-		require.Contains(t, region.RunCLI(initArguments...).Stderr, "upgrade node-3")
+		require.Regexp(t, "node-3: .*a later release wrote it", region.RunCLI(newInitArguments(region, url)...).Stderr)
 		restartNodes(t, current, region.Nodes[2])
-		region.RequireCLI(initArguments...)
+		region.RequireCLI(newInitArguments(region, url)...)
 	})
 	t.Run("control nodes of the previous release", func(t *testing.T) {
 		t.Parallel()
-		region, _ := startBackedUpCell(t, previous)
+		region, url := startBackedUpCell(t, previous)
 		restartEmptyNodes(t, previous, region.Nodes[:3]...)
-		knownissue.ExpectFailure(t, "restore-by-previous-release", restoreCell(t, region))
+		requireRefusal(t, region, "a later release wrote it", restoreArguments...)
+		restartNodes(t, current, region.Nodes...)
+		waitUntilAccepted(t, region, restoreArguments...)
+		region.RequireCLI("object", "list", "acme/photos")
+
+		restartEmptyNodes(t, previous, region.Nodes...)
+		require.Contains(t, region.RunCLI(newInitArguments(region, url)...).Stderr, "a later release wrote it")
+		restartNodes(t, current, region.Nodes...)
+		region.RequireCLI(newInitArguments(region, url)...)
 	})
 }

@@ -725,10 +725,12 @@ func (x *RestoreBucketInCellRequest) GetRestoreId() int64 {
 
 // BackupSnapshot is the stored list of the files of a storage.Checkpoint.
 type BackupSnapshot struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Files         []*BackupSnapshot_File `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Files []*BackupSnapshot_File `protobuf:"bytes,1,rep,name=files,proto3" json:"files,omitempty"`
+	// The protocol version of the cell, at or after the checkpoint. Earlier releases omit it.
+	ProtocolVersion uint32 `protobuf:"varint,2,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *BackupSnapshot) Reset() {
@@ -768,6 +770,13 @@ func (x *BackupSnapshot) GetFiles() []*BackupSnapshot_File {
 	return nil
 }
 
+func (x *BackupSnapshot) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 // BackupSegment is a stored run of consecutive log entries.
 type BackupSegment struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -776,6 +785,8 @@ type BackupSegment struct {
 	Entries [][]byte `protobuf:"bytes,2,rep,name=entries,proto3" json:"entries,omitempty"`
 	// The lengths of the segments from which this one was merged, or none.
 	PartEntryCounts []uint32 `protobuf:"varint,3,rep,packed,name=part_entry_counts,json=partEntryCounts,proto3" json:"part_entry_counts,omitempty"`
+	// The protocol version of the cell, at or after the last entry. Earlier releases omit it.
+	ProtocolVersion uint32 `protobuf:"varint,4,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -829,6 +840,13 @@ func (x *BackupSegment) GetPartEntryCounts() []uint32 {
 		return x.PartEntryCounts
 	}
 	return nil
+}
+
+func (x *BackupSegment) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 type BackupWriters_Writer struct {
@@ -1065,19 +1083,21 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x06 \x01(\x03R\trestoreId\"\xae\x01\n" +
+	"restore_id\x18\x06 \x01(\x03R\trestoreId\"\xd9\x01\n" +
 	"\x0eBackupSnapshot\x12<\n" +
-	"\x05files\x18\x01 \x03(\v2&.cellindex.peer.v1.BackupSnapshot.FileR\x05files\x1a^\n" +
+	"\x05files\x18\x01 \x03(\v2&.cellindex.peer.v1.BackupSnapshot.FileR\x05files\x12)\n" +
+	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\x1a^\n" +
 	"\x04File\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x03R\x04size\x12\x1a\n" +
 	"\bchecksum\x18\x03 \x01(\x06R\bchecksum\x12\x12\n" +
-	"\x04blob\x18\x04 \x01(\tR\x04blob\"v\n" +
+	"\x04blob\x18\x04 \x01(\tR\x04blob\"\xa1\x01\n" +
 	"\rBackupSegment\x12\x1f\n" +
 	"\vfirst_index\x18\x01 \x01(\x04R\n" +
 	"firstIndex\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12*\n" +
-	"\x11part_entry_counts\x18\x03 \x03(\rR\x0fpartEntryCounts2\xce\x04\n" +
+	"\x11part_entry_counts\x18\x03 \x03(\rR\x0fpartEntryCounts\x12)\n" +
+	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xce\x04\n" +
 	"\x11CellBackupService\x12_\n" +
 	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12R\n" +
 	"\x0eDescribeMember\x12\x1a.cellindex.peer.v1.CellLog\x1a$.cellindex.peer.v1.MemberDescription\x12\\\n" +

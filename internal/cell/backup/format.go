@@ -7,13 +7,18 @@ import (
 	"hash/crc32"
 
 	"github.com/klauspost/compress/s2"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 // A stored message is magic ‖ format version (1) ‖ S2-compressed protobuf ‖ CRC-32C of all that (4).
 const (
 	magic         = "cellindex-backup"
 	formatVersion = 1
-	headerSize    = len(magic) + 1
+	// protocolV4FormatVersion has the same encoding. Releases before that protocol version refuse it, and so cannot
+	// restore a state that they would misread.
+	protocolV4FormatVersion = 2
+	headerSize              = len(magic) + 1
 )
 
 var (
@@ -26,13 +31,21 @@ type message interface {
 	UnmarshalVT([]byte) error
 }
 
+func selectFormatVersion(stored message) byte {
+	versioned, hasVersion := stored.(interface{ GetProtocolVersion() uint32 })
+	if hasVersion && versioned.GetProtocolVersion() >= peerpb.ProtocolV4 {
+		return protocolV4FormatVersion
+	}
+	return formatVersion
+}
+
 func encodeMessage(stored message) ([]byte, error) {
 	payload, err := stored.MarshalVT()
 	if err != nil {
 		return nil, err
 	}
 	encoded := make([]byte, headerSize+s2.MaxEncodedLen(len(payload))+crc32.Size)
-	encoded[copy(encoded, magic)] = formatVersion
+	encoded[copy(encoded, magic)] = selectFormatVersion(stored)
 	encoded = encoded[:headerSize+len(s2.Encode(encoded[headerSize:], payload))]
 	return binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable)), nil
 }
@@ -46,8 +59,9 @@ func decodeMessage(encoded []byte, stored message) error {
 	if actual != expected {
 		return fmt.Errorf("checksum is %#x, expected %#x", actual, expected)
 	}
-	if version := encoded[len(magic)]; version != formatVersion {
-		return fmt.Errorf("format version is %d, expected %d: %w", version, formatVersion, errUnknownFormat)
+	if version := encoded[len(magic)]; version != formatVersion && version != protocolV4FormatVersion {
+		return fmt.Errorf("format version is %d, expected %d or %d: %w",
+			version, formatVersion, protocolV4FormatVersion, errUnknownFormat)
 	}
 	payload, err := s2.Decode(nil, encoded[headerSize:end])
 	if err != nil {

@@ -199,6 +199,7 @@ func (b cellBackup) writeMergedSegment(ctx context.Context, run []segmentName) e
 	for i, part := range run {
 		merged.Entries = append(merged.Entries, parts[i].Entries...)
 		merged.PartEntryCounts = append(merged.PartEntryCounts, uint32(len(parts[i].Entries)))
+		merged.ProtocolVersion = max(merged.ProtocolVersion, parts[i].ProtocolVersion)
 		name := &merged.name
 		name.position, name.time, name.firstTime = part.position, part.time, cmp.Or(name.firstTime, part.time)
 		name.size, name.tableSize = name.size+part.size, name.tableSize+part.tableSize

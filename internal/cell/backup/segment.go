@@ -60,6 +60,7 @@ func (s *segment) copyEntries(ctx context.Context, source *replica.Replica, last
 	if err := s.readEntries(source, lastIndex); err != nil || s.isEmpty() {
 		return err
 	}
+	s.ProtocolVersion = source.Descriptor().GetProtocolVersion()
 	_, store := source.Files()
 	uploadTable := func(ctx context.Context, _ int, logged loggedTable) error {
 		file, err := store.Tables().Open(logged.table)

@@ -180,7 +180,7 @@ func (s *shipper) uploadCheckpoint(ctx context.Context) (name snapshotName, _ *p
 		return name, nil, err
 	}
 
-	snapshot := &peerpb.BackupSnapshot{}
+	snapshot := &peerpb.BackupSnapshot{ProtocolVersion: s.leader.Replica().Descriptor().GetProtocolVersion()}
 	for _, fileName := range checkpoint.FileNames() {
 		file, err := s.uploadFile(ctx, checkpoint, fileName, reusable)
 		if err != nil {
