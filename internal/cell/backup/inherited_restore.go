@@ -30,7 +30,8 @@ func (a restoreAttempt) finishInheritedRestore(
 			"the source's backup lacks it", formatTime(startTime), ErrNotRestorable)
 	}
 	if len(sources) == 0 {
-		return nil, fmt.Errorf("%s is %w: the region has no source", formatTime(instant), ErrNotRestorable)
+		return nil, fmt.Errorf("%s is %w: 'garbage resume' has retired the source's backup, "+
+			"which can reference freed locations", formatTime(instant), ErrNotRestorable)
 	}
 	// After the end of its backup, the source can have superseded the restore and delivered the bucket's garbage.
 	source := sources[len(sources)-1]

@@ -92,3 +92,15 @@ func TestInheritedRestoreIsRefusedOnceItsSourceIsRetired(t *testing.T) {
 		require.ErrorContains(t, p.restoreBucket(instant), "freed")
 	})
 }
+
+func TestInheritedRestoreIsRefusedIfItsSourceHasReleasedLaterGarbage(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		instant := p.endBackupWithinRestore()
+		time.Sleep(3 * restoreWindow)
+		p.wipeRegion()
+		require.Len(t, p.restoreRegion().UnfinishedRestores, 1)
+		p.WaitUntilHealthy()
+		require.ErrorContains(t, p.restoreBucket(instant), "has released the garbage")
+	})
+}
