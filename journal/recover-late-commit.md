@@ -81,5 +81,5 @@ upgraded node, so only its own code could prevent the late commit. A source that
 With a slow clock (`TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock`), no skip is right while a node of version 3 can lead. The survivor and
 the clock are the same after a loss of one minute and, with a slower clock, of a day. A skip below a day lets an expired write commit in the second
 case. A day makes such a leader report lost writes as `UNREFERENCED` within the restore window in the first. The only other fix is to exclude those
-nodes, by starting every recovered or restored cell at version 4. That is possible, and was not built: each recovery during an upgrade would then run
-on one replica until more nodes are upgraded, and an upgrade that had caused the loss could not be rolled back.
+nodes, by starting every recovered or restored cell at version 4. That is possible, but would bring back [an earlier bug](recovery-raises-protocol.md):
+each recovery during an upgrade would run on one disk until more nodes are upgraded. An upgrade that had caused the loss could not be rolled back either.
