@@ -130,10 +130,13 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | Entry | Subject |
 |---|---|
 | [absent-log-marks](absent-log-marks.md) | A replica without a log mark was trusted |
+| [announced-move-epoch](announced-move-epoch.md) | A recovery underestimated the epoch of an announced move |
 | [anonymous-release](anonymous-release.md) | `maintenance end` released another operator's reservation |
 | [audit-log](audit-log.md) | The audit log recorded too much and too little |
 | [backup-evidence-limits](backup-evidence-limits.md) | Losses that left no evidence in the store |
 | [bucket-restore-no-fallback](bucket-restore-no-fallback.md) | A bucket restore did not avoid a damaged snapshot |
+| [budgets-by-caller](budgets-by-caller.md) | Many connections or one lost cell still exhausted a server's memory budgets |
+| [capacity-limits](capacity-limits.md) | Failures and delays that come from a lack of capacity |
 | [cell-remove-drops-backup-tail](cell-remove-drops-backup-tail.md) | A removal deleted a log that the backup lacked |
 | [certificate-limits](certificate-limits.md) | Certificates granted more than their issuer meant |
 | [changes-without-a-map-quorum](changes-without-a-map-quorum.md) | Recoveries missed changes from the small side of a partition |
@@ -149,10 +152,13 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [drill-backups](drill-backups.md) | The backup of a drill restored freed locations |
 | [dropped-request-input](dropped-request-input.md) | Parts of a request were dropped without an error |
 | [excluded-recovery-states](excluded-recovery-states.md) | States that the recovery model excluded |
+| [export-interrupted-by-removal](export-interrupted-by-removal.md) | `cell remove` or a drain failed a running export |
 | [export-slots](export-slots.md) | One account held every export slot |
 | [failed-reads-as-damage](failed-reads-as-damage.md) | A failed read passed for damage |
+| [fenced-majority-earlier-archive](fenced-majority-earlier-archive.md) | The recovery of a fenced majority could start from an earlier archive |
 | [fenced-majority](fenced-majority.md) | An interrupted recovery could not be completed during an upgrade |
 | [follower-truncates-unshipped-log](follower-truncates-unshipped-log.md) | A follower dropped entries that the backup lacked |
+| [foreign-node-registers](foreign-node-registers.md) | Nodes of a lost region registered with the restored one |
 | [forged-overload-report](forged-overload-report.md) | A client could report another account as overloading |
 | [full-budget-closes-stream](full-budget-closes-stream.md) | A request beyond the budget closed a shared stream |
 | [full-digest-timeout](full-digest-timeout.md) | A move that repeated its last digest |
@@ -165,17 +171,23 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [gateway-wrong-results](gateway-wrong-results.md) | Wrong results of supported gateway requests |
 | [grace-period-overflow](grace-period-overflow.md) | A pause released garbage under a very long grace period |
 | [guard-connectivity](guard-connectivity.md) | The guard let a leader stop whose followers were partitioned |
+| [guard-counts-damaged-replica](guard-counts-damaged-replica.md) | The guard counted a replica with known damage as available |
 | [half-restored-bucket](half-restored-bucket.md) | An interrupted restore could not finish |
 | [hung-store-threads](hung-store-threads.md) | Threads blocked in a hung backup directory |
 | [idle-clone-shares-backup](idle-clone-shares-backup.md) | An isolated clone did not notice its new directories |
 | [import-batch-memory](import-batch-memory.md) | An import batch of millions of small versions |
+| [import-freed-after-recovery](import-freed-after-recovery.md) | An import accepted freed locations after a recovery |
 | [import-race](import-race.md) | Mutations evaluated without an ingested table |
+| [import-refused-after-recovery](import-refused-after-recovery.md) | An import refused new versions after a recovery |
 | [import-retry](import-retry.md) | A retried import undid acknowledged deletions |
+| [import-stalled-leader](import-stalled-leader.md) | An import waited for a leader whose disk had stalled |
 | [init-existing-region](init-existing-region.md) | A refused `init` made empty nodes join an existing region |
 | [init-picks-other-region](init-picks-other-region.md) | A failed listing hid a region |
 | [intermittent-tests](intermittent-tests.md) | Tests that failed now and then |
+| [interrupted-drill-never-resumes](interrupted-drill-never-resumes.md) | An interrupted restore of a running region could not be repeated |
 | [invalid-error-texts](invalid-error-texts.md) | An error page of the backup store made nodes look dead |
 | [keyless-deliveries](keyless-deliveries.md) | A delivered location of format 1 was accepted again |
+| [large-entries](large-entries.md) | A large log entry caused elections |
 | [late-commit-after-outage](late-commit-after-outage.md) | A generated deadline that outlasted its call |
 | [later-deadline](later-deadline.md) | A repetition whose deadline outlived the result |
 | [learner-id-reuse](learner-id-reuse.md) | One learner ID was created in two data directories |
@@ -190,8 +202,11 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [move-before-first-snapshot](move-before-first-snapshot.md) | A move into a cell whose backup had no snapshot |
 | [move-buffer-growth](move-buffer-growth.md) | Scan buffers of a move that grew exponentially |
 | [move-destination-voters](move-destination-voters.md) | Moves ignored a destination's missing voters |
+| [move-escapes-garbage-pause](move-escapes-garbage-pause.md) | A move took a bucket out of `garbage pause` |
+| [move-from-discarded-source](move-from-discarded-source.md) | A discarded majority completed a move |
 | [move-journal-from-effects](move-journal-from-effects.md) | A write that the journal of a move lacked |
 | [move-rate-limit](move-rate-limit.md) | A move with a rate limit never ended |
+| [move-repeated-fences](move-repeated-fences.md) | A move whose fences all timed out was never canceled |
 | [move-retention](move-retention.md) | Results that a move dropped after an outage of its source |
 | [moved-control-leader](moved-control-leader.md) | A control leader could not publish its own new address |
 | [name-takeover](name-takeover.md) | A duplicate took the name of a restarting node |
@@ -202,10 +217,12 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [power-loss-after-repair](power-loss-after-repair.md) | A power loss returned a repaired cell to its joint configuration |
 | [ranged-get-replies](ranged-get-replies.md) | Ranged GETs exhausted nodes and closed streams |
 | [rate-limit-accounting](rate-limit-accounting.md) | Rate limits refused calls within the limit |
+| [recover-commits-unreferenced](recover-commits-unreferenced.md) | `cell recover` committed a write whose location was freed |
 | [recover-late-commit](recover-late-commit.md) | Span time and IDs after a recovery |
 | [recovered-source-drops-copy](recovered-source-drops-copy.md) | A recovered source deleted the only copy in any backup |
 | [recovery-and-node-addresses](recovery-and-node-addresses.md) | `cell recover` took an address for a node |
 | [recovery-freed-locations](recovery-freed-locations.md) | `cell recover` brought back freed locations |
+| [recovery-loss-time](recovery-loss-time.md) | A recovery's plan dated the loss too late |
 | [recovery-raises-protocol](recovery-raises-protocol.md) | A cell recovered during an upgrade stayed on one replica |
 | [recovery-retention](recovery-retention.md) | A recovered cell started with its survivor's retention settings |
 | [reenabled-backups](reenabled-backups.md) | An intact backup stalled, or was refused |
@@ -215,10 +232,14 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [region-restore-without-a-span](region-restore-without-a-span.md) | One span without a copy blocked the restore of a region |
 | [rejected-after-commit](rejected-after-commit.md) | `REJECTED` for a committed write |
 | [rejected-bucket-deletion](rejected-bucket-deletion.md) | A rejected DeleteBucket deleted completion records and aliases |
+| [relocation-livelock](relocation-livelock.md) | A change of only the storage class never ended for a late part |
 | [repeated-voter-creation](repeated-voter-creation.md) | A repeated creation gave one voter ID to two data directories |
 | [restore-across-clock-jump](restore-across-clock-jump.md) | A short clock jump ended a replay early |
 | [restore-after-handoff](restore-after-handoff.md) | A restore returned the state at a handoff |
+| [restore-during-dispute](restore-during-dispute.md) | A bucket restore missed the owner during a dispute |
 | [restore-from-discarded-side](restore-from-discarded-side.md) | A restore read the log of discarded replicas |
+| [restore-on-failed-disk](restore-on-failed-disk.md) | New cells were placed on a running node with a failed disk |
+| [restore-onto-previous-release](restore-onto-previous-release.md) | A restore put an upgraded cell on nodes of the previous release |
 | [restore-placement](restore-placement.md) | A restored cell started on reserved nodes |
 | [result-quota](result-quota.md) | Retained results that stopped other accounts |
 | [resumed-init](resumed-init.md) | An interrupted init did not resume correctly |
@@ -231,10 +252,15 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [scrub-stalled-disk](scrub-stalled-disk.md) | `cell scrub` hung on a stalled disk |
 | [shared-setting-names](shared-setting-names.md) | `backup verify` read the cell count of `init` as a list of cells |
 | [short-timeout-delay-limit](short-timeout-delay-limit.md) | One short timeout lowered every account's delay limit |
+| [slow-leader-link](slow-leader-link.md) | A leader with too little bandwidth kept leading |
+| [slow-network](slow-network.md) | Long round trips prevented elections |
 | [slow-task-election-loop](slow-task-election-loop.md) | A slow task that every leader repeated |
+| [small-client-bugs](small-client-bugs.md) | Bugs of the router, the gateway and the command line |
 | [span-time-goes-back](span-time-goes-back.md) | Span time that went back at a failover |
 | [stale-map-source](stale-map-source.md) | A client kept polling a partitioned node |
 | [stale-result](stale-result.md) | An expired result that answered a new request |
+| [stalled-audit-log](stalled-audit-log.md) | One stalled disk hung `garbage pause` |
+| [stalled-disk-keeps-old-map](stalled-disk-keeps-old-map.md) | A node with a stalled disk kept an old routing map |
 | [stalled-request-bodies](stalled-request-bodies.md) | Stalled requests held a server's budget |
 | [start-recursion](start-recursion.md) | A callback that repeated a refused call |
 | [status-window-too-short](status-window-too-short.md) | A backup status that omitted the start of the restore window |
@@ -246,4 +272,5 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [unreadable-files](unreadable-files.md) | One unreadable file kept a node from starting |
 | [unusable-exports](unusable-exports.md) | Exports that destroyed a file or could not be imported |
 | [upgrade-rack-loss](upgrade-rack-loss.md) | An upgraded replica was taken for a copy |
+| [waiting-calls-block-cell](waiting-calls-block-cell.md) | Calls that waited for a long scan blocked every account of the cell |
 | [witness-roles](witness-roles.md) | The witness quorum confused node roles |
