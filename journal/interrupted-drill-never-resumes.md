@@ -18,3 +18,17 @@ backup has advanced, it first checks that the source has released no later garba
 **Cost.** A larger `initial-placement` file. Once the source has expired a stored point, the data directories must be emptied, as the error says.
 
 **Test.** `TestInterruptedRestoreOfARunningRegionResumes`.
+
+## Regression: a resumed restore accepted a retired backup
+
+**Found by** an independent tester of the fixes (`resumed-restore-retired`). After the interruption, another copy retired the backup and freed
+locations. The repeated call exited 0, and its region served them.
+
+**Cause.** It checked the source only if a point had advanced, and a retirement moves none. It also skipped the checks of losses and freed locations.
+
+**Fix.** The first call also stores each cell's loss and end time. A repeated call makes the checks of a first one on those ends, with the current
+marks, retirements, forks and maps. Checking the source's marks in every case was rejected: it refuses a backup of layout 1, which has none.
+
+**Cost.** A repeated call needs the same `--accept-loss` and `--accept-freed-locations` as the first. If only the repeated call needs
+the latter, the spans record no delivery loss, because all replicas must start from the state that the first call chose.
+**Test.** `TestResumedRestoreOfAStoppedRegionRepeatsEveryCheck`.

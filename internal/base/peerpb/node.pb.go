@@ -373,8 +373,9 @@ type InitialRestore struct {
 	SourceMap *v1.RoutingMap         `protobuf:"bytes,1,opt,name=source_map,json=sourceMap,proto3" json:"source_map,omitempty"`
 	Cells     []*InitialRestore_Cell `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
 	// The settings of the new region.
-	Retention        *v1.RetentionSettings `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
-	UnacceptedLosses []string              `protobuf:"bytes,4,rep,name=unaccepted_losses,json=unacceptedLosses,proto3" json:"unaccepted_losses,omitempty"`
+	Retention *v1.RetentionSettings `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The losses that the current call reports.
+	UnacceptedLosses []string `protobuf:"bytes,4,rep,name=unaccepted_losses,json=unacceptedLosses,proto3" json:"unaccepted_losses,omitempty"`
 	// The Unix time at which the restore has accepted freed locations, or 0.
 	DeliveryLossTimeMs int64 `protobuf:"varint,5,opt,name=delivery_loss_time_ms,json=deliveryLossTimeMs,proto3" json:"delivery_loss_time_ms,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -1834,9 +1835,13 @@ type InitialRestore_Cell struct {
 	// Absent if the cell starts empty.
 	Point *RestorePoint `protobuf:"bytes,2,opt,name=point,proto3" json:"point,omitempty"`
 	// Whether the cell may own a span of which the backup has no copy.
-	LacksSpan     bool `protobuf:"varint,3,opt,name=lacks_span,json=lacksSpan,proto3" json:"lacks_span,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	LacksSpan bool `protobuf:"varint,3,opt,name=lacks_span,json=lacksSpan,proto3" json:"lacks_span,omitempty"`
+	// Absent if the backup had no later entry.
+	Loss *InitialRestore_Loss `protobuf:"bytes,4,opt,name=loss,proto3" json:"loss,omitempty"`
+	// The Unix time of the last entry, if there is a point.
+	EndTimeNanoseconds int64 `protobuf:"varint,5,opt,name=end_time_nanoseconds,json=endTimeNanoseconds,proto3" json:"end_time_nanoseconds,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InitialRestore_Cell) Reset() {
@@ -1890,6 +1895,89 @@ func (x *InitialRestore_Cell) GetLacksSpan() bool {
 	return false
 }
 
+func (x *InitialRestore_Cell) GetLoss() *InitialRestore_Loss {
+	if x != nil {
+		return x.Loss
+	}
+	return nil
+}
+
+func (x *InitialRestore_Cell) GetEndTimeNanoseconds() int64 {
+	if x != nil {
+		return x.EndTimeNanoseconds
+	}
+	return 0
+}
+
+// Loss is what a cell had after its point.
+type InitialRestore_Loss struct {
+	state               protoimpl.MessageState `protogen:"open.v1"`
+	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Description         string                 `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	IsLastSegment       bool                   `protobuf:"varint,3,opt,name=is_last_segment,json=isLastSegment,proto3" json:"is_last_segment,omitempty"`
+	UnmarkedNanoseconds int64                  `protobuf:"varint,4,opt,name=unmarked_nanoseconds,json=unmarkedNanoseconds,proto3" json:"unmarked_nanoseconds,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
+}
+
+func (x *InitialRestore_Loss) Reset() {
+	*x = InitialRestore_Loss{}
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InitialRestore_Loss) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InitialRestore_Loss) ProtoMessage() {}
+
+func (x *InitialRestore_Loss) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InitialRestore_Loss.ProtoReflect.Descriptor instead.
+func (*InitialRestore_Loss) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{3, 1}
+}
+
+func (x *InitialRestore_Loss) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *InitialRestore_Loss) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *InitialRestore_Loss) GetIsLastSegment() bool {
+	if x != nil {
+		return x.IsLastSegment
+	}
+	return false
+}
+
+func (x *InitialRestore_Loss) GetUnmarkedNanoseconds() int64 {
+	if x != nil {
+		return x.UnmarkedNanoseconds
+	}
+	return 0
+}
+
 type ChangeCellRequest_ReplaceMember struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	OldReplicaId uint64                 `protobuf:"varint,1,opt,name=old_replica_id,json=oldReplicaId,proto3" json:"old_replica_id,omitempty"`
@@ -1902,7 +1990,7 @@ type ChangeCellRequest_ReplaceMember struct {
 
 func (x *ChangeCellRequest_ReplaceMember) Reset() {
 	*x = ChangeCellRequest_ReplaceMember{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1914,7 +2002,7 @@ func (x *ChangeCellRequest_ReplaceMember) String() string {
 func (*ChangeCellRequest_ReplaceMember) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2040,7 @@ type ChangeCellRequest_CancelReplacement struct {
 
 func (x *ChangeCellRequest_CancelReplacement) Reset() {
 	*x = ChangeCellRequest_CancelReplacement{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2052,7 @@ func (x *ChangeCellRequest_CancelReplacement) String() string {
 func (*ChangeCellRequest_CancelReplacement) ProtoMessage() {}
 
 func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2077,7 @@ type ChangeCellRequest_ReleasePermit struct {
 
 func (x *ChangeCellRequest_ReleasePermit) Reset() {
 	*x = ChangeCellRequest_ReleasePermit{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2001,7 +2089,7 @@ func (x *ChangeCellRequest_ReleasePermit) String() string {
 func (*ChangeCellRequest_ReleasePermit) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2032,7 +2120,7 @@ type ChangeCellRequest_FenceControlEpoch struct {
 
 func (x *ChangeCellRequest_FenceControlEpoch) Reset() {
 	*x = ChangeCellRequest_FenceControlEpoch{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2132,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) String() string {
 func (*ChangeCellRequest_FenceControlEpoch) ProtoMessage() {}
 
 func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2070,7 +2158,7 @@ type ChangeCellRequest_TransferLeadership struct {
 
 func (x *ChangeCellRequest_TransferLeadership) Reset() {
 	*x = ChangeCellRequest_TransferLeadership{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2082,7 +2170,7 @@ func (x *ChangeCellRequest_TransferLeadership) String() string {
 func (*ChangeCellRequest_TransferLeadership) ProtoMessage() {}
 
 func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2135,19 +2223,26 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x11initial_placement\x18F \x01(\v2#.cellindex.peer.v1.InitialPlacementR\x10initialPlacement\"\x80\x01\n" +
 	"\x10InitialPlacement\x12/\n" +
 	"\x05cells\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingCellR\x05cells\x12;\n" +
-	"\arestore\x18\x02 \x01(\v2!.cellindex.peer.v1.InitialRestoreR\arestore\"\x94\x03\n" +
+	"\arestore\x18\x02 \x01(\v2!.cellindex.peer.v1.InitialRestoreR\arestore\"\x9d\x05\n" +
 	"\x0eInitialRestore\x127\n" +
 	"\n" +
 	"source_map\x18\x01 \x01(\v2\x18.cellindex.v1.RoutingMapR\tsourceMap\x12<\n" +
 	"\x05cells\x18\x02 \x03(\v2&.cellindex.peer.v1.InitialRestore.CellR\x05cells\x12=\n" +
 	"\tretention\x18\x03 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x12+\n" +
 	"\x11unaccepted_losses\x18\x04 \x03(\tR\x10unacceptedLosses\x121\n" +
-	"\x15delivery_loss_time_ms\x18\x05 \x01(\x03R\x12deliveryLossTimeMs\x1al\n" +
+	"\x15delivery_loss_time_ms\x18\x05 \x01(\x03R\x12deliveryLossTimeMs\x1a\xda\x01\n" +
 	"\x04Cell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x05point\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.RestorePointR\x05point\x12\x1d\n" +
 	"\n" +
-	"lacks_span\x18\x03 \x01(\bR\tlacksSpan\"\x8e\x03\n" +
+	"lacks_span\x18\x03 \x01(\bR\tlacksSpan\x12:\n" +
+	"\x04loss\x18\x04 \x01(\v2&.cellindex.peer.v1.InitialRestore.LossR\x04loss\x120\n" +
+	"\x14end_time_nanoseconds\x18\x05 \x01(\x03R\x12endTimeNanoseconds\x1a\x97\x01\n" +
+	"\x04Loss\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\x12&\n" +
+	"\x0fis_last_segment\x18\x03 \x01(\bR\risLastSegment\x121\n" +
+	"\x14unmarked_nanoseconds\x18\x04 \x01(\x03R\x13unmarkedNanoseconds\"\x8e\x03\n" +
 	"\n" +
 	"CallReport\x12W\n" +
 	"\x0eclient_results\x18\x01 \x03(\v20.cellindex.peer.v1.CallReport.ClientResultsEntryR\rclientResults\x12:\n" +
@@ -2303,7 +2398,7 @@ func file_internal_base_peerpb_node_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
+var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(ReplicaReport_State)(0),                     // 0: cellindex.peer.v1.ReplicaReport.State
 	(*GetNodeReportRequest)(nil),                 // 1: cellindex.peer.v1.GetNodeReportRequest
@@ -2331,87 +2426,89 @@ var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(*DeleteCellRequest)(nil),                    // 23: cellindex.peer.v1.DeleteCellRequest
 	(*DeleteCellResponse)(nil),                   // 24: cellindex.peer.v1.DeleteCellResponse
 	(*InitialRestore_Cell)(nil),                  // 25: cellindex.peer.v1.InitialRestore.Cell
-	nil,                                          // 26: cellindex.peer.v1.CallReport.ClientResultsEntry
-	nil,                                          // 27: cellindex.peer.v1.ClientResults.CountsEntry
-	nil,                                          // 28: cellindex.peer.v1.ClientResults.OverloadCountsEntry
-	(*ChangeCellRequest_ReplaceMember)(nil),      // 29: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	(*ChangeCellRequest_CancelReplacement)(nil),  // 30: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	(*ChangeCellRequest_ReleasePermit)(nil),      // 31: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 32: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	(*ChangeCellRequest_TransferLeadership)(nil), // 33: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	(*v1.RoutingMapVersion)(nil),                 // 34: cellindex.v1.RoutingMapVersion
-	(*v1.RoutingCell)(nil),                       // 35: cellindex.v1.RoutingCell
-	(*v1.RoutingMap)(nil),                        // 36: cellindex.v1.RoutingMap
-	(*v1.RetentionSettings)(nil),                 // 37: cellindex.v1.RetentionSettings
-	(*ReplicaStatus)(nil),                        // 38: cellindex.peer.v1.ReplicaStatus
-	(*CellReport)(nil),                           // 39: cellindex.peer.v1.CellReport
-	(*v1.Span)(nil),                              // 40: cellindex.v1.Span
-	(*CellDescriptor)(nil),                       // 41: cellindex.peer.v1.CellDescriptor
-	(*RestorePoint)(nil),                         // 42: cellindex.peer.v1.RestorePoint
-	(*Permit)(nil),                               // 43: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 44: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 45: cellindex.v1.RoutingMapUpdate
-	(*DigestReport)(nil),                         // 46: cellindex.peer.v1.DigestReport
+	(*InitialRestore_Loss)(nil),                  // 26: cellindex.peer.v1.InitialRestore.Loss
+	nil,                                          // 27: cellindex.peer.v1.CallReport.ClientResultsEntry
+	nil,                                          // 28: cellindex.peer.v1.ClientResults.CountsEntry
+	nil,                                          // 29: cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	(*ChangeCellRequest_ReplaceMember)(nil),      // 30: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	(*ChangeCellRequest_CancelReplacement)(nil),  // 31: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	(*ChangeCellRequest_ReleasePermit)(nil),      // 32: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 33: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	(*ChangeCellRequest_TransferLeadership)(nil), // 34: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	(*v1.RoutingMapVersion)(nil),                 // 35: cellindex.v1.RoutingMapVersion
+	(*v1.RoutingCell)(nil),                       // 36: cellindex.v1.RoutingCell
+	(*v1.RoutingMap)(nil),                        // 37: cellindex.v1.RoutingMap
+	(*v1.RetentionSettings)(nil),                 // 38: cellindex.v1.RetentionSettings
+	(*ReplicaStatus)(nil),                        // 39: cellindex.peer.v1.ReplicaStatus
+	(*CellReport)(nil),                           // 40: cellindex.peer.v1.CellReport
+	(*v1.Span)(nil),                              // 41: cellindex.v1.Span
+	(*CellDescriptor)(nil),                       // 42: cellindex.peer.v1.CellDescriptor
+	(*RestorePoint)(nil),                         // 43: cellindex.peer.v1.RestorePoint
+	(*Permit)(nil),                               // 44: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 45: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 46: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 47: cellindex.peer.v1.DigestReport
 }
 var file_internal_base_peerpb_node_proto_depIdxs = []int32{
-	34, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	35, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
 	8,  // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
 	11, // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
 	10, // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
 	9,  // 4: cellindex.peer.v1.NodeReport.machine:type_name -> cellindex.peer.v1.MachineReport
 	5,  // 5: cellindex.peer.v1.NodeReport.calls:type_name -> cellindex.peer.v1.CallReport
 	3,  // 6: cellindex.peer.v1.NodeReport.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	35, // 7: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
+	36, // 7: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
 	4,  // 8: cellindex.peer.v1.InitialPlacement.restore:type_name -> cellindex.peer.v1.InitialRestore
-	36, // 9: cellindex.peer.v1.InitialRestore.source_map:type_name -> cellindex.v1.RoutingMap
+	37, // 9: cellindex.peer.v1.InitialRestore.source_map:type_name -> cellindex.v1.RoutingMap
 	25, // 10: cellindex.peer.v1.InitialRestore.cells:type_name -> cellindex.peer.v1.InitialRestore.Cell
-	37, // 11: cellindex.peer.v1.InitialRestore.retention:type_name -> cellindex.v1.RetentionSettings
-	26, // 12: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
+	38, // 11: cellindex.peer.v1.InitialRestore.retention:type_name -> cellindex.v1.RetentionSettings
+	27, // 12: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
 	6,  // 13: cellindex.peer.v1.CallReport.unreachable_nodes:type_name -> cellindex.peer.v1.UnreachableNode
-	27, // 14: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
-	28, // 15: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	28, // 14: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
+	29, // 15: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
 	0,  // 16: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
-	38, // 17: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
-	39, // 18: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
+	39, // 17: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
+	40, // 18: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
 	12, // 19: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
-	34, // 20: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
+	35, // 20: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
 	15, // 21: cellindex.peer.v1.Fence.claims:type_name -> cellindex.peer.v1.SpanClaims
-	40, // 22: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
+	41, // 22: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
 	14, // 23: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
 	14, // 24: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
 	14, // 25: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
-	34, // 26: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
-	41, // 27: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	42, // 28: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
+	35, // 26: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	42, // 27: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	43, // 28: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
 	3,  // 29: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	29, // 30: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	30, // 31: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	43, // 32: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	31, // 33: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	32, // 34: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	33, // 35: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	42, // 36: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
-	7,  // 37: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
-	44, // 38: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 39: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	45, // 40: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	17, // 41: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
-	19, // 42: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	21, // 43: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	22, // 44: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	23, // 45: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
-	2,  // 46: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	13, // 47: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	18, // 48: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
-	20, // 49: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	41, // 50: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	46, // 51: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	24, // 52: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
-	46, // [46:53] is the sub-list for method output_type
-	39, // [39:46] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	30, // 30: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	31, // 31: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	44, // 32: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	32, // 33: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	33, // 34: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	34, // 35: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	43, // 36: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
+	26, // 37: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
+	7,  // 38: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
+	45, // 39: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 40: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	46, // 41: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	17, // 42: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
+	19, // 43: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	21, // 44: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	22, // 45: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	23, // 46: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
+	2,  // 47: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	13, // 48: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	18, // 49: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
+	20, // 50: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	42, // 51: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	47, // 52: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	24, // 53: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
+	47, // [47:54] is the sub-list for method output_type
+	40, // [40:47] is the sub-list for method input_type
+	40, // [40:40] is the sub-list for extension type_name
+	40, // [40:40] is the sub-list for extension extendee
+	0,  // [0:40] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_node_proto_init() }
@@ -2436,7 +2533,7 @@ func file_internal_base_peerpb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_node_proto_rawDesc), len(file_internal_base_peerpb_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   33,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -56,7 +56,7 @@ func planRestoredRegion(
 		return nil, err
 	}
 	if restore := findInterruptedRestore(nodes, sourceMap.RegionID()); restore != nil {
-		return resumeRestore(ctx, request, nodes, restore, cells)
+		return resumeRestore(ctx, request, stored, nodes, restore, cells)
 	}
 	request = addReplicaCount(request, sourceMap)
 	// Listings show most losses before the long staging, which finds the rest.

@@ -21,9 +21,9 @@ func encodeRestore(
 		SourceMap: source.Proto(), Retention: retention, UnacceptedLosses: unacceptedLosses,
 	}
 	for _, restored := range cells {
-		restore.Cells = append(restore.Cells, &peerpb.InitialRestore_Cell{
-			Id: uint32(restored.ID), Point: restored.Point, LacksSpan: restored.isLost() || restored.lacksSpan,
-		})
+		encoded := restored.Encode()
+		encoded.Id, encoded.LacksSpan = uint32(restored.ID), restored.lacksSpan
+		restore.Cells = append(restore.Cells, encoded)
 	}
 	return restore
 }
@@ -38,25 +38,26 @@ func findInterruptedRestore(nodes []initialNode, sourceID string) *peerpb.Initia
 	return nil
 }
 
-// resumeRestore returns the plan of the call that has stored restore. latest are the current ends of the backup.
+// resumeRestore returns the plan of the call that has stored restore, if it still passes the checks of a first call.
+// latest are the current ends of the backup.
 func resumeRestore(
-	ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []initialNode,
+	ctx context.Context, request *cellindexv1.InitializeRegionRequest, stored *backup.Region, nodes []initialNode,
 	restore *peerpb.InitialRestore, latest []restoredCell,
 ) (*regionPlan, error) {
 	sourceMap, err := routing.ParseMap(restore.SourceMap)
 	if err != nil {
 		return nil, err
 	}
-	cells := make([]restoredCell, len(restore.Cells))
-	for i, stored := range restore.Cells {
-		cells[i].ID, cells[i].lacksSpan = routing.CellID(stored.Id), stored.LacksSpan
-		if err := cells[i].setEnd(backup.End{Point: stored.Point}); err != nil {
-			return nil, err
-		}
+	cells, err := parseRestoredCells(restore, latest)
+	if err != nil {
+		return nil, err
 	}
 	request = addReplicaCount(request, sourceMap)
 	routingMap, err := placeRestoredCells(request, nodes, sourceMap, cells)
 	if err != nil {
+		return nil, err
+	}
+	if restore.UnacceptedLosses, err = checkLosses(ctx, request, stored, cells); err != nil {
 		return nil, err
 	}
 	hasAdvanced := !slices.EqualFunc(cells, latest, func(a, b restoredCell) bool { return a.Point.EqualVT(b.Point) })
@@ -70,5 +71,25 @@ func resumeRestore(
 		return nil, fmt.Errorf("resume an interrupted init: %w. To restore the backup's current end instead, "+
 			"empty the data directories", err)
 	}
+	if !request.AcceptFreedLocations {
+		if err := checkNoFreedLocations(ctx, stored, cells, restore.Retention); err != nil {
+			return nil, err
+		}
+	}
 	return newRestoredPlan(request, nodes, routingMap, sourceMap, cells, restore)
+}
+
+func parseRestoredCells(restore *peerpb.InitialRestore, latest []restoredCell) ([]restoredCell, error) {
+	latestByCell := map[routing.CellID]backup.End{}
+	for _, current := range latest {
+		latestByCell[current.ID] = current.End
+	}
+	cells := make([]restoredCell, len(restore.Cells))
+	for i, stored := range restore.Cells {
+		cells[i].ID, cells[i].lacksSpan = routing.CellID(stored.Id), stored.LacksSpan
+		if err := cells[i].setEnd(backup.ParseEnd(stored, latestByCell[cells[i].ID])); err != nil {
+			return nil, err
+		}
+	}
+	return cells, nil
 }

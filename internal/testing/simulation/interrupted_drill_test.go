@@ -2,6 +2,9 @@ package simulation
 
 import (
 	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,6 +12,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
 // startEmptyRegion returns three uninitialized machines on the network of r.
@@ -77,4 +81,51 @@ func TestInterruptedRestoreOfARunningRegionResumes(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestResumedRestoreOfAStoppedRegionRepeatsEveryCheck(t *testing.T) {
+	Run(t, Config{CellCount: 2}, func(t *testing.T, source *Region) {
+		p := startRestoreProbe(source, time.Hour)
+		p.putETag("restored")
+		p.waitForBackup()
+		for _, machine := range source.Machines {
+			machine.Kill()
+		}
+		markPaths := p.listBlobs("cell-001", "marks", "*")
+		require.NotEmpty(t, markPaths)
+		for _, path := range markPaths {
+			require.NoError(t, os.Remove(path))
+		}
+		drill := source.startEmptyRegion()
+		request := &cellindexv1.InitializeRegionRequest{Addresses: drill.listAddresses(), BackupUrl: p.store.getURL()}
+		initializeRegion := func() error {
+			service := cellindexv1.NewBootstrapServiceClient(drill.Connect(drill.Machines[0]))
+			_, err := service.InitializeRegion(t.Context(), request)
+			return err
+		}
+		_, lossName, isRefused := strings.Cut(fmt.Sprint(initializeRegion()), "--accept-loss ")
+		require.True(t, isRefused)
+		request.AcceptedLosses = []string{lossName}
+		drill.interruptInitialization(initializeRegion)
+
+		request.AcceptedLosses = nil
+		require.ErrorContains(t, initializeRegion(), "--accept-loss "+lossName)
+		request.AcceptedLosses = []string{lossName}
+
+		regionDirectory := filepath.Dir(p.listBlobs("cell-001")[0])
+		require.NoError(t, os.MkdirAll(filepath.Join(regionDirectory, "forks"), 0o700))
+		require.NoError(t, os.WriteFile(filepath.Join(regionDirectory, "forks", "cell-002"), nil, 0o600))
+		require.ErrorContains(t, initializeRegion(), "--accept-loss fork,"+lossName)
+		request.AcceptedLosses = append(request.AcceptedLosses, "fork")
+
+		stored, err := backup.FindRegion(t.Context(), p.store.getURL(), "")
+		require.NoError(t, err)
+		defer stored.Close()
+		settings := &cellindexv1.RetentionSettings{Revision: uint64(time.Now().UnixMicro())}
+		require.NoError(t, stored.RecordRetirement(t.Context(), settings, "another copy"))
+		require.ErrorContains(t, initializeRegion(), "has retired its backup")
+		request.AcceptFreedLocations = true
+		require.NoError(t, initializeRegion())
+		drill.WaitUntilHealthy()
+	})
 }

@@ -1,0 +1,43 @@
+package backup
+
+import (
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// Encode returns the fields from which ParseEnd reproduces e.
+func (e End) Encode() *peerpb.InitialRestore_Cell {
+	stored := &peerpb.InitialRestore_Cell{Point: e.Point}
+	if e.Point != nil {
+		stored.EndTimeNanoseconds = int64(newWallTime(e.Time))
+	}
+	if e.Loss != nil {
+		stored.Loss = &peerpb.InitialRestore_Loss{
+			Name: e.Loss.Name, Description: e.Loss.Description,
+			IsLastSegment: e.Loss.isLastSegment, UnmarkedNanoseconds: int64(e.Loss.unmarkedDuration),
+		}
+	}
+	return stored
+}
+
+// ParseEnd returns the end that an interrupted restore has stored, with the evidence of latest, the current
+// end of that cell: its mark, and any larger loss after the same point.
+func ParseEnd(stored *peerpb.InitialRestore_Cell, latest End) End {
+	end := End{Point: stored.Point, mark: latest.mark}
+	if loss := stored.Loss; loss != nil {
+		end.Loss = &Loss{loss.Name, loss.Description, loss.IsLastSegment, time.Duration(loss.UnmarkedNanoseconds)}
+	}
+	if end.Point == nil {
+		return end
+	}
+	end.Time = wallTime(stored.EndTimeNanoseconds).toTime()
+	if latest.Loss == nil || !latest.Point.EqualVT(end.Point) {
+		return end
+	}
+	if end.Loss == nil || end.Loss.isLastSegment {
+		end.Loss = new(*latest.Loss)
+	}
+	end.Loss.unmarkedDuration = max(end.Loss.unmarkedDuration, latest.Loss.unmarkedDuration)
+	return end
+}
