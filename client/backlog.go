@@ -25,7 +25,14 @@ func (s *session) checkBacklogLocked(sent delivery, reply *callpb.Reply) {
 		reply.Hot || len(s.inFlight) < minBacklogCallCount {
 		return
 	}
+	if s.queued.Len() > 0 {
+		route.fullWindowEndTime = s.now + forwardTimeout
+	}
 	switch {
+	case sent.sendTime < route.fullWindowEndTime:
+		// With a full window, the replies can wait for the client itself. Another route
+		// would only repeat the calls in flight, and leave their outcomes unknown.
+		route.awaitsBacklogProbe = false
 	case route.isBacklogged(s.now):
 		s.search.probeMembers(s.now, s.now-route.backlogProbeTime)
 	case !route.awaitsBacklogProbe && s.now >= route.backlogProbeTime+forwardTimeout:

@@ -59,6 +59,8 @@ type leaderRoute struct {
 	// backlogProbeTime is the time of the last probe of checkBacklogLocked.
 	backlogProbeTime   time.Duration
 	awaitsBacklogProbe bool
+	// The delay of a call that was sent before fullWindowEndTime is no sign of a backlog.
+	fullWindowEndTime time.Duration
 	// A forwarded route that works is kept until directRouteTime.
 	directRouteTime time.Duration
 }

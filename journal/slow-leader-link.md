@@ -30,3 +30,12 @@ The known issue also said that too little outbound bandwidth fails calls for 7 t
 
 **Tests.** `TestClientAvoidsAConnectionToTheLeaderWithLittleBandwidth`, `TestLeaderWithLittleInboundBandwidthLeavesBeforeCallsFail`,
 `TestLeaderWithRoundTripsAboveTheTransferTimeoutLeaves` and `TestBacklogReportMovesOnlyALeaderWithShortRoundTrips`.
+
+## A client that is short of CPU changed its route
+
+CI found this on an overloaded machine: `TestFloodingAccountIsRefusedAndItsNeighborIsNot` got an unknown outcome instead of `OVERLOADED`.
+With three runs on each pair of cores, all 12 clients changed their route 2 to 4 s into the flood, and most of them several more times. Their replies
+waited for the client itself, so a probe on an idle connection overtook them. The repeated calls then timed out in the client's queue.
+
+Calls that were sent while the client's window was full now count as no sign of a backlog. **Cost:** a client with 2,048 calls of one account in flight
+does not leave a slow link. `TestClient_RepeatsNoCallWhileItsOwnReadingIsTheBacklog` repeated 1,582 or more of 6,144 calls before.
