@@ -67,10 +67,15 @@ func (m *regionModel) addFalseClaim(route routing.Route) (isAdded bool) {
 			claimed.addToPlan(claim.Span, cellindexv1.SpanRecovery_EMPTY)
 		}
 	}
+	// An unknown version is not older than that of a real copy, so a disputed key gets the oldest version.
+	planted := Copy{HasData: true}
+	if slices.ContainsFunc(m.cells, func(other *recoverableCell) bool { return other.IsDisputed(claim.Span) }) {
+		planted.Version = CopyVersion{c.Cell, 0, 1, 0}
+	}
 	next := c.clone()
 	next.setRecord(claim)
 	if m.random.IntN(2) == 0 {
-		next.addDispute(Dispute{Record: claim, Peer: claim.Cell, Copy: Copy{true, CopyVersion{c.Cell, 0, 1, 0}}})
+		next.addDispute(Dispute{Record: claim, Peer: claim.Cell, Copy: planted})
 		c.getCopies(claim.Span)[0].latest = &acknowledgedWrite{isLost: true}
 	}
 	return c.commit(next, nil)
