@@ -59,7 +59,7 @@ for its claims, and reads no third cell unless it would serve or offer a key. A 
 | A recovery ignores a claim that the named cell's report refutes | Rejected: with the report of a deposed leader, it makes a second owner |
 | The control cell also assigns a span that has no copy | Rejected: the span would end empty against every plan |
 
-The repair model now plants false claims in the peers of disputes too. Two things in it changed for that: a planted copy has the
+The repair model now plants false claims in the peers of disputes too. Two things in it changed for that: a planted copy of a disputed key has the
 oldest version instead of an unknown one, and a planted claim passes on an `empty` outcome that a disputing cell's plan has shown. All
 models cancel a stalled move, as its source does after 10 minutes, and require that no record names another cell above the owner's epoch.
 
@@ -78,6 +78,22 @@ cells. In a region with a fence, each control round compares all reported spans.
 **Tests:** `TestDisputeAwaitsAStoppedCellWhoseReplicaHasANewerCopy`, `TestFalseRecordOfAPeerMakesNoSecondOwner`,
 `TestMapDoesNotFollowTheRecordOfAThirdCell`, `TestFalseClaimsOfAServedSpanNeedNoOperator`,
 `TestNewestCopyIsServedIfItsDisputeAwaitsAForgottenActivation`, `TestAutomationRepairsARouteToACellThatForgotItsActivation`.
+
+## The automatic repair selected a stale owner
+
+An independent tester of that fix found this regression on real processes (`repair-selects-stale-owner`). The previous release had left a
+second owner with a stale copy. While the current owner restarted, the repair saw one owner and raised its epoch, and the map followed.
+New clients then got `not_found` for 40 of 41 objects. The cause was that a silent cell counted as no owner.
+
+Every automatic repair now reads every data cell linearizably, as `cell repair-spans` does, and skips a span with two owners.
+
+| Option | Decision |
+|---|---|
+| Await only the cell in the map | Rejected: the map can lag behind the current owner |
+| Await a report of every cell | Rejected: the report of a deposed leader can omit a span |
+
+**Cost:** a false claim remains while any data cell is down.
+**Test:** `TestAutomaticRepairKeepsAnOwnerOnlyIfEveryCellConfirmsThatItIsNoSecondOwner`.
 
 ## What remains
 

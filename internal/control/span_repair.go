@@ -60,18 +60,20 @@ func (l *leader) repairSpansAutomatically(ctx context.Context) error {
 func (l *leader) planAutomaticSpanRepairs(ctx context.Context) ([]ownership.Repair, error) {
 	routes := slices.Collect(l.routingMap.Routes())
 	states, err := listReportedStates(l.cells[1:])
-	if err != nil {
+	if err != nil || len(states) < len(l.cells[1:]) {
 		return nil, err
 	}
-	repairs := ownership.PlanLosslessRepairs(routes, states)
-	if len(repairs) > 0 || len(states) < len(l.cells[1:]) || len(ownership.PlanRepairsFromCopies(routes, states)) == 0 {
-		return repairs, nil
+	planRepairs := ownership.PlanLosslessRepairs
+	if len(planRepairs(routes, states)) == 0 {
+		if planRepairs = ownership.PlanRepairsFromCopies; len(planRepairs(routes, states)) == 0 {
+			return nil, nil
+		}
 	}
-	// These make a new owner, for which reports are no evidence.
+	// A report is no evidence that its cell does not own a span.
 	if states, err = l.fetchEveryOwnership(ctx); err != nil {
 		return nil, err
 	}
-	return ownership.PlanRepairsFromCopies(routes, states), nil
+	return planRepairs(routes, states), nil
 }
 
 func (l *leader) planSpanRepairs(ctx context.Context) ([]ownership.Repair, error) {

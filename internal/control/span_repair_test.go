@@ -86,3 +86,25 @@ func TestAutomaticRepairMakesAnOwnerOnlyOfACopyThatNoCellServes(t *testing.T) {
 		require.Empty(t, repairs)
 	}
 }
+
+func TestAutomaticRepairKeepsAnOwnerOnlyIfEveryCellConfirmsThatItIsNoSecondOwner(t *testing.T) {
+	spans := routing.SplitEvenly(3)
+	// The map routes spans[2] to cell 3.
+	first, second := ownership.NewState(1, spans[0]), ownership.NewState(2, spans[1], spans[2])
+	repairs, err := newRepairLeader(t, first, second, ownership.NewState(3)).planAutomaticSpanRepairs(t.Context())
+	require.NoError(t, err)
+	require.Len(t, repairs, 1)
+	require.Equal(t, routing.Route{Span: spans[2], Cell: 2, Epoch: 2}, repairs[0].Route)
+
+	withDeposedLeader := newRepairLeader(t, first, second, ownership.NewState(3, spans[2]))
+	withDeposedLeader.reportOwnership(ownership.NewState(3))
+	for name, l := range map[string]*leader{
+		"deposed leader": withDeposedLeader, "stopped cell": newRepairLeader(t, first, second),
+	} {
+		t.Run(name, func(t *testing.T) {
+			repairs, err := l.planAutomaticSpanRepairs(t.Context())
+			require.NoError(t, err)
+			require.Empty(t, repairs)
+		})
+	}
+}

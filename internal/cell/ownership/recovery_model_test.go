@@ -173,8 +173,11 @@ func (m *regionModel) adoptClaims(c *recoverableCell) {
 
 func (m *regionModel) repairAutomatically() {
 	evidence := m.collectEvidence(nil)
+	if len(evidence.Stopped) > 0 {
+		return
+	}
 	repairs := PlanLosslessRepairs(evidence.Routes, evidence.Serving)
-	if len(repairs) == 0 && len(evidence.Stopped) == 0 {
+	if len(repairs) == 0 {
 		repairs = PlanRepairsFromCopies(evidence.Routes, evidence.Serving)
 	}
 	for _, repair := range repairs {

@@ -49,7 +49,8 @@ func PlanRepairs(routes []routing.Route, states []*State) (repairs []Repair, err
 }
 
 // PlanLosslessRepairs returns the repairs that only raise the epoch of a serving owner. They change
-// no owner, so they need no operator, and states may lack any cell. They may also be outdated:
+// no owner, so they need no operator. states must list every data cell: an absent one can be a second
+// owner, and a repair overrides the epoch that identifies the current copy. states may become outdated:
 // the first assignment is that of the owner, which refuses it if it has changed.
 func PlanLosslessRepairs(routes []routing.Route, states []*State) (repairs []Repair) {
 	var resolving routing.SpanSet
