@@ -16,13 +16,21 @@ const (
 	backlogAvoidanceDuration = 30 * time.Second
 )
 
-// checkBacklogLocked takes the reply to sent. After a slow one, it probes the leader, whose node answers that
-// at once. If the probe is slow too, a probe through a follower can overtake it and then replaces the route.
+// checkBacklogLocked takes the reply to sent. After a slow one, it probes the route's node, which answers that
+// at once. If the probe is slow too, a probe through a follower can overtake it and then replaces a direct
+// route. A direct probe of the leader replaces a forwarded route in the same way.
 func (s *session) checkBacklogLocked(sent delivery, reply *callpb.Reply) {
 	route := s.search.leader
 	latency := s.now - sent.sendTime - time.Duration(reply.QueueDelayMilliseconds)*time.Millisecond
-	if latency < forwardTimeout || route == nil || route.state.Forwarded || sent.stream != route.member.stream ||
-		reply.Hot || len(s.inFlight) < minBacklogCallCount {
+	if route == nil || sent.stream != route.member.stream {
+		return
+	}
+	// The first calls on a route are fast even if it lacks bandwidth.
+	if latency < forwardTimeout && sent.sendTime >= route.startTime+forwardTimeout {
+		route.nextBacklogCheckTime = 0
+	}
+	if latency < forwardTimeout || s.now < route.nextBacklogCheckTime || reply.Hot ||
+		len(s.inFlight) < minBacklogCallCount {
 		return
 	}
 	if s.queued.Len() > 0 {

@@ -61,6 +61,9 @@ type leaderRoute struct {
 	awaitsBacklogProbe bool
 	// The delay of a call that was sent before fullWindowEndTime is no sign of a backlog.
 	fullWindowEndTime time.Duration
+	// A direct route that has replaced a backlogged one is kept until nextBacklogCheckTime or a fast reply.
+	// That bounds the route changes of a client whose own link is the bottleneck.
+	nextBacklogCheckTime time.Duration
 	// A forwarded route that works is kept until directRouteTime.
 	directRouteTime time.Duration
 }
@@ -148,7 +151,8 @@ func (l *leaderSearch) runRound(routingMap *routing.Map, now, outageDuration tim
 			l.probeMember(m, now)
 		}
 	}
-	if (l.isUnreachable(outageDuration) || l.leader.isBacklogged(now)) && now >= l.nextForwardedProbeTime {
+	hasDirectBacklog := l.leader.isBacklogged(now) && !l.leader.state.Forwarded
+	if (l.isUnreachable(outageDuration) || hasDirectBacklog) && now >= l.nextForwardedProbeTime {
 		l.probeThroughFollowers(now)
 	}
 }
@@ -301,7 +305,11 @@ func (l *leaderSearch) handleProbeReply(
 	case order < 0, order == 0 && l.isLeader(m):
 	case state.IsLeader && (order > 0 || isUnreachable || !state.Forwarded && l.leader.mayBecomeDirect(now)):
 		return &leaderRoute{member: m, state: state, startTime: now}
-	case state.IsLeader && l.leader.isBacklogged(now):
+	case state.IsLeader && l.leader.isBacklogged(now) && !state.Forwarded:
+		return &leaderRoute{
+			member: m, state: state, startTime: now, nextBacklogCheckTime: now + backlogAvoidanceDuration,
+		}
+	case state.IsLeader && l.leader.isBacklogged(now) && !l.leader.state.Forwarded:
 		return &leaderRoute{member: m, state: state, startTime: now, directRouteTime: now + backlogAvoidanceDuration}
 	case state.LeaderAddress != "" && !state.Forwarded:
 		added := l.addMember(state.LeaderAddress)

@@ -39,3 +39,15 @@ waited for the client itself, so a probe on an idle connection overtook them. Th
 
 Calls that were sent while the client's window was full now count as no sign of a backlog. **Cost:** a client with 2,048 calls of one account in flight
 does not leave a slow link. `TestClient_RepeatsNoCallWhileItsOwnReadingIsTheBacklog` repeated 1,582 or more of 6,144 calls before.
+
+## A client stayed on a follower without bandwidth
+
+An independent tester of the fixes found this regression. A client had left the leader during a backlog of 3 s. Its connection to the follower was then
+limited to 50 KB/s, and over 500 of 3,400 PUTs failed: the client kept that route for 30 s and checked only direct routes for a backlog.
+
+It now checks forwarded routes too, and a direct probe that overtakes replaces them. Unlimited changes would make a client whose own link is the bottleneck
+repeat its calls every few seconds. So the new direct route is checked again only after a fast reply or 30 s. **Cost:** if the connections to the leader and
+to the chosen follower are both slow, the client does not try a second follower for 30 s.
+
+`TestClientLeavesAConnectionToAFollowerWithLittleBandwidth` failed 248 of 3,600 PUTs before.
+`TestClientWithLittleBandwidthToAllNodesChangesItsRouteTwice` checks the bound.

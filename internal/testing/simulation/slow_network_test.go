@@ -52,30 +52,33 @@ func TestFailoverSucceedsWithLongRoundTripsBetweenNodes(t *testing.T) {
 	})
 }
 
-// throttledNetwork limits the writes of each connection to address to bytesPerSecond.
+// throttledNetwork limits the writes of each connection to bytesPerSecond while isThrottled holds for its address.
 type throttledNetwork struct {
 	client.Network
-	address        string
+	isThrottled    func(address string) bool
 	bytesPerSecond int
 }
 
 func (n throttledNetwork) Dial(ctx context.Context, address string) (net.Conn, error) {
 	connection, err := n.Network.Dial(ctx, address)
-	if err != nil || address != n.address {
+	if err != nil {
 		return connection, err
 	}
-	return throttledConnection{connection, n.bytesPerSecond}, nil
+	return throttledConnection{connection, n, address}, nil
 }
 
 type throttledConnection struct {
 	net.Conn
-	bytesPerSecond int
+	network throttledNetwork
+	address string
 }
 
 func (c throttledConnection) Write(data []byte) (writtenSize int, _ error) {
 	const packetSize = 1500
 	for packet := range slices.Chunk(data, packetSize) {
-		time.Sleep(time.Duration(len(packet)) * time.Second / time.Duration(c.bytesPerSecond))
+		if c.network.isThrottled(c.address) {
+			time.Sleep(time.Duration(len(packet)) * time.Second / time.Duration(c.network.bytesPerSecond))
+		}
 		if _, err := c.Conn.Write(packet); err != nil {
 			return writtenSize, err
 		}
@@ -84,16 +87,50 @@ func (c throttledConnection) Write(data []byte) (writtenSize int, _ error) {
 	return writtenSize, nil
 }
 
+func newThrottledClient(t *testing.T, region *Region, isThrottled func(address string) bool) *client.Client {
+	const bytesPerSecond = 50_000
+	network := throttledNetwork{region.newEndpoint(bulkName), isThrottled, bytesPerSecond}
+	connected, err := client.New(t.Context(),
+		client.Config{Endpoints: region.listAddresses(), Network: network, Logger: region.logger})
+	require.NoError(t, err)
+	return connected
+}
+
+// The limit alternates between the connection to the leader and those to the followers.
+func TestClientLeavesAConnectionToAFollowerWithLittleBandwidth(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		const putCount, interval, phaseDuration = 3600, 10 * time.Millisecond, 9 * time.Second
+		newBulkWriter(region)
+		leaderAddress, startTime := region.WaitForVoters(faultedCell)[0].getAddress(), time.Now()
+		connected := newThrottledClient(t, region, func(address string) bool {
+			return (address == leaderAddress) == (time.Since(startTime)/phaseDuration%2 == 0)
+		})
+		defer connected.Close()
+		require.Zero(t, bulkWriter{connected}.countFailedPuts(putCount, interval, client.DefaultCallTimeout))
+	})
+}
+
+func TestClientWithLittleBandwidthToAllNodesChangesItsRouteTwice(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		// The backlog ends within the 30 s after which the client may change its route again.
+		const putCount, interval = 400, 25 * time.Millisecond
+		newBulkWriter(region)
+		connected := newThrottledClient(t, region, func(string) bool { return true })
+		defer connected.Close()
+		bulkWriter{connected}.countFailedPuts(putCount, interval, time.Minute)
+		require.EqualValues(t, 2, connected.Stats().LeadersLost)
+	})
+}
+
 func TestClientAvoidsAConnectionToTheLeaderWithLittleBandwidth(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
-		const putCount, interval, bytesPerSecond = 3000, 10 * time.Millisecond, 50_000
+		const putCount, interval = 3000, 10 * time.Millisecond
 		newBulkWriter(region)
 		voters := region.WaitForVoters(faultedCell)
 		countFailures := func(throttled *Machine) int {
-			network := throttledNetwork{region.newEndpoint(bulkName), throttled.getAddress(), bytesPerSecond}
-			connected, err := client.New(t.Context(),
-				client.Config{Endpoints: region.listAddresses(), Network: network, Logger: region.logger})
-			require.NoError(t, err)
+			connected := newThrottledClient(t, region, func(address string) bool {
+				return address == throttled.getAddress()
+			})
 			defer connected.Close()
 			return bulkWriter{connected}.countFailedPuts(putCount, interval, client.DefaultCallTimeout)
 		}
