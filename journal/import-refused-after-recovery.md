@@ -29,3 +29,6 @@ The first release or delivery under that version dates older garbage by the buck
 
 **Tests.** `TestImportAcceptsNewVersionsAfterIdentifiersHaveJumped`, `TestImportRefusesAFreedLocationWhateverTheClocksShow`,
 `TestImportRefusesAFreedLocationOfAnImportedVersionFromAFastClock`, `TestBucketRecordKeepsItsEncodingBeforeProtocolV4`.
+
+A later independent tester found that the last ID was read too late: a write after a recovery had already moved it decades ahead, so every import was refused.
+It is now read before the first allocation under version 4 (`TestImportAcceptsNewVersionsAfterGarbageOfProtocolV3AndAJump`).

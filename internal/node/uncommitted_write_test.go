@@ -11,6 +11,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/recovery"
 )
 
 // discardWrite leaves a PUT only in the log of leader, which is powered off, and lets its deadline pass.
@@ -89,15 +90,21 @@ func TestLocationIsUnreferencedOnceEveryMemberHasHeardFromTheLeader(t *testing.T
 	})
 }
 
+func (r *testRegion) mapCellTo(machines ...*testMachine) {
+	mapped := routing.Cell{ID: testCell}
+	for _, machine := range machines {
+		mapped.Nodes = append(mapped.Nodes, machine.name)
+	}
+	next, err := r.w.node.maps.Current().Apply(routing.Change{SetCells: []routing.Cell{mapped}})
+	require.NoError(r.t, err)
+	require.NoError(r.t, r.w.node.maps.Set(next))
+}
+
 // A leader stops waiting for a replica once it has replaced it.
 func TestRecoveryFromARemovedLeaderWithUncommittedEntriesNeedsTheFlag(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		leader, followers, _ := discardWrite(t, r)
-		replaced, err := r.w.node.maps.Current().Apply(routing.Change{
-			SetCells: []routing.Cell{{ID: testCell, Nodes: []string{followers[0].name, followers[1].name, "w"}}},
-		})
-		require.NoError(t, err)
-		require.NoError(t, r.w.node.maps.Set(replaced))
+		r.mapCellTo(followers[0], followers[1], r.w)
 		require.ErrorContains(t, recoverFromSurvivor(r, leader, followers), "--accept-freed-locations")
 	})
 }
@@ -110,5 +117,39 @@ func TestLocationOfAWriteFromBeforeARecoveryStaysPending(t *testing.T) {
 		require.NoError(t, recoverFromSurvivor(r, followers[0], []*testMachine{leader, followers[1]}))
 		time.Sleep(30 * time.Second)
 		require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, resolveLocation())
+	})
+}
+
+// The destination's leader does not wait for a member of the source.
+func TestRecoveryWithUncommittedWritesOfAMovedSpanNeedsTheFlag(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		leader, followers, _ := discardWrite(t, r)
+		returned, err := r.w.node.maps.Current().Apply(routing.Change{
+			SetRoutes: []routing.Route{{Span: routing.FullSpan, Cell: testCell, Epoch: 3}},
+		})
+		require.NoError(t, err)
+		require.NoError(t, r.w.node.maps.Set(returned))
+		require.ErrorContains(t, recoverFromSurvivor(r, leader, followers), "--accept-freed-locations")
+	})
+}
+
+func TestRecoveryOfAnArchiveWithUncommittedWritesNeedsTheFlag(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		leader, followers, _ := discardWrite(t, r)
+		r.mapCellTo(followers[0], followers[1], r.w)
+		followers[1].powerOff()
+		followers[1].wipeDisk()
+		followers[1].start()
+		time.Sleep(5 * time.Second)
+		_, err := r.recoverCell(leader.name, followers[1].name, "w")
+		require.NoError(t, err)
+		leader.start()
+		leader.waitForArchive()
+		request := &cellindexv1.RecoverCellRequest{
+			Cell: testCell.String(), Archive: recovery.NewestArchive, DryRun: true,
+		}
+		plan, err := (&recoveryService{node: r.w.node}).RecoverCell(t.Context(), request)
+		require.NoError(t, err)
+		require.NotEmpty(t, plan.FreedLocationRisk)
 	})
 }

@@ -82,7 +82,7 @@ func (a *applier) beginServing(lead *leadership) error {
 	a.abortedStartTicks = uint64(time.Since(startTime) / tickInterval)
 	lead.runEvent(func() {
 		a.abortedStartTicks = 0
-		lead.serving = true
+		lead.serving, lead.servingIndex = true, a.log.appliedIndex
 		a.role.publishTermStateLocked()
 	})
 	return nil

@@ -17,6 +17,8 @@ type Inspection struct {
 	State kv.Batch
 	// CommittedStateSize is the length of the prefix of State that is known to be committed.
 	CommittedStateSize int
+	// UncommittedKeyspaces lists those that the entries write which are not known to be committed.
+	UncommittedKeyspaces []byte
 }
 
 // Inspect reads keyspaces, which must be small, as if every entry of log had been
@@ -46,11 +48,22 @@ func Inspect(log *raftlog.Log, store *storage.Store, keyspaces []byte) (inspecti
 			}
 			if entry.GetIndex() <= commitIndex {
 				inspection.CommittedStateSize = len(inspection.State)
+			} else if !isSystemEntry(entry) {
+				inspection.addUncommittedKeyspaces(entry.Data)
 			}
 		}
 		return nil
 	})
 	return inspection, err
+}
+
+// addUncommittedKeyspaces leaves a malformed operation to copyEffects.
+func (i *Inspection) addUncommittedKeyspaces(effects kv.Batch) {
+	for operation, err := range effects.All() {
+		if err == nil && len(operation.Key) > 0 && !slices.Contains(i.UncommittedKeyspaces, operation.Key[0]) {
+			i.UncommittedKeyspaces = append(i.UncommittedKeyspaces, operation.Key[0])
+		}
+	}
 }
 
 // ReadWithLog is like Inspect, but passes read a reader, so the keyspaces may be large.

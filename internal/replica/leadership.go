@@ -34,6 +34,8 @@ type leadership struct {
 	ended bool
 	// serving is set once the state machine has begun the term.
 	serving bool
+	// servingIndex is then the applied index, whose entry is of this term.
+	servingIndex uint64
 	// transferring is true while raft refuses proposals because of a leadership transfer.
 	transferring bool
 	// hasOrderedTransfer is true from the start of the term's first transfer.

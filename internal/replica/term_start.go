@@ -39,12 +39,11 @@ func (r *Replica) WaitForTermStart(ctx context.Context) (start TermStart, _ erro
 func (r *Replica) MayHaveDiscardedEntries() (mayHave bool) {
 	r.executor.readState(func() {
 		lead := r.role.leading
-		if mayHave = lead == nil; mayHave || lead.hasReplacedAllLogs {
+		if mayHave = lead == nil || !lead.serving; mayHave || lead.hasReplacedAllLogs {
 			return
 		}
 		for _, member := range lead.peers.byID {
-			term, err := r.log.Term(min(member.matchIndex, r.log.lastIndex))
-			mayHave = mayHave || err != nil || term != lead.term
+			mayHave = mayHave || member.matchIndex < lead.servingIndex
 		}
 		lead.hasReplacedAllLogs = !mayHave
 	})

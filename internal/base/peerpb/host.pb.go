@@ -804,8 +804,10 @@ type ReplicaInspection struct {
 	Content *v1.AffectedBuckets `protobuf:"bytes,8,opt,name=content,proto3" json:"content,omitempty"`
 	// The length of the prefix of state that is known to be committed.
 	CommittedStateSize uint64 `protobuf:"varint,60,opt,name=committed_state_size,json=committedStateSize,proto3" json:"committed_state_size,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The keyspaces that the other entries write.
+	UncommittedKeyspaces []byte `protobuf:"bytes,61,opt,name=uncommitted_keyspaces,json=uncommittedKeyspaces,proto3" json:"uncommitted_keyspaces,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *ReplicaInspection) Reset() {
@@ -899,6 +901,13 @@ func (x *ReplicaInspection) GetCommittedStateSize() uint64 {
 		return x.CommittedStateSize
 	}
 	return 0
+}
+
+func (x *ReplicaInspection) GetUncommittedKeyspaces() []byte {
+	if x != nil {
+		return x.UncommittedKeyspaces
+	}
+	return nil
 }
 
 type ArchiveReplicasResponse struct {
@@ -1568,7 +1577,7 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\"\x1a\n" +
 	"\x18ReportDivergenceResponse\"[\n" +
 	"\x17InspectReplicasResponse\x12@\n" +
-	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\"\xe5\x02\n" +
+	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\"\x9a\x03\n" +
 	"\x11ReplicaInspection\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\bmanifest\x18\x02 \x01(\v2\".cellindex.peer.v1.ReplicaManifestR\bmanifest\x12\x1d\n" +
@@ -1580,7 +1589,8 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\fR\x05state\x12\x18\n" +
 	"\aarchive\x18\a \x01(\tR\aarchive\x127\n" +
 	"\acontent\x18\b \x01(\v2\x1d.cellindex.v1.AffectedBucketsR\acontent\x120\n" +
-	"\x14committed_state_size\x18< \x01(\x04R\x12committedStateSize\"\x19\n" +
+	"\x14committed_state_size\x18< \x01(\x04R\x12committedStateSize\x123\n" +
+	"\x15uncommitted_keyspaces\x18= \x01(\fR\x14uncommittedKeyspaces\"\x19\n" +
 	"\x17ArchiveReplicasResponse\"F\n" +
 	"\x13CheckStoppedRequest\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingNodeR\x05nodes\"\x83\x02\n" +

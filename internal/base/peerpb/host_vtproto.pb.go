@@ -336,6 +336,11 @@ func (m *ReplicaInspection) CloneVT() *ReplicaInspection {
 			r.Content = proto.Clone(rhs).(*v1.AffectedBuckets)
 		}
 	}
+	if rhs := m.UncommittedKeyspaces; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.UncommittedKeyspaces = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -987,6 +992,9 @@ func (this *ReplicaInspection) EqualVT(that *ReplicaInspection) bool {
 		return false
 	}
 	if this.CommittedStateSize != that.CommittedStateSize {
+		return false
+	}
+	if string(this.UncommittedKeyspaces) != string(that.UncommittedKeyspaces) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2080,6 +2088,15 @@ func (m *ReplicaInspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.UncommittedKeyspaces) > 0 {
+		i -= len(m.UncommittedKeyspaces)
+		copy(dAtA[i:], m.UncommittedKeyspaces)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UncommittedKeyspaces)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.CommittedStateSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedStateSize))
 		i--
@@ -3046,6 +3063,10 @@ func (m *ReplicaInspection) SizeVT() (n int) {
 	}
 	if m.CommittedStateSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedStateSize))
+	}
+	l = len(m.UncommittedKeyspaces)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5230,6 +5251,40 @@ func (m *ReplicaInspection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedKeyspaces", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UncommittedKeyspaces = append(m.UncommittedKeyspaces[:0], dAtA[iNdEx:postIndex]...)
+			if m.UncommittedKeyspaces == nil {
+				m.UncommittedKeyspaces = []byte{}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1125,7 +1125,9 @@ type Fence struct {
 	// Distinguishes the recoveries that have proposed the same incarnation.
 	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Absent if unknown.
-	Claims        *SpanClaims `protobuf:"bytes,4,opt,name=claims,proto3" json:"claims,omitempty"`
+	Claims *SpanClaims `protobuf:"bytes,4,opt,name=claims,proto3" json:"claims,omitempty"`
+	// The nodes of the cell in the routing map when the recovery began. Empty if unknown.
+	PreviousNodes []string `protobuf:"bytes,5,rep,name=previous_nodes,json=previousNodes,proto3" json:"previous_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1184,6 +1186,13 @@ func (x *Fence) GetNonce() uint64 {
 func (x *Fence) GetClaims() *SpanClaims {
 	if x != nil {
 		return x.Claims
+	}
+	return nil
+}
+
+func (x *Fence) GetPreviousNodes() []string {
+	if x != nil {
+		return x.PreviousNodes
 	}
 	return nil
 }
@@ -2318,12 +2327,13 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"unresolved\x18\x03 \x01(\bR\n" +
 	"unresolved\"S\n" +
 	"\x16PushRoutingMapResponse\x129\n" +
-	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\x8f\x01\n" +
+	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\xb6\x01\n" +
 	"\x05Fence\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x125\n" +
-	"\x06claims\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.SpanClaimsR\x06claims\"Y\n" +
+	"\x06claims\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.SpanClaimsR\x06claims\x12%\n" +
+	"\x0eprevious_nodes\x18\x05 \x03(\tR\rpreviousNodes\"Y\n" +
 	"\n" +
 	"SpanClaims\x12(\n" +
 	"\x05spans\x18\x01 \x03(\v2\x12.cellindex.v1.SpanR\x05spans\x12!\n" +

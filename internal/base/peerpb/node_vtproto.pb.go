@@ -420,6 +420,11 @@ func (m *Fence) CloneVT() *Fence {
 	r.Incarnation = m.Incarnation
 	r.Nonce = m.Nonce
 	r.Claims = m.Claims.CloneVT()
+	if rhs := m.PreviousNodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.PreviousNodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1397,6 +1402,15 @@ func (this *Fence) EqualVT(that *Fence) bool {
 	}
 	if !this.Claims.EqualVT(that.Claims) {
 		return false
+	}
+	if len(this.PreviousNodes) != len(that.PreviousNodes) {
+		return false
+	}
+	for i, vx := range this.PreviousNodes {
+		vy := that.PreviousNodes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3154,6 +3168,15 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PreviousNodes) > 0 {
+		for iNdEx := len(m.PreviousNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.PreviousNodes[iNdEx])
+			copy(dAtA[i:], m.PreviousNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.Claims != nil {
 		size, err := m.Claims.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4512,6 +4535,12 @@ func (m *Fence) SizeVT() (n int) {
 	if m.Claims != nil {
 		l = m.Claims.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if len(m.PreviousNodes) > 0 {
+		for _, s := range m.PreviousNodes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7919,6 +7948,38 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 			if err := m.Claims.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreviousNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreviousNodes = append(m.PreviousNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

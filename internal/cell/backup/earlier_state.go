@@ -26,8 +26,7 @@ type EarlierState struct {
 	// proves nothing, because a replaced leader can append it long after its successor's entries.
 	Writes kv.Batch
 	// HasUnprotectedEntries means that a leader can have discarded the end of the log, and reported the locations
-	// of those entries as unreferenced without a grace period. It waits only for members and for earlier
-	// incarnations, and only from protocol version 4.
+	// of those entries as unreferenced without a grace period.
 	HasUnprotectedEntries bool
 }
 

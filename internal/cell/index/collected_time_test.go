@@ -47,6 +47,19 @@ func TestImportAcceptsNewVersionsAfterIdentifiersHaveJumped(t *testing.T) {
 	}
 }
 
+func TestImportAcceptsNewVersionsAfterGarbageOfProtocolV3AndAJump(t *testing.T) {
+	h, source := buildHistory(t, ""), buildHistory(t, "")
+	h.scope.SupportsProtocolV4 = false
+	h.applySteps("put:A delete")
+	h.evaluator.Flush(h.store)
+	h.scope.SupportsProtocolV4, h.scope.MinIdentifier = true, resumedIdentifier
+	h.applySteps("put:B")
+	h.collectObject()
+	source.advanceClock(time.Second)
+	source.applySteps("put:NEW")
+	require.NoError(t, h.importSegment(newLastSegment(0, source.exportVersions()...)))
+}
+
 func TestImportRefusesAFreedLocationWhateverTheClocksShow(t *testing.T) {
 	const never = -1
 	for _, upgradeStep := range []int{0, 1, 2, never} {

@@ -41,6 +41,9 @@ func allocateIdentifier(last, minimum uint64, class IdentifierClass) uint64 {
 }
 
 func (b *bucketWriter) allocateSequence() sequence {
+	if b.usage.garbage.count > 0 {
+		b.startCollectedTime() // It must see the last ID from before a jump.
+	}
 	next := allocateIdentifier(uint64(b.lastSequence), b.minIdentifier+b.identifierOffset, b.identifierClass)
 	b.raiseLastSequence(sequence(next))
 	return b.lastSequence

@@ -27,7 +27,7 @@ const NewestArchive = "newest"
 func (r Region) recoverArchive(
 	ctx context.Context, id routing.CellID, request *cellindexv1.RecoverCellRequest,
 ) (*cellindexv1.CellRecoveryPlan, error) {
-	fence := r.Fences.GetIncarnation(id)
+	fence := r.Fences.GetFence(id)
 	recovery, err := r.planArchiveRecovery(ctx, id, fence, request)
 	if err != nil || request.DryRun {
 		return recovery.summary, err
@@ -69,11 +69,11 @@ func (r Region) archiveCell(ctx context.Context, recovery plan, request *cellind
 
 // planArchiveRecovery takes the fence that the cell had before this recovery.
 func (r Region) planArchiveRecovery(
-	ctx context.Context, id routing.CellID, fence uint64, request *cellindexv1.RecoverCellRequest,
+	ctx context.Context, id routing.CellID, fence *peerpb.Fence, request *cellindexv1.RecoverCellRequest,
 ) (plan, error) {
 	node, archive := request.SourceNode, request.Archive
 	s := r.inspectRegion(ctx, id)
-	s.fence = fence
+	s.fence, s.previousNodes = fence.GetIncarnation(), fence.GetPreviousNodes()
 	archives := r.inspectDirectories(ctx, id, r.Map.Nodes(), peerpb.HostServiceClient.InspectArchives)
 	s.copies = slices.Concat(s.copies, archives.copies)
 	archives.copies = slices.DeleteFunc(archives.copies, func(c replicaCopy) bool {

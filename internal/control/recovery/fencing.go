@@ -9,6 +9,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
@@ -40,7 +41,8 @@ func (r Region) fenceCell(ctx context.Context, s cellInventory, incarnation uint
 			"repeat the command, unless another recovery has succeeded", id, actual, s.fence)
 	}
 	claims := state.ListUnroutedClaims(r.Map.Routes(), r.Fences.GetKnownClaims(id))
-	mapVersions := r.Fences.Raise(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), id, incarnation, claims...)
+	proposed := &peerpb.Fence{CellId: uint32(id), Incarnation: incarnation, PreviousNodes: s.mappedNodes}
+	mapVersions := r.Fences.RaiseFence(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), proposed, claims)
 	if 2*len(mapVersions) <= r.Map.NodeCount() {
 		return grpcstatus.Errorf(codes.Aborted,
 			"%d of %d nodes have stored incarnation %d of %s for this command, expected more than half: repeat it",

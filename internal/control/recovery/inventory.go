@@ -33,6 +33,8 @@ type cellInventory struct {
 	copies []replicaCopy
 	// fence is the latest incarnation that a recovery had proposed before the inspection. copies can lack it.
 	fence uint64
+	// previousNodes hosted the cell when that recovery began.
+	previousNodes []string
 	// mayBeServing is set if the replicas are to be archived and inspected again, so their logs may grow.
 	mayBeServing bool
 	// backupEnd is set if the cell is to be restored from its backup.
@@ -41,6 +43,14 @@ type cellInventory struct {
 
 func (s cellInventory) isFenced(c replicaCopy) bool {
 	return c.Manifest.Cell.GetIncarnation() < s.fence
+}
+
+// wasMember reports whether the routing map listed the node of c for as long as its incarnation served.
+func (s cellInventory) wasMember(c replicaCopy) bool {
+	if !s.isFenced(c) {
+		return slices.Contains(s.mappedNodes, c.node.Name)
+	}
+	return c.Manifest.Cell.GetIncarnation()+1 == s.fence && slices.Contains(s.previousNodes, c.node.Name)
 }
 
 func (s cellInventory) listReachableNodes() []routing.Node {
@@ -83,7 +93,7 @@ type inspectMethod func(
 func (r Region) inspectDirectories(
 	ctx context.Context, cell routing.CellID, nodes []routing.Node, inspect inspectMethod,
 ) cellInventory {
-	fence := r.Fences.GetIncarnation(cell)
+	fence := r.Fences.GetFence(cell)
 	inspections := peer.CallAll(
 		ctx,
 		r.Pool,
@@ -100,7 +110,8 @@ func (r Region) inspectDirectories(
 	)
 	mapped, _ := r.Map.Cell(cell)
 	result := cellInventory{
-		cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}, fence: fence,
+		cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{},
+		fence: fence.GetIncarnation(), previousNodes: fence.GetPreviousNodes(),
 	}
 	for _, node := range nodes {
 		if response := inspections[node.Name]; response != nil {

@@ -5,10 +5,13 @@ import (
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
@@ -29,11 +32,7 @@ func (r Region) protectLocations(
 		Incarnation: recovery.source.Manifest.Cell.Incarnation,
 		Writes:      recovery.source.getCommittedState(),
 	}
-	isMember := slices.ContainsFunc(r.Map.CellNodes(inventory.cell),
-		func(node routing.Node) bool { return node.Name == recovery.source.node.Name })
-	isAwaited := isMember || inventory.isFenced(recovery.source)
-	source.HasUnprotectedEntries = len(recovery.source.State) > len(source.Writes) &&
-		(!isAwaited || !recovery.source.Manifest.Cell.SupportsProtocol(peerpb.ProtocolV4))
+	source.HasUnprotectedEntries = recovery.source.hasUncommittedWrites() && !r.isAwaited(inventory, recovery.source)
 	risk := source.CheckLocations(ctx, newest, r.WallClock())
 	if risk == nil {
 		return nil
@@ -44,6 +43,26 @@ func (r Region) protectLocations(
 	}
 	return newRefusal("the replica on %s can reference freed locations: %v. Use 'cellindex cell restore' "+
 		"if the cell has a later backup, or pass --accept-freed-locations", recovery.source.node.Name, risk)
+}
+
+func (c replicaCopy) hasUncommittedWrites() bool {
+	return slices.ContainsFunc(index.SpanRanges(routing.FullSpan), func(bounds kv.Range) bool {
+		return slices.Contains(c.UncommittedKeyspaces, bounds.Start[0])
+	})
+}
+
+// isAwaited reports whether every leader of the spans of source has waited for it before it called a location
+// unreferenced. One waits only for the members of its own cell, and only from protocol version 4.
+func (r Region) isAwaited(inventory cellInventory, source replicaCopy) bool {
+	state, err := source.parseState(inventory.cell)
+	if err != nil || !inventory.wasMember(source) || !source.Manifest.Cell.SupportsProtocol(peerpb.ProtocolV4) {
+		return false
+	}
+	return !slices.ContainsFunc(state.Records, func(record ownership.Record) bool {
+		hasMoved := func(route routing.Route) bool { return route.Epoch > record.Epoch }
+		return record.Cell == inventory.cell &&
+			slices.ContainsFunc(slices.Collect(r.Map.RoutesIn(record.Span)), hasMoved)
+	})
 }
 
 // findNewestRetention returns nil if the settings were never changed. A command can have

@@ -99,6 +99,7 @@ func (h *Host) inspectFiles(files *replicaFiles, span routing.Span, inspection *
 	}
 	inspection.LastTerm, inspection.LastIndex, inspection.State = result.LastTerm, result.LastIndex, result.State
 	inspection.CommittedStateSize = uint64(result.CommittedStateSize)
+	inspection.UncommittedKeyspaces = result.UncommittedKeyspaces
 	err = replica.ReadWithLog(files.log, files.store, h.config.ContentKeyspaces, func(reader kv.Reader) (err error) {
 		inspection.Content, err = h.config.DescribeContent(reader, span)
 		return err

@@ -34,11 +34,19 @@ func (s *Store) Raise(
 	ctx context.Context, pool *transport.Pool, regionID string, nodes []routing.Node,
 	cell routing.CellID, incarnation uint64, claims ...routing.Span,
 ) map[string]routing.Version {
-	proposed := &peerpb.Fence{
-		CellId: uint32(cell), Incarnation: incarnation, Nonce: rand.Uint64(), Claims: encodeClaims(claims),
-	}
+	proposed := &peerpb.Fence{CellId: uint32(cell), Incarnation: incarnation}
+	return s.RaiseFence(ctx, pool, regionID, nodes, proposed, claims)
+}
+
+// RaiseFence is Raise for a fence with further fields. It sets the nonce and the claims of proposed.
+func (s *Store) RaiseFence(
+	ctx context.Context, pool *transport.Pool, regionID string, nodes []routing.Node,
+	proposed *peerpb.Fence, claims []routing.Span,
+) map[string]routing.Version {
+	proposed.Nonce, proposed.Claims = rand.Uint64(), encodeClaims(claims)
 	isProposed := func(stored *peerpb.Fence) bool {
-		return stored.CellId == proposed.CellId && stored.Incarnation == incarnation && stored.Nonce == proposed.Nonce
+		return stored.CellId == proposed.CellId && stored.Incarnation == proposed.Incarnation &&
+			stored.Nonce == proposed.Nonce
 	}
 	responses := peer.CallAll(ctx, pool, nodes, raiseTimeout, func(
 		ctx context.Context, node routing.Node, connection *grpc.ClientConn,

@@ -78,6 +78,11 @@ func (s *Store) GetIncarnation(cell routing.CellID) uint64 {
 	return s.current.Load().byCell[uint32(cell)].GetIncarnation()
 }
 
+// GetFence returns nil if cell has none. The caller must not modify the result.
+func (s *Store) GetFence(cell routing.CellID) *peerpb.Fence {
+	return s.current.Load().byCell[uint32(cell)]
+}
+
 // GetDigest returns a hash of the cells, incarnations and claims, which is 0 without fences.
 func (s *Store) GetDigest() uint64 { return s.current.Load().digest }
 

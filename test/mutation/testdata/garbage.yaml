@@ -6,10 +6,16 @@ ReferencedLocationIsDelivered:
 
 DeliveryIsNotStored:
   package: internal/cell/index
-  original: return r.delivered.encode(buffer)
-  replacement: return buffer
+  original: appendInteger(r.delivered.encode(buffer),
+  replacement: appendInteger(new(deliveredRange).encode(buffer),
   test_package: internal/cell
   tests: TestDeliveredLocationStaysRejectedAfterAPowerLossAndAMove
+
+DeliveryIsNotStoredBeforeProtocolV4:
+  package: internal/cell/index
+  original: return r.delivered.encode(buffer)
+  replacement: return buffer
+  tests: TestBucketRecordKeepsItsEncodingBeforeProtocolV4
 
 FetchIgnoresConcurrentOffer:
   package: internal/cell/index
