@@ -35,7 +35,7 @@ An independent tester of it found three, on real processes.
 |---|---|---|---|
 | The old leader was replaced, and its archive was recovered later | The freed location came back without the flag | A fence lists the cell's nodes at the time of its recovery. Uncommitted writes of a replica that the next fence does not list need the flag | `TestRecoveryOfAnArchiveWithUncommittedWritesNeedsTheFlag` |
 | The bucket moved, and both cells were lost | The same | So do those of a replica with a span that the map has since routed anew | `TestRecoveryWithUncommittedWritesOfAMovedSpanNeedsTheFlag` |
-| A follower was down while the log was truncated | `PENDING`, although it had entries of the term | Its index is compared with the term's first, without the log | Only the tester's script |
+| A follower was down while the log was truncated | `PENDING`, although it had entries of the term | Its index is compared with the term's first, without the log | `TestLeaderKnowsAfterATruncationThatAMemberHasNoDiscardedEntries` |
 
 Only entries that write index data count, so the entries of an idle cell need no flag. A move that no reachable map shows is still not covered.
 Requiring the flag for every fenced replica was tried first, and refused most second recoveries.

@@ -58,3 +58,17 @@ func TestFollowerKeepsRetainedEntriesWhileAMemberIsTooFarBehind(t *testing.T) {
 		require.Less(t, log.SizeBetween(0, log.LastIndex()), int64(70<<20))
 	})
 }
+
+func TestLeaderKnowsAfterATruncationThatAMemberHasNoDiscardedEntries(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		time.Sleep(time.Second)
+		g.Nodes()[2].Crash()
+		value := strings.Repeat("v", 1<<20)
+		for range 70 {
+			require.NoError(t, putValue(newContext(t), leader, "key", value))
+		}
+		require.NoError(t, leader.Store().Flush())
+		time.Sleep(truncationDelay)
+		require.False(t, leader.Replica().MayHaveDiscardedEntries())
+	})
+}
