@@ -33,5 +33,12 @@ A region that is destroyed before the partition ends never has both commands in 
 `TestBackupThatAnotherPartitionReplacesIsRetiredBeforeItsGarbageIsReleased` and
 `TestGarbageOfAReplacedBackupIsWithheldUntilItsLostStoreIsAbandoned` cover the fix.
 
+**A retired backup was listed again.** An independent tester of that fix found this regression (`stale-settings-withhold-garbage`). A cell missed
+a `backup disable` of the previous release, and returned after any command of this one. The merge checked only whether the latest update records
+retirements, so it listed the deleted store and withheld all garbage. The revisions now keep the last update through an earlier release, and only
+a backup that was named after it is listed. Checking the last change of the URL instead would fail after a later `backup enable`. A backup that an
+update through an earlier release has missed stays unretired, as in that release: its settings are the same as if it had retired that backup.
+`TestMergeDoesNotListABackupThatAnEarlierReleaseHasReplaced` covers the fix, which adds one field to the revisions.
+
 **Cost.** One optional field in the settings. **Tests:** `TestUpdateKeepsEachSettingThatItHasMissed`,
 `TestUpdateThroughAnEarlierReleaseCountsForEverySetting`.

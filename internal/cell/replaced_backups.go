@@ -55,7 +55,7 @@ func MarkBackupsRetired(settings *cellindexv1.RetentionSettings) {
 // listReplacedBackups returns the replaced backups of loser, and its own if the URL of winner prevails over it.
 // An update through a node of an earlier release does not record what it has retired.
 func listReplacedBackups(loser, winner *cellindexv1.RetentionSettings) []*cellindexv1.ReplacedBackup {
-	isRecorded := winner.SettingRevisions.GetDescribedRevision() == winner.Revision
+	isRecorded := GetSettingRevisions(loser).BackupUrl > GetSettingRevisions(winner).UnrecordedRevision
 	if !isRecorded || loser.BackupUrl == "" || blob.IsSameURL(loser.BackupUrl, winner.BackupUrl) {
 		return loser.ReplacedBackups
 	}

@@ -40,6 +40,7 @@ func MergeRetention(first, second *cellindexv1.RetentionSettings) *cellindexv1.R
 	if missed.BackupUrl > revisions.BackupUrl {
 		winner, loser = older, newer
 		revisions.BackupUrl, merged.BackupUrl = missed.BackupUrl, older.BackupUrl
+		revisions.UnrecordedRevision = missed.UnrecordedRevision
 		merged.BackupEnableTime, merged.ConfirmedRevision = older.BackupEnableTime, older.ConfirmedRevision
 	}
 	AddReplacedBackups(merged, slices.Concat(winner.ReplacedBackups, listReplacedBackups(loser, winner))...)
@@ -62,7 +63,7 @@ func GetSettingRevisions(settings *cellindexv1.RetentionSettings) *cellindexv1.S
 	}
 	return &cellindexv1.SettingRevisions{
 		BackupUrl: revision, RestoreWindow: revision, GarbageGracePeriod: revision, GarbagePaused: revision,
-		UploadInterval: revision, DescribedRevision: revision,
+		UploadInterval: revision, DescribedRevision: revision, UnrecordedRevision: revision,
 	}
 }
 

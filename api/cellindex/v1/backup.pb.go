@@ -266,8 +266,11 @@ type SettingRevisions struct {
 	UploadInterval     uint64                 `protobuf:"varint,5,opt,name=upload_interval,json=uploadInterval,proto3" json:"upload_interval,omitempty"`
 	// The revision that these describe. An update through a node of an earlier release leaves it behind.
 	DescribedRevision uint64 `protobuf:"varint,6,opt,name=described_revision,json=describedRevision,proto3" json:"described_revision,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// The last update through a node of an earlier release from which the backup URL descends.
+	// replaced_backups lacks the backups that were retired up to this revision.
+	UnrecordedRevision uint64 `protobuf:"varint,7,opt,name=unrecorded_revision,json=unrecordedRevision,proto3" json:"unrecorded_revision,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *SettingRevisions) Reset() {
@@ -338,6 +341,13 @@ func (x *SettingRevisions) GetUploadInterval() uint64 {
 func (x *SettingRevisions) GetDescribedRevision() uint64 {
 	if x != nil {
 		return x.DescribedRevision
+	}
+	return 0
+}
+
+func (x *SettingRevisions) GetUnrecordedRevision() uint64 {
+	if x != nil {
+		return x.UnrecordedRevision
 	}
 	return 0
 }
@@ -1193,7 +1203,7 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x0eReplacedBackup\x12;\n" +
 	"\venable_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"enableTime\x12#\n" +
-	"\runretired_url\x18\x02 \x01(\tR\funretiredUrl\"\x89\x02\n" +
+	"\runretired_url\x18\x02 \x01(\tR\funretiredUrl\"\xba\x02\n" +
 	"\x10SettingRevisions\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\x04R\tbackupUrl\x12%\n" +
@@ -1201,7 +1211,8 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x14garbage_grace_period\x18\x03 \x01(\x04R\x12garbageGracePeriod\x12%\n" +
 	"\x0egarbage_paused\x18\x04 \x01(\x04R\rgarbagePaused\x12'\n" +
 	"\x0fupload_interval\x18\x05 \x01(\x04R\x0euploadInterval\x12-\n" +
-	"\x12described_revision\x18\x06 \x01(\x04R\x11describedRevision\"v\n" +
+	"\x12described_revision\x18\x06 \x01(\x04R\x11describedRevision\x12/\n" +
+	"\x13unrecorded_revision\x18\a \x01(\x04R\x12unrecordedRevision\"v\n" +
 	"\fSourceBackup\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x127\n" +

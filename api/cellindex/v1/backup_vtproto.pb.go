@@ -96,6 +96,7 @@ func (m *SettingRevisions) CloneVT() *SettingRevisions {
 	r.GarbagePaused = m.GarbagePaused
 	r.UploadInterval = m.UploadInterval
 	r.DescribedRevision = m.DescribedRevision
+	r.UnrecordedRevision = m.UnrecordedRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -505,6 +506,9 @@ func (this *SettingRevisions) EqualVT(that *SettingRevisions) bool {
 		return false
 	}
 	if this.DescribedRevision != that.DescribedRevision {
+		return false
+	}
+	if this.UnrecordedRevision != that.UnrecordedRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1151,6 +1155,11 @@ func (m *SettingRevisions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.UnrecordedRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnrecordedRevision))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.DescribedRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DescribedRevision))
@@ -2119,6 +2128,9 @@ func (m *SettingRevisions) SizeVT() (n int) {
 	}
 	if m.DescribedRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DescribedRevision))
+	}
+	if m.UnrecordedRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnrecordedRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3236,6 +3248,25 @@ func (m *SettingRevisions) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DescribedRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnrecordedRevision", wireType)
+			}
+			m.UnrecordedRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnrecordedRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

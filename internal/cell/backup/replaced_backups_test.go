@@ -35,3 +35,23 @@ func TestMergeListsOnlyABackupThatNoUpdateHasRetired(t *testing.T) {
 		require.Len(t, abandoned.ReplacedBackups, 16)
 	}
 }
+
+func TestMergeDoesNotListABackupThatAnEarlierReleaseHasReplaced(t *testing.T) {
+	applyUpdates := newUpdater(t)
+	setURL := func(url string) *retentionUpdate { return &retentionUpdate{BackupUrl: &url} }
+	stale := applyUpdates(&cellindexv1.RetentionSettings{}, setURL("file:///retired"))
+	disabled := applyUpdates(stale, setURL(""))
+	stale.SettingRevisions, disabled.SettingRevisions, disabled.ReplacedBackups = nil, nil, nil
+	missed := applyUpdates(disabled, setURL("file:///missed"))
+	for _, update := range []*retentionUpdate{{GarbagePaused: new(false)}, setURL(""), setURL("file:///later")} {
+		later := applyUpdates(disabled, update, &retentionUpdate{})
+		require.Empty(t, cell.ListUnretiredURLs(cell.MergeRetention(stale, later)))
+		require.Same(t, later, cell.MergeRetention(later, stale))
+
+		staleButUpdated := applyUpdates(stale, &retentionUpdate{GarbagePaused: new(false)})
+		merged := cell.MergeRetention(staleButUpdated, later)
+		require.Empty(t, cell.ListUnretiredURLs(cell.MergeRetention(stale, merged)))
+	}
+	merged := cell.MergeRetention(missed, applyUpdates(disabled, setURL("file:///later")))
+	require.Equal(t, []string{"file:///missed"}, cell.ListUnretiredURLs(merged))
+}

@@ -107,6 +107,7 @@ func stampSettings(
 	}
 	return &cellindexv1.SettingRevisions{
 		DescribedRevision:  revision,
+		UnrecordedRevision: previous.GetUnrecordedRevision(),
 		BackupUrl:          chooseRevision(request.BackupUrl != nil, previous.GetBackupUrl()),
 		RestoreWindow:      chooseRevision(request.RestoreWindow != nil, previous.GetRestoreWindow()),
 		GarbageGracePeriod: chooseRevision(request.GarbageGracePeriod != nil, previous.GetGarbageGracePeriod()),
