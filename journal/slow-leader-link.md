@@ -51,3 +51,22 @@ to the chosen follower are both slow, the client does not try a second follower 
 
 `TestClientLeavesAConnectionToAFollowerWithLittleBandwidth` failed 248 of 3,600 PUTs before.
 `TestClientWithLittleBandwidthToAllNodesChangesItsRouteTwice` checks the bound.
+
+## The leadership moved into a congested rack
+
+The same tester found this regression. A rack with one follower and one client had an uplink of 1 MB/s, and the client sent 2 MB/s. The follower's ping waited
+on its own uplink, and its report made it the leader, 2 to 5 times in 30 s. Each time, PUTs of a client outside the rack took about 2 s.
+
+One follower cannot tell its link from the leader's, but a change of the leader can. The successor is now another follower. If the backlog continues under that
+one, the reporter stops reporting until it has had no backlog for a minute. In a run of 75 s there was one transfer, between the healthy nodes, and the slowest
+PUT outside the rack took 21 ms. A run of 30 s had no transfer.
+
+**Cost.** A follower's congested link can still cause one election. If two successive leaders lack bandwidth, or no other follower is healthy and accepts
+the leadership, that follower's reports move nothing.
+
+| Rejected option | Reason |
+|---|---|
+| Require reports of a majority | It causes no election here, but one client uses only one follower. With a limited leader, about 2,840 of its 4,000 PUTs failed in simulation |
+| The follower sends a large ping to a third voter | Not tried. It needs a new message, and adds load to the congested link |
+
+**Test.** `TestFollowerWithABacklogToEveryLeaderCausesOneTransferAndDoesNotLead`.

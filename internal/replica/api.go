@@ -163,11 +163,16 @@ func (r *Replica) ReportLeaderUnreachable() {
 }
 
 // ReportLeaderBacklogged is ReportLeaderUnreachable for connections on which calls or replies wait for bandwidth.
+// Another follower becomes the leader. If the backlog continues under that one, it is not reported again.
 func (r *Replica) ReportLeaderBacklogged() { r.sendLeaderReport(peerpb.RaftMessage_LEADER_BACKLOGGED) }
 
 func (r *Replica) sendLeaderReport(reportType peerpb.RaftMessage_Type) {
 	r.executor.runEvent(func() {
-		if r.role.leading == nil && r.raft.hasLeader() {
+		if r.role.leading != nil || !r.raft.hasLeader() {
+			return
+		}
+		isBacklog := reportType == peerpb.RaftMessage_LEADER_BACKLOGGED
+		if !isBacklog || r.transfers.backlogs.recordBacklog(r.raft.leaderID(), time.Now()) {
 			r.outbox.sendMessage(&peerpb.RaftMessage{Type: reportType, To: r.raft.leaderID(), Term: r.raft.term()})
 		}
 	})

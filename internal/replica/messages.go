@@ -51,10 +51,13 @@ func (r *Replica) receiveMessageLocked(message *peerpb.RaftMessage) {
 	case peerpb.RaftMessage_PING_RESPONSE:
 		r.speed.receiveProbeResponse(message)
 		r.roundTrips.receiveResponse(message)
-	case peerpb.RaftMessage_LEADER_UNREACHABLE, peerpb.RaftMessage_LEADER_BACKLOGGED:
-		peer := r.role.observeResponseLocked(message)
-		if peer != nil {
-			r.transfers.transferToReporterLocked(r.role.leading, message)
+	case peerpb.RaftMessage_LEADER_UNREACHABLE:
+		if peer := r.role.observeResponseLocked(message); peer != nil {
+			r.transfers.transferToReporterLocked(r.role.leading, peer.id)
+		}
+	case peerpb.RaftMessage_LEADER_BACKLOGGED:
+		if peer := r.role.observeResponseLocked(message); peer != nil {
+			r.transfers.transferIfBackloggedLocked(r.role.leading, peer.id)
 		}
 	case peerpb.RaftMessage_DIGEST_REQUEST:
 		r.scrubber.answerDigestRequestLocked(message)

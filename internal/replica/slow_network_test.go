@@ -126,3 +126,23 @@ func TestBacklogReportMovesOnlyALeaderWithShortRoundTrips(t *testing.T) {
 		})
 	}
 }
+
+func TestFollowerWithABacklogToEveryLeaderCausesOneTransferAndDoesNotLead(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		time.Sleep(5 * time.Second)
+		term, reporter, other := leader.Replica().TermState().Term, g.ListOthers(leader)[0], g.ListOthers(leader)[1]
+		for range 200 {
+			reporter.Replica().ReportLeaderBacklogged()
+			time.Sleep(500 * time.Millisecond)
+			require.False(t, reporter.Replica().TermState().Serving)
+		}
+		require.True(t, other.Replica().TermState().Serving)
+		require.Equal(t, term+1, other.Replica().TermState().Term)
+
+		// A backlog after an interval without one is reported again.
+		time.Sleep(2 * time.Minute)
+		reporter.Replica().ReportLeaderBacklogged()
+		time.Sleep(2 * time.Second)
+		require.True(t, leader.Replica().TermState().Serving)
+	})
+}

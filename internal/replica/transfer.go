@@ -21,6 +21,8 @@ const (
 	earlyOrderTicks = 3
 	// Above maxDelayForBacklogReport, the leader's own load can explain a backlog of its calls.
 	maxDelayForBacklogReport = 200 * time.Millisecond
+	// backlogHistoryTimeout exceeds the interval at which a client with a backlog returns to a follower.
+	backlogHistoryTimeout = time.Minute
 )
 
 // transferrer transfers a leadership on request, or because the leader is stalled, slow or unreachable.
@@ -32,6 +34,7 @@ type transferrer struct {
 	isStalled func() bool
 
 	delayAllowance time.Duration
+	backlogs       backlogHistory
 }
 
 // transferLeadership returns nil once lead has ended. With replicaID 0 it chooses the successor.
@@ -193,17 +196,44 @@ func (t *transferrer) transferIfSlowLocked(lead *leadership) {
 	}
 }
 
-// transferToReporterLocked chooses the follower that has sent report, a LEADER_UNREACHABLE or LEADER_BACKLOGGED.
-func (t *transferrer) transferToReporterLocked(lead *leadership, report *peerpb.RaftMessage) {
-	isBacklog, reason := report.Type == peerpb.RaftMessage_LEADER_BACKLOGGED, "the advertised address is unreachable"
-	if lead.transferring || isBacklog && t.speed.getLeaderDelay(lead, time.Now()) > maxDelayForBacklogReport {
-		return
-	}
-	if isBacklog {
-		reason = "calls exceed the bandwidth of the node"
-	}
-	if successor := t.chooseSuccessorLocked(lead, report.From); successor != raft.None {
-		t.local.logger.Warn("transferring leadership because "+reason, "successor", successor)
+// transferToReporterLocked chooses the follower that has sent a LEADER_UNREACHABLE.
+func (t *transferrer) transferToReporterLocked(lead *leadership, reporterID uint64) {
+	if successor := t.chooseSuccessorLocked(lead, reporterID); successor != raft.None && !lead.transferring {
+		t.local.logger.Warn("transferring leadership because the advertised address is unreachable",
+			"successor", successor)
 		t.leaveLeadershipLocked(lead, successor)
 	}
+}
+
+// transferIfBackloggedLocked handles a LEADER_BACKLOGGED. The reporter is never
+// the successor, because it cannot tell the leader's link from its own.
+func (t *transferrer) transferIfBackloggedLocked(lead *leadership, reporterID uint64) {
+	if lead.transferring || t.speed.getLeaderDelay(lead, time.Now()) > maxDelayForBacklogReport {
+		return
+	}
+	for _, voter := range lead.peers.otherVoters {
+		if voter.id != reporterID && t.chooseSuccessorLocked(lead, voter.id) != raft.None {
+			t.local.logger.Warn("transferring leadership because calls exceed the bandwidth of the node",
+				"successor", voter.id, "reporter", reporterID)
+			t.leaveLeadershipLocked(lead, voter.id)
+			return
+		}
+	}
+}
+
+// backlogHistory is a follower's record of backlogs that are less than backlogHistoryTimeout apart.
+type backlogHistory struct {
+	lastTime      time.Time
+	firstLeaderID uint64
+	// hasSecondLeader means that the backlog has outlasted a leader, so the follower's own link explains it.
+	hasSecondLeader bool
+}
+
+// recordBacklog reports whether the link of leaderID can be the cause of a backlog at now.
+func (h *backlogHistory) recordBacklog(leaderID uint64, now time.Time) bool {
+	if now.Sub(h.lastTime) >= backlogHistoryTimeout {
+		*h = backlogHistory{firstLeaderID: leaderID}
+	}
+	h.lastTime, h.hasSecondLeader = now, h.hasSecondLeader || leaderID != h.firstLeaderID
+	return !h.hasSecondLeader
 }
