@@ -191,6 +191,14 @@ func (l *leaderSearch) isUnreachable(outageDuration time.Duration) bool {
 	return silentDuration >= forwardTimeout && pingAge >= l.client.latency.getSilenceTimeout() || hasMissedPing(stream)
 }
 
+// hasOvertakenRoute reports whether the latest probe through the followers has overtaken a ping or probe on
+// the current route. If all links of the leader's node are slow, it has not, and a follower is no better route.
+func (l *leaderSearch) hasOvertakenRoute(now time.Duration) bool {
+	probeTime := l.nextForwardedProbeTime - refreshInterval
+	silenceStartTime := now - l.leader.member.stream.SilentDuration()
+	return probeTime-silenceStartTime >= forwardTimeout-silenceTimeout || l.leader.isBacklogged(probeTime)
+}
+
 // awaitsNamedLeader reports whether m has named a leader too recently for an overloaded node to have
 // answered. Further probes would only delay that answer. It is false while the client's calls are fast.
 func (l *leaderSearch) awaitsNamedLeader(m *member, now time.Duration) bool {
@@ -302,7 +310,7 @@ func (l *leaderSearch) handleProbeReply(
 	}
 	isUnreachable := l.isUnreachable(outageDuration)
 	switch {
-	case order < 0, order == 0 && l.isLeader(m):
+	case order < 0, order == 0 && l.isLeader(m), order == 0 && state.Forwarded && !l.hasOvertakenRoute(now):
 	case state.IsLeader && (order > 0 || isUnreachable || !state.Forwarded && l.leader.mayBecomeDirect(now)):
 		return &leaderRoute{member: m, state: state, startTime: now}
 	case state.IsLeader && l.leader.isBacklogged(now) && !state.Forwarded:

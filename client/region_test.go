@@ -114,6 +114,8 @@ type fakeNode struct {
 	staleCounter int
 	// replyDelay postpones the replies to calls, but not those to pings.
 	replyDelay time.Duration
+	// forwardDelay postpones the replies to the calls and probes that the node forwards.
+	forwardDelay time.Duration
 }
 
 // runWithRegion runs test on a simulated clock.
@@ -301,8 +303,15 @@ func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
 		if n.silent {
 			continue
 		}
-		if n.replyDelay > 0 && received.Kind == callpb.Call_EXECUTE {
-			time.AfterFunc(n.replyDelay, func() { _ = stream.Send(reply) })
+		var delay time.Duration
+		if recipient != n {
+			delay = n.forwardDelay
+		}
+		if received.Kind == callpb.Call_EXECUTE {
+			delay += n.replyDelay
+		}
+		if delay > 0 {
+			time.AfterFunc(delay, func() { _ = stream.Send(reply) })
 			continue
 		}
 		if err := stream.Send(reply); err != nil {
