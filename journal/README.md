@@ -147,6 +147,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [control-recovery-counted-a-learner](control-recovery-counted-a-learner.md) | A control recovery that counted a learner as a voter |
 | [copied-files](copied-files.md) | A copy from the last second lost acknowledged writes |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost on the request path |
+| [delayed-leader-fails-calls](delayed-leader-fails-calls.md) | A round trip of 850 ms to the leader's node failed PUTs |
 | [discarded-state-garbage](discarded-state-garbage.md) | A restore to a discarded state referenced freed locations |
 | [drained-nodes](drained-nodes.md) | Drains whose result did not hold |
 | [drill-backups](drill-backups.md) | The backup of a drill restored freed locations |
@@ -154,6 +155,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [excluded-recovery-states](excluded-recovery-states.md) | States that the recovery model excluded |
 | [export-interrupted-by-removal](export-interrupted-by-removal.md) | `cell remove` or a drain failed a running export |
 | [export-slots](export-slots.md) | One account held every export slot |
+| [export-stalled-disk](export-stalled-disk.md) | An export waited for a disk that had stalled |
 | [failed-reads-as-damage](failed-reads-as-damage.md) | A failed read passed for damage |
 | [fenced-majority-earlier-archive](fenced-majority-earlier-archive.md) | The recovery of a fenced majority could start from an earlier archive |
 | [fenced-majority](fenced-majority.md) | An interrupted recovery could not be completed during an upgrade |

@@ -12,3 +12,15 @@ idle virtual machine with 32 AMD EPYC cores. No call failed.
 | Unbatched, PUT p99 | 10.8, 7.9, 8.0 ms | 6.7, 8.4, 6.4 ms |
 
 Every pair of ranges overlaps, so these runs show no cost. They have no backup, move, import or failover; the entry of each fix gives its cost there.
+
+The same runs were repeated with b6428e9. No call failed.
+
+| Measure | 2a452cb | b6428e9 |
+|---|---|---|
+| Saturation, calls/s | 235,126, 303,930, 310,586 | 280,730, 294,827, 298,349 |
+| Saturation, CPU per call | 45.3, 36.2, 35.5 µs | 38.9, 38.3, 37.5 µs |
+| Unbatched, CPU per call | 191, 162, 171 µs | 169, 172, 172 µs |
+| Unbatched, GET p99 | 5.5, 4.0, 4.4 ms | 3.8, 4.5, 4.1 ms |
+| Unbatched, PUT p99 | 8.9, 6.4, 8.0 ms | 6.1, 7.1, 6.7 ms |
+
+The ranges overlap again. At saturation the medians are 3% fewer calls and 6% more CPU per call, which three runs cannot tell from noise.
