@@ -9,18 +9,30 @@
 **The first fix** refused a batch of over 524,288 versions and parts. That broke the rolling upgrade: `bucket import` of 2a452cb ends a batch
 at 32 MiB, so it failed for versions that average under 64 bytes.
 
-**Fix.** The leader commits what it has received before a segment would exceed that count, and continues the same stream as a new batch. The
-caller gets one merged result per bucket. The current `bucket import` still ends a batch at half of that count.
+**The second fix** committed such a batch in steps. A refusal, a move or a change of leader then left the earlier steps, which broke the
+promise that a batch commits all its segments or none. A review of the promises found that.
+
+**Fix.** A batch is one log entry again, and its memory is proportional to its encoded size, which is at most 64 MiB.
+
+| State | Before | Now |
+|---|---|---|
+| Tables | In memory until the commit | Written to the leader's disk at 16 MiB each, and pinned there until the batch ends |
+| Version IDs of one key | A map and a list, about 100 bytes each | One buffer and a table of offsets: the ID and about 15 bytes |
+| Location claims | 32 bytes, and a copy for their rows | Only the rows, about 17 bytes |
+| The first segment of each bucket that needs a preparation | Kept with its decoded versions | Kept without them |
+| The next segment | Always decoded ahead | Not beside one of over 65,536 versions and parts |
 
 | Option | Verdict |
 |---|---|
-| Spill the tables to disk, and commit once | Rejected: the claims and one key's version IDs would need spilling too, and an import can already span any number of batches |
-| **Commit in steps** | Kept |
+| Commit in steps, and undo them after a failure | Rejected: the next leader and a move's destination would have to undo them too, which needs a new stored format |
+| Spill the IDs and claims too | Rejected: a version with both takes at least 14 bytes of the batch and about 36 here, so they stay below 170 MiB |
+| **Write the tables early, and compact the rest** | Kept |
 
-**Cost.** Such a batch is not atomic: a refusal leaves its earlier steps, as it would leave earlier batches. An incomplete bucket stays hidden, and
-every `bucket import` cancels it.
+**Cost.** One more file and ingestion for each 16 MiB of a keyspace. No format changes.
 
-On real processes, the 5 million versions now import with a leader's peak of 325 MiB in segments of 5,000 versions, and 693 MiB in segments of
-500,000 (one run each). The command of 2a452cb imported 1.5 million lines that have only a key.
+| The leader's peak for 5 million versions, on real processes, one run each | In steps | Now |
+|---|---|---|
+| Segments of 5,000 versions | 325 MiB | 311 MiB |
+| Segments of 500,000 versions | 693 MiB | 480 MiB |
 
-**Test.** `TestBatchOfManySmallVersionsIsCommittedInBoundedSteps`.
+**Tests.** `TestLargeBatchCommitsAllOrNothing`, `TestImportMemoryIsProportionalToTheBatchSize`, `TestPinnedTableIsKeptUntilItsLastUnpin`.

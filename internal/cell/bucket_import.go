@@ -18,6 +18,7 @@ type tableLog interface {
 	proposeEntry(evaluate func(kv.Transaction, *entry) error) *Proposal
 	proposeBulk(evaluate func(*storage.Transaction, *entry) error) *Proposal
 	stageTables(ctx context.Context, encodedTables ...[]byte) ([]kv.Table, error)
+	replicateTables(ctx context.Context, tables []kv.Table) error
 }
 
 // Importer imports buckets during one term. It is safe for concurrent use.
@@ -44,19 +45,12 @@ func NewImporter(leader *Leader) *Importer {
 	}
 }
 
-// NewBatch returns an empty batch that the caller must close.
-func (i *Importer) NewBatch() (*ImportBatch, error) {
-	if err := i.checkDiskSpace(); err != nil {
-		return nil, err
-	}
-	return &ImportBatch{importer: i, rows: importedRows{store: i.config.Store}}, nil
-}
-
-func (i *Importer) checkDiskSpace() error {
+// NewBatch returns an empty batch that the caller must close. ctx bounds the writes of its tables.
+func (i *Importer) NewBatch(ctx context.Context) (*ImportBatch, error) {
 	if i.config.IsAnyDiskFull() {
-		return i.newDiskFullError()
+		return nil, i.newDiskFullError()
 	}
-	return nil
+	return &ImportBatch{importer: i, rows: importedRows{ctx: ctx, store: i.config.Store}}, nil
 }
 
 func (i *Importer) prepareImport(ctx context.Context, bucket *index.BucketImport) error {

@@ -32,7 +32,7 @@ func (f *fixture) checkImport(version *cellindexv1.ObjectVersion) error {
 	var checkErr error
 	require.NoError(f.t, f.GetReplica(f.WaitForLeader()).RunAsLeader(f.t.Context(),
 		func(ctx context.Context, leader *cell.Leader) error {
-			batch, err := cell.NewImporter(leader).NewBatch()
+			batch, err := cell.NewImporter(leader).NewBatch(ctx)
 			if err != nil {
 				return err
 			}

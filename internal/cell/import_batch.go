@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -22,13 +23,11 @@ type ImportBatch struct {
 	// currentKey is that of the last segment. current is nil if its bucket was rejected.
 	currentKey *routing.Key
 	current    *index.BucketImport
-	// isInterrupted means that CommitPrefix has closed the import at currentKey, which the next segment may continue.
-	isInterrupted bool
 }
 
 // AddSegment adds a segment that has passed index.ValidateSegment. key is its routing key.
 func (b *ImportBatch) AddSegment(ctx context.Context, key routing.Key, segment *cellindexv1.ImportSegment) error {
-	if b.currentKey == nil || key != *b.currentKey || b.isInterrupted {
+	if b.currentKey == nil || key != *b.currentKey {
 		if err := b.beginBucket(key, segment); err != nil {
 			return err
 		}
@@ -38,7 +37,7 @@ func (b *ImportBatch) AddSegment(ctx context.Context, key routing.Key, segment *
 	}
 	view := b.importer.config.Store.NewView()
 	defer view.Close()
-	return b.current.AddSegment(ctx, view.NewPacedReader(bulkUrgency), segment)
+	return cmp.Or(b.current.AddSegment(ctx, view.NewPacedReader(bulkUrgency), segment), b.rows.err)
 }
 
 func (b *ImportBatch) beginBucket(key routing.Key, segment *cellindexv1.ImportSegment) error {
@@ -47,13 +46,14 @@ func (b *ImportBatch) beginBucket(key routing.Key, segment *cellindexv1.ImportSe
 			"bucket %q has routing key %v, expected one above the preceding %v", segment.Bucket, key, b.currentKey)
 	}
 	b.finishBucket()
-	b.currentKey, b.isInterrupted = &key, false
+	b.currentKey = &key
 	if err := b.importer.checkImportable(b.importer.getOwnership(), key); err != nil {
 		return err
 	}
 	err := b.openImport(key, segment)
 	if rejection, isRejected := errors.AsType[*cellindexv1.Error](err); isRejected {
-		b.addResult(&cellindexv1.ImportResult{Account: segment.Account, Bucket: segment.Bucket, Error: rejection})
+		result := &cellindexv1.ImportResult{Account: segment.Account, Bucket: segment.Bucket, Error: rejection}
+		b.results = append(b.results, result)
 		return nil
 	}
 	return err
@@ -67,7 +67,7 @@ func (b *ImportBatch) openImport(key routing.Key, segment *cellindexv1.ImportSeg
 		return err
 	}
 	if repeated != nil {
-		b.addResult(repeated)
+		b.results = append(b.results, repeated)
 		return nil
 	}
 	b.current, err = index.OpenImport(view, b.importer.newScope(key), segment, &b.rows)
@@ -76,31 +76,9 @@ func (b *ImportBatch) openImport(key routing.Key, segment *cellindexv1.ImportSeg
 
 func (b *ImportBatch) finishBucket() {
 	if b.current != nil {
-		b.addResult(b.current.Close())
-		b.imports, b.current = append(b.imports, b.current), nil
+		b.imports, b.results = append(b.imports, b.current), append(b.results, b.current.Close())
+		b.current = nil
 	}
-}
-
-// addResult merges the results of a bucket that CommitPrefix has interrupted.
-func (b *ImportBatch) addResult(result *cellindexv1.ImportResult) {
-	last := len(b.results) - 1
-	if last < 0 || b.results[last].Account != result.Account || b.results[last].Bucket != result.Bucket {
-		b.results = append(b.results, result)
-		return
-	}
-	result.AddedVersionCount += b.results[last].AddedVersionCount
-	result.CompletedByRequest = result.CompletedByRequest || b.results[last].CompletedByRequest
-	b.results[last] = result
-}
-
-// CommitPrefix commits the segments so far and releases their memory. The batch then takes further ones.
-func (b *ImportBatch) CommitPrefix(ctx context.Context) error {
-	b.isInterrupted = b.current != nil
-	if _, err := b.Commit(ctx); err != nil {
-		return err
-	}
-	b.imports = nil
-	return b.importer.checkDiskSpace()
 }
 
 // Commit returns once the batch is as durable as a write.
@@ -117,12 +95,11 @@ func (b *ImportBatch) Commit(ctx context.Context) ([]*cellindexv1.ImportResult, 
 		// Only an ingestion tells an index.Reader that versions may lack their bucket.
 		b.rows.useTablesOnly()
 	}
-	encodedTables, sets, err := b.rows.finish()
+	tables, sets, err := b.rows.finish()
 	if err != nil {
 		return nil, err
 	}
-	tables, err := b.importer.log.stageTables(ctx, encodedTables...)
-	if err != nil {
+	if err := b.importer.log.replicateTables(ctx, tables); err != nil {
 		return nil, ConvertError(err)
 	}
 	proposal := b.importer.log.proposeBulk(func(transaction *storage.Transaction, e *entry) error {
@@ -154,4 +131,4 @@ func (b *ImportBatch) checkImports(transaction kv.Transaction, e *entry) error {
 }
 
 // Close releases the batch.
-func (b *ImportBatch) Close() { _, _, _ = b.rows.finish() }
+func (b *ImportBatch) Close() { b.rows.releaseTables() }

@@ -2,19 +2,28 @@ package cell
 
 import (
 	"cmp"
+	"context"
+	"fmt"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
-// minTableSize is the size of rows from which a file costs less than a log entry.
-const minTableSize = 128 << 10
+const (
+	// minTableSize is the size of rows from which a file costs less than a log entry.
+	minTableSize = 128 << 10
+	// maxTableSize bounds the memory of a keyspace. The tables of small versions are larger than their batch.
+	maxTableSize = 16 << 20
+)
 
-// importedRows is an index.RowWriter that builds one table for each keyspace. A table
+// importedRows is an index.RowWriter that builds separate tables for each keyspace. A table
 // across keyspaces would overlap every other bucket, and so need a compaction.
 type importedRows struct {
+	ctx       context.Context
 	store     *storage.Store
 	keyspaces [256]keyspaceRows
+	// tables are complete, and pinned in the store's files until releaseTables.
+	tables []kv.Table
 	// err is the first failure of Set.
 	err error
 }
@@ -29,6 +38,9 @@ func (r *importedRows) Set(key, value []byte) {
 	rows := &r.keyspaces[key[0]]
 	if rows.table != nil {
 		r.err = cmp.Or(r.err, rows.table.AddKey(key, value))
+		if rows.table.GetOutputSize() >= maxTableSize {
+			r.finishTable(rows)
+		}
 		return
 	}
 	rows.sets.Set(key, value)
@@ -51,15 +63,40 @@ func (r *importedRows) beginTable(rows *keyspaceRows) {
 	}
 }
 
-// finish removes all rows. It returns them as encoded tables, and the remainder as writes.
-func (r *importedRows) finish() (tables [][]byte, sets kv.Batch, err error) {
-	for _, rows := range r.keyspaces {
+func (r *importedRows) finishTable(rows *keyspaceRows) {
+	encoder := rows.table
+	rows.table = nil
+	if r.err = cmp.Or(r.err, encoder.Close()); r.err != nil {
+		return
+	}
+	table, err := r.store.Tables().WritePinned(r.ctx, encoder.TakeOutput())
+	if err != nil {
+		r.err = ConvertError(fmt.Errorf("store a table of %d bytes: %w", table.Size, err))
+		return
+	}
+	r.tables = append(r.tables, table)
+}
+
+// finish returns the rows as tables, and the remainder as writes.
+func (r *importedRows) finish() (tables []kv.Table, sets kv.Batch, err error) {
+	for i := range r.keyspaces {
+		rows := &r.keyspaces[i]
 		sets = append(sets, rows.sets...)
 		if rows.table != nil {
-			r.err = cmp.Or(r.err, rows.table.Close())
-			tables = append(tables, rows.table.TakeOutput())
+			r.finishTable(rows)
 		}
 	}
-	clear(r.keyspaces[:])
-	return tables, sets, r.err
+	return r.tables, sets, r.err
+}
+
+// releaseTables lets the store remove each file that is neither staged nor named by a log entry.
+func (r *importedRows) releaseTables() {
+	for _, rows := range r.keyspaces {
+		if rows.table != nil {
+			_ = rows.table.Close()
+		}
+	}
+	for _, table := range r.tables {
+		r.store.Tables().Unpin(table)
+	}
 }

@@ -57,7 +57,12 @@ func (l *Leader) stageTables(ctx context.Context, encodedTables ...[]byte) (tabl
 		}
 		tables = append(tables, table)
 	}
-	return tables, l.getReplica().StageTables(ctx, tables...)
+	return tables, l.replicateTables(ctx, tables)
+}
+
+// replicateTables copies tables from the store's files to the other members.
+func (l *Leader) replicateTables(ctx context.Context, tables []kv.Table) error {
+	return l.getReplica().StageTables(ctx, tables...)
 }
 
 func (l *Leader) newProposal(evaluate func(kv.Transaction, *entry) error) *Proposal {

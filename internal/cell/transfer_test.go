@@ -368,7 +368,7 @@ func TestImportBatchIsRefusedOnceAMoveHasStarted(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		leader, key, move := f.leader.Load(), bucketKey.Next(), testMove
 		move.Span = routing.SingleKeySpan(key)
-		batch, err := cell.NewImporter(leader).NewBatch()
+		batch, err := cell.NewImporter(leader).NewBatch(t.Context())
 		require.NoError(t, err)
 		defer batch.Close()
 		require.NoError(t, batch.AddSegment(t.Context(), key, &cellindexv1.ImportSegment{

@@ -106,3 +106,20 @@ func TestIngestionThatWaitsForAFlushFailsOnAFullDisk(t *testing.T) {
 		})
 	}
 }
+
+func TestPinnedTableIsKeptUntilItsLastUnpin(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	files, encoded := store.Tables(), encodeTable(t, store, 0, 10, "value")
+	var table kv.Table
+	for range 2 {
+		var err error
+		table, err = files.WritePinned(t.Context(), encoded)
+		require.NoError(t, err)
+	}
+	for _, expectedSize := range []int64{table.Size, 0} {
+		files.Unpin(table)
+		files.Release(0)
+		files.removals.Wait()
+		require.Equal(t, expectedSize, files.MeasureSize())
+	}
+}

@@ -52,6 +52,13 @@ func (e *TableEncoder) AddKeys(sets kv.Batch) error {
 	return nil
 }
 
+// GetOutputSize returns the size of what TakeOutput would return.
+func (e *TableEncoder) GetOutputSize() int {
+	e.output.mutex.Lock()
+	defer e.output.mutex.Unlock()
+	return e.output.data.Len()
+}
+
 // Close encodes the rest of the table.
 func (e *TableEncoder) Close() error { return e.writer.Close() }
 

@@ -40,9 +40,11 @@ type tableFile struct {
 	isDurable bool
 	// changeDone is non-nil while a goroutine writes or removes the file.
 	changeDone chan struct{}
-	// The file is kept until the log is truncated through lastIndex, and until reservationEnd.
+	// The file is kept until the log is truncated through lastIndex, and until reservationEnd,
+	// and while pinCount is positive.
 	lastIndex      uint64
 	reservationEnd time.Time
+	pinCount       int
 }
 
 // Tables returns the files from which the store ingests tables.
@@ -84,17 +86,44 @@ func (t *TableFiles) Open(table kv.Table) (vfs.File, error) { return t.fs.Open(t
 
 // Write adds the output of a TableEncoder.
 func (t *TableFiles) Write(ctx context.Context, encoded []byte) (kv.Table, error) {
+	return t.writeTable(ctx, encoded, reserveFile)
+}
+
+// WritePinned is like Write, but keeps the file until Unpin instead of reserving it.
+func (t *TableFiles) WritePinned(ctx context.Context, encoded []byte) (kv.Table, error) {
+	return t.writeTable(ctx, encoded, func(file *tableFile) {
+		if file.isDurable {
+			file.pinCount++
+		}
+	})
+}
+
+// Unpin undoes one successful call of WritePinned.
+func (t *TableFiles) Unpin(table kv.Table) {
+	t.updateIfDurable(table, func(file *tableFile) { file.pinCount-- })
+}
+
+func reserveFile(file *tableFile) { file.reservationEnd = time.Now().Add(tableReservationPeriod) }
+
+func (t *TableFiles) writeTable(ctx context.Context, encoded []byte, keepFile func(*tableFile)) (kv.Table, error) {
 	table := kv.Table{
 		Hash:     xxhash.Sum64(encoded),
 		Size:     int64(len(encoded)),
 		Checksum: shipping.ComputeChecksum(encoded),
 	}
-	return table, t.Add(ctx, table, func(path string) error { return shipping.WriteFile(ctx, t.fs, path, encoded) })
+	create := func(path string) error { return shipping.WriteFile(ctx, t.fs, path, encoded) }
+	return table, t.addFile(ctx, table, create, keepFile)
 }
 
 // Add makes table durable, and reserves it for tableReservationPeriod. Unless the
 // table is present, it calls create, which must behave like shipping.Service.Fetch.
 func (t *TableFiles) Add(ctx context.Context, table kv.Table, create func(path string) error) error {
+	return t.addFile(ctx, table, create, reserveFile)
+}
+
+func (t *TableFiles) addFile(
+	ctx context.Context, table kv.Table, create func(path string) error, keepFile func(*tableFile),
+) error {
 	file, err := t.beginChange(ctx, table.FileName())
 	if err != nil {
 		return err
@@ -105,7 +134,8 @@ func (t *TableFiles) Add(ctx context.Context, table kv.Table, create func(path s
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	close(file.changeDone)
-	file.changeDone, file.isDurable, file.reservationEnd = nil, err == nil, time.Now().Add(tableReservationPeriod)
+	file.changeDone, file.isDurable = nil, err == nil
+	keepFile(file)
 	return err
 }
 
@@ -142,10 +172,7 @@ func (t *TableFiles) beginChange(ctx context.Context, name string) (*tableFile, 
 
 // Reserve reports whether table is present, and if so keeps it for tableReservationPeriod.
 func (t *TableFiles) Reserve(table kv.Table) bool {
-	return t.updateIfDurable(
-		table,
-		func(file *tableFile) { file.reservationEnd = time.Now().Add(tableReservationPeriod) },
-	)
+	return t.updateIfDurable(table, reserveFile)
 }
 
 // Retain reports whether table is present, and if so keeps it for the log entry at
@@ -197,7 +224,8 @@ func (t *TableFiles) Release(truncatedIndex uint64) {
 	defer t.mutex.Unlock()
 	var names []string
 	for name, file := range t.byName {
-		if file.changeDone == nil && file.lastIndex <= truncatedIndex && time.Now().After(file.reservationEnd) {
+		isInUse := file.changeDone != nil || file.pinCount > 0
+		if !isInUse && file.lastIndex <= truncatedIndex && time.Now().After(file.reservationEnd) {
 			file.isDurable, file.changeDone = false, make(chan struct{})
 			names = append(names, name)
 		}

@@ -33,8 +33,7 @@ const (
 type BulkServiceClient interface {
 	// ExportBucket streams one snapshot of every version, by key and then newest first.
 	ExportBucket(ctx context.Context, in *ExportBucketRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportBucketResponse], error)
-	// ImportBatch commits all its segments or none, unless they have over 524,288 versions and
-	// parts: it then treats them as several batches. They belong to one cell and ascend
+	// ImportBatch commits all its segments or none. They belong to one cell and ascend
 	// by routing key and offset. Versions that an import already has are skipped, so
 	// a batch can be repeated. The last batch of an import checks its completeness and its locations.
 	ImportBatch(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ImportSegment, ImportBatchResponse], error)
@@ -101,8 +100,7 @@ func (c *bulkServiceClient) CancelImport(ctx context.Context, in *CancelImportRe
 type BulkServiceServer interface {
 	// ExportBucket streams one snapshot of every version, by key and then newest first.
 	ExportBucket(*ExportBucketRequest, grpc.ServerStreamingServer[ExportBucketResponse]) error
-	// ImportBatch commits all its segments or none, unless they have over 524,288 versions and
-	// parts: it then treats them as several batches. They belong to one cell and ascend
+	// ImportBatch commits all its segments or none. They belong to one cell and ascend
 	// by routing key and offset. Versions that an import already has are skipped, so
 	// a batch can be repeated. The last batch of an import checks its completeness and its locations.
 	ImportBatch(grpc.ClientStreamingServer[ImportSegment, ImportBatchResponse]) error

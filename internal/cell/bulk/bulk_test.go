@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -275,70 +274,12 @@ func TestSmallBucketsShareLogEntries(t *testing.T) {
 	})
 }
 
-// buildSingleBatch returns all segments of source, as a client of protocol version 3 sends them.
-func buildSingleBatch(t *testing.T, source Source) (merged []*cellindexv1.ImportSegment) {
-	batches := make(chan []*cellindexv1.ImportSegment, 3)
-	builder := &batchBuilder{batchSize: maxBatchSize, output: batches}
-	require.NoError(t, builder.addSource(t.Context(), source))
-	require.NotEmpty(t, batches, "the client ends a batch before the limit")
-	for len(batches) > 0 {
-		merged = append(merged, <-batches...)
-	}
-	return append(merged, builder.segments...)
-}
-
-func TestClientImportsMoreSmallVersionsThanOneStepHolds(t *testing.T) {
+func TestClientImportsMoreSmallVersionsThanOneBatchHolds(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
-		const count = maxBatchRowCount + 1
+		const count = 2*maxBatchRowCount + 1
 		r.client.BatchSize = maxBatchSize / 2
 		addedCount, err := r.importBucket(count, continueImport)
 		require.NoError(t, err)
 		require.EqualValues(t, count, addedCount)
-	})
-}
-
-func TestBatchOfManySmallVersionsIsCommittedInBoundedSteps(t *testing.T) {
-	runInRegion(t, func(t *testing.T, r *region) {
-		const count = maxBatchRowCount + 1
-		segments := buildSingleBatch(t, newSource(bucket, count))
-		last := segments[len(segments)-1]
-
-		// A location of the first step recurs in the second, which leaves only the first one stored.
-		last.IsLast = false
-		shared := &cellindexv1.ImportSegment{
-			Account: account, Bucket: bucket, ImportId: last.ImportId, Offset: count, IsLast: true,
-			Versions: []*cellindexv1.ObjectVersion{{Key: "z", Location: []byte(formatKey(0))}},
-		}
-		_, err := r.client.sendSegments(t.Context(), append(slices.Clone(segments), shared))
-		require.ErrorContains(t, err, "a location has another key in line 1")
-		last.IsLast = true
-		results, err := r.client.sendSegments(t.Context(), segments)
-		require.NoError(t, err)
-		require.Equal(t, count-last.Offset, results[0].AddedVersionCount)
-
-		for _, segment := range segments {
-			segment.Bucket = "other"
-		}
-		results, err = r.client.sendSegments(t.Context(), segments)
-		require.NoError(t, err)
-		require.Len(t, results, 1)
-		require.EqualValues(t, count, results[0].AddedVersionCount)
-		require.True(t, results[0].CompletedByRequest)
-		r.requireVersions("other", count)
-	})
-}
-
-func TestExportIsASnapshotAndOutlivesTheLeadership(t *testing.T) {
-	runInRegion(t, func(t *testing.T, r *region) {
-		// The versions exceed what gRPC buffers, so the node is still reading after the first page.
-		const count = 250_000
-		r.client.BatchSize = maxBatchSize / 2
-		_, err := r.importBucket(count, continueImport)
-		require.NoError(t, err)
-		r.requireVersions(bucket, count, sync.OnceFunc(func() {
-			deletion := &cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: formatKey(count - 1)}
-			require.Nil(t, r.callCell(deletion).Error)
-			require.NoError(t, r.WaitForLeader().Replica().TransferLeadership(t.Context(), 0))
-		}))
 	})
 }

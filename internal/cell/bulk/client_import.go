@@ -20,6 +20,10 @@ import (
 // versionsField is the number of ImportSegment.versions.
 const versionsField = 6
 
+// maxBatchRowCount ends a batch of small versions and parts, for each of which a leader of protocol
+// version 3 needs about 200 bytes.
+const maxBatchRowCount = 1 << 18
+
 // Source is the content of a bucket to import.
 type Source struct {
 	Account, Bucket string
@@ -182,7 +186,7 @@ func (b *batchBuilder) addSegment(source Source) *cellindexv1.ImportSegment {
 }
 
 func (b *batchBuilder) flushIfFull(ctx context.Context) error {
-	if b.size < b.batchSize && b.rowCount < maxBatchRowCount/2 && b.bucketCount < maxBatchBucketCount {
+	if b.size < b.batchSize && b.rowCount < maxBatchRowCount && b.bucketCount < maxBatchBucketCount {
 		return ctx.Err()
 	}
 	return b.flushBatch(ctx)

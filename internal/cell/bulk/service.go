@@ -9,6 +9,7 @@ package bulk
 import (
 	"cmp"
 	"context"
+	"sync"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -26,9 +27,9 @@ const (
 	// its log entry delays other writes.
 	maxBatchSize        = 64 << 20
 	maxBatchBucketCount = 1000
-	// maxBatchRowCount bounds the memory of a batch of small versions and parts, which take about 200 bytes each.
-	// A batch with more is committed in several steps.
-	maxBatchRowCount = 1 << 19
+	// maxPrefetchRowCount is the most versions and parts of a segment beside which the next one is decoded.
+	// Each takes over 200 bytes.
+	maxPrefetchRowCount = 1 << 16
 
 	maxConcurrentExportCount = 8
 	maxExtraExportCount      = 2
@@ -122,7 +123,7 @@ func (s *Service) ImportBatch(stream cellindexv1.BulkService_ImportBatchServer) 
 	}
 	response := &cellindexv1.ImportBatchResponse{}
 	task := func(ctx context.Context, leader *cell.Leader, _ routing.Key) error {
-		batch, err := cell.NewImporter(leader).NewBatch()
+		batch, err := cell.NewImporter(leader).NewBatch(ctx)
 		if err != nil {
 			return err
 		}
@@ -144,9 +145,12 @@ func (s *Service) addSegments(
 	ctx context.Context, batch *cell.ImportBatch, segment *cellindexv1.ImportSegment,
 	stream cellindexv1.BulkService_ImportBatchServer,
 ) error {
-	size, rowCount, buckets := 0, 0, map[routing.Key]bool{}
+	size, buckets := 0, map[routing.Key]bool{}
 	for segment != nil {
-		next := startReceive(stream) // Decoding takes nearly as long as encoding the rows.
+		receiveNext := sync.OnceValue(func() pendingSegment { return startReceive(stream) })
+		if countSegmentRows(segment) <= maxPrefetchRowCount {
+			receiveNext() // Decoding takes nearly as long as encoding the rows.
+		}
 		key, err := s.authorizeBucket(ctx, segment)
 		if err := cmp.Or(err, index.ValidateSegment(segment)); err != nil {
 			return err
@@ -157,26 +161,22 @@ func (s *Service) addSegments(
 				"the batch has reached %d bytes in %d buckets, expected at most %d in %d",
 				size, len(buckets), maxBatchSize, maxBatchBucketCount)
 		}
-		segmentRowCount := 0
-		for _, version := range segment.Versions {
-			segmentRowCount += countRows(version)
-		}
-		if rowCount > 0 && rowCount+segmentRowCount > maxBatchRowCount {
-			if err := batch.CommitPrefix(ctx); err != nil {
-				return err
-			}
-			rowCount = 0
-		}
-		rowCount += segmentRowCount
 		if err := batch.AddSegment(ctx, key, segment); err != nil {
 			return err
 		}
-		segment, err = next.wait(ctx)
+		segment, err = receiveNext().wait(ctx)
 		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func countSegmentRows(segment *cellindexv1.ImportSegment) (rowCount int) {
+	for _, version := range segment.Versions {
+		rowCount += countRows(version)
+	}
+	return rowCount
 }
 
 func countRows(version *cellindexv1.ObjectVersion) int { return 1 + len(version.GetParts()) }

@@ -29,6 +29,7 @@ type BucketImport struct {
 
 // importPreparation describes the first batch of an import at a routing key that has held a bucket or has garbage.
 type importPreparation struct {
+	// firstSegment has no versions.
 	firstSegment *cellindexv1.ImportSegment
 	// checkedBucket is the encoded bucketRecord against which the batch is checked.
 	checkedBucket []byte
@@ -51,14 +52,13 @@ func OpenImport(
 	}
 	var preparation *importPreparation
 	if next != stored && bucket.needsImportPreparation() {
-		stored, preparation = next, &importPreparation{segment, bucket.encode(nil)}
+		stored, preparation = next, &importPreparation{copySegmentHeader(segment), bucket.encode(nil)}
 	}
 	encoder := importEncoder{
 		importRecord: next,
 		routingKey:   scope.Key,
 		output:       output,
 		wallTimeMs:   scope.WallTime.UnixMilli(),
-		sequences:    map[string]sequence{},
 	}
 	tally, err := bucket.readImportTally(next)
 	garbage := deliveryChecker{
@@ -70,6 +70,14 @@ func OpenImport(
 		stored: stored, encoder: encoder, tally: tally, claims: claims,
 		receipt: newImportReceipt(scope.Key, segment), preparation: preparation,
 	}, err
+}
+
+// copySegmentHeader omits the versions, which take over 200 bytes each once they are decoded.
+func copySegmentHeader(segment *cellindexv1.ImportSegment) *cellindexv1.ImportSegment {
+	return &cellindexv1.ImportSegment{
+		Account: segment.Account, Bucket: segment.Bucket, ImportId: segment.ImportId, RequestId: segment.RequestId,
+		Versioning: segment.Versioning, Offset: segment.Offset, IsLast: segment.IsLast, Options: segment.Options,
+	}
 }
 
 func (b *bucketReader) needsImportPreparation() bool {

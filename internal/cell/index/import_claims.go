@@ -5,7 +5,6 @@ import (
 	"context"
 	"encoding/binary"
 	"hash/crc32"
-	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -21,8 +20,6 @@ import (
 const (
 	claimKeyMarker      = 0xff
 	claimPartitionCount = 256
-	// maxUsualClaimSize leaves room for a partition that has a tenth more than its share.
-	maxUsualClaimSize = 19
 	// A pass loads about maxPassClaimCount claims, which fit in a CPU cache. If it must also scan
 	// the garbage records, it loads about maxGarbagePassClaimCount, which take 50 MiB.
 	maxPassClaimCount        = 1 << 13
@@ -91,8 +88,8 @@ type claimSet struct {
 	garbage                 deliveryChecker
 	options                 *cellindexv1.ImportOptions
 	storedCount, addedCount int64
-	// added consists of chunks, so that its growth copies no claim.
-	added [][]claim
+	// added is nil, or has the row of each partition.
+	added [][]byte
 }
 
 func (s *claimSet) addVersion(imported *cellindexv1.ObjectVersion, lineNumber int64) error {
@@ -117,26 +114,18 @@ func (s *claimSet) addLocation(key string, location []byte, owner claimant) erro
 	if len(location) == 0 {
 		return nil
 	}
-	last := len(s.added) - 1
-	if last < 0 || len(s.added[last]) == cap(s.added[last]) {
-		s.added, last = append(s.added, make([]claim, 0, min(max(s.addedCount, 4), maxPassClaimCount))), last+1
+	if s.added == nil {
+		s.added = make([][]byte, claimPartitionCount)
 	}
-	s.added[last] = append(s.added[last], claim{computeLocationFingerprint(location), owner})
+	added := claim{computeLocationFingerprint(location), owner}
+	s.added[added.getPartition()] = added.encode(s.added[added.getPartition()])
 	s.addedCount++
 	// A collector may acknowledge the record before the last batch.
 	return s.garbage.checkLocation(key, location)
 }
 
 func (s *claimSet) writeClaims(output RowWriter, offset int64) {
-	var rows [claimPartitionCount][]byte
-	expectedSize := int(s.addedCount) * maxUsualClaimSize / claimPartitionCount
-	for _, chunk := range s.added {
-		for _, added := range chunk {
-			row := &rows[added.getPartition()]
-			*row = added.encode(slices.Grow(*row, max(expectedSize-len(*row), 0)))
-		}
-	}
-	for partition, row := range rows {
+	for partition, row := range s.added {
 		if len(row) > 0 {
 			output.Set(encodeClaimKey(s.garbage.bucket.routingKey, uint64(offset), byte(partition)), row)
 		}
@@ -201,18 +190,11 @@ func (p *claimPass) loadClaim(next claim) error {
 	return nil
 }
 
-func (p *claimPass) loadAddedClaims() error {
-	for _, chunk := range p.added {
-		for i := range chunk {
-			if chunk[i].getPartition()-p.first > p.last-p.first { // The difference wraps below first.
-				continue
-			}
-			if err := p.loadClaim(chunk[i]); err != nil {
-				return err
-			}
-		}
+func (p *claimPass) loadAddedClaims() (err error) {
+	for partition := int(p.first); p.added != nil && partition <= int(p.last) && err == nil; partition++ {
+		err = p.loadRow(byte(partition), p.added[partition])
 	}
-	return nil
+	return err
 }
 
 func (p *claimPass) loadStoredClaims() (err error) {

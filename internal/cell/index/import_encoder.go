@@ -2,7 +2,6 @@ package index
 
 import (
 	"cmp"
-	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -14,8 +13,6 @@ const (
 	minKeptSequence sequence = 1 << 32
 	maxKeptSequence sequence = 1 << 52
 )
-
-const maxReusedMapSize = 8
 
 // RowWriter receives the rows of imports. Those of one keyspace come in ascending order.
 type RowWriter interface {
@@ -30,10 +27,8 @@ type importEncoder struct {
 	output     RowWriter
 	wallTimeMs int64
 
-	// sequences holds the versions of cursorKey in this batch, by ID.
-	sequences map[string]sequence
-	// aliasedIDs and nullPointer are the rows of cursorKey that follow its versions.
-	aliasedIDs  []string
+	// versionIDs holds those of cursorKey in this batch. Their aliases and nullPointer follow its versions.
+	versionIDs  versionIDSet
 	nullPointer version
 
 	valueBuffer, attributeBuffer []byte
@@ -61,7 +56,7 @@ func (e *importEncoder) addVersion(imported *cellindexv1.ObjectVersion) error {
 		e.finishKey()
 		e.cursorKey, e.cursorSequence = imported.Key, latestMarkerSlot
 	}
-	if _, isDuplicate := e.sequences[id]; isDuplicate {
+	if e.versionIDs.containsID(id) {
 		return newDuplicateVersionError(imported)
 	}
 	if err := e.assignSequence(&next.version, imported); err != nil {
@@ -94,11 +89,13 @@ func (e *importEncoder) assignSequence(next *version, imported *cellindexv1.Obje
 	if next.sequence >= e.cursorSequence || (next.sequence == nullSlot && !next.isNull) {
 		return newWriteOrderError(imported, int64(e.cursorSequence))
 	}
+	aliasTarget := nullSlot
 	if !next.isNull && next.sequence != parsed {
-		next.importedID, e.aliasedIDs = id, append(e.aliasedIDs, id)
+		next.importedID, aliasTarget = id, next.sequence
 	}
+	e.versionIDs.addID(id, aliasTarget)
 	e.lastSequence = max(e.lastSequence, next.sequence)
-	e.cursorSequence, e.sequences[id] = next.sequence, next.sequence
+	e.cursorSequence = next.sequence
 	return nil
 }
 
@@ -153,16 +150,10 @@ func (e *importEncoder) finishKey() {
 	if e.nullPointer.isNullPointer {
 		e.writeRow(encodeHistoryKey(e.routingKey, e.cursorKey, nullSlot), e.nullPointer.encode(e.valueBuffer))
 	}
-	slices.Sort(e.aliasedIDs)
-	for _, id := range e.aliasedIDs {
-		e.writeRow(encodeAliasKey(e.routingKey, e.cursorKey, id), appendInteger(e.valueBuffer, e.sequences[id]))
-	}
-	e.aliasedIDs, e.nullPointer.isNullPointer = e.aliasedIDs[:0], false
-	// Clearing takes time in proportion to a map's largest size.
-	if len(e.sequences) > maxReusedMapSize {
-		e.sequences = map[string]sequence{}
-	}
-	clear(e.sequences)
+	e.versionIDs.drainAliases(func(id string, target sequence) {
+		e.writeRow(encodeAliasKey(e.routingKey, e.cursorKey, id), appendInteger(e.valueBuffer, target))
+	})
+	e.nullPointer.isNullPointer = false
 }
 
 // writeRow writes a value that was appended to valueBuffer.
