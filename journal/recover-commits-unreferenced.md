@@ -18,8 +18,7 @@ such a survivor with uncommitted entries.
 | Discard the uncommitted entries | Rejected: the commit index lags, so they include acknowledged writes |
 | Require `--accept-freed-locations` whenever there are such entries | Rejected: nearly every survivor of a busy cell has some, and the flag does not protect the bytes |
 
-**What cannot be fixed.** The PUT still takes effect, with intact bytes. The survivor's files are the same if the followers had stored the entry
-and the next leader had committed and acknowledged it. A recovery sees only those files, and must keep the write in that history.
+The PUT still took effect, with intact bytes, until [a later fix](recovery-commits-discarded-write.md).
 
 **Cost.** After the loss of a leader, the bytes of a failed write stay until that replica has returned or been replaced.
 
@@ -37,5 +36,14 @@ An independent tester of it found three, on real processes.
 | The bucket moved, and both cells were lost | The same | So do those of a replica with a span that the map has since routed anew | `TestRecoveryWithUncommittedWritesOfAMovedSpanNeedsTheFlag` |
 | A follower was down while the log was truncated | `PENDING`, although it had entries of the term | Its index is compared with the term's first, without the log | `TestLeaderKnowsAfterATruncationThatAMemberHasNoDiscardedEntries` |
 
-Only entries that write index data count, so the entries of an idle cell need no flag. A move that no reachable map shows is still not covered.
+Only entries that write index data count, so the entries of an idle cell need no flag.
 Requiring the flag for every fenced replica was tried first, and refused most second recoveries.
+
+## A move whose end no reachable map shows
+
+The developers had listed this limit. Most nodes store the announcement of a move before it starts, so every recovery sees at least that. An announced move now
+counts as finished, unless its destination serves and was never recovered: that cell then shows whether it owns the span.
+
+**Cost.** If both cells of a move are lost during a write, the recovery of the source needs the flag.
+
+**Test.** `TestRecoveryWithUncommittedWritesOfAnAnnouncedMoveNeedsTheFlag`.

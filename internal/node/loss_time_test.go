@@ -33,6 +33,11 @@ func TestRecoveryPlanDoesNotTakeItsTimeFromAnUncommittedEntry(t *testing.T) {
 		for _, host := range []string{"b", "c", "client"} {
 			r.setBlocked("a", host, true)
 		}
+		// No other node learns that the next term discards the entries of a.
+		for _, other := range append([]*testMachine{r.w}, r.spares...) {
+			r.setBlocked("b", other.name, true)
+			r.setBlocked("c", other.name, true)
+		}
 		require.NoError(t, r.putObject(testCell, "lost"))
 		acknowledgementTime := time.Now()
 		time.Sleep(time.Millisecond)

@@ -55,6 +55,13 @@ func discardWrite(t *testing.T, r *testRegion) (
 	return leader, followers, resolveLocation
 }
 
+// deleteTermStarts leaves no record of an election outside the cell, as if its leader had been cut off from w.
+func (r *testRegion) deleteTermStarts() {
+	r.w.powerOff()
+	require.NoError(r.t, r.w.disk.Remove("/data/term-starts"))
+	r.w.start()
+}
+
 // recoverFromSurvivor destroys the other machines of the cell.
 func recoverFromSurvivor(r *testRegion, survivor *testMachine, others []*testMachine) error {
 	var names []string
@@ -71,11 +78,51 @@ func recoverFromSurvivor(r *testRegion, survivor *testMachine, others []*testMac
 	return err
 }
 
+func TestRecoveryFromAFormerLeaderOmitsTheWriteThatItsSuccessorDiscarded(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		leader, followers, _ := discardWrite(t, r)
+		r.w.powerOff()
+		r.w.start()
+		require.NoError(t, recoverFromSurvivor(r, leader, followers))
+		require.NoError(t, r.putObject(testCell, "new"))
+		r.requireKeys(testCell, "new")
+	})
+}
+
+func TestRecoveryFromAFormerLeaderKeepsItsLastAcknowledgedWrite(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		time.Sleep(time.Second)
+		leader := r.findMachine(r.getStatus().Cells[0].Leader)
+		followers := slices.DeleteFunc([]*testMachine{r.a, r.b, r.c}, func(m *testMachine) bool { return m == leader })
+		require.NoError(t, r.putObject(testCell, "acknowledged"))
+		leader.powerOff()
+		require.NoError(t, r.putObject(testCell, "lost"))
+		time.Sleep(time.Second)
+		require.Contains(t, r.w.listDirectory("/data"), "term-starts")
+		require.NoError(t, recoverFromSurvivor(r, leader, followers))
+		r.requireKeys(testCell, "acknowledged")
+	})
+}
+
+func TestRecoveryOfAnArchiveOmitsTheWriteThatASuccessorDiscarded(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		leader, followers, _ := discardWrite(t, r)
+		request := archiveFormerLeader(r, leader, followers)
+		plan, err := (&recoveryService{node: r.w.node}).RecoverCell(t.Context(), request)
+		require.NoError(t, err)
+		request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
+		_, err = (&recoveryService{node: r.w.node}).RecoverCell(t.Context(), request)
+		require.NoError(t, err)
+		r.requireKeys(testCell)
+	})
+}
+
 // The survivor's log does not show whether its successor has kept or discarded the last entry.
 func TestLocationStaysPendingWhileARecoveryCanCommitItsWrite(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		leader, followers, resolveLocation := discardWrite(t, r)
 		require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, resolveLocation())
+		r.deleteTermStarts()
 		require.NoError(t, recoverFromSurvivor(r, leader, followers))
 		knownissue.ExpectFailure(t, "recovery-commits-failed-write",
 			resolveLocation() == cellindexv1.ResolveLocationResponse_REFERENCED)
@@ -106,6 +153,7 @@ func (r *testRegion) mapCellTo(machines ...*testMachine) {
 func TestRecoveryFromARemovedLeaderWithUncommittedEntriesNeedsTheFlag(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		leader, followers, _ := discardWrite(t, r)
+		r.deleteTermStarts()
 		r.mapCellTo(followers[0], followers[1], r.w)
 		require.ErrorContains(t, recoverFromSurvivor(r, leader, followers), "--accept-freed-locations")
 	})
@@ -126,6 +174,7 @@ func TestLocationOfAWriteFromBeforeARecoveryStaysPending(t *testing.T) {
 func TestRecoveryWithUncommittedWritesOfAMovedSpanNeedsTheFlag(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		leader, followers, _ := discardWrite(t, r)
+		r.deleteTermStarts()
 		returned, err := r.w.node.maps.Current().Apply(routing.Change{
 			SetRoutes: []routing.Route{{Span: routing.FullSpan, Cell: testCell, Epoch: 3}},
 		})
@@ -135,22 +184,42 @@ func TestRecoveryWithUncommittedWritesOfAMovedSpanNeedsTheFlag(t *testing.T) {
 	})
 }
 
+// The destination can have served the span, although no reachable map shows the end of its move.
+func TestRecoveryWithUncommittedWritesOfAnAnnouncedMoveNeedsTheFlag(t *testing.T) {
+	runInRegion(t, 2, func(t *testing.T, r *testRegion) {
+		leader, followers, _ := discardWrite(t, r)
+		r.deleteTermStarts()
+		followers[0].powerOff()
+		followers[1].powerOff()
+		route := routing.InitialRoutes(2)[0]
+		route.MoveDestination = testCell + 1
+		announced, err := r.w.node.maps.Current().Apply(routing.Change{SetRoutes: []routing.Route{route}})
+		require.NoError(t, err)
+		require.NoError(t, r.w.node.maps.Set(announced))
+		require.ErrorContains(t, recoverFromSurvivor(r, leader, followers), "--accept-freed-locations")
+	})
+}
+
+// archiveFormerLeader returns the dry run of a recovery from that archive.
+func archiveFormerLeader(r *testRegion, leader *testMachine, followers []*testMachine) *cellindexv1.RecoverCellRequest {
+	r.mapCellTo(followers[0], followers[1], r.w)
+	followers[1].powerOff()
+	followers[1].wipeDisk()
+	followers[1].start()
+	time.Sleep(5 * time.Second)
+	_, err := r.recoverCell(leader.name, followers[1].name, "w")
+	require.NoError(r.t, err)
+	leader.start()
+	leader.waitForArchive()
+	return &cellindexv1.RecoverCellRequest{Cell: testCell.String(), Archive: recovery.NewestArchive, DryRun: true}
+}
+
 func TestRecoveryOfAnArchiveWithUncommittedWritesNeedsTheFlag(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		leader, followers, _ := discardWrite(t, r)
-		r.mapCellTo(followers[0], followers[1], r.w)
-		followers[1].powerOff()
-		followers[1].wipeDisk()
-		followers[1].start()
-		time.Sleep(5 * time.Second)
-		_, err := r.recoverCell(leader.name, followers[1].name, "w")
-		require.NoError(t, err)
-		leader.start()
-		leader.waitForArchive()
-		request := &cellindexv1.RecoverCellRequest{
-			Cell: testCell.String(), Archive: recovery.NewestArchive, DryRun: true,
-		}
-		plan, err := (&recoveryService{node: r.w.node}).RecoverCell(t.Context(), request)
+		r.deleteTermStarts()
+		plan, err := (&recoveryService{node: r.w.node}).RecoverCell(
+			t.Context(), archiveFormerLeader(r, leader, followers))
 		require.NoError(t, err)
 		require.NotEmpty(t, plan.FreedLocationRisk)
 	})

@@ -24,15 +24,22 @@ func Bootstrap(log *raftlog.Log, store *storage.Store, descriptor *peerpb.CellDe
 }
 
 // Recover makes a stopped replica the origin of a new incarnation of its cell.
-// It treats every entry in the log as committed, since any may have been
-// acknowledged, and then applies effects. The replica must be the only voter in
+// It treats every entry in the log that termStarts have not discarded as committed, since any
+// may have been acknowledged, and then applies effects. The replica must be the only voter in
 // descriptor; others join through ReplaceMember. After a crash, Recover can be repeated.
-func Recover(log *raftlog.Log, store *storage.Store, descriptor *peerpb.CellDescriptor, effects kv.Batch) error {
+func Recover(
+	log *raftlog.Log, store *storage.Store, descriptor *peerpb.CellDescriptor, effects kv.Batch,
+	termStarts ...*peerpb.TermStart,
+) error {
 	hardState, err := alignLogWithStore(log, store)
 	if err != nil {
 		return err
 	}
-	if err := replayLog(log, store, log.LastIndex()); err != nil {
+	lastIndex, err := findLastKeptIndex(log, hardState.GetCommit(), termStarts)
+	if err != nil {
+		return err
+	}
+	if err := replayLog(log, store, lastIndex); err != nil {
 		return err
 	}
 	return writeBaseState(log, store, log.LastIndex()+1, hardState.GetTerm()+1, descriptor, effects)

@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
@@ -21,9 +22,11 @@ type Inspection struct {
 	UncommittedKeyspaces []byte
 }
 
-// Inspect reads keyspaces, which must be small, as if every entry of log had been
-// applied to store. It changes neither, so the replica may be running.
-func Inspect(log *raftlog.Log, store *storage.Store, keyspaces []byte) (inspection Inspection, err error) {
+// Inspect reads keyspaces, which must be small, as if every entry of log that termStarts have not discarded
+// had been applied to store. It changes neither, so the replica may be running.
+func Inspect(
+	log *raftlog.Log, store *storage.Store, keyspaces []byte, termStarts ...*peerpb.TermStart,
+) (inspection Inspection, err error) {
 	// The view can include later entries. Effects are blind writes, so repeating them is harmless.
 	appliedIndex, appliedTerm := store.Applied()
 	inspection.State, err = readKeyspaces(store, keyspaces)
@@ -35,12 +38,15 @@ func Inspect(log *raftlog.Log, store *storage.Store, keyspaces []byte) (inspecti
 		inspection.LastTerm, inspection.LastIndex = appliedTerm, appliedIndex
 		return inspection, nil
 	}
-	inspection.LastIndex = log.LastIndex()
+	commitIndex := log.HardState().GetCommit()
+	inspection.LastIndex, err = findLastKeptIndex(log, max(appliedIndex, commitIndex), termStarts)
+	if err != nil {
+		return inspection, err
+	}
 	inspection.LastTerm, err = log.Term(inspection.LastIndex)
 	if err != nil {
 		return inspection, err
 	}
-	commitIndex := log.HardState().GetCommit()
 	err = scanLog(log, appliedIndex+1, inspection.LastIndex, func(entries []*raftpb.Entry) error {
 		for i, entry := range entries {
 			if err := copyEffects(&inspection.State, entries[i:i+1], keyspaces); err != nil {
@@ -57,6 +63,24 @@ func Inspect(log *raftlog.Log, store *storage.Store, keyspaces []byte) (inspecti
 	return inspection, err
 }
 
+// findLastKeptIndex returns the index before the first entry of log that one of termStarts has discarded.
+func findLastKeptIndex(log *raftlog.Log, commitIndex uint64, termStarts []*peerpb.TermStart) (uint64, error) {
+	lastIndex := log.LastIndex()
+	for _, start := range termStarts {
+		if start.FirstIndex <= commitIndex || start.FirstIndex > lastIndex {
+			continue
+		}
+		term, err := log.Term(start.FirstIndex)
+		if err != nil {
+			return 0, err
+		}
+		if term != start.Term {
+			lastIndex = start.FirstIndex - 1
+		}
+	}
+	return lastIndex, nil
+}
+
 // addUncommittedKeyspaces leaves a malformed operation to copyEffects.
 func (i *Inspection) addUncommittedKeyspaces(effects kv.Batch) {
 	for operation, err := range effects.All() {
@@ -66,12 +90,14 @@ func (i *Inspection) addUncommittedKeyspaces(effects kv.Batch) {
 	}
 }
 
-// ReadWithLog is like Inspect, but passes read a reader, so the keyspaces may be large.
-func ReadWithLog(log *raftlog.Log, store *storage.Store, keyspaces []byte, read func(kv.Reader) error) error {
+// ReadWithLog is like Inspect up to lastIndex, but passes read a reader, so the keyspaces may be large.
+func ReadWithLog(
+	log *raftlog.Log, store *storage.Store, keyspaces []byte, lastIndex uint64, read func(kv.Reader) error,
+) error {
 	transaction := store.NewOverlay().Begin()
 	defer transaction.Discard()
 	if appliedIndex, appliedTerm := store.Applied(); containsEntry(log, appliedIndex, appliedTerm) {
-		err := scanLog(log, appliedIndex+1, log.LastIndex(), func(entries []*raftpb.Entry) error {
+		err := scanLog(log, appliedIndex+1, lastIndex, func(entries []*raftpb.Entry) error {
 			return copyEffects(transaction, entries, keyspaces)
 		})
 		if err != nil {

@@ -29,7 +29,9 @@ type HostTarget struct {
 	Node     string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
 	CellId   uint32                 `protobuf:"varint,3,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
 	// If it is set, InspectReplicas lists only the buckets in it.
-	ContentSpan   *v1.Span `protobuf:"bytes,20,opt,name=content_span,json=contentSpan,proto3" json:"content_span,omitempty"`
+	ContentSpan *v1.Span `protobuf:"bytes,20,opt,name=content_span,json=contentSpan,proto3" json:"content_span,omitempty"`
+	// An inspection or recovery omits the log entries that these terms have discarded. It needs protocol version 4.
+	TermStarts    []*TermStart `protobuf:"bytes,21,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -88,6 +90,13 @@ func (x *HostTarget) GetCellId() uint32 {
 func (x *HostTarget) GetContentSpan() *v1.Span {
 	if x != nil {
 		return x.ContentSpan
+	}
+	return nil
+}
+
+func (x *HostTarget) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
 	}
 	return nil
 }
@@ -744,8 +753,10 @@ func (*ReportDivergenceResponse) Descriptor() ([]byte, []int) {
 }
 
 type InspectReplicasResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Replicas      []*ReplicaInspection   `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Replicas []*ReplicaInspection   `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
+	// Those of the cell that the node has stored.
+	TermStarts    []*TermStart `protobuf:"bytes,2,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -787,6 +798,215 @@ func (x *InspectReplicasResponse) GetReplicas() []*ReplicaInspection {
 	return nil
 }
 
+func (x *InspectReplicasResponse) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+// TermStart is the first entry of a term, and is committed. No entry of an earlier term commits at or after its index.
+type TermStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	CellId        uint32                 `protobuf:"varint,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Term          uint64                 `protobuf:"varint,3,opt,name=term,proto3" json:"term,omitempty"`
+	FirstIndex    uint64                 `protobuf:"varint,4,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStart) Reset() {
+	*x = TermStart{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStart) ProtoMessage() {}
+
+func (x *TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
+func (*TermStart) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *TermStart) GetCellId() uint32 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
+func (x *TermStart) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *TermStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *TermStart) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
+// TermStartTable is the content of the file "term-starts" in a data directory, oldest first.
+type TermStartTable struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	TermStarts    []*TermStart           `protobuf:"bytes,1,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *TermStartTable) Reset() {
+	*x = TermStartTable{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *TermStartTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*TermStartTable) ProtoMessage() {}
+
+func (x *TermStartTable) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use TermStartTable.ProtoReflect.Descriptor instead.
+func (*TermStartTable) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *TermStartTable) GetTermStarts() []*TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
+}
+
+type StoreTermStartRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Target        *HostTarget            `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
+	TermStart     *TermStart             `protobuf:"bytes,2,opt,name=term_start,json=termStart,proto3" json:"term_start,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreTermStartRequest) Reset() {
+	*x = StoreTermStartRequest{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreTermStartRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreTermStartRequest) ProtoMessage() {}
+
+func (x *StoreTermStartRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreTermStartRequest.ProtoReflect.Descriptor instead.
+func (*StoreTermStartRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *StoreTermStartRequest) GetTarget() *HostTarget {
+	if x != nil {
+		return x.Target
+	}
+	return nil
+}
+
+func (x *StoreTermStartRequest) GetTermStart() *TermStart {
+	if x != nil {
+		return x.TermStart
+	}
+	return nil
+}
+
+type StoreTermStartResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *StoreTermStartResponse) Reset() {
+	*x = StoreTermStartResponse{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StoreTermStartResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StoreTermStartResponse) ProtoMessage() {}
+
+func (x *StoreTermStartResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StoreTermStartResponse.ProtoReflect.Descriptor instead.
+func (*StoreTermStartResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{17}
+}
+
 type ReplicaInspection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Identifies the directory among those of its cell on its node.
@@ -812,7 +1032,7 @@ type ReplicaInspection struct {
 
 func (x *ReplicaInspection) Reset() {
 	*x = ReplicaInspection{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -824,7 +1044,7 @@ func (x *ReplicaInspection) String() string {
 func (*ReplicaInspection) ProtoMessage() {}
 
 func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -837,7 +1057,7 @@ func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInspection.ProtoReflect.Descriptor instead.
 func (*ReplicaInspection) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaInspection) GetSequence() uint64 {
@@ -918,7 +1138,7 @@ type ArchiveReplicasResponse struct {
 
 func (x *ArchiveReplicasResponse) Reset() {
 	*x = ArchiveReplicasResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -930,7 +1150,7 @@ func (x *ArchiveReplicasResponse) String() string {
 func (*ArchiveReplicasResponse) ProtoMessage() {}
 
 func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -943,7 +1163,7 @@ func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ArchiveReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
 }
 
 type CheckStoppedRequest struct {
@@ -955,7 +1175,7 @@ type CheckStoppedRequest struct {
 
 func (x *CheckStoppedRequest) Reset() {
 	*x = CheckStoppedRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1187,7 @@ func (x *CheckStoppedRequest) String() string {
 func (*CheckStoppedRequest) ProtoMessage() {}
 
 func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1200,7 @@ func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoppedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckStoppedRequest) GetNodes() []*v1.RoutingNode {
@@ -1002,7 +1222,7 @@ type CheckStoppedResponse struct {
 
 func (x *CheckStoppedResponse) Reset() {
 	*x = CheckStoppedResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1014,7 +1234,7 @@ func (x *CheckStoppedResponse) String() string {
 func (*CheckStoppedResponse) ProtoMessage() {}
 
 func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1027,7 +1247,7 @@ func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedResponse.ProtoReflect.Descriptor instead.
 func (*CheckStoppedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckStoppedResponse) GetObjection() string {
@@ -1052,7 +1272,7 @@ type ProbeDiskRequest struct {
 
 func (x *ProbeDiskRequest) Reset() {
 	*x = ProbeDiskRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1064,7 +1284,7 @@ func (x *ProbeDiskRequest) String() string {
 func (*ProbeDiskRequest) ProtoMessage() {}
 
 func (x *ProbeDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1077,7 +1297,7 @@ func (x *ProbeDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDiskRequest.ProtoReflect.Descriptor instead.
 func (*ProbeDiskRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
 }
 
 type ProbeDiskResponse struct {
@@ -1088,7 +1308,7 @@ type ProbeDiskResponse struct {
 
 func (x *ProbeDiskResponse) Reset() {
 	*x = ProbeDiskResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1320,7 @@ func (x *ProbeDiskResponse) String() string {
 func (*ProbeDiskResponse) ProtoMessage() {}
 
 func (x *ProbeDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1333,7 @@ func (x *ProbeDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDiskResponse.ProtoReflect.Descriptor instead.
 func (*ProbeDiskResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
 }
 
 type ProbePeersRequest struct {
@@ -1125,7 +1345,7 @@ type ProbePeersRequest struct {
 
 func (x *ProbePeersRequest) Reset() {
 	*x = ProbePeersRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1357,7 @@ func (x *ProbePeersRequest) String() string {
 func (*ProbePeersRequest) ProtoMessage() {}
 
 func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1370,7 @@ func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersRequest.ProtoReflect.Descriptor instead.
 func (*ProbePeersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProbePeersRequest) GetNodes() []*v1.RoutingNode {
@@ -1170,7 +1390,7 @@ type ProbePeersResponse struct {
 
 func (x *ProbePeersResponse) Reset() {
 	*x = ProbePeersResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1182,7 +1402,7 @@ func (x *ProbePeersResponse) String() string {
 func (*ProbePeersResponse) ProtoMessage() {}
 
 func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1195,7 +1415,7 @@ func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersResponse.ProtoReflect.Descriptor instead.
 func (*ProbePeersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProbePeersResponse) GetReachableNodes() []string {
@@ -1222,7 +1442,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1454,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1467,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoverReplicaRequest) GetTarget() *HostTarget {
@@ -1300,7 +1520,7 @@ type RecoverReplicaResponse struct {
 
 func (x *RecoverReplicaResponse) Reset() {
 	*x = RecoverReplicaResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1312,7 +1532,7 @@ func (x *RecoverReplicaResponse) String() string {
 func (*RecoverReplicaResponse) ProtoMessage() {}
 
 func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1325,7 +1545,7 @@ func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{27}
 }
 
 // ReplicaManifest is the content of the file "manifest" in a replica's directory.
@@ -1345,7 +1565,7 @@ type ReplicaManifest struct {
 
 func (x *ReplicaManifest) Reset() {
 	*x = ReplicaManifest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1577,7 @@ func (x *ReplicaManifest) String() string {
 func (*ReplicaManifest) ProtoMessage() {}
 
 func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1590,7 @@ func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaManifest.ProtoReflect.Descriptor instead.
 func (*ReplicaManifest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaManifest) GetReplicaId() uint64 {
@@ -1421,7 +1641,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1433,7 +1653,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1446,7 +1666,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Suspicion) GetReason() string {
@@ -1480,7 +1700,7 @@ type SnapshotFiles_File struct {
 
 func (x *SnapshotFiles_File) Reset() {
 	*x = SnapshotFiles_File{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1492,7 +1712,7 @@ func (x *SnapshotFiles_File) String() string {
 func (*SnapshotFiles_File) ProtoMessage() {}
 
 func (x *SnapshotFiles_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1526,13 +1746,15 @@ var File_internal_base_peerpb_host_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/host.proto\x12\x11cellindex.peer.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/node.proto\x1a\"internal/base/peerpb/replica.proto\"\x8d\x01\n" +
+	"\x1finternal/base/peerpb/host.proto\x12\x11cellindex.peer.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/node.proto\x1a\"internal/base/peerpb/replica.proto\"\xcc\x01\n" +
 	"\n" +
 	"HostTarget\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x17\n" +
 	"\acell_id\x18\x03 \x01(\rR\x06cellId\x125\n" +
-	"\fcontent_span\x18\x14 \x01(\v2\x12.cellindex.v1.SpanR\vcontentSpan\"\xc4\x01\n" +
+	"\fcontent_span\x18\x14 \x01(\v2\x12.cellindex.v1.SpanR\vcontentSpan\x12=\n" +
+	"\vterm_starts\x18\x15 \x03(\v2\x1c.cellindex.peer.v1.TermStartR\n" +
+	"termStarts\"\xc4\x01\n" +
 	"\x14ProbeReplicaResponse\x12\x17\n" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12:\n" +
 	"\areplica\x18\x02 \x01(\v2 .cellindex.peer.v1.ReplicaReportR\areplica\x12)\n" +
@@ -1575,9 +1797,25 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\"\x1a\n" +
-	"\x18ReportDivergenceResponse\"[\n" +
+	"\x18ReportDivergenceResponse\"\x9a\x01\n" +
 	"\x17InspectReplicasResponse\x12@\n" +
-	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\"\x9a\x03\n" +
+	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\x12=\n" +
+	"\vterm_starts\x18\x02 \x03(\v2\x1c.cellindex.peer.v1.TermStartR\n" +
+	"termStarts\"{\n" +
+	"\tTermStart\x12\x17\n" +
+	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
+	"\x04term\x18\x03 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vfirst_index\x18\x04 \x01(\x04R\n" +
+	"firstIndex\"O\n" +
+	"\x0eTermStartTable\x12=\n" +
+	"\vterm_starts\x18\x01 \x03(\v2\x1c.cellindex.peer.v1.TermStartR\n" +
+	"termStarts\"\x8b\x01\n" +
+	"\x15StoreTermStartRequest\x125\n" +
+	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12;\n" +
+	"\n" +
+	"term_start\x18\x02 \x01(\v2\x1c.cellindex.peer.v1.TermStartR\ttermStart\"\x18\n" +
+	"\x16StoreTermStartResponse\"\x9a\x03\n" +
 	"\x11ReplicaInspection\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\bmanifest\x18\x02 \x01(\v2\".cellindex.peer.v1.ReplicaManifestR\bmanifest\x12\x1d\n" +
@@ -1627,7 +1865,7 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\tSuspicion\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\acorrupt\x18\x02 \x01(\bR\acorrupt\x12 \n" +
-	"\vconflicting\x18\x03 \x01(\bR\vconflicting2\x83\n" +
+	"\vconflicting\x18\x03 \x01(\bR\vconflicting2\xea\n" +
 	"\n" +
 	"\vHostService\x12V\n" +
 	"\fProbeReplica\x12\x1d.cellindex.peer.v1.HostTarget\x1a'.cellindex.peer.v1.ProbeReplicaResponse\x12b\n" +
@@ -1637,7 +1875,8 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x10ReportDivergence\x12*.cellindex.peer.v1.ReportDivergenceRequest\x1a+.cellindex.peer.v1.ReportDivergenceResponse\x12\\\n" +
 	"\x0fInspectReplicas\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.InspectReplicasResponse\x12\\\n" +
 	"\x0fInspectArchives\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.InspectReplicasResponse\x12\\\n" +
-	"\x0fArchiveReplicas\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.ArchiveReplicasResponse\x12_\n" +
+	"\x0fArchiveReplicas\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.ArchiveReplicasResponse\x12e\n" +
+	"\x0eStoreTermStart\x12(.cellindex.peer.v1.StoreTermStartRequest\x1a).cellindex.peer.v1.StoreTermStartResponse\x12_\n" +
 	"\fCheckStopped\x12&.cellindex.peer.v1.CheckStoppedRequest\x1a'.cellindex.peer.v1.CheckStoppedResponse\x12Y\n" +
 	"\n" +
 	"ProbePeers\x12$.cellindex.peer.v1.ProbePeersRequest\x1a%.cellindex.peer.v1.ProbePeersResponse\x12V\n" +
@@ -1657,7 +1896,7 @@ func file_internal_base_peerpb_host_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_host_proto_rawDescData
 }
 
-var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 28)
+var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
 var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*HostTarget)(nil),               // 0: cellindex.peer.v1.HostTarget
 	(*ProbeReplicaResponse)(nil),     // 1: cellindex.peer.v1.ProbeReplicaResponse
@@ -1673,83 +1912,94 @@ var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*ReportDivergenceRequest)(nil),  // 11: cellindex.peer.v1.ReportDivergenceRequest
 	(*ReportDivergenceResponse)(nil), // 12: cellindex.peer.v1.ReportDivergenceResponse
 	(*InspectReplicasResponse)(nil),  // 13: cellindex.peer.v1.InspectReplicasResponse
-	(*ReplicaInspection)(nil),        // 14: cellindex.peer.v1.ReplicaInspection
-	(*ArchiveReplicasResponse)(nil),  // 15: cellindex.peer.v1.ArchiveReplicasResponse
-	(*CheckStoppedRequest)(nil),      // 16: cellindex.peer.v1.CheckStoppedRequest
-	(*CheckStoppedResponse)(nil),     // 17: cellindex.peer.v1.CheckStoppedResponse
-	(*ProbeDiskRequest)(nil),         // 18: cellindex.peer.v1.ProbeDiskRequest
-	(*ProbeDiskResponse)(nil),        // 19: cellindex.peer.v1.ProbeDiskResponse
-	(*ProbePeersRequest)(nil),        // 20: cellindex.peer.v1.ProbePeersRequest
-	(*ProbePeersResponse)(nil),       // 21: cellindex.peer.v1.ProbePeersResponse
-	(*RecoverReplicaRequest)(nil),    // 22: cellindex.peer.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),   // 23: cellindex.peer.v1.RecoverReplicaResponse
-	(*ReplicaManifest)(nil),          // 24: cellindex.peer.v1.ReplicaManifest
-	(*Suspicion)(nil),                // 25: cellindex.peer.v1.Suspicion
-	(*SnapshotFiles_File)(nil),       // 26: cellindex.peer.v1.SnapshotFiles.File
-	nil,                              // 27: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	(*v1.Span)(nil),                  // 28: cellindex.v1.Span
-	(*ReplicaReport)(nil),            // 29: cellindex.peer.v1.ReplicaReport
-	(*CellDescriptor)(nil),           // 30: cellindex.peer.v1.CellDescriptor
-	(*SnapshotHeader)(nil),           // 31: cellindex.peer.v1.SnapshotHeader
-	(*v1.AffectedBuckets)(nil),       // 32: cellindex.v1.AffectedBuckets
-	(*v1.RoutingNode)(nil),           // 33: cellindex.v1.RoutingNode
+	(*TermStart)(nil),                // 14: cellindex.peer.v1.TermStart
+	(*TermStartTable)(nil),           // 15: cellindex.peer.v1.TermStartTable
+	(*StoreTermStartRequest)(nil),    // 16: cellindex.peer.v1.StoreTermStartRequest
+	(*StoreTermStartResponse)(nil),   // 17: cellindex.peer.v1.StoreTermStartResponse
+	(*ReplicaInspection)(nil),        // 18: cellindex.peer.v1.ReplicaInspection
+	(*ArchiveReplicasResponse)(nil),  // 19: cellindex.peer.v1.ArchiveReplicasResponse
+	(*CheckStoppedRequest)(nil),      // 20: cellindex.peer.v1.CheckStoppedRequest
+	(*CheckStoppedResponse)(nil),     // 21: cellindex.peer.v1.CheckStoppedResponse
+	(*ProbeDiskRequest)(nil),         // 22: cellindex.peer.v1.ProbeDiskRequest
+	(*ProbeDiskResponse)(nil),        // 23: cellindex.peer.v1.ProbeDiskResponse
+	(*ProbePeersRequest)(nil),        // 24: cellindex.peer.v1.ProbePeersRequest
+	(*ProbePeersResponse)(nil),       // 25: cellindex.peer.v1.ProbePeersResponse
+	(*RecoverReplicaRequest)(nil),    // 26: cellindex.peer.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),   // 27: cellindex.peer.v1.RecoverReplicaResponse
+	(*ReplicaManifest)(nil),          // 28: cellindex.peer.v1.ReplicaManifest
+	(*Suspicion)(nil),                // 29: cellindex.peer.v1.Suspicion
+	(*SnapshotFiles_File)(nil),       // 30: cellindex.peer.v1.SnapshotFiles.File
+	nil,                              // 31: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	(*v1.Span)(nil),                  // 32: cellindex.v1.Span
+	(*ReplicaReport)(nil),            // 33: cellindex.peer.v1.ReplicaReport
+	(*CellDescriptor)(nil),           // 34: cellindex.peer.v1.CellDescriptor
+	(*SnapshotHeader)(nil),           // 35: cellindex.peer.v1.SnapshotHeader
+	(*v1.AffectedBuckets)(nil),       // 36: cellindex.v1.AffectedBuckets
+	(*v1.RoutingNode)(nil),           // 37: cellindex.v1.RoutingNode
 }
 var file_internal_base_peerpb_host_proto_depIdxs = []int32{
-	28, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
-	29, // 1: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
-	0,  // 2: cellindex.peer.v1.PrepareProtocolRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	0,  // 3: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	30, // 4: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	0,  // 5: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
-	31, // 6: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
-	7,  // 7: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
-	26, // 8: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
-	0,  // 9: cellindex.peer.v1.DelegateSnapshotRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	31, // 10: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
-	0,  // 11: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	14, // 12: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
-	24, // 13: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
-	32, // 14: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
-	33, // 15: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	27, // 16: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	33, // 17: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	0,  // 18: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	30, // 19: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	30, // 20: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	25, // 21: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
-	0,  // 22: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
-	29, // 23: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
-	0,  // 24: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
-	4,  // 25: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
-	6,  // 26: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
-	8,  // 27: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
-	11, // 28: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
-	0,  // 29: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 30: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 31: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
-	16, // 32: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
-	20, // 33: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
-	18, // 34: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
-	2,  // 35: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
-	22, // 36: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 37: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	5,  // 38: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	10, // 39: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
-	9,  // 40: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
-	12, // 41: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	13, // 42: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	13, // 43: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	15, // 44: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
-	17, // 45: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
-	21, // 46: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
-	19, // 47: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
-	3,  // 48: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
-	23, // 49: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	37, // [37:50] is the sub-list for method output_type
-	24, // [24:37] is the sub-list for method input_type
-	24, // [24:24] is the sub-list for extension type_name
-	24, // [24:24] is the sub-list for extension extendee
-	0,  // [0:24] is the sub-list for field type_name
+	32, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
+	14, // 1: cellindex.peer.v1.HostTarget.term_starts:type_name -> cellindex.peer.v1.TermStart
+	33, // 2: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
+	0,  // 3: cellindex.peer.v1.PrepareProtocolRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	0,  // 4: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	34, // 5: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	0,  // 6: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
+	35, // 7: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	7,  // 8: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
+	30, // 9: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
+	0,  // 10: cellindex.peer.v1.DelegateSnapshotRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	35, // 11: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	0,  // 12: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	18, // 13: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
+	14, // 14: cellindex.peer.v1.InspectReplicasResponse.term_starts:type_name -> cellindex.peer.v1.TermStart
+	14, // 15: cellindex.peer.v1.TermStartTable.term_starts:type_name -> cellindex.peer.v1.TermStart
+	0,  // 16: cellindex.peer.v1.StoreTermStartRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	14, // 17: cellindex.peer.v1.StoreTermStartRequest.term_start:type_name -> cellindex.peer.v1.TermStart
+	28, // 18: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
+	36, // 19: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
+	37, // 20: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	31, // 21: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	37, // 22: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	0,  // 23: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	34, // 24: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	34, // 25: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	29, // 26: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
+	0,  // 27: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
+	33, // 28: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
+	0,  // 29: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
+	4,  // 30: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
+	6,  // 31: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
+	8,  // 32: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
+	11, // 33: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
+	0,  // 34: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 35: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 36: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
+	16, // 37: cellindex.peer.v1.HostService.StoreTermStart:input_type -> cellindex.peer.v1.StoreTermStartRequest
+	20, // 38: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
+	24, // 39: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
+	22, // 40: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
+	2,  // 41: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
+	26, // 42: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 43: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	5,  // 44: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	10, // 45: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
+	9,  // 46: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
+	12, // 47: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	13, // 48: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	13, // 49: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	19, // 50: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
+	17, // 51: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
+	21, // 52: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
+	25, // 53: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
+	23, // 54: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
+	3,  // 55: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
+	27, // 56: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	43, // [43:57] is the sub-list for method output_type
+	29, // [29:43] is the sub-list for method input_type
+	29, // [29:29] is the sub-list for extension type_name
+	29, // [29:29] is the sub-list for extension extendee
+	0,  // [0:29] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_host_proto_init() }
@@ -1759,14 +2009,14 @@ func file_internal_base_peerpb_host_proto_init() {
 	}
 	file_internal_base_peerpb_node_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
-	file_internal_base_peerpb_host_proto_msgTypes[24].OneofWrappers = []any{}
+	file_internal_base_peerpb_host_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_host_proto_rawDesc), len(file_internal_base_peerpb_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   28,
+			NumMessages:   32,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

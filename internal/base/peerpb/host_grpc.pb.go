@@ -27,6 +27,7 @@ const (
 	HostService_InspectReplicas_FullMethodName  = "/cellindex.peer.v1.HostService/InspectReplicas"
 	HostService_InspectArchives_FullMethodName  = "/cellindex.peer.v1.HostService/InspectArchives"
 	HostService_ArchiveReplicas_FullMethodName  = "/cellindex.peer.v1.HostService/ArchiveReplicas"
+	HostService_StoreTermStart_FullMethodName   = "/cellindex.peer.v1.HostService/StoreTermStart"
 	HostService_CheckStopped_FullMethodName     = "/cellindex.peer.v1.HostService/CheckStopped"
 	HostService_ProbePeers_FullMethodName       = "/cellindex.peer.v1.HostService/ProbePeers"
 	HostService_ProbeDisk_FullMethodName        = "/cellindex.peer.v1.HostService/ProbeDisk"
@@ -57,6 +58,8 @@ type HostServiceClient interface {
 	InspectArchives(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*InspectReplicasResponse, error)
 	// ArchiveReplicas stops the replicas of a cell and moves them to the archive.
 	ArchiveReplicas(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*ArchiveReplicasResponse, error)
+	// StoreTermStart durably stores a TermStart for InspectReplicas. It needs protocol version 4.
+	StoreTermStart(ctx context.Context, in *StoreTermStartRequest, opts ...grpc.CallOption) (*StoreTermStartResponse, error)
 	// CheckStopped looks for evidence that other nodes still run.
 	CheckStopped(ctx context.Context, in *CheckStoppedRequest, opts ...grpc.CallOption) (*CheckStoppedResponse, error)
 	// ProbePeers calls other nodes from this one. It needs protocol version 4.
@@ -170,6 +173,16 @@ func (c *hostServiceClient) ArchiveReplicas(ctx context.Context, in *HostTarget,
 	return out, nil
 }
 
+func (c *hostServiceClient) StoreTermStart(ctx context.Context, in *StoreTermStartRequest, opts ...grpc.CallOption) (*StoreTermStartResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(StoreTermStartResponse)
+	err := c.cc.Invoke(ctx, HostService_StoreTermStart_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *hostServiceClient) CheckStopped(ctx context.Context, in *CheckStoppedRequest, opts ...grpc.CallOption) (*CheckStoppedResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CheckStoppedResponse)
@@ -243,6 +256,8 @@ type HostServiceServer interface {
 	InspectArchives(context.Context, *HostTarget) (*InspectReplicasResponse, error)
 	// ArchiveReplicas stops the replicas of a cell and moves them to the archive.
 	ArchiveReplicas(context.Context, *HostTarget) (*ArchiveReplicasResponse, error)
+	// StoreTermStart durably stores a TermStart for InspectReplicas. It needs protocol version 4.
+	StoreTermStart(context.Context, *StoreTermStartRequest) (*StoreTermStartResponse, error)
 	// CheckStopped looks for evidence that other nodes still run.
 	CheckStopped(context.Context, *CheckStoppedRequest) (*CheckStoppedResponse, error)
 	// ProbePeers calls other nodes from this one. It needs protocol version 4.
@@ -287,6 +302,9 @@ func (UnimplementedHostServiceServer) InspectArchives(context.Context, *HostTarg
 }
 func (UnimplementedHostServiceServer) ArchiveReplicas(context.Context, *HostTarget) (*ArchiveReplicasResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ArchiveReplicas not implemented")
+}
+func (UnimplementedHostServiceServer) StoreTermStart(context.Context, *StoreTermStartRequest) (*StoreTermStartResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method StoreTermStart not implemented")
 }
 func (UnimplementedHostServiceServer) CheckStopped(context.Context, *CheckStoppedRequest) (*CheckStoppedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckStopped not implemented")
@@ -450,6 +468,24 @@ func _HostService_ArchiveReplicas_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _HostService_StoreTermStart_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(StoreTermStartRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HostServiceServer).StoreTermStart(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HostService_StoreTermStart_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HostServiceServer).StoreTermStart(ctx, req.(*StoreTermStartRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _HostService_CheckStopped_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CheckStoppedRequest)
 	if err := dec(in); err != nil {
@@ -570,6 +606,10 @@ var HostService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ArchiveReplicas",
 			Handler:    _HostService_ArchiveReplicas_Handler,
+		},
+		{
+			MethodName: "StoreTermStart",
+			Handler:    _HostService_StoreTermStart_Handler,
 		},
 		{
 			MethodName: "CheckStopped",

@@ -61,6 +61,8 @@ func (s cellInventory) listReachableNodes() []routing.Node {
 type replicaCopy struct {
 	*peerpb.ReplicaInspection
 	node routing.Node
+	// termStarts are those with which it was inspected.
+	termStarts []*peerpb.TermStart
 }
 
 // canBecomeReadable is true of a replica that is starting or quarantined.
@@ -90,11 +92,12 @@ type inspectMethod func(
 	peerpb.HostServiceClient, context.Context, *peerpb.HostTarget, ...grpc.CallOption,
 ) (*peerpb.InspectReplicasResponse, error)
 
-func (r Region) inspectDirectories(
+// callInspectors returns the responses by node name.
+func (r Region) callInspectors(
 	ctx context.Context, cell routing.CellID, nodes []routing.Node, inspect inspectMethod,
-) cellInventory {
-	fence := r.Fences.GetFence(cell)
-	inspections := peer.CallAll(
+	termStarts []*peerpb.TermStart,
+) map[string]*peerpb.InspectReplicasResponse {
+	return peer.CallAll(
 		ctx,
 		r.Pool,
 		nodes,
@@ -105,23 +108,58 @@ func (r Region) inspectDirectories(
 			connection *grpc.ClientConn,
 		) (*peerpb.InspectReplicasResponse, error) {
 			waitUntilConnected(ctx, connection)
-			return inspect(peerpb.NewHostServiceClient(connection), ctx, r.newTarget(node, cell))
+			target := r.newTarget(node, cell)
+			target.TermStarts = termStarts
+			return inspect(peerpb.NewHostServiceClient(connection), ctx, target)
 		},
 	)
+}
+
+// inspectDirectories omits the log entries of which any of nodes knows that a later term has discarded them.
+func (r Region) inspectDirectories(
+	ctx context.Context, cell routing.CellID, nodes []routing.Node, inspect inspectMethod,
+) cellInventory {
+	fence := r.Fences.GetFence(cell)
+	inspections := r.callInspectors(ctx, cell, nodes, inspect, nil)
+	var termStarts []*peerpb.TermStart
+	for _, response := range inspections {
+		termStarts = append(termStarts, response.TermStarts...)
+	}
+	affectedNodes := slices.DeleteFunc(slices.Clone(nodes), func(node routing.Node) bool {
+		return !hasDiscardedEntries(inspections[node.Name], termStarts)
+	})
+	shortened := r.callInspectors(ctx, cell, affectedNodes, inspect, termStarts)
 	mapped, _ := r.Map.Cell(cell)
 	result := cellInventory{
 		cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{},
 		fence: fence.GetIncarnation(), previousNodes: fence.GetPreviousNodes(),
 	}
 	for _, node := range nodes {
-		if response := inspections[node.Name]; response != nil {
+		response, usedStarts := inspections[node.Name], []*peerpb.TermStart(nil)
+		if slices.Contains(affectedNodes, node) {
+			response, usedStarts = shortened[node.Name], termStarts
+		}
+		if response != nil {
 			result.reachableNodes[node.Name] = node
 			for _, inspection := range response.Replicas {
-				result.copies = append(result.copies, replicaCopy{inspection, node})
+				result.copies = append(result.copies, replicaCopy{inspection, node, usedStarts})
 			}
 		}
 	}
 	return result
+}
+
+// hasDiscardedEntries is false for a node of protocol version 3, which refuses a target with termStarts.
+func hasDiscardedEntries(response *peerpb.InspectReplicasResponse, termStarts []*peerpb.TermStart) bool {
+	for _, inspected := range response.GetReplicas() {
+		for _, start := range termStarts {
+			if inspected.CommittedStateSize > 0 && inspected.Manifest.GetCell().GetIncarnation() == start.Incarnation &&
+				inspected.LastTerm < start.Term && inspected.LastIndex >= start.FirstIndex {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // waitUntilStarted keeps a cell that was just recovered from counting as unreachable in the recovery

@@ -42,6 +42,7 @@ func (s *cellInventory) addCopy(number, lastTerm, lastIndex uint64, suspicion *p
 		replicaCopy{
 			&peerpb.ReplicaInspection{Manifest: manifest, LastTerm: lastTerm, LastIndex: lastIndex},
 			s.addEmptyNode(number),
+			nil,
 		},
 	)
 }

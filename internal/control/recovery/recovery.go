@@ -96,6 +96,7 @@ func (r Region) startIncarnation(ctx context.Context, recovery plan) (*cellindex
 		Cell:        recovery.descriptor,
 		Effects:     recovery.effects,
 	}
+	order.Target.TermStarts = source.termStarts
 	if _, err := peerpb.NewHostServiceClient(connection).RecoverReplica(ctx, order); err != nil {
 		return nil, fmt.Errorf("recover %s on %s: %w", id, source.node.Name, err)
 	}

@@ -59,10 +59,18 @@ func (r Region) isAwaited(inventory cellInventory, source replicaCopy) bool {
 		return false
 	}
 	return !slices.ContainsFunc(state.Records, func(record ownership.Record) bool {
-		hasMoved := func(route routing.Route) bool { return route.Epoch > record.Epoch }
+		hasMoved := func(route routing.Route) bool { return route.Epoch > record.Epoch || r.mayHaveMoved(route) }
 		return record.Cell == inventory.cell &&
 			slices.ContainsFunc(slices.Collect(r.Map.RoutesIn(record.Span)), hasMoved)
 	})
+}
+
+// mayHaveMoved reports whether route announces a move whose destination cannot show that it is unfinished.
+// Most nodes store the announcement before a move starts, but all reachable ones can miss its end.
+func (r Region) mayHaveMoved(route routing.Route) bool {
+	isServing := func(view *status.CellView) bool { return view.ID == route.MoveDestination && view.Status.Serving }
+	return route.MoveDestination != 0 &&
+		(!slices.ContainsFunc(r.Cells, isServing) || r.Fences.GetIncarnation(route.MoveDestination) != 0)
 }
 
 // findNewestRetention returns nil if the settings were never changed. A command can have

@@ -31,6 +31,7 @@ func (h *Host) InspectArchives(
 			return err
 		}
 		names = slices.DeleteFunc(names, func(name datadir.ReplicaName) bool { return name.Cell != cell })
+		response.TermStarts = h.termStarts.listTermStarts(cell)
 		for _, name := range names {
 			path := directory.ArchivePath(name)
 			manifest, err := readManifest(directory, name, path)
@@ -39,7 +40,7 @@ func (h *Host) InspectArchives(
 			}
 			inspection := &peerpb.ReplicaInspection{Sequence: name.Sequence, Archive: name.String(), Manifest: manifest}
 			response.Replicas = append(response.Replicas, inspection)
-			if err := h.inspectDirectory(path, routing.FullSpan, inspection); err != nil {
+			if err := h.inspectDirectory(path, target, inspection); err != nil {
 				inspection.OpenError = err.Error()
 			}
 		}

@@ -98,13 +98,14 @@ type Config struct {
 type Host struct {
 	peerpb.UnimplementedHostServiceServer
 
-	config    Config
-	bootID    uint64
-	network   *network
-	disk      *diskMonitor
-	snapshots *snapshotLimits
-	scrubs    *scrubLimits
-	ledger    *witness.Ledger
+	config     Config
+	bootID     uint64
+	network    *network
+	disk       *diskMonitor
+	snapshots  *snapshotLimits
+	scrubs     *scrubLimits
+	ledger     *witness.Ledger
+	termStarts *termStartStore
 
 	// ctx ends at Close, which then waits for goroutines.
 	ctx        context.Context
@@ -140,6 +141,7 @@ func Open(config Config) (*Host, error) {
 		disk:          newDiskMonitor(config),
 		snapshots:     newSnapshotLimits(config),
 		scrubs:        newScrubLimits(config),
+		termStarts:    openTermStartStore(config),
 		recovered:     make(chan struct{}),
 		voted:         make(chan struct{}, 1),
 		directorySlot: semaphore.NewWeighted(1),

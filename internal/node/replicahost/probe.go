@@ -115,7 +115,7 @@ func newTarget(directory *datadir.Directory, node string, cell routing.CellID) *
 func (h *Host) checkTarget(target *peerpb.HostTarget) (routing.CellID, error) {
 	cell := routing.CellID(target.GetCellId())
 	expected := newTarget(h.config.Directory, h.config.Self.Name, cell)
-	expected.ContentSpan = target.GetContentSpan()
+	expected.ContentSpan, expected.TermStarts = target.GetContentSpan(), target.GetTermStarts()
 	if expected.RegionId == "" || !target.EqualVT(expected) {
 		return 0, status.Errorf(
 			codes.FailedPrecondition,

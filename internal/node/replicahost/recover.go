@@ -26,15 +26,12 @@ func (h *Host) InspectReplicas(
 	if h.config.Directory.RegionID() == "" && target.Node == h.config.Self.Name {
 		return response, nil // The node has an empty data directory.
 	}
-	span, err := routing.ParseSpan(cmp.Or(target.ContentSpan, routing.FullSpan.Proto()))
-	if err != nil {
-		return nil, err
-	}
 	return response, h.withDirectories(ctx, target, func(cell routing.CellID) error {
+		response.TermStarts = h.termStarts.listTermStarts(cell)
 		for _, r := range h.listCellReplicas(cell) {
 			inspection := &peerpb.ReplicaInspection{Sequence: r.name.Sequence, Manifest: r.getManifest()}
 			response.Replicas = append(response.Replicas, inspection)
-			if err := r.inspectReplica(ctx, span, inspection); err != nil {
+			if err := r.inspectReplica(ctx, target, inspection); err != nil {
 				inspection.OpenError = err.Error()
 			}
 		}
@@ -57,20 +54,20 @@ func (h *Host) withDirectories(ctx context.Context, target *peerpb.HostTarget, t
 
 // inspectReplica requires directorySlot, because it opens the files of a suspect replica.
 func (r *hostedReplica) inspectReplica(
-	ctx context.Context, span routing.Span, inspection *peerpb.ReplicaInspection,
+	ctx context.Context, target *peerpb.HostTarget, inspection *peerpb.ReplicaInspection,
 ) error {
 	r.suspectIfFenced()
 	if r.isSuspect() {
 		if err := r.stop(ctx); err != nil {
 			return err
 		}
-		return r.host.inspectDirectory(r.host.config.Directory.ReplicaPath(r.name), span, inspection)
+		return r.host.inspectDirectory(r.host.config.Directory.ReplicaPath(r.name), target, inspection)
 	}
 	err, done := errors.New(cmp.Or(r.describe().Detail, "the replica is stopping")), make(chan struct{})
 	inspect := func(started *replica.Replica) {
 		defer close(done)
 		log, store := started.Files()
-		err = r.host.inspectFiles(&replicaFiles{log, store}, span, inspection)
+		err = r.host.inspectFiles(&replicaFiles{log, store}, target, inspection)
 	}
 	select {
 	case r.waitingTasks <- inspect:
@@ -83,27 +80,35 @@ func (r *hostedReplica) inspectReplica(
 	return err
 }
 
-func (h *Host) inspectDirectory(replicaPath string, span routing.Span, inspection *peerpb.ReplicaInspection) error {
-	files, err := h.openFiles(replicaPath)
+func (h *Host) inspectDirectory(path string, target *peerpb.HostTarget, inspection *peerpb.ReplicaInspection) error {
+	files, err := h.openFiles(path)
 	if err != nil {
 		return err
 	}
 	defer files.closeOrLog(h.config.Logger)
-	return h.inspectFiles(files, span, inspection)
+	return h.inspectFiles(files, target, inspection)
 }
 
-func (h *Host) inspectFiles(files *replicaFiles, span routing.Span, inspection *peerpb.ReplicaInspection) error {
-	result, err := replica.Inspect(files.log, files.store, h.config.InspectedKeyspaces)
+func (h *Host) inspectFiles(
+	files *replicaFiles, target *peerpb.HostTarget, inspection *peerpb.ReplicaInspection,
+) error {
+	span, err := routing.ParseSpan(cmp.Or(target.ContentSpan, routing.FullSpan.Proto()))
+	if err != nil {
+		return err
+	}
+	termStarts := selectTermStarts(target, inspection.Manifest)
+	result, err := replica.Inspect(files.log, files.store, h.config.InspectedKeyspaces, termStarts...)
 	if err != nil {
 		return err
 	}
 	inspection.LastTerm, inspection.LastIndex, inspection.State = result.LastTerm, result.LastIndex, result.State
 	inspection.CommittedStateSize = uint64(result.CommittedStateSize)
 	inspection.UncommittedKeyspaces = result.UncommittedKeyspaces
-	err = replica.ReadWithLog(files.log, files.store, h.config.ContentKeyspaces, func(reader kv.Reader) (err error) {
+	describeContent := func(reader kv.Reader) (err error) {
 		inspection.Content, err = h.config.DescribeContent(reader, span)
 		return err
-	})
+	}
+	err = replica.ReadWithLog(files.log, files.store, h.config.ContentKeyspaces, result.LastIndex, describeContent)
 	if err != nil {
 		// The replica may be the only one left, so it must stay recoverable.
 		inspection.Content = nil
@@ -181,15 +186,16 @@ func (r *hostedReplica) rewriteFiles(manifest *peerpb.ReplicaManifest, request *
 	if err != nil {
 		return err
 	}
-	if err := errors.Join(files.startIncarnation(request), files.close()); err != nil {
+	termStarts := selectTermStarts(request.Target, r.getManifest())
+	if err := errors.Join(files.startIncarnation(request, termStarts), files.close()); err != nil {
 		return err
 	}
 	return r.host.registerReplica(r.host.config.Directory.ReplicaPath(r.name), manifest)
 }
 
 // startIncarnation refuses effects that were computed for another end of the log.
-func (f *replicaFiles) startIncarnation(request *peerpb.RecoverReplicaRequest) error {
-	inspection, err := replica.Inspect(f.log, f.store, nil)
+func (f *replicaFiles) startIncarnation(request *peerpb.RecoverReplicaRequest, termStarts []*peerpb.TermStart) error {
+	inspection, err := replica.Inspect(f.log, f.store, nil, termStarts...)
 	if err != nil {
 		return err
 	}
@@ -201,5 +207,5 @@ func (f *replicaFiles) startIncarnation(request *peerpb.RecoverReplicaRequest) e
 			request.LastIndex,
 		)
 	}
-	return replica.Recover(f.log, f.store, request.Cell, request.Effects)
+	return replica.Recover(f.log, f.store, request.Cell, request.Effects, termStarts...)
 }
