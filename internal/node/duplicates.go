@@ -6,6 +6,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -17,23 +18,32 @@ func (n *Node) acceptRaftStream(stream *transport.Stream) (transport.Receiver, e
 	return n.host.AcceptRaftStream(stream)
 }
 
-// newDuplicateFilters does the same for gRPC calls, and refuses the orders of a fenced control cell.
+// newDuplicateFilters does the same for gRPC calls, and refuses those from or to a fenced incarnation.
 // The interceptor signatures require the type any.
 func (n *Node) newDuplicateFilters() []grpc.ServerOption {
 	unary := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
-		if err := n.gossip.CheckCaller(ctx, info.FullMethod); err != nil {
-			return nil, err
-		}
-		if err := n.fences.CheckControlEpoch(ctx); err != nil {
+		if err := n.checkCall(ctx, info.FullMethod); err != nil {
 			return nil, err
 		}
 		return handle(ctx, request)
 	}
 	stream := func(server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handle grpc.StreamHandler) error {
-		if err := n.gossip.CheckCaller(stream.Context(), info.FullMethod); err != nil {
+		if err := n.checkCall(stream.Context(), info.FullMethod); err != nil {
 			return err
 		}
 		return handle(server, stream)
 	}
 	return []grpc.ServerOption{grpc.ChainUnaryInterceptor(unary), grpc.ChainStreamInterceptor(stream)}
+}
+
+func (n *Node) checkCall(ctx context.Context, method string) error {
+	if err := n.gossip.CheckCaller(ctx, method); err != nil {
+		return err
+	}
+	return n.fences.CheckCall(ctx, func(cell routing.CellID) uint64 {
+		if running := n.host.FindReplica(cell); running != nil {
+			return running.Descriptor().GetIncarnation()
+		}
+		return 0
+	})
 }

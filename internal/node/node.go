@@ -228,7 +228,7 @@ func (n *Node) openNetwork() error {
 		Address: cmp.Or(n.config.AdvertiseAddress, n.server.Address()),
 	}
 	n.dialer = transport.Dialer{Network: n.config.Network, TLS: n.config.Credentials.ClientConfig, Loop: n.loop}
-	n.dialer.GRPCOptions = append(n.dialer.GRPCOptions, gossip.IdentifyCaller(n.self))
+	n.dialer.GRPCOptions = append(n.dialer.GRPCOptions, gossip.IdentifyCaller(n.self), n.fences.NewDialOption())
 	n.pool = transport.NewPool(n.dialer)
 	n.runOnExit(n.pool.Close)
 	n.caller = peer.NewCaller(n.pool)

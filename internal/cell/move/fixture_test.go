@@ -38,6 +38,8 @@ type region struct {
 	nodes          map[string]*fakeNode
 	lead           func(context.Context, *replicatest.Node, *cell.Leader)
 
+	// controlConfig makes the calls of a control cell that knows no fence.
+	controlConfig Config
 	// isPartitioned fails all traffic between the two cells.
 	isPartitioned atomic.Bool
 	// inspectBatch, if set, sees each batch before the destination does.
@@ -61,11 +63,17 @@ func startRegion(t *testing.T) *region {
 	r := &region{t: t, cells: map[routing.CellID]*celltest.ReplicatedCell{}, nodes: map[string]*fakeNode{}}
 	r.routingMap.Store(celltest.NewRoutingMap(t))
 	network := transporttest.NewNetwork()
-	pool := transport.NewPool(transport.Dialer{Network: network})
-	t.Cleanup(func() { pool.Close() })
+	fences := fence.Open(fence.Config{})
+	pool := transport.NewPool(transport.Dialer{
+		Network: network, GRPCOptions: []grpc.DialOption{fences.NewDialOption()},
+	})
+	controlPool := transport.NewPool(transport.Dialer{Network: network})
+	t.Cleanup(pool.Close)
+	t.Cleanup(controlPool.Close)
+	r.controlConfig = Config{GetMap: r.routingMap.Load, Caller: peer.NewCaller(controlPool)}
 	r.config = Config{
 		GetMap: r.routingMap.Load,
-		Fences: fence.Open(fence.Config{}),
+		Fences: fences,
 		// The region has no third cell.
 		CollectEvidence: func(context.Context) (ownership.Evidence, error) { return ownership.Evidence{}, nil },
 		Pool:            pool,
@@ -115,7 +123,7 @@ func (r *region) reconcileMove(move ownership.Move, cancelReason string) *peerpb
 	sendRequest := func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
 		return source.ReconcileMove(ctx, request)
 	}
-	actual, err := callLeader(r.t.Context(), r.config, move.Source, sendRequest)
+	actual, err := callLeader(r.t.Context(), r.controlConfig, move.Source, sendRequest)
 	require.NoError(r.t, err)
 	return actual
 }
@@ -182,6 +190,18 @@ func (r *region) interceptCall(
 ) (any, error) {
 	if r.isPartitioned.Load() && info.FullMethod != peerpb.TransferService_ReconcileMove_FullMethodName {
 		return nil, errPartitioned
+	}
+	getLeaderIncarnation := func(id routing.CellID) uint64 {
+		t := info.Server.(*Service).acquireTerm(id)
+		if t == nil {
+			return 0
+		}
+		defer t.tasks.Done()
+		return t.leader.Replica().Descriptor().Incarnation
+	}
+	// No fence stops a replica here, like those of a majority that has just returned from a partition.
+	if err := r.config.Fences.CheckCall(ctx, getLeaderIncarnation); err != nil {
+		return nil, err
 	}
 	return handler(ctx, request)
 }

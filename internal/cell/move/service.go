@@ -58,7 +58,7 @@ func NewService(config Config) *Service {
 func (s *Service) Lead(ctx context.Context, leader *cell.Leader) {
 	state, _ := leader.Ownership()
 	t := &term{
-		ctx:          ctx,
+		ctx:          fence.WithSender(ctx, state.Cell, leader.Replica().Descriptor().Incarnation),
 		config:       s.config,
 		leader:       leader,
 		workers:      map[ownership.Move]*worker{},

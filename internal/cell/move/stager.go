@@ -112,7 +112,7 @@ func (s *stager) stageRequest(
 }
 
 func (s *stager) stageBatch(ctx context.Context, batch *peerpb.TransferBatch) (*cell.StagedBatch, error) {
-	// Discarded replicas can continue a move until they learn of the recovery, whose incarnation owns the span.
+	// fence.Store.CheckCall covers only the start of the stream, and no source of protocol version 3.
 	fence := s.config.Fences.GetIncarnation(s.move.Source)
 	if batch.SourceIncarnation != 0 && batch.SourceIncarnation < fence {
 		return nil, fmt.Errorf("%w: a recovery has replaced incarnation %d of %v by %d",

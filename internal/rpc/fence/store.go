@@ -4,6 +4,7 @@
 // A recovery starts an incarnation only after most nodes have stored it as the
 // cell's fence. Every later recovery hears from one of those nodes, so no two share
 // an incarnation. A node runs no replica whose incarnation is below its fence.
+// A call from or to an incarnation fails if the node at either end has a higher fence.
 //
 // Fences only rise, and spread with gossip. Serving, elections and restarts need no
 // quorum of them. They are not part of the routing map, which is only a hint, and

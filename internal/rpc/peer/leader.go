@@ -53,6 +53,14 @@ func TargetIn(routingMap *routing.Map, cell routing.CellID) Target {
 	return Target{Cell: cell, Nodes: routingMap.CellNodes(cell)}
 }
 
+type calledCellKey struct{}
+
+// GetCalledCell returns the cell whose leader CallLeader calls under ctx.
+func GetCalledCell(ctx context.Context) (_ routing.CellID, found bool) {
+	cell, found := ctx.Value(calledCellKey{}).(routing.CellID)
+	return cell, found
+}
+
 // CallLeader runs call against the target's nodes until the leader answers or
 // ctx ends. It tries another node after a timeout, after codes.Unavailable and
 // after Error_NOT_LEADER, whose hint it follows, so call must be idempotent.
@@ -67,6 +75,7 @@ func CallLeader[Response any](
 		return response, cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL,
 			"call the leader of %s: no node is known to host it", target.Cell)
 	}
+	ctx = context.WithValue(ctx, calledCellKey{}, target.Cell)
 	nodeIndex := max(0, target.findNode(caller.getPreferredNode(target.Cell)))
 	defer func() { caller.setPreferredNode(target.Cell, target.Nodes[nodeIndex].Name) }()
 	for attemptCount := 1; ; attemptCount++ {

@@ -67,8 +67,8 @@ RecoveryIgnoresFence:
 
 FencedControlCellGivesOrders:
   package: internal/rpc/fence
-  original: epoch < minEpoch
-  replacement: epoch < 1
+  original: incarnation >= expected
+  replacement: incarnation >= 1
   test_package: internal/node
   tests: TestNodeRefusesTheOrdersOfAFencedControlCellAfterARestart
 
@@ -126,3 +126,16 @@ MapFollowsAThirdCell:
   original: claims = append(claims, state.ListOwned()...)
   replacement: claims = append(claims, state.Records...)
   tests: TestMapDoesNotFollowTheRecordOfAThirdCell
+
+FencedIncarnationAnswers:
+  package: internal/rpc/fence
+  original: actual < expected
+  replacement: actual < 1
+  test_package: internal/cell/move
+  tests: TestSourceKeepsItsCopyIfADiscardedDestinationHasActivated
+
+FencedIncarnationCalls:
+  package: internal/cell/move
+  original: fence.WithSender(ctx, state.Cell, leader.Replica().Descriptor().Incarnation)
+  replacement: ctx
+  tests: TestDestinationIsNotActivatedByADiscardedSource
