@@ -40,10 +40,10 @@ type BackupService struct {
 // observeRegion needs no control cell. The result cannot update its state.
 func (s BackupService) observeRegion(ctx context.Context) (r *region, err error) {
 	r = newRegion(s.Controller.config, nil)
-	if r.routingMap, r.reports, err = status.CollectWithNewestMap(ctx, r.Pool, r.Maps); err != nil {
+	if err := r.observeWithNewestMap(ctx); err != nil {
 		return nil, err
 	}
-	r.cells = slices.DeleteFunc(status.ObserveCells(r.routingMap, r.reports), func(observed *status.CellView) bool {
+	r.cells = slices.DeleteFunc(r.cells, func(observed *status.CellView) bool {
 		return observed.ID == routing.ControlCell
 	})
 	r.state, err = restoreBackup(r.routingMap)

@@ -59,10 +59,9 @@ func (c *Controller) RecoverControl(
 }
 
 func (r *region) observeWithNewestMap(ctx context.Context) (err error) {
-	if r.routingMap, r.reports, err = status.CollectWithNewestMap(ctx, r.Pool, r.Maps); err != nil {
+	if r.routingMap, r.reports, err = status.CollectWithNewestMap(ctx, r.Pool, r.Maps, r.Fences); err != nil {
 		return err
 	}
-	r.reports.ApplyFences(ctx, r.Pool, r.routingMap, r.Fences)
 	r.cells = status.ObserveCells(r.routingMap, r.reports)
 	return nil
 }

@@ -67,11 +67,10 @@ func (s *recoveryService) attemptRecovery(
 
 // observeRegion also gives n the newest routing map and the fences of the reachable nodes.
 func (n *Node) observeRegion(ctx context.Context) (recovery.Region, error) {
-	routingMap, reports, err := status.CollectWithNewestMap(ctx, n.pool, n.maps)
+	routingMap, reports, err := status.CollectWithNewestMap(ctx, n.pool, n.maps, n.fences)
 	if err != nil {
 		return recovery.Region{}, err
 	}
-	reports.ApplyFences(ctx, n.pool, routingMap, n.fences)
 	return recovery.Region{
 		Pool: n.pool, Fences: n.fences, Map: routingMap, Cells: status.ObserveCells(routingMap, reports),
 		WallClock: n.config.WallClock,

@@ -14,6 +14,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/rpc/transport"
@@ -78,17 +79,23 @@ func requestReports(
 		})
 }
 
-// CollectWithNewestMap adopts the newest routing map that any reachable node holds,
-// and returns it with the reports of its nodes.
+// CollectWithNewestMap returns a routing map that is no older than that of any reporting node at the start
+// of the call, with the reports of its nodes after ApplyFences. It adopts that map in maps. It collects the reports
+// again only after a node has reported for the first time, because the map can change during every collection.
 func CollectWithNewestMap(
 	ctx context.Context,
 	pool *transport.Pool,
 	maps *mapstore.Store,
-) (routingMap *routing.Map, reports Reports, err error) {
-	for routingMap != maps.Current() {
-		routingMap = maps.Current()
-		reports = CollectReports(ctx, pool, routingMap)
-		for _, report := range reports {
+	fences *fence.Store,
+) (*routing.Map, Reports, error) {
+	if maps.Current() == nil {
+		return nil, nil, grpcstatus.Error(codes.FailedPrecondition, "node is not part of a region")
+	}
+	for hasReported := map[string]bool{}; ; {
+		routingMap, previousCount := maps.Current(), len(hasReported)
+		reports := CollectReports(ctx, pool, routingMap)
+		for name, report := range reports {
+			hasReported[name] = true
 			if routing.ParseVersion(report.RoutingMapVersion).Compare(maps.Current().Version()) <= 0 {
 				continue
 			}
@@ -96,9 +103,9 @@ func CollectWithNewestMap(
 				return nil, nil, err
 			}
 		}
+		if routingMap == maps.Current() || len(hasReported) == previousCount {
+			reports.ApplyFences(ctx, pool, routingMap, fences)
+			return routingMap, reports, ctx.Err()
+		}
 	}
-	if routingMap == nil {
-		return nil, nil, grpcstatus.Error(codes.FailedPrecondition, "node is not part of a region")
-	}
-	return routingMap, reports, nil
 }
