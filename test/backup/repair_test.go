@@ -45,6 +45,8 @@ func TestLeaderRepairsEachKindOfBlob(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			store, f := newDirectoryStore(t), newFixture(t, devtest.Start(t, devcluster.Config{}))
+			// Only the leader that uploaded a file has it, so the balancer must not transfer the leadership.
+			f.RequireCLI("automation", "pause")
 			bucket, moved := f.createBucketIn(lostCell, "photos"), f.createBucketIn(otherCell, "moved")
 			f.fillBucket(bucket, 1000, 200)
 			f.fillBucket(moved, 1000, 200)
