@@ -1,6 +1,6 @@
 # Bugs of the router, the gateway and the command line
 
-**Found by** an independent tester of clients and access. Each test failed without its fix.
+**Found by** an independent tester of clients and access. The router's test failed only without `known_region_id`, and the others without their fixes.
 
 | Symptom | Cause | Fix | Test |
 |---|---|---|---|
@@ -13,5 +13,5 @@
 **Cost.** Up to eight exports, where it was four, hold a snapshot on one node. Six accounts can still make a seventh wait; any finite
 number of snapshots has such a queue.
 
-**Not a bug of the router.** With a frozen `--map-cache` disk it does not exit. `Close` gives up after 2 s, but the kernel ends no process
-that has a thread in a write to a frozen file system.
+**Not a bug of the router.** With a frozen `--map-cache` disk it does not exit. `Close` gives up after 2 s. The cause is inferred, not observed:
+the kernel ends no process that has a thread in a write to a frozen file system.
