@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -77,15 +78,9 @@ func (g *gateway) attemptCopy(
 	if err != nil {
 		return output, err
 	}
-	replacesSource, err := g.replacesCopySource(ctx, input)
+	replacesSource, err := requireUnchangedSource(request, source, input)
 	if err != nil {
 		return output, err
-	}
-	if replacesSource {
-		if err := requireUnchangedETag(request, source.Etag); err != nil {
-			return output, err
-		}
-		requireUnchangedAttributes(request, source.Object, input)
 	}
 	content, err := g.openContent(ctx, source, 0, source.Size)
 	if err != nil {
@@ -93,7 +88,7 @@ func (g *gateway) attemptCopy(
 	}
 	defer content.Close()
 	response, err := g.writeObject(ctx, request, content)
-	if replacesSource && hasFailedIfMatch(err) {
+	if replacesSource && hasFailedIfMatch(err) && g.hasSourceChanged(ctx, request, source) {
 		return output, errSourceReplaced
 	}
 	return s3response.CopyObjectOutput{
@@ -106,18 +101,35 @@ func (g *gateway) attemptCopy(
 	}, err
 }
 
-// replacesCopySource reports whether a write of the destination key changes what the copy source names.
-func (g *gateway) replacesCopySource(ctx context.Context, input s3response.CopyObjectInput) (bool, error) {
-	bucket, key, versionID, _ := backend.ParseCopySource(*input.CopySource) // findCopySource has checked it.
-	if isSameKey := bucket == *input.Bucket && key == *input.Key; !isSameKey || versionID != nullVersionID {
-		return isSameKey && versionID == "", nil
+// requireUnchangedSource makes request depend on source if the request can replace it: as the current
+// version of the destination key, or as its null version. It reports whether it has added a condition.
+func requireUnchangedSource(
+	request *cellindexv1.PutObjectRequest, source objectVersion, input s3response.CopyObjectInput,
+) (isConditional bool, err error) {
+	_, _, versionID, _ := backend.ParseCopySource(*input.CopySource) // findCopySource has checked it.
+	if source.bucket != *input.Bucket || source.Key != *input.Key || (versionID != "" && versionID != nullVersionID) {
+		return false, nil
 	}
-	current, err := g.index.GetObject(ctx,
-		&cellindexv1.GetObjectRequest{Account: g.getAccount(ctx), Bucket: bucket, Key: key})
-	if failure := cellindexv1.AsError(err); failure.GetDeleteMarker() {
-		return failure.VersionId == nullVersionID, nil
+	requireUnchangedAttributes(request, source.Object, input)
+	if versionID == "" {
+		return true, requireUnchangedETag(request, source.Etag)
 	}
-	return current.GetObject().GetVersionId() == nullVersionID, convertError(err)
+	request.ComparedVersionId, request.IfMatchWriteId = versionID, &source.WriteId
+	return true, nil
+}
+
+// hasSourceChanged tells a failed condition of requireUnchangedSource from one of the caller.
+func (g *gateway) hasSourceChanged(
+	ctx context.Context, request *cellindexv1.PutObjectRequest, source objectVersion,
+) bool {
+	if request.ComparedVersionId == "" || (request.IfMatch == "" && request.IfNoneMatch == "") {
+		return true
+	}
+	response, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{
+		Account: g.getAccount(ctx), Bucket: source.bucket, Key: source.Key, VersionId: request.ComparedVersionId,
+	})
+	return err != nil || response.Object.WriteId != source.WriteId ||
+		!slices.EqualFunc(response.Object.Tags, source.Tags, (*cellindexv1.Tag).EqualVT)
 }
 
 // requireUnchangedETag evaluates the conditions of request against the current etag, and replaces them by that

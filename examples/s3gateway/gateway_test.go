@@ -30,6 +30,8 @@ func TestOperations(t *testing.T) {
 		"MultipartChecksums": testMultipartChecksums, "FormUploads": testFormUploads,
 		"ConcurrentSelfCopy": testConcurrentSelfCopy, "SelfCopyConditions": testSelfCopyConditions,
 		"ConditionOnDeleteMarker": testConditionOnDeleteMarker, "QuotedETag": testQuotedETag,
+		"FormWithoutFinalLineEnd":         testFormWithoutFinalLineEnd,
+		"CopyOfNoncurrentNullVersion":     testCopyOfNoncurrentNullVersion,
 		"SelfCopyKeepsConcurrentTags":     testSelfCopyKeepsConcurrentTags,
 		"SelfCopyKeepsConcurrentMetadata": testSelfCopyKeepsConcurrentMetadata,
 	} {

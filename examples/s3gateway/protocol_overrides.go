@@ -66,7 +66,18 @@ func correctResponse(ctx fiber.Ctx) error {
 func normalizeRequest(ctx context.Context) {
 	if exchange := getExchange(ctx); ctx.Value(conditionsKey{}) == nil {
 		copyQueryToHeaders(exchange)
+		allowFormWithoutFinalLineEnd(exchange)
 		exchange.SetUserValue(conditionsKey{}, extractConditions(exchange))
+	}
+}
+
+// allowFormWithoutFinalLineEnd raises the maximum size of a POST upload's file. versitygw derives it from
+// Content-Length, and subtracts a CRLF after the closing delimiter, which RFC 2046 makes optional.
+func allowFormWithoutFinalLineEnd(exchange *fasthttp.RequestCtx) {
+	key := string(utils.ContextKeyObjectPostResult)
+	if form, isForm := exchange.UserValue(key).(middlewares.PostObjectResult); isForm {
+		form.ProposedSize += int64(len("\r\n"))
+		exchange.SetUserValue(key, form)
 	}
 }
 

@@ -57,6 +57,12 @@ func (h *harness) sendPresignedRequest(method, target, body string) (status int)
 }
 
 func (h *harness) postForm(key, content string, fields map[string]string) (status int) {
+	body, contentTypeHeader := h.encodeForm(key, content, fields)
+	status, _ = h.sendRequest(h.newRequest(http.MethodPost, *testBucket, body, contentTypeHeader))
+	return status
+}
+
+func (h *harness) encodeForm(key, content string, fields map[string]string) (encoded, contentTypeHeader string) {
 	input := &s3.PutObjectInput{Bucket: testBucket, Key: &key}
 	form := requireResult(s3.NewPresignClient(h.s3).PresignPostObject(h.t.Context(), input,
 		func(options *s3.PresignPostOptions) {
@@ -72,7 +78,5 @@ func (h *harness) postForm(key, content string, fields map[string]string) (statu
 	}
 	requireResult(io.WriteString(requireResult(writer.CreateFormFile("file", "a.jpg"))(h.t), content))(h.t)
 	require.NoError(h.t, writer.Close())
-	status, _ = h.sendRequest(
-		h.newRequest(http.MethodPost, *testBucket, body.String(), "Content-Type: "+writer.FormDataContentType()))
-	return status
+	return body.String(), "Content-Type: " + writer.FormDataContentType()
 }

@@ -187,3 +187,17 @@ func testMultipartChecksums(t *testing.T, h *harness) {
 		}
 	}
 }
+
+// RFC 2046 makes the line end after the closing delimiter optional.
+func testFormWithoutFinalLineEnd(t *testing.T, h *harness) {
+	for _, size := range []int{0, 100, 100_000} {
+		for _, lineEnd := range []string{"", "\r\n"} {
+			content := strings.Repeat("x", size)
+			body, contentTypeHeader := h.encodeForm("k", content, nil)
+			body = strings.TrimSuffix(body, "\r\n") + lineEnd
+			status, reply := h.sendRequest(h.newRequest(http.MethodPost, *testBucket, body, contentTypeHeader))
+			require.Equal(t, http.StatusNoContent, status, "size %d, line end %q: %s", size, lineEnd, reply)
+			require.Equal(t, content, requireResult(h.readObject("k", s3.GetObjectInput{}))(t))
+		}
+	}
+}

@@ -16,10 +16,18 @@ func newMetadataReplacement(source string) s3.CopyObjectInput {
 	return s3.CopyObjectInput{CopySource: &source, MetadataDirective: types.MetadataDirectiveReplace}
 }
 
+func (h *harness) putLargeObject() {
+	requireResult(h.putObject("k", strings.Repeat("old", 16<<20), s3.PutObjectInput{}))(h.t)
+}
+
 // runDuringSelfCopy creates the key "k", and runs write once the copy of input to that key has started.
 func (h *harness) runDuringSelfCopy(input s3.CopyObjectInput, write func()) {
+	h.putLargeObject()
+	h.runDuringCopy(input, write)
+}
+
+func (h *harness) runDuringCopy(input s3.CopyObjectInput, write func()) {
 	input.Bucket, input.Key = testBucket, new("k")
-	requireResult(h.putObject("k", strings.Repeat("old", 16<<20), s3.PutObjectInput{}))(h.t)
 	copyResult := make(chan error, 1)
 	go func() {
 		_, err := h.s3.CopyObject(h.t.Context(), &input)
@@ -38,6 +46,21 @@ func testConcurrentSelfCopy(t *testing.T, h *harness) {
 		})
 		require.Equal(t, "new", requireResult(h.readObject("k", s3.GetObjectInput{Range: new("bytes=0-2")}))(t))
 	}
+}
+
+// testCopyOfNoncurrentNullVersion expects "new" after either order, because the PUT and the copy replace that version.
+func testCopyOfNoncurrentNullVersion(t *testing.T, h *harness) {
+	h.putLargeObject()
+	h.enableVersioning()
+	requireResult(h.putObject("k", "second", s3.PutObjectInput{}))(t)
+	suspension := &types.VersioningConfiguration{Status: types.BucketVersioningStatusSuspended}
+	input := &s3.PutBucketVersioningInput{Bucket: testBucket, VersioningConfiguration: suspension}
+	requireResult(h.s3.PutBucketVersioning(t.Context(), input))(t)
+
+	h.runDuringCopy(s3.CopyObjectInput{CopySource: new("photos/k?versionId=null")}, func() {
+		requireResult(h.putObject("k", "new", s3.PutObjectInput{}))(t)
+	})
+	require.Equal(t, "new", requireResult(h.readObject("k", s3.GetObjectInput{Range: new("bytes=0-2")}))(t))
 }
 
 // testSelfCopyKeepsConcurrentTags expects the tag after either order of the copy and the tagging.
@@ -75,8 +98,10 @@ func testSelfCopyConditions(t *testing.T, h *harness) {
 		"If-Match: " + etag: 200, "If-Match: *": 200, "If-Match: other": 412,
 		"If-None-Match: " + etag: 412, "If-None-Match: *": 412, "If-None-Match: other": 200,
 	} {
-		status, _ := h.sendSignedRequest("PUT", "photos/k", "",
-			"x-amz-copy-source: photos/k", "x-amz-metadata-directive: REPLACE", condition)
-		require.Equal(t, expectedStatus, status, condition)
+		for _, source := range []string{"photos/k", "photos/k?versionId=null"} {
+			status, _ := h.sendSignedRequest("PUT", "photos/k", "",
+				"x-amz-copy-source: "+source, "x-amz-metadata-directive: REPLACE", condition)
+			require.Equal(t, expectedStatus, status, "%s from %s", condition, source)
+		}
 	}
 }

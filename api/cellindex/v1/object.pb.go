@@ -554,8 +554,10 @@ type PutObjectRequest struct {
 	// They let a copy of a key onto itself depend on the metadata and the tags that it has read.
 	IfMatchWriteId *int64   `protobuf:"varint,16,opt,name=if_match_write_id,json=ifMatchWriteId,proto3,oneof" json:"if_match_write_id,omitempty"`
 	IfMatchTags    *TagList `protobuf:"bytes,17,opt,name=if_match_tags,json=ifMatchTags,proto3" json:"if_match_tags,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// If set, those two conditions compare this version, and fail with NO_SUCH_VERSION if it is gone.
+	ComparedVersionId string `protobuf:"bytes,18,opt,name=compared_version_id,json=comparedVersionId,proto3" json:"compared_version_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *PutObjectRequest) Reset() {
@@ -705,6 +707,13 @@ func (x *PutObjectRequest) GetIfMatchTags() *TagList {
 		return x.IfMatchTags
 	}
 	return nil
+}
+
+func (x *PutObjectRequest) GetComparedVersionId() string {
+	if x != nil {
+		return x.ComparedVersionId
+	}
+	return ""
 }
 
 // TagList is the tags of a version, in their stored order.
@@ -2348,7 +2357,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\tis_latest\x18\b \x01(\bR\bisLatest\x12#\n" +
 	"\rdelete_marker\x18\t \x01(\bR\fdeleteMarker\x12\x19\n" +
 	"\bwrite_id\x18\n" +
-	" \x01(\x03R\awriteId\"\xe8\x05\n" +
+	" \x01(\x03R\awriteId\"\x98\x06\n" +
 	"\x10PutObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2368,7 +2377,8 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\ruser_metadata\x18\x0e \x03(\v20.cellindex.v1.PutObjectRequest.UserMetadataEntryR\fuserMetadata\x12%\n" +
 	"\x04tags\x18\x0f \x03(\v2\x11.cellindex.v1.TagR\x04tags\x12.\n" +
 	"\x11if_match_write_id\x18\x10 \x01(\x03H\x00R\x0eifMatchWriteId\x88\x01\x01\x129\n" +
-	"\rif_match_tags\x18\x11 \x01(\v2\x15.cellindex.v1.TagListR\vifMatchTags\x1a?\n" +
+	"\rif_match_tags\x18\x11 \x01(\v2\x15.cellindex.v1.TagListR\vifMatchTags\x12.\n" +
+	"\x13compared_version_id\x18\x12 \x01(\tR\x11comparedVersionId\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x14\n" +

@@ -176,6 +176,7 @@ func (m *PutObjectRequest) CloneVT() *PutObjectRequest {
 	r.ContentType = m.ContentType
 	r.SystemMetadata = m.SystemMetadata.CloneVT()
 	r.IfMatchTags = m.IfMatchTags.CloneVT()
+	r.ComparedVersionId = m.ComparedVersionId
 	if rhs := m.Location; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1031,6 +1032,9 @@ func (this *PutObjectRequest) EqualVT(that *PutObjectRequest) bool {
 		return false
 	}
 	if !this.IfMatchTags.EqualVT(that.IfMatchTags) {
+		return false
+	}
+	if this.ComparedVersionId != that.ComparedVersionId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2271,6 +2275,15 @@ func (m *PutObjectRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.ComparedVersionId) > 0 {
+		i -= len(m.ComparedVersionId)
+		copy(dAtA[i:], m.ComparedVersionId)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.ComparedVersionId)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x92
 	}
 	if m.IfMatchTags != nil {
 		size, err := m.IfMatchTags.MarshalToSizedBufferVT(dAtA[:i])
@@ -4107,6 +4120,10 @@ func (m *PutObjectRequest) SizeVT() (n int) {
 	}
 	if m.IfMatchTags != nil {
 		l = m.IfMatchTags.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.ComparedVersionId)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6798,6 +6815,38 @@ func (m *PutObjectRequest) UnmarshalVT(dAtA []byte) error {
 			if err := m.IfMatchTags.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 18:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ComparedVersionId", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.ComparedVersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

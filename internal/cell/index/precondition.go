@@ -72,11 +72,11 @@ func (e *entry) checkAttribute(key, versionID, name string, expected *int64, act
 }
 
 // checkIfMatchTags evaluates the condition if_match_tags, unless expected is nil.
-func (e *entry) checkIfMatchTags(key string, expected *cellindexv1.TagList) error {
+func (e *entry) checkIfMatchTags(key, versionID string, expected *cellindexv1.TagList) error {
 	if expected == nil {
 		return nil
 	}
-	if err := e.checkIsObject(key, "", cellindexv1.Error_NO_SUCH_KEY); err != nil {
+	if err := e.checkIsObject(key, versionID, cellindexv1.Error_NO_SUCH_KEY); err != nil {
 		return err
 	}
 	actual, err := decodeAttributes(e.attributes)
@@ -87,11 +87,17 @@ func (e *entry) checkIfMatchTags(key string, expected *cellindexv1.TagList) erro
 		"key %s has other tags than if_match_tags", quoteValue(key))
 }
 
-func (e *entry) checkPutConditions(request *cellindexv1.PutObjectRequest) error {
+func (b *bucketReader) checkPutConditions(request *cellindexv1.PutObjectRequest, latest entry) (err error) {
+	key, versionID, compared := request.Key, request.ComparedVersionId, latest
+	if versionID != "" {
+		if compared, err = b.findEntry(key, versionID); err != nil {
+			return err
+		}
+	}
 	return cmp.Or(
-		e.checkWriteConditions(request.Key, request.IfMatch, request.IfNoneMatch),
-		e.checkAttribute(request.Key, "", "write_id", request.IfMatchWriteId, int64(e.writeID())),
-		e.checkIfMatchTags(request.Key, request.IfMatchTags))
+		latest.checkWriteConditions(key, request.IfMatch, request.IfNoneMatch),
+		compared.checkAttribute(key, versionID, "write_id", request.IfMatchWriteId, int64(compared.writeID())),
+		compared.checkIfMatchTags(key, versionID, request.IfMatchTags))
 }
 
 func (e *entry) checkDeleteConditions(requested *deletion) error {

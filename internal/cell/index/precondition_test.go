@@ -109,6 +109,27 @@ func TestPutConditionsDetectAChangeOfOnlyTagsOrMetadata(t *testing.T) {
 	f.executeRequest(&pb.PutObjectRequest{Key: "k", IfMatchTags: noTags})
 }
 
+func TestPutConditionsCompareANamedVersion(t *testing.T) {
+	f := newFixture(t)
+	nullID := f.executeRequest(&pb.PutObjectRequest{Key: "k"}).GetPutObject().WriteId
+	f.enableVersioning()
+	currentID := f.executeRequest(&pb.PutObjectRequest{Key: "k"}).GetPutObject().WriteId
+	tags := &pb.TagList{Tags: []*pb.Tag{{Key: "a", Value: "b"}}}
+	f.executeRequest(&pb.PutObjectTaggingRequest{Key: "k", VersionId: nullVersionID, Tags: tags.Tags})
+	newPut := func(writeID int64, tags *pb.TagList) *pb.PutObjectRequest {
+		return &pb.PutObjectRequest{
+			Key: "k", ComparedVersionId: nullVersionID, IfMatchWriteId: &writeID, IfMatchTags: tags,
+		}
+	}
+
+	f.requireRejection(pb.Error_PRECONDITION_FAILED, newPut(currentID, nil))
+	f.requireRejection(pb.Error_PRECONDITION_FAILED, newPut(nullID, &pb.TagList{}))
+	f.requireRejection(pb.Error_INVALID_ARGUMENT, &pb.PutObjectRequest{Key: "k", ComparedVersionId: nullVersionID})
+	f.executeRequest(newPut(nullID, tags))
+	f.executeRequest(&pb.DeleteObjectRequest{Key: "k", VersionId: nullVersionID})
+	f.requireRejection(pb.Error_NO_SUCH_VERSION, newPut(nullID, nil))
+}
+
 // A leader of protocol version 3 would reject the retry of such a write although it has committed.
 func TestPutConditionsOfProtocolV4AreRefusedBeforeIt(t *testing.T) {
 	f := newFixture(t)

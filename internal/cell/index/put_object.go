@@ -19,7 +19,7 @@ func (b *bucketWriter) putObject(request *cellindexv1.PutObjectRequest) (*cellin
 	if err != nil {
 		return nil, err
 	}
-	if err := latest.checkPutConditions(request); err != nil {
+	if err := b.checkPutConditions(request, latest); err != nil {
 		return nil, err
 	}
 	requested := attributes{request.ContentType, request.SystemMetadata, request.UserMetadata, request.Tags}

@@ -94,6 +94,7 @@ func checkBucketRequest(request *cellindexv1.Request) error {
 			checkWriteConditions(m.IfMatch, m.IfNoneMatch),
 			checkAttributes(attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags}),
 			checkTagCondition(m.IfMatchTags),
+			checkComparedVersion(m),
 		)
 	case *cellindexv1.Request_DeleteObject:
 		m := body.DeleteObject

@@ -269,6 +269,13 @@ func checkTagCondition(condition *cellindexv1.TagList) error {
 	return cmp.Or(checkNestedFields(field, condition), qualifyMessageField(field, checkTags(condition.Tags)))
 }
 
+func checkComparedVersion(request *cellindexv1.PutObjectRequest) error {
+	if request.ComparedVersionId != "" && request.IfMatchWriteId == nil && request.IfMatchTags == nil {
+		return newInvalidArgument("compared_version_id needs if_match_write_id or if_match_tags")
+	}
+	return checkText("compared_version_id", request.ComparedVersionId, maxIdentifierSize)
+}
+
 func findTagViolation(tag *cellindexv1.Tag, earlier []*cellindexv1.Tag) string {
 	key, value := tag.GetKey(), tag.GetValue()
 	switch keyLength, valueLength := utf8.RuneCountInString(key), utf8.RuneCountInString(value); {
