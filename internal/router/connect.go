@@ -2,9 +2,11 @@ package router
 
 import (
 	"context"
+	"errors"
 	"io"
 	"math"
 	"net/http"
+	"strconv"
 
 	"connectrpc.com/connect"
 	"google.golang.org/grpc/credentials"
@@ -105,11 +107,39 @@ func registerMethod[Request, Response any](
 		connect.WithCodec(responseCodec{"json", apijson.Append}),
 		connect.WithCodec(responseCodec{"json; charset=utf-8", apijson.Append}),
 		connect.WithCodec(responseCodec{"proto", proto.MarshalOptions{}.MarshalAppend}),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(describeExpiry)),
 		// Many HTTP clients offer gzip by default, which costs more than it saves inside a region.
 		connect.WithCompressMinBytes(math.MaxInt))
 	mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
 		mux.serveCall(handler, writer, request, any(new(Request)).(proto.Message))
 	})
+}
+
+// describeExpiry adds the detail to the error that Connect returns if a context ends before its handler starts.
+func describeExpiry(next connect.UnaryFunc) connect.UnaryFunc {
+	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+		response, err := next(ctx, request)
+		if _, hasDetail := errors.AsType[*connect.Error](err); err != nil && !hasDetail {
+			return nil, newConnectError(cellindexv1.Errorf(cellindexv1.Error_DEADLINE_PASSED,
+				"the call ended before the router had sent it: %v", err))
+		}
+		return response, err
+	}
+}
+
+// checkConnectHeaders refuses the headers that Connect would refuse without a detail.
+func checkConnectHeaders(header http.Header) *cellindexv1.Error {
+	const maxDigitCount = 10
+	if timeout := header.Get("Connect-Timeout-Ms"); timeout != "" {
+		if milliseconds, err := strconv.ParseInt(timeout, 10, 64); err != nil || milliseconds < 0 ||
+			len(timeout) > maxDigitCount {
+			return newInvalidArgument("Connect-Timeout-Ms is %.20q, expected up to %d digits", timeout, maxDigitCount)
+		}
+	}
+	if version := header.Get("Connect-Protocol-Version"); version != "" && version != "1" {
+		return newInvalidArgument("Connect-Protocol-Version is %.20q, expected 1", version)
+	}
+	return nil
 }
 
 // serveCall decodes the body into message before Connect sees it, because Connect
@@ -128,6 +158,10 @@ func (m connectMux) serveCall(
 	}
 	if err := security.IdentifyConnection(request.TLS).Authorize(security.AccessData); err != nil {
 		rejectRequest(writer, request, cellindexv1.Errorf(cellindexv1.Error_PERMISSION_DENIED, "%v", err))
+		return
+	}
+	if rejection := checkConnectHeaders(request.Header); rejection != nil {
+		rejectRequest(writer, request, rejection)
 		return
 	}
 	caller, reservation := requestlimit.IdentifyCaller(request.TLS), m.limiter.Index.NewReservation()

@@ -180,6 +180,22 @@ func TestJSONCalls(t *testing.T) {
 	}
 }
 
+func TestJSONCallWithAnUnusableHeaderHasAnOutcome(t *testing.T) {
+	c := newPlaintextCaller(t)
+	for header, expectedReason := range map[string]string{
+		"Connect-Timeout-Ms: 0":           "DEADLINE_PASSED",
+		"Connect-Timeout-Ms: -5":          "INVALID_ARGUMENT",
+		"Connect-Timeout-Ms: 1s":          "INVALID_ARGUMENT",
+		"Connect-Timeout-Ms: 10000000000": "INVALID_ARGUMENT",
+		"Connect-Protocol-Version: 2":     "INVALID_ARGUMENT",
+	} {
+		name, value, _ := strings.Cut(header, ": ")
+		_, body := c.postJSON("PutObject", `{"key": "k"}`, http.Header{name: {value}})
+		require.Regexp(t, `"reason": ?"`+expectedReason, body, header)
+		require.Regexp(t, `"outcome": ?"(REJECTED|NOT_APPLIED)"`, body, header)
+	}
+}
+
 func TestHealthAndReflection(t *testing.T) {
 	c := newPlaintextCaller(t)
 	health, err := healthpb.NewHealthClient(c.conn).Check(t.Context(), &healthpb.HealthCheckRequest{
