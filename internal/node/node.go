@@ -15,8 +15,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -234,26 +232,6 @@ func (n *Node) openNetwork() error {
 	n.caller = peer.NewCaller(n.pool)
 	n.control = control.New(control.Config{Maps: n.maps, Fences: n.fences, Pool: n.pool, Logger: n.config.Logger})
 	return nil
-}
-
-func (n *Node) openAuditOutput() (io.Writer, error) {
-	if n.config.AuditOutput != nil {
-		return n.config.AuditOutput, nil
-	}
-	var file vfs.File
-	err := atomicfile.UsePathOrSpare(n.directory.Path("audit.log"), func(path string) (err error) {
-		file, err = n.config.FS.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
-		return err
-	})
-	if err != nil {
-		return nil, err
-	}
-	n.closeOnExit(file)
-	info, err := file.Stat()
-	if err != nil {
-		return nil, err
-	}
-	return io.NewOffsetWriter(file, info.Size()), nil
 }
 
 // openCrashLog returns nil if crashes are not recorded.

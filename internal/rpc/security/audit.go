@@ -36,7 +36,7 @@ type AuditLog struct {
 	omittedDenialCount atomic.Uint64
 }
 
-// NewAuditLog returns an AuditLog that makes one Write call to output per line.
+// NewAuditLog returns an AuditLog that appends to output.
 func NewAuditLog(output io.Writer) *AuditLog {
 	return &AuditLog{
 		logger:  slog.New(slog.NewJSONHandler(&timedOutput{output: output}, nil)),
@@ -57,7 +57,7 @@ func (a *AuditLog) recordDenial(ctx context.Context, caller Identity, fullMethod
 	recordResult(denial)
 }
 
-// recordRequest reports a stalled disk, but no failed write: commands must work on a full disk.
+// recordRequest reports whether the disk has stalled or has refused the line.
 func (a *AuditLog) recordRequest(
 	ctx context.Context,
 	caller Identity,

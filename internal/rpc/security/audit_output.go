@@ -18,59 +18,62 @@ const (
 
 // ErrAuditStalled refuses a call before it has any effect, so another node may be asked.
 var ErrAuditStalled = status.Errorf(codes.Unavailable,
-	"the node's disk has not accepted the audit record of the call within %v", auditWriteTimeout)
+	"the node's disk has not accepted the audit record of the call within %v; check that it works and has free space",
+	auditWriteTimeout)
 
-// timedOutput is a writer that returns ErrAuditStalled instead of waiting for a stalled disk, and
-// writes such lines once the disk resumes. Calls of Write must not be concurrent.
+// timedOutput is a writer that returns ErrAuditStalled instead of waiting for a stalled disk, and for a failed
+// write. It writes such lines once the disk resumes, or before the next line. Calls of Write must not be concurrent.
 type timedOutput struct {
 	output io.Writer
 
-	mutex       sync.Mutex
-	backlog     [][]byte
-	backlogSize int
+	mutex sync.Mutex
+	// backlog has the bytes that output has not accepted yet.
+	backlog []byte
 	// isWriting is true while writeBacklog runs.
 	isWriting bool
 }
 
-// Write ignores the errors of the output.
 func (o *timedOutput) Write(line []byte) (int, error) {
-	if isFirst := o.addLine(line); !isFirst {
+	isAdded, isFirst := o.addLine(line)
+	if !isFirst {
 		return 0, ErrAuditStalled
 	}
-	done := make(chan struct{})
-	go o.writeBacklog(done)
+	result := make(chan error, 1)
+	go func() { result <- o.writeBacklog() }()
 	select {
-	case <-done:
-		return len(line), nil
+	case err := <-result:
+		if err == nil && isAdded {
+			return len(line), nil
+		}
 	case <-time.After(auditWriteTimeout):
-		return 0, ErrAuditStalled
 	}
+	return 0, ErrAuditStalled
 }
 
-func (o *timedOutput) addLine(line []byte) (isFirst bool) {
+func (o *timedOutput) addLine(line []byte) (isAdded, isFirst bool) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	if o.backlogSize < maxAuditBacklogSize {
-		o.backlog, o.backlogSize = append(o.backlog, append([]byte(nil), line...)), o.backlogSize+len(line)
+	if isAdded = len(o.backlog) < maxAuditBacklogSize; isAdded {
+		o.backlog = append(o.backlog, line...)
 	}
 	isFirst, o.isWriting = !o.isWriting, true
-	return isFirst
+	return isAdded, isFirst
 }
 
-func (o *timedOutput) writeBacklog(done chan<- struct{}) {
-	defer close(done)
-	for lines := o.takeLines(); len(lines) > 0; lines = o.takeLines() {
-		for _, line := range lines {
-			_, _ = o.output.Write(line)
-		}
-	}
-}
-
-// takeLines ends the writing if no line remains.
-func (o *timedOutput) takeLines() (lines [][]byte) {
+// writeBacklog stops at the first error.
+func (o *timedOutput) writeBacklog() (err error) {
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
-	lines, o.backlog, o.backlogSize = o.backlog, nil, 0
-	o.isWriting = len(lines) > 0
-	return lines
+	for len(o.backlog) > 0 && err == nil {
+		pending := o.backlog
+		o.mutex.Unlock()
+		var writtenSize int
+		writtenSize, err = o.output.Write(pending)
+		o.mutex.Lock()
+		o.backlog = o.backlog[writtenSize:]
+	}
+	if o.isWriting = false; err == nil {
+		o.backlog = nil
+	}
+	return err
 }

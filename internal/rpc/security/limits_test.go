@@ -3,9 +3,12 @@ package security
 import (
 	"bytes"
 	"crypto/x509"
+	"encoding/json"
 	"io"
 	"net/url"
+	"slices"
 	"strings"
+	"syscall"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -57,6 +60,38 @@ func TestUnknownFieldDoesNotHideARequestFromTheAuditLog(t *testing.T) {
 	request.ProtoReflect().SetUnknown(protowire.AppendBytes(tag, make([]byte, 64<<10)))
 	NewAuditLog(&output).recordRequest(t.Context(), Identity{}, "/Admin/Drain", request)
 	require.Contains(t, output.String(), "node-1")
+}
+
+// limitedDisk fails a write with ENOSPC once it has stored capacity bytes.
+type limitedDisk struct {
+	content  []byte
+	capacity int
+}
+
+func (d *limitedDisk) Write(data []byte) (int, error) {
+	size := min(len(data), d.capacity-len(d.content))
+	if d.content = append(d.content, data[:size]...); size < len(data) {
+		return size, syscall.ENOSPC
+	}
+	return size, nil
+}
+
+func TestFailedAuditWriteRefusesTheCallAndLosesNoLine(t *testing.T) {
+	disk := &limitedDisk{capacity: 10}
+	audit := NewAuditLog(disk)
+	isRefused := func() bool {
+		_, isRefused := audit.recordRequest(t.Context(), Identity{}, "/Admin/Drain", nil)
+		return isRefused
+	}
+	require.True(t, isRefused())
+	require.True(t, isRefused())
+	disk.capacity = 1 << 20
+	require.False(t, isRefused())
+	lines := slices.Collect(bytes.Lines(disk.content))
+	require.Len(t, lines, 3)
+	for _, line := range lines {
+		require.True(t, json.Valid(line), "%s", line)
+	}
 }
 
 func TestAuditLogResumesAfterAStall(t *testing.T) {
