@@ -75,11 +75,4 @@ source skips the 2 minutes.
 **A recreated cell** has no state to date. `cell recreate` now chooses only nodes of version 4, so the cell makes the full jump. It is refused
 until enough data nodes are upgraded, and those cannot return (`TestStateOfThisReleaseIsRestoredOnlyOnUpgradedNodes`).
 
-**What remains** (`recovery-during-upgrade`). A command or first leader of the previous release runs none of this code, and needs no answer of an
-upgraded node, so only its own code could prevent the late commit. A source that was down for over 2 minutes is not covered either.
-
-With a slow clock (`TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock`), no skip is right while a node of version 3 can lead. The survivor and
-the clock are the same after a loss of one minute and, with a slower clock, of a day. A skip below a day lets an expired write commit in the second
-case. A day makes such a leader report lost writes as `UNREFERENCED` within the restore window in the first. The only other fix is to exclude those
-nodes, by starting every recovered or restored cell at version 4. That is possible, but would bring back [an earlier bug](recovery-raises-protocol.md):
-each recovery during an upgrade would run on one disk until more nodes are upgraded. An upgrade that had caused the loss could not be rolled back either.
+[A later fix](recovery-during-upgrade.md) covers slow clocks and leaders of the previous release.

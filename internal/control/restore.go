@@ -17,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/control/recovery"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
@@ -203,6 +204,13 @@ func (c *cellRestoration) startCell(ctx context.Context, l *leader) (*cellindexv
 	}
 	plan, effects := restart.Summary, restart.Effects
 	if err := cell.WriteRecoveredRetention(&effects, l.findRetention(), c.wallClock()); err != nil {
+		return nil, err
+	}
+	state, err := kv.ReadKeyspaces(c.source, cell.OwnershipKeyspaces)
+	if err == nil {
+		err = recovery.SkipTimeAfterBackup(&effects, state, c.wallClock())
+	}
+	if err != nil {
 		return nil, err
 	}
 	if c.risksFreedLocations {

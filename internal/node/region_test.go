@@ -46,6 +46,8 @@ type testRegion struct {
 	spares     []*testMachine
 	routingMap *routing.Map
 	client     *client.Client
+	// initialSettings, if set, configure the region and its cells in initialize.
+	initialSettings *peerpb.ControlState
 }
 
 // testMachine outlives the node processes that run on it.
@@ -168,9 +170,11 @@ func (r *testRegion) initialize(cellCount int) {
 	for id := range routing.CellID(cellCount) {
 		cells = append(cells, routing.Cell{ID: id + 1, Nodes: []string{"a", "b", "c"}})
 	}
+	settings, err := r.initialSettings.MarshalVT()
+	require.NoError(r.t, err)
 	routingMap, err := routing.NewMap(routing.MapConfig{
 		RegionID: r.id, Version: routing.Version{ControlEpoch: 1, Sequence: 1}, Hasher: hasher,
-		Nodes: r.describeNodes(), Cells: cells, Routes: routing.InitialRoutes(cellCount),
+		Nodes: r.describeNodes(), Cells: cells, Routes: routing.InitialRoutes(cellCount), ControlBackup: settings,
 	})
 	require.NoError(r.t, err)
 	r.routingMap = routingMap
@@ -212,9 +216,16 @@ func (r *testRegion) bootstrapCell(route routing.Route) {
 	}
 	effects, err := cell.InitialEffects(route.Cell, time.Hour, route.Span)
 	require.NoError(r.t, err)
+	if retention := r.initialSettings.GetRetention(); retention != nil {
+		require.NoError(r.t, cell.WriteRetention(&effects, retention))
+	}
+	descriptor := replica.NewDescriptor(route.Cell, members...)
+	if r.initialSettings != nil {
+		descriptor.ProtocolVersion = peerpb.MinProtocol
+	}
 	request := &peerpb.BootstrapReplicaRequest{
 		RegionId:       r.routingMap.RegionID(),
-		Cell:           replica.NewDescriptor(route.Cell, members...),
+		Cell:           descriptor,
 		InitialEffects: effects,
 	}
 	for _, machine := range []*testMachine{r.a, r.b, r.c} {
