@@ -51,12 +51,9 @@ These options were compared, and not built.
 | A fixed skip, counted in the fences | A skip must be known to every cell that the span can reach, and to a restored region, which has no fences. Otherwise time goes back with correct clocks |
 | 256 residues | A bucket with over 4,000 writes per second would outrun the clock, which still separates the IDs of different cells |
 
-**What remains.** Span time goes back if a repeated recovery loses most of the time since the previous one and has a wrong clock
-(`TestKnownIssueSecondRecoveryFromAnEarlyStateWithAWrongClock`). No rule removes that in general. A cell serves without any other node, so after
-the loss of all its replicas only a clock tells whether it ran for a minute or for ten years. A jump for the longest lifetime would exhaust the
-292 years of span time in under 20 recoveries. Skips in the fences would narrow the case to losses above 30 days.
+Span time still went back if a repeated recovery lost most of the time since the previous one and had a wrong clock. The [resume clock](resume-clock.md) narrows that.
 
-In that case, an ID can still recur by chance if it is 16 incarnations old, came from another cell with the same residue, or was assigned by an import to
+If it goes back, an ID can still recur by chance if it is 16 incarnations old, came from another cell with the same residue, or was assigned by an import to
 an older version or an upload. It also needs a write of the same bucket in the same 16 µs of span time.
 
 **Cost.** A recovered bucket's IDs run ahead of span time above 62,500 writes per second. Its unversioned objects store 8 more bytes.

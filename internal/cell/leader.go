@@ -12,6 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/resumeclock"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -66,12 +67,13 @@ type entry struct {
 	supportsProtocolV4    bool
 	storedProtocolVersion uint32
 	// isOpen is true from an entry's first command until finishEntry.
-	isOpen     bool
-	state      *ownership.State
-	evaluator  index.Evaluator
-	results    *dedup.Results
-	journal    journal
-	headBuffer [datedHeadSize]byte
+	isOpen      bool
+	state       *ownership.State
+	evaluator   index.Evaluator
+	results     *dedup.Results
+	journal     journal
+	headBuffer  [datedHeadSize]byte
+	resumeClock *resumeclock.Clock
 	// Reads use only these fields, which have their own locks.
 	buckets index.BucketCache
 	offers  index.OfferLog
@@ -107,6 +109,8 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	}
 	l.term, l.endTerm = context.WithCancel(context.Background())
 	l.entry.journal.trackMoves(state)
+	l.entry.resumeClock = c.config.ResumeClock
+	l.entry.raiseResumeClock(state)
 	l.applied.Store(state)
 	l.isRecovering.Store(isRecovering)
 	l.leaderParts = newLeaderParts(l, &settings, logged.time)

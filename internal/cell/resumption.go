@@ -16,7 +16,18 @@ func (e *entry) resumeSpans(previous, next *ownership.State) *ownership.State {
 	if !e.supportsProtocolV4 {
 		return next.ResumeSpansByMargin(previous, e.time)
 	}
-	return next.ResumeSpans(previous, e.time, e.wallTime)
+	next = next.ResumeSpans(previous, e.time, max(ownership.ComputeResumeTime(e.wallTime), e.resumeClock.ReadTime()))
+	e.raiseResumeClock(next)
+	return next
+}
+
+// raiseResumeClock covers the jumps that the clock has not chosen, such as the skip of an activation.
+func (e *entry) raiseResumeClock(state *ownership.State) {
+	for _, record := range state.ListOwned() {
+		if spanTime := e.time + record.TimeOffset; spanTime >= ownership.MinResumeTime {
+			e.resumeClock.Raise(spanTime)
+		}
+	}
 }
 
 // finishRecovery resumes all spans of a new incarnation, which answers no call as a leader until then.
@@ -76,7 +87,7 @@ func computeResumedIdentifier(spanTime time.Duration) uint64 {
 // setWriteFields completes scope, which has its span time, for a write at wallTime.
 //
 // No bucket sustains a write per microsecond, so scope.MinIdentifier exceeds the IDs of earlier times.
-// Span time can go back in a repeated recovery with a wrong clock. The IDs then still differ by their class.
+// Span time can go back in a recovery with no resume clock and a wrong wall clock. IDs then differ by their class.
 func (l *Leader) setWriteFields(scope *index.Scope, wallTime time.Time) {
 	descriptor := l.getReplica().Descriptor()
 	scope.WallTime, scope.SupportsProtocolV4 = wallTime, descriptor.SupportsProtocol(peerpb.ProtocolV4)

@@ -140,6 +140,7 @@ func TestRecoveryReusesNoVersionIDAlthoughTheClockIsDecadesBehind(t *testing.T) 
 	})
 }
 
+// No node has run beside the lost incarnation, so the resume clocks are at 0.
 func TestKnownIssueSecondRecoveryFromAnEarlyStateWithAWrongClock(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		first := startRecovered(t, 1, f.planRecovery(ownership.Evidence{}), 0)

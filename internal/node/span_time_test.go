@@ -92,3 +92,36 @@ func TestRecoveryBeforeProtocolV4TakesTheLostTimeFromTheBackup(t *testing.T) {
 	jump := measureV3RecoveryJump(t, "file://"+t.TempDir())
 	require.InDelta(t, ownership.MaxDeadlineRetention.Seconds(), jump.Seconds(), 15)
 }
+
+// The recovery loses 5 minutes in which the cell has reached no other node, and follows a power loss of all nodes.
+func TestSecondRecoveryFromAnEarlyStateNeedsNoCorrectClock(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := newTestRegion(t)
+		stepClock := r.startWithSharedWallClock()
+		time.Sleep(5 * time.Second)
+		r.c.powerOff()
+		r.recoverFromStoppedC()
+		r.waitUntilHealthy()
+		r.c.powerOff()
+		reconnect := r.w.isolate()
+		time.Sleep(5 * time.Minute)
+		reported := r.readSpanTime()
+		r.restartOnly()
+		reconnect()
+		// A larger error would put the resume time below that of the survivor, which reveals it.
+		stepClock(-4 * time.Minute)
+		r.w.start()
+		r.recoverFromStoppedC()
+		require.Greater(t, r.readSpanTime(), reported)
+	})
+}
+
+func TestResumeClockReachesANodeThatMissedTheRecovery(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		const resumeTime = 2 * ownership.MinResumeTime
+		r.a.node.resumeClock.Raise(resumeTime)
+		time.Sleep(5 * time.Second)
+		require.Greater(t, r.w.node.resumeClock.ReadTime(), resumeTime)
+	})
+}

@@ -1007,6 +1007,103 @@ func (*StoreTermStartResponse) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{17}
 }
 
+type RaiseResumeClockRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RegionId string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	// A span time in nanoseconds.
+	Time          int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseResumeClockRequest) Reset() {
+	*x = RaiseResumeClockRequest{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseResumeClockRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseResumeClockRequest) ProtoMessage() {}
+
+func (x *RaiseResumeClockRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseResumeClockRequest.ProtoReflect.Descriptor instead.
+func (*RaiseResumeClockRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RaiseResumeClockRequest) GetRegionId() string {
+	if x != nil {
+		return x.RegionId
+	}
+	return ""
+}
+
+func (x *RaiseResumeClockRequest) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
+type RaiseResumeClockResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RaiseResumeClockResponse) Reset() {
+	*x = RaiseResumeClockResponse{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RaiseResumeClockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RaiseResumeClockResponse) ProtoMessage() {}
+
+func (x *RaiseResumeClockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RaiseResumeClockResponse.ProtoReflect.Descriptor instead.
+func (*RaiseResumeClockResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *RaiseResumeClockResponse) GetTime() int64 {
+	if x != nil {
+		return x.Time
+	}
+	return 0
+}
+
 type ReplicaInspection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Identifies the directory among those of its cell on its node.
@@ -1032,7 +1129,7 @@ type ReplicaInspection struct {
 
 func (x *ReplicaInspection) Reset() {
 	*x = ReplicaInspection{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1141,7 @@ func (x *ReplicaInspection) String() string {
 func (*ReplicaInspection) ProtoMessage() {}
 
 func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1154,7 @@ func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInspection.ProtoReflect.Descriptor instead.
 func (*ReplicaInspection) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ReplicaInspection) GetSequence() uint64 {
@@ -1138,7 +1235,7 @@ type ArchiveReplicasResponse struct {
 
 func (x *ArchiveReplicasResponse) Reset() {
 	*x = ArchiveReplicasResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1150,7 +1247,7 @@ func (x *ArchiveReplicasResponse) String() string {
 func (*ArchiveReplicasResponse) ProtoMessage() {}
 
 func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1163,7 +1260,7 @@ func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ArchiveReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
 }
 
 type CheckStoppedRequest struct {
@@ -1175,7 +1272,7 @@ type CheckStoppedRequest struct {
 
 func (x *CheckStoppedRequest) Reset() {
 	*x = CheckStoppedRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1284,7 @@ func (x *CheckStoppedRequest) String() string {
 func (*CheckStoppedRequest) ProtoMessage() {}
 
 func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1297,7 @@ func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoppedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckStoppedRequest) GetNodes() []*v1.RoutingNode {
@@ -1222,7 +1319,7 @@ type CheckStoppedResponse struct {
 
 func (x *CheckStoppedResponse) Reset() {
 	*x = CheckStoppedResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1234,7 +1331,7 @@ func (x *CheckStoppedResponse) String() string {
 func (*CheckStoppedResponse) ProtoMessage() {}
 
 func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1247,7 +1344,7 @@ func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedResponse.ProtoReflect.Descriptor instead.
 func (*CheckStoppedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckStoppedResponse) GetObjection() string {
@@ -1272,7 +1369,7 @@ type ProbeDiskRequest struct {
 
 func (x *ProbeDiskRequest) Reset() {
 	*x = ProbeDiskRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1381,7 @@ func (x *ProbeDiskRequest) String() string {
 func (*ProbeDiskRequest) ProtoMessage() {}
 
 func (x *ProbeDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1394,7 @@ func (x *ProbeDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDiskRequest.ProtoReflect.Descriptor instead.
 func (*ProbeDiskRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{24}
 }
 
 type ProbeDiskResponse struct {
@@ -1308,7 +1405,7 @@ type ProbeDiskResponse struct {
 
 func (x *ProbeDiskResponse) Reset() {
 	*x = ProbeDiskResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1417,7 @@ func (x *ProbeDiskResponse) String() string {
 func (*ProbeDiskResponse) ProtoMessage() {}
 
 func (x *ProbeDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1430,7 @@ func (x *ProbeDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDiskResponse.ProtoReflect.Descriptor instead.
 func (*ProbeDiskResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{25}
 }
 
 type ProbePeersRequest struct {
@@ -1345,7 +1442,7 @@ type ProbePeersRequest struct {
 
 func (x *ProbePeersRequest) Reset() {
 	*x = ProbePeersRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1357,7 +1454,7 @@ func (x *ProbePeersRequest) String() string {
 func (*ProbePeersRequest) ProtoMessage() {}
 
 func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1370,7 +1467,7 @@ func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersRequest.ProtoReflect.Descriptor instead.
 func (*ProbePeersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProbePeersRequest) GetNodes() []*v1.RoutingNode {
@@ -1390,7 +1487,7 @@ type ProbePeersResponse struct {
 
 func (x *ProbePeersResponse) Reset() {
 	*x = ProbePeersResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1402,7 +1499,7 @@ func (x *ProbePeersResponse) String() string {
 func (*ProbePeersResponse) ProtoMessage() {}
 
 func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1415,7 +1512,7 @@ func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersResponse.ProtoReflect.Descriptor instead.
 func (*ProbePeersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProbePeersResponse) GetReachableNodes() []string {
@@ -1442,7 +1539,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1551,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1564,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{26}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *RecoverReplicaRequest) GetTarget() *HostTarget {
@@ -1520,7 +1617,7 @@ type RecoverReplicaResponse struct {
 
 func (x *RecoverReplicaResponse) Reset() {
 	*x = RecoverReplicaResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1532,7 +1629,7 @@ func (x *RecoverReplicaResponse) String() string {
 func (*RecoverReplicaResponse) ProtoMessage() {}
 
 func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1545,7 +1642,7 @@ func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{27}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{29}
 }
 
 // ReplicaManifest is the content of the file "manifest" in a replica's directory.
@@ -1565,7 +1662,7 @@ type ReplicaManifest struct {
 
 func (x *ReplicaManifest) Reset() {
 	*x = ReplicaManifest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1674,7 @@ func (x *ReplicaManifest) String() string {
 func (*ReplicaManifest) ProtoMessage() {}
 
 func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1687,7 @@ func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaManifest.ProtoReflect.Descriptor instead.
 func (*ReplicaManifest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{28}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReplicaManifest) GetReplicaId() uint64 {
@@ -1641,7 +1738,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1653,7 +1750,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1666,7 +1763,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{29}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Suspicion) GetReason() string {
@@ -1700,7 +1797,7 @@ type SnapshotFiles_File struct {
 
 func (x *SnapshotFiles_File) Reset() {
 	*x = SnapshotFiles_File{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1712,7 +1809,7 @@ func (x *SnapshotFiles_File) String() string {
 func (*SnapshotFiles_File) ProtoMessage() {}
 
 func (x *SnapshotFiles_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1815,7 +1912,12 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12;\n" +
 	"\n" +
 	"term_start\x18\x02 \x01(\v2\x1c.cellindex.peer.v1.TermStartR\ttermStart\"\x18\n" +
-	"\x16StoreTermStartResponse\"\x9a\x03\n" +
+	"\x16StoreTermStartResponse\"J\n" +
+	"\x17RaiseResumeClockRequest\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x12\n" +
+	"\x04time\x18\x02 \x01(\x03R\x04time\".\n" +
+	"\x18RaiseResumeClockResponse\x12\x12\n" +
+	"\x04time\x18\x01 \x01(\x03R\x04time\"\x9a\x03\n" +
 	"\x11ReplicaInspection\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\bmanifest\x18\x02 \x01(\v2\".cellindex.peer.v1.ReplicaManifestR\bmanifest\x12\x1d\n" +
@@ -1865,8 +1967,7 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\tSuspicion\x12\x16\n" +
 	"\x06reason\x18\x01 \x01(\tR\x06reason\x12\x18\n" +
 	"\acorrupt\x18\x02 \x01(\bR\acorrupt\x12 \n" +
-	"\vconflicting\x18\x03 \x01(\bR\vconflicting2\xea\n" +
-	"\n" +
+	"\vconflicting\x18\x03 \x01(\bR\vconflicting2\xd7\v\n" +
 	"\vHostService\x12V\n" +
 	"\fProbeReplica\x12\x1d.cellindex.peer.v1.HostTarget\x1a'.cellindex.peer.v1.ProbeReplicaResponse\x12b\n" +
 	"\rCreateLearner\x12'.cellindex.peer.v1.CreateLearnerRequest\x1a(.cellindex.peer.v1.CreateLearnerResponse\x12]\n" +
@@ -1876,7 +1977,8 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x0fInspectReplicas\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.InspectReplicasResponse\x12\\\n" +
 	"\x0fInspectArchives\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.InspectReplicasResponse\x12\\\n" +
 	"\x0fArchiveReplicas\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.ArchiveReplicasResponse\x12e\n" +
-	"\x0eStoreTermStart\x12(.cellindex.peer.v1.StoreTermStartRequest\x1a).cellindex.peer.v1.StoreTermStartResponse\x12_\n" +
+	"\x0eStoreTermStart\x12(.cellindex.peer.v1.StoreTermStartRequest\x1a).cellindex.peer.v1.StoreTermStartResponse\x12k\n" +
+	"\x10RaiseResumeClock\x12*.cellindex.peer.v1.RaiseResumeClockRequest\x1a+.cellindex.peer.v1.RaiseResumeClockResponse\x12_\n" +
 	"\fCheckStopped\x12&.cellindex.peer.v1.CheckStoppedRequest\x1a'.cellindex.peer.v1.CheckStoppedResponse\x12Y\n" +
 	"\n" +
 	"ProbePeers\x12$.cellindex.peer.v1.ProbePeersRequest\x1a%.cellindex.peer.v1.ProbePeersResponse\x12V\n" +
@@ -1896,7 +1998,7 @@ func file_internal_base_peerpb_host_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_host_proto_rawDescData
 }
 
-var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 32)
+var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
 var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*HostTarget)(nil),               // 0: cellindex.peer.v1.HostTarget
 	(*ProbeReplicaResponse)(nil),     // 1: cellindex.peer.v1.ProbeReplicaResponse
@@ -1916,57 +2018,59 @@ var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*TermStartTable)(nil),           // 15: cellindex.peer.v1.TermStartTable
 	(*StoreTermStartRequest)(nil),    // 16: cellindex.peer.v1.StoreTermStartRequest
 	(*StoreTermStartResponse)(nil),   // 17: cellindex.peer.v1.StoreTermStartResponse
-	(*ReplicaInspection)(nil),        // 18: cellindex.peer.v1.ReplicaInspection
-	(*ArchiveReplicasResponse)(nil),  // 19: cellindex.peer.v1.ArchiveReplicasResponse
-	(*CheckStoppedRequest)(nil),      // 20: cellindex.peer.v1.CheckStoppedRequest
-	(*CheckStoppedResponse)(nil),     // 21: cellindex.peer.v1.CheckStoppedResponse
-	(*ProbeDiskRequest)(nil),         // 22: cellindex.peer.v1.ProbeDiskRequest
-	(*ProbeDiskResponse)(nil),        // 23: cellindex.peer.v1.ProbeDiskResponse
-	(*ProbePeersRequest)(nil),        // 24: cellindex.peer.v1.ProbePeersRequest
-	(*ProbePeersResponse)(nil),       // 25: cellindex.peer.v1.ProbePeersResponse
-	(*RecoverReplicaRequest)(nil),    // 26: cellindex.peer.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),   // 27: cellindex.peer.v1.RecoverReplicaResponse
-	(*ReplicaManifest)(nil),          // 28: cellindex.peer.v1.ReplicaManifest
-	(*Suspicion)(nil),                // 29: cellindex.peer.v1.Suspicion
-	(*SnapshotFiles_File)(nil),       // 30: cellindex.peer.v1.SnapshotFiles.File
-	nil,                              // 31: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	(*v1.Span)(nil),                  // 32: cellindex.v1.Span
-	(*ReplicaReport)(nil),            // 33: cellindex.peer.v1.ReplicaReport
-	(*CellDescriptor)(nil),           // 34: cellindex.peer.v1.CellDescriptor
-	(*SnapshotHeader)(nil),           // 35: cellindex.peer.v1.SnapshotHeader
-	(*v1.AffectedBuckets)(nil),       // 36: cellindex.v1.AffectedBuckets
-	(*v1.RoutingNode)(nil),           // 37: cellindex.v1.RoutingNode
+	(*RaiseResumeClockRequest)(nil),  // 18: cellindex.peer.v1.RaiseResumeClockRequest
+	(*RaiseResumeClockResponse)(nil), // 19: cellindex.peer.v1.RaiseResumeClockResponse
+	(*ReplicaInspection)(nil),        // 20: cellindex.peer.v1.ReplicaInspection
+	(*ArchiveReplicasResponse)(nil),  // 21: cellindex.peer.v1.ArchiveReplicasResponse
+	(*CheckStoppedRequest)(nil),      // 22: cellindex.peer.v1.CheckStoppedRequest
+	(*CheckStoppedResponse)(nil),     // 23: cellindex.peer.v1.CheckStoppedResponse
+	(*ProbeDiskRequest)(nil),         // 24: cellindex.peer.v1.ProbeDiskRequest
+	(*ProbeDiskResponse)(nil),        // 25: cellindex.peer.v1.ProbeDiskResponse
+	(*ProbePeersRequest)(nil),        // 26: cellindex.peer.v1.ProbePeersRequest
+	(*ProbePeersResponse)(nil),       // 27: cellindex.peer.v1.ProbePeersResponse
+	(*RecoverReplicaRequest)(nil),    // 28: cellindex.peer.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),   // 29: cellindex.peer.v1.RecoverReplicaResponse
+	(*ReplicaManifest)(nil),          // 30: cellindex.peer.v1.ReplicaManifest
+	(*Suspicion)(nil),                // 31: cellindex.peer.v1.Suspicion
+	(*SnapshotFiles_File)(nil),       // 32: cellindex.peer.v1.SnapshotFiles.File
+	nil,                              // 33: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	(*v1.Span)(nil),                  // 34: cellindex.v1.Span
+	(*ReplicaReport)(nil),            // 35: cellindex.peer.v1.ReplicaReport
+	(*CellDescriptor)(nil),           // 36: cellindex.peer.v1.CellDescriptor
+	(*SnapshotHeader)(nil),           // 37: cellindex.peer.v1.SnapshotHeader
+	(*v1.AffectedBuckets)(nil),       // 38: cellindex.v1.AffectedBuckets
+	(*v1.RoutingNode)(nil),           // 39: cellindex.v1.RoutingNode
 }
 var file_internal_base_peerpb_host_proto_depIdxs = []int32{
-	32, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
+	34, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
 	14, // 1: cellindex.peer.v1.HostTarget.term_starts:type_name -> cellindex.peer.v1.TermStart
-	33, // 2: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
+	35, // 2: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
 	0,  // 3: cellindex.peer.v1.PrepareProtocolRequest.target:type_name -> cellindex.peer.v1.HostTarget
 	0,  // 4: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	34, // 5: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	36, // 5: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
 	0,  // 6: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
-	35, // 7: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	37, // 7: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
 	7,  // 8: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
-	30, // 9: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
+	32, // 9: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
 	0,  // 10: cellindex.peer.v1.DelegateSnapshotRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	35, // 11: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	37, // 11: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
 	0,  // 12: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	18, // 13: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
+	20, // 13: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
 	14, // 14: cellindex.peer.v1.InspectReplicasResponse.term_starts:type_name -> cellindex.peer.v1.TermStart
 	14, // 15: cellindex.peer.v1.TermStartTable.term_starts:type_name -> cellindex.peer.v1.TermStart
 	0,  // 16: cellindex.peer.v1.StoreTermStartRequest.target:type_name -> cellindex.peer.v1.HostTarget
 	14, // 17: cellindex.peer.v1.StoreTermStartRequest.term_start:type_name -> cellindex.peer.v1.TermStart
-	28, // 18: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
-	36, // 19: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
-	37, // 20: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	31, // 21: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	37, // 22: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	30, // 18: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
+	38, // 19: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
+	39, // 20: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	33, // 21: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	39, // 22: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
 	0,  // 23: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	34, // 24: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	34, // 25: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	29, // 26: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
+	36, // 24: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	36, // 25: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	31, // 26: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
 	0,  // 27: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
-	33, // 28: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
+	35, // 28: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
 	0,  // 29: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
 	4,  // 30: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
 	6,  // 31: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
@@ -1976,27 +2080,29 @@ var file_internal_base_peerpb_host_proto_depIdxs = []int32{
 	0,  // 35: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
 	0,  // 36: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
 	16, // 37: cellindex.peer.v1.HostService.StoreTermStart:input_type -> cellindex.peer.v1.StoreTermStartRequest
-	20, // 38: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
-	24, // 39: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
-	22, // 40: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
-	2,  // 41: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
-	26, // 42: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 43: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	5,  // 44: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	10, // 45: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
-	9,  // 46: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
-	12, // 47: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	13, // 48: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	13, // 49: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	19, // 50: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
-	17, // 51: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
-	21, // 52: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
-	25, // 53: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
-	23, // 54: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
-	3,  // 55: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
-	27, // 56: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	43, // [43:57] is the sub-list for method output_type
-	29, // [29:43] is the sub-list for method input_type
+	18, // 38: cellindex.peer.v1.HostService.RaiseResumeClock:input_type -> cellindex.peer.v1.RaiseResumeClockRequest
+	22, // 39: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
+	26, // 40: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
+	24, // 41: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
+	2,  // 42: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
+	28, // 43: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 44: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	5,  // 45: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	10, // 46: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
+	9,  // 47: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
+	12, // 48: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	13, // 49: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	13, // 50: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	21, // 51: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
+	17, // 52: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
+	19, // 53: cellindex.peer.v1.HostService.RaiseResumeClock:output_type -> cellindex.peer.v1.RaiseResumeClockResponse
+	23, // 54: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
+	27, // 55: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
+	25, // 56: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
+	3,  // 57: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
+	29, // 58: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	44, // [44:59] is the sub-list for method output_type
+	29, // [29:44] is the sub-list for method input_type
 	29, // [29:29] is the sub-list for extension type_name
 	29, // [29:29] is the sub-list for extension extendee
 	0,  // [0:29] is the sub-list for field type_name
@@ -2009,14 +2115,14 @@ func file_internal_base_peerpb_host_proto_init() {
 	}
 	file_internal_base_peerpb_node_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
-	file_internal_base_peerpb_host_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_base_peerpb_host_proto_msgTypes[30].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_host_proto_rawDesc), len(file_internal_base_peerpb_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   32,
+			NumMessages:   34,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -18,14 +18,17 @@ const (
 
 var wallClockOrigin = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+// ComputeResumeTime returns the time at which a span resumes by a wall clock. It exceeds the time of every span
+// that has never been resumed, whatever the clock shows. It grows twice as fast as a span's time can, so a later
+// resumption tolerates a clock error of half the interval between the two.
+func ComputeResumeTime(wallTime time.Time) time.Duration {
+	return MinResumeTime + 2*min(max(wallTime.Sub(wallClockOrigin), 0), maxWallClockAge)
+}
+
 // chooseResumeTime returns a time above all that a span has had, of which only knownTime has survived.
-// previousTime is the result for its last known resumption, or 0.
-//
-// A span's first resumption needs no correct clock for that. The result grows twice as fast as a
-// span's time can, so a later one tolerates a clock error of half the interval between the two.
-// It tolerates any error if less time was lost than has survived since previousTime.
-func chooseResumeTime(knownTime, previousTime time.Duration, wallTime time.Time) time.Duration {
-	resumeTime := MinResumeTime + 2*min(max(wallTime.Sub(wallClockOrigin), 0), maxWallClockAge)
+// previousTime is the result for its last known resumption, or 0. resumeTime is the bound that the clocks give.
+// It tolerates any error of that bound if less time was lost than has survived since previousTime.
+func chooseResumeTime(knownTime, previousTime, resumeTime time.Duration) time.Duration {
 	if resumeTime <= knownTime {
 		return knownTime + MaxLostTime
 	}
@@ -34,11 +37,12 @@ func chooseResumeTime(knownTime, previousTime time.Duration, wallTime time.Time)
 }
 
 // ResumeSpans makes the time of each owned span jump, unless previous owns it or receives it by a move. Any other
-// span comes from a recovery, which can have lost entries with later times. now is the cell time.
-func (s *State) ResumeSpans(previous *State, now time.Duration, wallTime time.Time) *State {
+// span comes from a recovery, which can have lost entries with later times. now is the cell time, and
+// resumeTime at least a result of ComputeResumeTime.
+func (s *State) ResumeSpans(previous *State, now, resumeTime time.Duration) *State {
 	return s.advanceSpans(previous, now, func(record Record) time.Duration {
 		spanTime := now + record.TimeOffset
-		return chooseResumeTime(spanTime, record.ResumeTime, wallTime) - spanTime
+		return chooseResumeTime(spanTime, record.ResumeTime, resumeTime) - spanTime
 	})
 }
 

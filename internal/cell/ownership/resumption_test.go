@@ -9,19 +9,23 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
+func resumeByWallClock(knownTime, previousTime time.Duration, wallTime time.Time) time.Duration {
+	return chooseResumeTime(knownTime, previousTime, ComputeResumeTime(wallTime))
+}
+
 func TestRepeatedResumptionsOfOneStateDoNotOverlap(t *testing.T) {
 	const knownTime, interval, clockError = 3 * year, time.Hour, 29 * time.Minute
 	wallTime := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
-	first := chooseResumeTime(knownTime, 0, wallTime)
-	require.Greater(t, chooseResumeTime(knownTime, 0, wallTime.Add(interval-clockError)), first+interval)
-	require.Greater(t, chooseResumeTime(first, first, wallTime.Add(interval-clockError)), first+interval)
-	require.Greater(t, chooseResumeTime(first, first, time.Time{}), first+interval)
-	require.Positive(t, chooseResumeTime(first, first, wallTime.AddDate(5000, 0, 0))+10*year)
+	first := resumeByWallClock(knownTime, 0, wallTime)
+	require.Greater(t, resumeByWallClock(knownTime, 0, wallTime.Add(interval-clockError)), first+interval)
+	require.Greater(t, resumeByWallClock(first, first, wallTime.Add(interval-clockError)), first+interval)
+	require.Greater(t, resumeByWallClock(first, first, time.Time{}), first+interval)
+	require.Positive(t, resumeByWallClock(first, first, wallTime.AddDate(5000, 0, 0))+10*year)
 }
 
 func TestResumptionShortensNoDelay(t *testing.T) {
 	const now, delay = 100 * time.Hour, 24 * time.Hour
-	record := NewState(1, routing.FullSpan).ResumeSpans(NewState(1), now, time.Time{}).FindOwned(modelKey)
+	record := NewState(1, routing.FullSpan).ResumeSpans(NewState(1), now, MinResumeTime).FindOwned(modelKey)
 	require.Equal(t, now-time.Second, record.GetEarlierTime(now+delay-time.Second, delay))
 	require.Equal(t, record.ResumeTime, record.GetEarlierTime(now+delay, delay))
 }
@@ -29,12 +33,12 @@ func TestResumptionShortensNoDelay(t *testing.T) {
 func TestResumptionFromARecentStateNeedsNoCorrectClock(t *testing.T) {
 	const interval, lostTime = time.Hour, 29 * time.Minute
 	wallTime := time.Date(2030, time.January, 1, 0, 0, 0, 0, time.UTC)
-	first := chooseResumeTime(0, 0, wallTime)
+	first := resumeByWallClock(0, 0, wallTime)
 	survivingTime, correctTime := first+interval-lostTime, wallTime.Add(interval)
 	for clockError := -2 * interval; clockError < 2*interval; clockError += time.Second {
-		require.Greater(t, chooseResumeTime(survivingTime, first, correctTime.Add(clockError)), first+interval)
+		require.Greater(t, resumeByWallClock(survivingTime, first, correctTime.Add(clockError)), first+interval)
 	}
-	require.Equal(t, chooseResumeTime(0, 0, correctTime), chooseResumeTime(first+interval, first, correctTime),
+	require.Equal(t, resumeByWallClock(0, 0, correctTime), resumeByWallClock(first+interval, first, correctTime),
 		"with a correct clock, a return to an older state must not go back")
 }
 

@@ -48,6 +48,9 @@ func (r Region) fenceCell(ctx context.Context, s cellInventory, incarnation uint
 			"%d of %d nodes have stored incarnation %d of %s for this command, expected more than half: repeat it",
 			len(mapVersions), r.Map.NodeCount(), incarnation, id)
 	}
+	if err := r.synchronizeResumeClocks(ctx, s); err != nil {
+		return err
+	}
 	if err := r.checkUnchanged(ctx, s); err != nil {
 		return err
 	}
