@@ -73,7 +73,8 @@ func TestSpanTimeJumpsIfAnyUpgradedNodeTakesPartInARecovery(t *testing.T) {
 func TestSpanTimeJumpsInARestoreOntoThePreviousRelease(t *testing.T) {
 	t.Parallel()
 	previous := getPreviousBinary(t)
-	region := devtest.Start(t, devcluster.Config{Binary: previous, Layout: devcluster.Layout{NodeCount: 3, CellCount: 1}})
+	config := devcluster.Config{Binary: previous, Layout: devcluster.Layout{NodeCount: 3, CellCount: 1}}
+	region := devtest.Start(t, config)
 	region.RequireCLI("bucket", "create", "acme/photos")
 	region.RequireCLI("backup", "enable", "file://"+t.TempDir())
 	reportedTime := readSpanTime(t, region)
