@@ -47,3 +47,13 @@ counts as finished, unless its destination serves and was never recovered: that 
 **Cost.** If both cells of a move are lost during a write, the recovery of the source needs the flag.
 
 **Test.** `TestRecoveryWithUncommittedWritesOfAnAnnouncedMoveNeedsTheFlag`.
+
+## A replacement that the map lacks
+
+Reading the check for that limit showed another. A cell completes a replacement without the control cell, which alone records it in the map. The leader then answered
+`UNREFERENCED` at once, while a recovery still took the old replica for a member. The leader now also waits for the grace period while its map lists a node that is no member.
+
+What remains needs the loss of the cell's other replicas, of every node with the newer map, and of every [record of the election](recovery-commits-discarded-write.md). The remaining disks
+are then the same as if the replica had never been replaced, so the recovery cannot tell. Closing it takes one of the two rejected options above: the grace period or the flag in every case.
+
+**Tests.** `TestLocationStaysPendingUntilTheMapShowsThatAFormerLeaderIsReplaced`, and `TestKnownIssueRecoveryAfterEveryRecordOfAReplacementIsLost` for the rest.

@@ -3,9 +3,11 @@ package cell
 import (
 	"context"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -74,6 +76,15 @@ func MarkDeliveryLoss(effects *kv.Batch, wallTime time.Time) error {
 		return err
 	}
 	return writeMessage(effects, ownershipKey, state.MarkDeliveryLoss(wallTime).Proto())
+}
+
+// hasUnrecordedRemoval reports whether the routing map lists a node that has left the cell. A recovery
+// from its replica would assume that every leader has waited for it.
+func (l *Leader) hasUnrecordedRemoval() bool {
+	listMappedNodes, members := l.cell.config.ListMappedNodes, l.getReplica().Descriptor().GetMembers()
+	return listMappedNodes != nil && slices.ContainsFunc(listMappedNodes(), func(node string) bool {
+		return peerpb.FindMemberOn(members, node) == nil
+	})
 }
 
 // ArchiveStore precedes each step of a dispute that deletes a copy of a span. After

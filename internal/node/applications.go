@@ -28,7 +28,18 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		ResumeClock:   n.resumeClock,
 		Lead:          func(ctx context.Context, leader *cell.Leader) { n.leadCell(ctx, leader, environment.Store) },
 		Logger:        environment.Logger,
+
+		ListMappedNodes: func() []string { return n.listMappedNodes(environment.Cell) },
 	})}
+}
+
+func (n *Node) listMappedNodes(id routing.CellID) []string {
+	routingMap := n.maps.Current()
+	if routingMap == nil {
+		return nil
+	}
+	mapped, _ := routingMap.Cell(id)
+	return mapped.Nodes
 }
 
 func (n *Node) leadCell(ctx context.Context, leader *cell.Leader, store *storage.Store) {

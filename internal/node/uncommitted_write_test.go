@@ -12,6 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/recovery"
+	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
@@ -156,6 +157,48 @@ func TestRecoveryFromARemovedLeaderWithUncommittedEntriesNeedsTheFlag(t *testing
 		r.deleteTermStarts()
 		r.mapCellTo(followers[0], followers[1], r.w)
 		require.ErrorContains(t, recoverFromSurvivor(r, leader, followers), "--accept-freed-locations")
+	})
+}
+
+// replaceFormerLeader moves its replica to w. No routing map shows that, because the control cell does not run.
+func (r *testRegion) replaceFormerLeader(former *testMachine) {
+	current := r.findLeader(testCell)
+	old := peerpb.FindMemberOn(current.Descriptor().Members, former.name)
+	target := &peerpb.Member{Node: r.w.name, Rack: r.w.describe().Rack, Address: r.w.address}
+	_, err := current.ReplaceMember(r.t.Context(), replica.NoControlEpoch, old.ReplicaId, target)
+	require.NoError(r.t, err)
+	r.waitUntil("the former leader is removed", func() bool {
+		return r.findLeader(testCell).Descriptor().FindMember(old.ReplicaId) == nil
+	})
+}
+
+// A recovery relies on the grace period for every node that the map lists.
+func TestLocationStaysPendingUntilTheMapShowsThatAFormerLeaderIsReplaced(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		leader, followers, resolveLocation := discardWrite(t, r)
+		r.replaceFormerLeader(leader)
+		require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, resolveLocation())
+		r.mapCellTo(followers[0], followers[1], r.w)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, cellindexv1.ResolveLocationResponse_UNREFERENCED, resolveLocation())
+	})
+}
+
+func TestKnownIssueRecoveryAfterEveryRecordOfAReplacementIsLost(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		leader, followers, resolveLocation := discardWrite(t, r)
+		r.replaceFormerLeader(leader)
+		r.mapCellTo(followers[0], followers[1], r.w)
+		time.Sleep(5 * time.Second)
+		require.Equal(t, cellindexv1.ResolveLocationResponse_UNREFERENCED, resolveLocation())
+		r.restartOnly()
+		r.w.wipeDisk()
+		r.w.start()
+		r.pushMap(r.w)
+		require.NoError(t, recoverFromSurvivor(r, leader, followers))
+		r.connectClient()
+		knownissue.ExpectFailure(t, "recovery-commits-failed-write",
+			resolveLocation() == cellindexv1.ResolveLocationResponse_REFERENCED)
 	})
 }
 
