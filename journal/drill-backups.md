@@ -39,6 +39,7 @@ counted as outdated after one restore window, although nothing was delivered.
 | The cell is younger than the window | It records one window before the pause, because the marks of its spans' earlier owners expire with them |
 | Bound every mark by the time of the pause | Rejected: a cell can apply the pause late, and a repeated pause moves that time |
 
-**Cost.** After `garbage resume`, newer garbage waits for the next upload. A copy still needs the flag if a cell of its paused source is
-recovered more than one window after the copy. **Tests:** `TestPausedCellRecordsOnlyWhatItMayHaveReleasedEarlier`,
+**Cost.** After `garbage resume`, newer garbage waits for the next upload. A recovered cell
+[inherits its released time](recovered-source-blocks-promotion.md).
+**Tests:** `TestPausedCellRecordsOnlyWhatItMayHaveReleasedEarlier`,
 `TestCopyOfAPausedSourceIsOutdatedOnlyByReleasesBeforeThePause`.

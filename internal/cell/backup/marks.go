@@ -86,14 +86,31 @@ type markWriter struct {
 	sampleTime     time.Time
 }
 
-func (s *shipper) loadMarks(ctx context.Context) error {
+func (s *shipper) loadMarks(ctx context.Context, newest chain) error {
 	stored, err := s.target.listMarks(ctx)
 	if err != nil {
 		return err
 	}
+	if s.marks.last == (mark{}) && s.leader.Retention.Settings().GarbagePaused {
+		s.marks.last.releasedTime = findInheritedRelease(stored, newest, s.leadership.incarnation)
+	}
 	s.marks.stored = slices.DeleteFunc(stored, func(m mark) bool { return m.incarnation != s.leadership.incarnation })
 	s.marks.last = mergeMarks(append([]mark{s.marks.last}, s.marks.stored...))
 	return nil
+}
+
+// findInheritedRelease returns the releasedTime of the incarnations before incarnation, if that has uploaded nothing
+// and so has released nothing. It returns 0 unless the last one in newest has recorded a release.
+func findInheritedRelease(marks []mark, newest chain, incarnation uint64) (releasedTime wallTime) {
+	previous := max(newest.snapshot.incarnation, newest.lastListed.incarnation)
+	isRecorded := func(m mark) bool { return m.incarnation == previous && m.releasedTime != 0 }
+	if previous >= incarnation || !slices.ContainsFunc(marks, isRecorded) {
+		return 0
+	}
+	for _, m := range marks {
+		releasedTime = max(releasedTime, m.releasedTime)
+	}
+	return releasedTime
 }
 
 // writeMark follows the upload of each segment, and only then releases the garbage that it permits.

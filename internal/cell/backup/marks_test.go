@@ -98,3 +98,13 @@ func TestForkStopsTheExpiryAndTheReadsOfOtherCells(t *testing.T) {
 	require.NoError(t, b.deleteExpired(t.Context(), newWindow(1), position{1, 1}, snapshotAge{}))
 	require.Len(t, b.listNames(b.snapshots), 9)
 }
+
+func TestOnlyANewIncarnationInheritsARecordedRelease(t *testing.T) {
+	first, second := mark{position: position{1, 9}, releasedTime: 200}, mark{position: position{2, 9}, releasedTime: 100}
+	newest := chain{snapshot: snapshotName{position: position{1, 1}}}
+	require.EqualValues(t, 200, findInheritedRelease([]mark{first}, newest, 2))
+	newest.lastListed.position = position{2, 9}
+	require.Zero(t, findInheritedRelease([]mark{first}, newest, 2), "its own marks are missing")
+	require.Zero(t, findInheritedRelease([]mark{first}, newest, 3), "those of its predecessor are missing")
+	require.EqualValues(t, 200, findInheritedRelease([]mark{first, second}, newest, 3))
+}

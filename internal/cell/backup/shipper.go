@@ -203,7 +203,7 @@ func (s *shipper) resumeLog(ctx context.Context, writer writerID) error {
 }
 
 func (s *shipper) extendChain(ctx context.Context, writer writerID, newest chain) (err error) {
-	if err := s.loadMarks(ctx); err != nil {
+	if err := s.loadMarks(ctx, newest); err != nil {
 		return err
 	}
 	points := s.listResumePoints(newest)

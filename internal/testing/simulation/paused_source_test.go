@@ -41,3 +41,38 @@ func TestCopyOfAPausedSourceIsOutdatedOnlyByReleasesBeforeThePause(t *testing.T)
 		})
 	}
 }
+
+func TestRecoveryOfAPausedSourceDoesNotOutdateItsCopy(t *testing.T) {
+	const window = 3 * time.Second
+	Run(t, separateCells, func(t *testing.T, source *Region) {
+		p := startRestoreProbe(source, window)
+		p.putETag("copied")
+		time.Sleep(2 * window)
+		_, err := p.connectToBackups().UpdateRetention(t.Context(),
+			&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(true)})
+		require.NoError(t, err)
+		p.waitForBackup()
+		drill := source.startEmptyRegion()
+		_, err = cellindexv1.NewBootstrapServiceClient(drill.Connect(drill.Machines[0])).InitializeRegion(t.Context(),
+			&cellindexv1.InitializeRegionRequest{Addresses: drill.listAddresses(), BackupUrl: p.store.getURL()})
+		require.NoError(t, err)
+		// The second recovery follows the expiry of the first incarnation's marks.
+		for range 2 {
+			time.Sleep(3 * window)
+			for _, voter := range p.WaitForVoters(p.source)[:2] {
+				voter.WipeDisk()
+			}
+			source.StartAll()
+			p.recoverCell(p.source)
+			p.WaitUntilHealthy()
+			p.waitForBackup()
+			time.Sleep(10 * window)
+		}
+		require.Len(t, p.listBlobs(p.source.String(), "marks", "*"), 1, "the earlier marks have expired")
+
+		drill.WaitUntilHealthy()
+		_, err = cellindexv1.NewBackupServiceClient(drill.ConnectToControl()).UpdateRetention(t.Context(),
+			&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(false), SourceRegionRetired: true})
+		require.NoError(t, err)
+	})
+}
