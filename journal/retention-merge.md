@@ -29,7 +29,8 @@ that replaces any other adds it with its URL, which withholds all garbage until 
 | Change the URL only if every cell answers | Rejected: `backup disable` must work while a cell is lost |
 | Each cell checks the store that it leaves | Rejected: it cannot tell a missed backup from an abandoned one, and a clone would retire its original's |
 
-A region that is destroyed before the partition ends never has both commands in one place, so neither backup knows of the other.
+A region that is destroyed before the partition ends never has both commands in one place, so neither backup knows of the other
+([unknown-backup](unknown-backup.md)).
 `TestBackupThatAnotherPartitionReplacesIsRetiredBeforeItsGarbageIsReleased` and
 `TestGarbageOfAReplacedBackupIsWithheldUntilItsLostStoreIsAbandoned` cover the fix.
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
@@ -97,16 +98,40 @@ func (r *region) checkPromotion(ctx context.Context, current, proposed *cellinde
 	return nil
 }
 
+// retireBackup also retires each backup that has replaced the one at url, unless settings use it. Both sides of a
+// partition can replace one backup. Each writes before it reads, so at least one of them finds the other's.
 func (r *region) retireBackup(
 	ctx context.Context, url, regionID string, settings *cellindexv1.RetentionSettings,
 ) error {
-	err := updateStore(ctx, url, regionID, func(ctx context.Context, stored *backup.Region) error {
+	recordRetirement := func(ctx context.Context, stored *backup.Region) error {
 		return stored.RecordRetirement(ctx, settings, r.routingMap.RegionID())
-	})
-	if err != nil {
-		return fmt.Errorf("the backup at %s cannot be marked as retired: %w", redact.URL(url), err)
+	}
+	for urls, index := []string{url}, 0; index < len(urls); index++ {
+		var successors []string
+		err := updateStore(ctx, urls[index], regionID, recordRetirement)
+		if err == nil {
+			successors, err = r.listSuccessorURLs(ctx, urls[index], regionID, settings)
+		}
+		if err != nil {
+			return fmt.Errorf("the backup at %s cannot be marked as retired: %w", redact.URL(urls[index]), err)
+		}
+		isListed := func(successor string) bool { return slices.Contains(urls, successor) }
+		urls = append(urls, slices.DeleteFunc(successors, isListed)...)
 	}
 	return nil
+}
+
+// listSuccessorURLs is backup.Region.ListSuccessorURLs without the backup that settings use.
+func (r *region) listSuccessorURLs(
+	ctx context.Context, url, regionID string, settings *cellindexv1.RetentionSettings,
+) (successors []string, _ error) {
+	err := updateStore(ctx, url, regionID, func(ctx context.Context, stored *backup.Region) (err error) {
+		successors, err = stored.ListSuccessorURLs(ctx)
+		return err
+	})
+	return slices.DeleteFunc(successors, func(successor string) bool {
+		return regionID == r.routingMap.RegionID() && blob.IsSameURL(successor, redact.URL(settings.BackupUrl))
+	}), err
 }
 
 // updateStore gives update at most storeCheckTimeout.

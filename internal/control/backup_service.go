@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"time"
 
@@ -186,7 +187,18 @@ func (s BackupService) updateStores(
 			return grpcstatus.Errorf(codes.Unknown, unwritableFormat, err)
 		}
 	}
-	if err := r.retireBackups(ctx, previous, settings); err != nil && !request.AbandonStore {
+	err := r.retireBackups(ctx, previous, settings)
+	// The activation would hide a retirement by a command that previous has missed, and the backup that it names.
+	if request.GetBackupUrl() != "" && settings.BackupUrl == previous.BackupUrl {
+		successors, listErr := r.listSuccessorURLs(ctx, settings.BackupUrl, r.routingMap.RegionID(), settings)
+		if listErr != nil && !request.AbandonStore {
+			return grpcstatus.Errorf(codes.Unknown, unwritableFormat, listErr)
+		}
+		for _, url := range successors {
+			err = errors.Join(err, r.retireBackup(ctx, url, r.routingMap.RegionID(), settings))
+		}
+	}
+	if err != nil && !request.AbandonStore {
 		return newRefusal(err.Error()+"; repair the store, or pass --abandon-store and never restore from it", nil)
 	}
 	if request.GetBackupUrl() != "" {

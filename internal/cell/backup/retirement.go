@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -76,6 +77,31 @@ func (r *Region) RecordRetirement(
 	ctx context.Context, settings *cellindexv1.RetentionSettings, retiringRegionID string,
 ) error {
 	return r.writeRevision(ctx, retirementsDirectory, settings, retiringRegionID)
+}
+
+// ListSuccessorURLs returns the URLs that the updates of r's region have named when they retired r, since its last
+// activation. Cells can have written those backups, although the caller's settings have missed the updates.
+func (r *Region) ListSuccessorURLs(ctx context.Context) (urls []string, _ error) {
+	records := r.root.openSubdirectory(retirementsDirectory)
+	retirements, retirementsErr := listMirroredNames(ctx, records, parseRevisionName)
+	activation, err := r.findNewestRevision(ctx, activationsDirectory)
+	if err := errors.Join(retirementsErr, err); err != nil {
+		return nil, err
+	}
+	for _, retirement := range retirements {
+		if retirement <= activation {
+			continue
+		}
+		var record cellindexv1.RetentionSettings
+		if err := records.readMessage(ctx, retirement.String(), &record); err != nil {
+			return nil, err
+		}
+		// An earlier release does not name the retiring region.
+		if record.BackupUrl != "" && cmp.Or(record.RetiringRegionId, r.id) == r.id {
+			urls = append(urls, record.BackupUrl)
+		}
+	}
+	return urls, nil
 }
 
 // writeRevision raises settings.Revision above any higher one in the store. A failed update or
