@@ -56,3 +56,7 @@ replica during an outage. Test: `TestLongStoreOutageLeavesNoGapWhileTheLogIsSmal
   source's copy waits. A source that still reaches the store would upload that deletion. The end of no cell's backup
   would then have the bucket, so any bound on the wait loses it in a restore of the region. Reporting the move as
   finished would only hide that the source cannot be removed. A shorter window empties a full store.
+
+  *Failed attempt:* let the destination confirm after its timeout without a backup. In the simulator, with only the
+  destination's uploads refused, the move succeeded in 1.5 s. After a restore of the region, the bucket did
+  not exist, although it had been backed up before the move. With the wait, the same run restored it.
