@@ -84,7 +84,7 @@ groups:
         annotations:
           summary: "The backup of {{ $labels.subject }} is over a minute behind."
       - alert: CellindexBackupBroken
-        expr: cellindex:problem{code=~"backup_(damaged|diverged|failing)"}
+        expr: cellindex:problem{code=~"backup_(damaged|diverged|failing)|restore_unfinished"}
         for: 1m
         labels: {severity: ticket}
         annotations:

@@ -58,7 +58,7 @@ marked restore from the source's backup, and writes nothing there.
 | Trust the source's file in `restores/` instead of its marks | Rejected: a read-only store keeps the file after a later restore has superseded it |
 
 **Limits.** The restore is refused once the source is retired or has released garbage from after its time: the lost end of the source can have
-superseded it and freed its locations. Only `init` reports the bucket, not `status`. After a failover, the command must be repeated.
+superseded it and freed its locations. [`status` reports the bucket](unreported-half-restored-bucket.md). After a failover, the command must be repeated.
 
 **Cost.** Staging reads every bucket record. One key per inherited restore.
 

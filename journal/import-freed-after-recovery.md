@@ -32,14 +32,9 @@ Both times move with the span. They compare the clocks of two nodes, so a slow c
 rejected for the first case, because after the jump they would refuse every later export of another cell. A leader of the previous release drops
 both times when it rewrites the span's record.
 
-**What remains** (`unverifiable-import`). After `cell recreate`, or a recovery from a state that precedes the bucket, take two histories with the
-same file. In one, the lost bucket had its versions and freed their locations. In the other, no bucket had that name, and the file is from another
-region. The surviving state and the file are the same in both, so any rule that accepts the second accepts the first. A backup could tell them
-apart, but `cell recreate` is for a cell without one. An export could name its origin, but that would not cover existing files, and earlier
-releases refuse unknown fields. A bucket that is deleted and created again after the recovery is also taken for a new one: it stores only its
-last creation time.
+That first covered only buckets that were created before the loss; [a later fix](import-after-lost-bucket.md) covers all.
 
 **Cost.** Two fields per span. After such a recovery, the import that brings lost writes back needs the flag.
 
-**Tests.** `TestImportRefusesALostWriteAfterARecoveryThatAcceptedFreedLocations`, `TestImportAfterADeliveryLossRefusesOnlyWhatTheBucketCanHaveHad`,
-`TestImportRefusesGarbageFromBeforeARecoveryAtEveryProtocolVersion`, `TestKnownIssueImportAcceptsAFreedLocationOfALostBucket`.
+**Tests.** `TestImportRefusesALostWriteAfterARecoveryThatAcceptedFreedLocations`, `TestImportAfterADeliveryLossRefusesOnlyEarlierVersions`,
+`TestImportRefusesGarbageFromBeforeARecoveryAtEveryProtocolVersion`.

@@ -30,5 +30,5 @@ locations. The repeated call exited 0, and its region served them.
 marks, retirements, forks and maps. Checking the source's marks in every case was rejected: it refuses a backup of layout 1, which has none.
 
 **Cost.** A repeated call needs the same `--accept-loss` and `--accept-freed-locations` as the first. If only the repeated call needs
-the latter, the spans record no delivery loss, because all replicas must start from the state that the first call chose.
+the latter, [it records the loss through the cells' logs](resumed-restore-delivery-loss.md).
 **Test.** `TestResumedRestoreOfAStoppedRegionRepeatsEveryCheck`.

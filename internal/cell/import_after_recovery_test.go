@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
@@ -64,16 +65,29 @@ func TestImportRefusesGarbageFromBeforeARecoveryAtEveryProtocolVersion(t *testin
 	}
 }
 
-// The recovered state precedes the bucket, like that of a recreated cell.
-func TestKnownIssueImportAcceptsAFreedLocationOfALostBucket(t *testing.T) {
+// loseBucketWithFreedLocation returns a recovered state that precedes a bucket, and a version that it has freed.
+func loseBucketWithFreedLocation(t *testing.T) (kv.Batch, *cellindexv1.ObjectVersion) {
+	f := startIncarnation(t, celltest.Options{ID: 1, Spans: []routing.Span{ownedSpan}})
+	effects := f.planRecovery(ownership.Evidence{})
+	f.createBucket(bucketKey)
+	freed := f.releaseVersion("freed")
+	f.requireGarbageAfterGracePeriod(1)
+	require.ErrorIs(t, f.checkImport(freed), cellindexv1.Error_LOCATION_COLLECTED)
+	return effects, freed
+}
+
+func TestImportRefusesAFreedLocationOfALostBucket(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		f := startIncarnation(t, celltest.Options{ID: 1, Spans: []routing.Span{ownedSpan}})
-		effects := f.planRecovery(ownership.Evidence{})
-		f.createBucket(bucketKey)
-		freed := f.releaseVersion("freed")
-		f.requireGarbageAfterGracePeriod(1)
-		require.ErrorIs(t, f.checkImport(freed), cellindexv1.Error_LOCATION_COLLECTED)
+		effects, freed := loseBucketWithFreedLocation(t)
 		require.NoError(t, cell.MarkDeliveryLoss(&effects, time.Now()))
+		require.ErrorContains(t, startRecovered(t, 1, effects, 0).checkImport(freed), "can have lost its delivery")
+	})
+}
+
+// The previous release marks no loss in the state from which it recovers a cell.
+func TestKnownIssueImportAcceptsAFreedLocationAfterAnUnmarkedRecovery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		effects, freed := loseBucketWithFreedLocation(t)
 		knownissue.ExpectFailure(t, "unverifiable-import", startRecovered(t, 1, effects, 0).checkImport(freed) == nil)
 	})
 }

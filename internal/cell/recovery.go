@@ -115,9 +115,25 @@ func (t Transitions) Resolve(dispute ownership.Dispute, peer *ownership.State, o
 	})
 }
 
-// Assign proposes ownership.State.Assign.
+// MarkDeliveryLoss proposes ownership.State.MarkDeliveryLoss with the time of its entry.
+func (t Transitions) MarkDeliveryLoss() *Proposal {
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) {
+		return e.state.MarkDeliveryLoss(e.wallTime), nil
+	})
+}
+
+// Assign proposes ownership.State.Assign. A span that the cell gains can lack its latest state, and so its deliveries.
 func (t Transitions) Assign(assignment ownership.Assignment) *Proposal {
-	return t.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Assign(assignment) })
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) {
+		next, err := e.state.Assign(assignment)
+		isKept := slices.ContainsFunc(e.state.ListOwned(), func(owned ownership.Record) bool {
+			return owned.Span.Overlaps(assignment.Span)
+		})
+		if err != nil || assignment.Cell != next.Cell || isKept {
+			return next, err
+		}
+		return next.MarkSpanDeliveryLoss(assignment.Span, e.wallTime), nil
+	})
 }
 
 // valueMap is a kv.Writer and a valueReader for a few keys.

@@ -40,6 +40,8 @@ type Retention struct {
 	settings    atomic.Pointer[peerpb.CellSettings]
 	updateMutex sync.Mutex
 	backup      atomic.Pointer[BackupProgress]
+	// stoppedRestores is nil until SetStoppedRestores is called.
+	stoppedRestores atomic.Pointer[[]*cellindexv1.RestoreBucketRequest]
 	// settingsTime is when settings was stored. The lag of a backup without any progress starts then.
 	settingsTime atomic.Pointer[time.Time]
 	// holdCount is the number of calls of HoldGarbage that are not released.
@@ -143,6 +145,9 @@ func (r *Retention) getGarbageDelay(record *ownership.Record, cellTime time.Dura
 func (r *Retention) addToReport(report *peerpb.CellReport, now time.Time) {
 	settings := r.settings.Load()
 	report.GarbageGracePeriod, report.Retention = settings.GarbageGracePeriod, settings.Retention
+	if restores := r.stoppedRestores.Load(); restores != nil {
+		report.StoppedRestores = *restores
+	}
 	if settings.Retention.GetBackupUrl() == "" {
 		return
 	}
@@ -216,6 +221,11 @@ func (r *Retention) HoldGarbage() (release func()) {
 
 // SetBackupProgress releases the garbage that no restore needs any more.
 func (r *Retention) SetBackupProgress(progress BackupProgress) { r.backup.Store(&progress) }
+
+// SetStoppedRestores replaces peerpb.CellReport.StoppedRestores.
+func (r *Retention) SetStoppedRestores(restores []*cellindexv1.RestoreBucketRequest) {
+	r.stoppedRestores.Store(&restores)
+}
 
 // isOwnershipBackupPending reports whether the backup is enabled, and lacks an applied change of ownership.
 func (r *Retention) isOwnershipBackupPending() bool {

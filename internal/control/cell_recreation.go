@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"slices"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -52,7 +53,7 @@ func (c *Controller) RecreateCell(
 }
 
 func (r *region) newRecoveryRegion() recovery.Region {
-	return recovery.Region{Pool: r.Pool, Fences: r.Fences, Map: r.routingMap, Cells: r.cells}
+	return recovery.Region{Pool: r.Pool, Fences: r.Fences, Map: r.routingMap, Cells: r.cells, WallClock: time.Now}
 }
 
 func (r *region) listReachableNodes() []routing.Node {

@@ -48,5 +48,6 @@ func TestImportRefusesALostWriteAfterARecoveryThatAcceptedFreedLocations(t *test
 	require.Contains(t, f.RunCLI("bucket", "import", name, path).Stderr, "can have lost its delivery")
 	require.Empty(t, f.listKeys(bucket))
 	f.RequireCLI("bucket", "import", name, path, "--confirm-bytes-exist")
-	f.RequireCLI("bucket", "import", account+"/"+f.createBucketIn(lostCell, "new"), path)
+	newName := account + "/" + f.createBucketIn(lostCell, "new")
+	require.Contains(t, f.RunCLI("bucket", "import", newName, path).Stderr, "can have lost its delivery")
 }

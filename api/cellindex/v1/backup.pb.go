@@ -54,8 +54,10 @@ type RetentionSettings struct {
 	RetiringRegionId string `protobuf:"bytes,62,opt,name=retiring_region_id,json=retiringRegionId,proto3" json:"retiring_region_id,omitempty"`
 	// The latest backups that backup_url has replaced, newest first.
 	ReplacedBackups []*ReplacedBackup `protobuf:"bytes,63,rep,name=replaced_backups,json=replacedBackups,proto3" json:"replaced_backups,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// The routing keys of the buckets within whose restore the backup of a source had ended.
+	InheritedRestoreKeys [][]byte `protobuf:"bytes,64,rep,name=inherited_restore_keys,json=inheritedRestoreKeys,proto3" json:"inherited_restore_keys,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RetentionSettings) Reset() {
@@ -196,6 +198,13 @@ func (x *RetentionSettings) GetRetiringRegionId() string {
 func (x *RetentionSettings) GetReplacedBackups() []*ReplacedBackup {
 	if x != nil {
 		return x.ReplacedBackups
+	}
+	return nil
+}
+
+func (x *RetentionSettings) GetInheritedRestoreKeys() [][]byte {
+	if x != nil {
+		return x.InheritedRestoreKeys
 	}
 	return nil
 }
@@ -1181,7 +1190,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb6\a\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xec\a\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -1199,7 +1208,8 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x12confirmed_revision\x18) \x01(\x04R\x11confirmedRevision\x12K\n" +
 	"\x11setting_revisions\x18< \x01(\v2\x1e.cellindex.v1.SettingRevisionsR\x10settingRevisions\x12,\n" +
 	"\x12retiring_region_id\x18> \x01(\tR\x10retiringRegionId\x12G\n" +
-	"\x10replaced_backups\x18? \x03(\v2\x1c.cellindex.v1.ReplacedBackupR\x0freplacedBackups\"r\n" +
+	"\x10replaced_backups\x18? \x03(\v2\x1c.cellindex.v1.ReplacedBackupR\x0freplacedBackups\x124\n" +
+	"\x16inherited_restore_keys\x18@ \x03(\fR\x14inheritedRestoreKeys\"r\n" +
 	"\x0eReplacedBackup\x12;\n" +
 	"\venable_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"enableTime\x12#\n" +

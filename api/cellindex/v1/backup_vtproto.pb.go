@@ -56,6 +56,15 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 		}
 		r.ReplacedBackups = tmpContainer
 	}
+	if rhs := m.InheritedRestoreKeys; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.InheritedRestoreKeys = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -450,6 +459,15 @@ func (this *RetentionSettings) EqualVT(that *RetentionSettings) bool {
 			if !p.EqualVT(q) {
 				return false
 			}
+		}
+	}
+	if len(this.InheritedRestoreKeys) != len(that.InheritedRestoreKeys) {
+		return false
+	}
+	for i, vx := range this.InheritedRestoreKeys {
+		vy := that.InheritedRestoreKeys[i]
+		if string(vx) != string(vy) {
+			return false
 		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -912,6 +930,17 @@ func (m *RetentionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.InheritedRestoreKeys) > 0 {
+		for iNdEx := len(m.InheritedRestoreKeys) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.InheritedRestoreKeys[iNdEx])
+			copy(dAtA[i:], m.InheritedRestoreKeys[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.InheritedRestoreKeys[iNdEx])))
+			i--
+			dAtA[i] = 0x4
+			i--
+			dAtA[i] = 0x82
+		}
 	}
 	if len(m.ReplacedBackups) > 0 {
 		for iNdEx := len(m.ReplacedBackups) - 1; iNdEx >= 0; iNdEx-- {
@@ -2083,6 +2112,12 @@ func (m *RetentionSettings) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if len(m.InheritedRestoreKeys) > 0 {
+		for _, b := range m.InheritedRestoreKeys {
+			l = len(b)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2967,6 +3002,38 @@ func (m *RetentionSettings) UnmarshalVT(dAtA []byte) error {
 			if err := m.ReplacedBackups[len(m.ReplacedBackups)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 64:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field InheritedRestoreKeys", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.InheritedRestoreKeys = append(m.InheritedRestoreKeys, make([]byte, postIndex-iNdEx))
+			copy(m.InheritedRestoreKeys[len(m.InheritedRestoreKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -128,6 +128,94 @@ func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{1}
 }
 
+type MarkDeliveryLossRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionId      string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	CellId        uint32                 `protobuf:"varint,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkDeliveryLossRequest) Reset() {
+	*x = MarkDeliveryLossRequest{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkDeliveryLossRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkDeliveryLossRequest) ProtoMessage() {}
+
+func (x *MarkDeliveryLossRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkDeliveryLossRequest.ProtoReflect.Descriptor instead.
+func (*MarkDeliveryLossRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *MarkDeliveryLossRequest) GetRegionId() string {
+	if x != nil {
+		return x.RegionId
+	}
+	return ""
+}
+
+func (x *MarkDeliveryLossRequest) GetCellId() uint32 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
+type MarkDeliveryLossResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *MarkDeliveryLossResponse) Reset() {
+	*x = MarkDeliveryLossResponse{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *MarkDeliveryLossResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*MarkDeliveryLossResponse) ProtoMessage() {}
+
+func (x *MarkDeliveryLossResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use MarkDeliveryLossResponse.ProtoReflect.Descriptor instead.
+func (*MarkDeliveryLossResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{3}
+}
+
 // CellLog identifies the log of one incarnation of a cell.
 type CellLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -140,7 +228,7 @@ type CellLog struct {
 
 func (x *CellLog) Reset() {
 	*x = CellLog{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -152,7 +240,7 @@ func (x *CellLog) String() string {
 func (*CellLog) ProtoMessage() {}
 
 func (x *CellLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -165,7 +253,7 @@ func (x *CellLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLog.ProtoReflect.Descriptor instead.
 func (*CellLog) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CellLog) GetRegionId() string {
@@ -203,7 +291,7 @@ type MemberDescription struct {
 
 func (x *MemberDescription) Reset() {
 	*x = MemberDescription{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -215,7 +303,7 @@ func (x *MemberDescription) String() string {
 func (*MemberDescription) ProtoMessage() {}
 
 func (x *MemberDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -228,7 +316,7 @@ func (x *MemberDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberDescription.ProtoReflect.Descriptor instead.
 func (*MemberDescription) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MemberDescription) GetFirstIndex() uint64 {
@@ -275,7 +363,7 @@ type ShipSegmentRequest struct {
 
 func (x *ShipSegmentRequest) Reset() {
 	*x = ShipSegmentRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -287,7 +375,7 @@ func (x *ShipSegmentRequest) String() string {
 func (*ShipSegmentRequest) ProtoMessage() {}
 
 func (x *ShipSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -300,7 +388,7 @@ func (x *ShipSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ShipSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ShipSegmentRequest) GetLog() *CellLog {
@@ -355,7 +443,7 @@ type ShipSegmentResponse struct {
 
 func (x *ShipSegmentResponse) Reset() {
 	*x = ShipSegmentResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +455,7 @@ func (x *ShipSegmentResponse) String() string {
 func (*ShipSegmentResponse) ProtoMessage() {}
 
 func (x *ShipSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +468,7 @@ func (x *ShipSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipSegmentResponse.ProtoReflect.Descriptor instead.
 func (*ShipSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShipSegmentResponse) GetSegment() string {
@@ -404,7 +492,7 @@ type BackupWriters struct {
 
 func (x *BackupWriters) Reset() {
 	*x = BackupWriters{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -416,7 +504,7 @@ func (x *BackupWriters) String() string {
 func (*BackupWriters) ProtoMessage() {}
 
 func (x *BackupWriters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -429,7 +517,7 @@ func (x *BackupWriters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupWriters.ProtoReflect.Descriptor instead.
 func (*BackupWriters) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BackupWriters) GetWriters() []*BackupWriters_Writer {
@@ -464,7 +552,7 @@ type PendingRestoreHolds struct {
 
 func (x *PendingRestoreHolds) Reset() {
 	*x = PendingRestoreHolds{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -476,7 +564,7 @@ func (x *PendingRestoreHolds) String() string {
 func (*PendingRestoreHolds) ProtoMessage() {}
 
 func (x *PendingRestoreHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -489,7 +577,7 @@ func (x *PendingRestoreHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRestoreHolds.ProtoReflect.Descriptor instead.
 func (*PendingRestoreHolds) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PendingRestoreHolds) GetRequestByName() map[string]*v1.RestoreBucketRequest {
@@ -515,7 +603,7 @@ type RestorePoint struct {
 
 func (x *RestorePoint) Reset() {
 	*x = RestorePoint{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +615,7 @@ func (x *RestorePoint) String() string {
 func (*RestorePoint) ProtoMessage() {}
 
 func (x *RestorePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +628,7 @@ func (x *RestorePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePoint.ProtoReflect.Descriptor instead.
 func (*RestorePoint) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestorePoint) GetBackupUrl() string {
@@ -597,7 +685,7 @@ type StageRestoreResponse struct {
 
 func (x *StageRestoreResponse) Reset() {
 	*x = StageRestoreResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -609,7 +697,7 @@ func (x *StageRestoreResponse) String() string {
 func (*StageRestoreResponse) ProtoMessage() {}
 
 func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -622,7 +710,7 @@ func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRestoreResponse.ProtoReflect.Descriptor instead.
 func (*StageRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *StageRestoreResponse) GetState() []byte {
@@ -653,7 +741,7 @@ type RestoreBucketInCellRequest struct {
 
 func (x *RestoreBucketInCellRequest) Reset() {
 	*x = RestoreBucketInCellRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +753,7 @@ func (x *RestoreBucketInCellRequest) String() string {
 func (*RestoreBucketInCellRequest) ProtoMessage() {}
 
 func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +766,7 @@ func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketInCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketInCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreBucketInCellRequest) GetRegionId() string {
@@ -735,7 +823,7 @@ type BackupSnapshot struct {
 
 func (x *BackupSnapshot) Reset() {
 	*x = BackupSnapshot{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +835,7 @@ func (x *BackupSnapshot) String() string {
 func (*BackupSnapshot) ProtoMessage() {}
 
 func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +848,7 @@ func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *BackupSnapshot) GetFiles() []*BackupSnapshot_File {
@@ -793,7 +881,7 @@ type BackupSegment struct {
 
 func (x *BackupSegment) Reset() {
 	*x = BackupSegment{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -805,7 +893,7 @@ func (x *BackupSegment) String() string {
 func (*BackupSegment) ProtoMessage() {}
 
 func (x *BackupSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -818,7 +906,7 @@ func (x *BackupSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSegment.ProtoReflect.Descriptor instead.
 func (*BackupSegment) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupSegment) GetFirstIndex() uint64 {
@@ -867,7 +955,7 @@ type BackupWriters_Writer struct {
 
 func (x *BackupWriters_Writer) Reset() {
 	*x = BackupWriters_Writer{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +967,7 @@ func (x *BackupWriters_Writer) String() string {
 func (*BackupWriters_Writer) ProtoMessage() {}
 
 func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +980,7 @@ func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupWriters_Writer.ProtoReflect.Descriptor instead.
 func (*BackupWriters_Writer) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *BackupWriters_Writer) GetTerm() uint64 {
@@ -950,7 +1038,7 @@ type BackupSnapshot_File struct {
 
 func (x *BackupSnapshot_File) Reset() {
 	*x = BackupSnapshot_File{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -962,7 +1050,7 @@ func (x *BackupSnapshot_File) String() string {
 func (*BackupSnapshot_File) ProtoMessage() {}
 
 func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -975,7 +1063,7 @@ func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot_File.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot_File) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{13, 0}
 }
 
 func (x *BackupSnapshot_File) GetName() string {
@@ -1016,7 +1104,11 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12;\n" +
 	"\bsettings\x18\x03 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\bsettings\x12#\n" +
 	"\rbase_revision\x18\x04 \x01(\x04R\fbaseRevision\"\x16\n" +
-	"\x14SetRetentionResponse\"a\n" +
+	"\x14SetRetentionResponse\"O\n" +
+	"\x17MarkDeliveryLossRequest\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
+	"\acell_id\x18\x02 \x01(\rR\x06cellId\"\x1a\n" +
+	"\x18MarkDeliveryLossResponse\"a\n" +
 	"\aCellLog\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12 \n" +
@@ -1097,9 +1189,10 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"firstIndex\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12*\n" +
 	"\x11part_entry_counts\x18\x03 \x03(\rR\x0fpartEntryCounts\x12)\n" +
-	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xce\x04\n" +
+	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xbb\x05\n" +
 	"\x11CellBackupService\x12_\n" +
-	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12R\n" +
+	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12k\n" +
+	"\x10MarkDeliveryLoss\x12*.cellindex.peer.v1.MarkDeliveryLossRequest\x1a+.cellindex.peer.v1.MarkDeliveryLossResponse\x12R\n" +
 	"\x0eDescribeMember\x12\x1a.cellindex.peer.v1.CellLog\x1a$.cellindex.peer.v1.MemberDescription\x12\\\n" +
 	"\vShipSegment\x12%.cellindex.peer.v1.ShipSegmentRequest\x1a&.cellindex.peer.v1.ShipSegmentResponse\x12X\n" +
 	"\fStageRestore\x12\x1f.cellindex.peer.v1.RestorePoint\x1a'.cellindex.peer.v1.StageRestoreResponse\x12_\n" +
@@ -1118,57 +1211,61 @@ func file_internal_base_peerpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_backup_proto_rawDescData
 }
 
-var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*SetRetentionRequest)(nil),          // 0: cellindex.peer.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),         // 1: cellindex.peer.v1.SetRetentionResponse
-	(*CellLog)(nil),                      // 2: cellindex.peer.v1.CellLog
-	(*MemberDescription)(nil),            // 3: cellindex.peer.v1.MemberDescription
-	(*ShipSegmentRequest)(nil),           // 4: cellindex.peer.v1.ShipSegmentRequest
-	(*ShipSegmentResponse)(nil),          // 5: cellindex.peer.v1.ShipSegmentResponse
-	(*BackupWriters)(nil),                // 6: cellindex.peer.v1.BackupWriters
-	(*PendingRestoreHolds)(nil),          // 7: cellindex.peer.v1.PendingRestoreHolds
-	(*RestorePoint)(nil),                 // 8: cellindex.peer.v1.RestorePoint
-	(*StageRestoreResponse)(nil),         // 9: cellindex.peer.v1.StageRestoreResponse
-	(*RestoreBucketInCellRequest)(nil),   // 10: cellindex.peer.v1.RestoreBucketInCellRequest
-	(*BackupSnapshot)(nil),               // 11: cellindex.peer.v1.BackupSnapshot
-	(*BackupSegment)(nil),                // 12: cellindex.peer.v1.BackupSegment
-	(*BackupWriters_Writer)(nil),         // 13: cellindex.peer.v1.BackupWriters.Writer
-	nil,                                  // 14: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
-	nil,                                  // 15: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	nil,                                  // 16: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	(*BackupSnapshot_File)(nil),          // 17: cellindex.peer.v1.BackupSnapshot.File
-	(*v1.RetentionSettings)(nil),         // 18: cellindex.v1.RetentionSettings
-	(*v1.RestoreBucketRequest)(nil),      // 19: cellindex.v1.RestoreBucketRequest
-	(*timestamppb.Timestamp)(nil),        // 20: google.protobuf.Timestamp
-	(*v1.BucketRestorePlan)(nil),         // 21: cellindex.v1.BucketRestorePlan
-	(*v1.AllocateRestoreIDResponse)(nil), // 22: cellindex.v1.AllocateRestoreIDResponse
+	(*MarkDeliveryLossRequest)(nil),      // 2: cellindex.peer.v1.MarkDeliveryLossRequest
+	(*MarkDeliveryLossResponse)(nil),     // 3: cellindex.peer.v1.MarkDeliveryLossResponse
+	(*CellLog)(nil),                      // 4: cellindex.peer.v1.CellLog
+	(*MemberDescription)(nil),            // 5: cellindex.peer.v1.MemberDescription
+	(*ShipSegmentRequest)(nil),           // 6: cellindex.peer.v1.ShipSegmentRequest
+	(*ShipSegmentResponse)(nil),          // 7: cellindex.peer.v1.ShipSegmentResponse
+	(*BackupWriters)(nil),                // 8: cellindex.peer.v1.BackupWriters
+	(*PendingRestoreHolds)(nil),          // 9: cellindex.peer.v1.PendingRestoreHolds
+	(*RestorePoint)(nil),                 // 10: cellindex.peer.v1.RestorePoint
+	(*StageRestoreResponse)(nil),         // 11: cellindex.peer.v1.StageRestoreResponse
+	(*RestoreBucketInCellRequest)(nil),   // 12: cellindex.peer.v1.RestoreBucketInCellRequest
+	(*BackupSnapshot)(nil),               // 13: cellindex.peer.v1.BackupSnapshot
+	(*BackupSegment)(nil),                // 14: cellindex.peer.v1.BackupSegment
+	(*BackupWriters_Writer)(nil),         // 15: cellindex.peer.v1.BackupWriters.Writer
+	nil,                                  // 16: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	nil,                                  // 17: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	nil,                                  // 18: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
+	(*BackupSnapshot_File)(nil),          // 19: cellindex.peer.v1.BackupSnapshot.File
+	(*v1.RetentionSettings)(nil),         // 20: cellindex.v1.RetentionSettings
+	(*v1.RestoreBucketRequest)(nil),      // 21: cellindex.v1.RestoreBucketRequest
+	(*timestamppb.Timestamp)(nil),        // 22: google.protobuf.Timestamp
+	(*v1.BucketRestorePlan)(nil),         // 23: cellindex.v1.BucketRestorePlan
+	(*v1.AllocateRestoreIDResponse)(nil), // 24: cellindex.v1.AllocateRestoreIDResponse
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
-	18, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
-	2,  // 1: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
-	13, // 2: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
-	14, // 3: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
-	16, // 4: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	19, // 5: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	20, // 6: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
-	17, // 7: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	15, // 8: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	19, // 9: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
+	20, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
+	4,  // 1: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
+	15, // 2: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
+	16, // 3: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	18, // 4: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
+	21, // 5: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	22, // 6: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
+	19, // 7: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
+	17, // 8: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	21, // 9: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
 	0,  // 10: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	2,  // 11: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
-	4,  // 12: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
-	8,  // 13: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	10, // 14: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	10, // 15: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	1,  // 16: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	3,  // 17: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
-	5,  // 18: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	9,  // 19: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	21, // 20: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	22, // 21: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	16, // [16:22] is the sub-list for method output_type
-	10, // [10:16] is the sub-list for method input_type
+	2,  // 11: cellindex.peer.v1.CellBackupService.MarkDeliveryLoss:input_type -> cellindex.peer.v1.MarkDeliveryLossRequest
+	4,  // 12: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
+	6,  // 13: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	10, // 14: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	12, // 15: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	12, // 16: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	1,  // 17: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	3,  // 18: cellindex.peer.v1.CellBackupService.MarkDeliveryLoss:output_type -> cellindex.peer.v1.MarkDeliveryLossResponse
+	5,  // 19: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
+	7,  // 20: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	11, // 21: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	23, // 22: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	24, // 23: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -1185,7 +1282,7 @@ func file_internal_base_peerpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_backup_proto_rawDesc), len(file_internal_base_peerpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

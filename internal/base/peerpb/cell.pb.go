@@ -905,8 +905,10 @@ type CellReport struct {
 	Backup *v1.CellBackupStatus `protobuf:"bytes,21,opt,name=backup,proto3" json:"backup,omitempty"`
 	// The backup is enabled, and may lack a change of the ownership in this report.
 	OwnershipBackupPending bool `protobuf:"varint,22,opt,name=ownership_backup_pending,json=ownershipBackupPending,proto3" json:"ownership_backup_pending,omitempty"`
-	unknownFields          protoimpl.UnknownFields
-	sizeCache              protoimpl.SizeCache
+	// The bucket restores that have begun, and neither run nor have finished.
+	StoppedRestores []*v1.RestoreBucketRequest `protobuf:"bytes,23,rep,name=stopped_restores,json=stoppedRestores,proto3" json:"stopped_restores,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -1042,6 +1044,13 @@ func (x *CellReport) GetOwnershipBackupPending() bool {
 		return x.OwnershipBackupPending
 	}
 	return false
+}
+
+func (x *CellReport) GetStoppedRestores() []*v1.RestoreBucketRequest {
+	if x != nil {
+		return x.StoppedRestores
+	}
+	return nil
 }
 
 // CellCounters count from the start of the replica.
@@ -1535,7 +1544,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
 	"sourceTime\x127\n" +
-	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xc6\x06\n" +
+	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\x95\a\n" +
 	"\n" +
 	"CellReport\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x121\n" +
@@ -1553,7 +1562,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\bdisputes\x18\v \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\x12=\n" +
 	"\tretention\x18\x14 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x126\n" +
 	"\x06backup\x18\x15 \x01(\v2\x1e.cellindex.v1.CellBackupStatusR\x06backup\x128\n" +
-	"\x18ownership_backup_pending\x18\x16 \x01(\bR\x16ownershipBackupPending\"\xa8\x01\n" +
+	"\x18ownership_backup_pending\x18\x16 \x01(\bR\x16ownershipBackupPending\x12M\n" +
+	"\x10stopped_restores\x18\x17 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x0fstoppedRestores\"\xa8\x01\n" +
 	"\fCellCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x1e\n" +
@@ -1610,28 +1620,29 @@ func file_internal_base_peerpb_cell_proto_rawDescGZIP() []byte {
 var file_internal_base_peerpb_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
 var file_internal_base_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_internal_base_peerpb_cell_proto_goTypes = []any{
-	(OutgoingMove_Phase)(0),      // 0: cellindex.peer.v1.OutgoingMove.Phase
-	(*CellSettings)(nil),         // 1: cellindex.peer.v1.CellSettings
-	(*Ownership)(nil),            // 2: cellindex.peer.v1.Ownership
-	(*Dispute)(nil),              // 3: cellindex.peer.v1.Dispute
-	(*CopyVersion)(nil),          // 4: cellindex.peer.v1.CopyVersion
-	(*SpanRecord)(nil),           // 5: cellindex.peer.v1.SpanRecord
-	(*Move)(nil),                 // 6: cellindex.peer.v1.Move
-	(*OutgoingMove)(nil),         // 7: cellindex.peer.v1.OutgoingMove
-	(*CanceledMove)(nil),         // 8: cellindex.peer.v1.CanceledMove
-	(*MoveProgress)(nil),         // 9: cellindex.peer.v1.MoveProgress
-	(*MoveReceipt)(nil),          // 10: cellindex.peer.v1.MoveReceipt
-	(*Handoff)(nil),              // 11: cellindex.peer.v1.Handoff
-	(*CellReport)(nil),           // 12: cellindex.peer.v1.CellReport
-	(*CellCounters)(nil),         // 13: cellindex.peer.v1.CellCounters
-	(*CellLoad)(nil),             // 14: cellindex.peer.v1.CellLoad
-	(*BucketLoad)(nil),           // 15: cellindex.peer.v1.BucketLoad
-	(*CellContents)(nil),         // 16: cellindex.peer.v1.CellContents
-	(*BucketSize)(nil),           // 17: cellindex.peer.v1.BucketSize
-	(*v1.RetentionSettings)(nil), // 18: cellindex.v1.RetentionSettings
-	(*v1.Span)(nil),              // 19: cellindex.v1.Span
-	(*v1.Route)(nil),             // 20: cellindex.v1.Route
-	(*v1.CellBackupStatus)(nil),  // 21: cellindex.v1.CellBackupStatus
+	(OutgoingMove_Phase)(0),         // 0: cellindex.peer.v1.OutgoingMove.Phase
+	(*CellSettings)(nil),            // 1: cellindex.peer.v1.CellSettings
+	(*Ownership)(nil),               // 2: cellindex.peer.v1.Ownership
+	(*Dispute)(nil),                 // 3: cellindex.peer.v1.Dispute
+	(*CopyVersion)(nil),             // 4: cellindex.peer.v1.CopyVersion
+	(*SpanRecord)(nil),              // 5: cellindex.peer.v1.SpanRecord
+	(*Move)(nil),                    // 6: cellindex.peer.v1.Move
+	(*OutgoingMove)(nil),            // 7: cellindex.peer.v1.OutgoingMove
+	(*CanceledMove)(nil),            // 8: cellindex.peer.v1.CanceledMove
+	(*MoveProgress)(nil),            // 9: cellindex.peer.v1.MoveProgress
+	(*MoveReceipt)(nil),             // 10: cellindex.peer.v1.MoveReceipt
+	(*Handoff)(nil),                 // 11: cellindex.peer.v1.Handoff
+	(*CellReport)(nil),              // 12: cellindex.peer.v1.CellReport
+	(*CellCounters)(nil),            // 13: cellindex.peer.v1.CellCounters
+	(*CellLoad)(nil),                // 14: cellindex.peer.v1.CellLoad
+	(*BucketLoad)(nil),              // 15: cellindex.peer.v1.BucketLoad
+	(*CellContents)(nil),            // 16: cellindex.peer.v1.CellContents
+	(*BucketSize)(nil),              // 17: cellindex.peer.v1.BucketSize
+	(*v1.RetentionSettings)(nil),    // 18: cellindex.v1.RetentionSettings
+	(*v1.Span)(nil),                 // 19: cellindex.v1.Span
+	(*v1.Route)(nil),                // 20: cellindex.v1.Route
+	(*v1.CellBackupStatus)(nil),     // 21: cellindex.v1.CellBackupStatus
+	(*v1.RestoreBucketRequest)(nil), // 22: cellindex.v1.RestoreBucketRequest
 }
 var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
 	18, // 0: cellindex.peer.v1.CellSettings.retention:type_name -> cellindex.v1.RetentionSettings
@@ -1660,15 +1671,16 @@ var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
 	3,  // 23: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
 	18, // 24: cellindex.peer.v1.CellReport.retention:type_name -> cellindex.v1.RetentionSettings
 	21, // 25: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
-	15, // 26: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
-	17, // 27: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
-	17, // 28: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	20, // 29: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
-	30, // [30:30] is the sub-list for method output_type
-	30, // [30:30] is the sub-list for method input_type
-	30, // [30:30] is the sub-list for extension type_name
-	30, // [30:30] is the sub-list for extension extendee
-	0,  // [0:30] is the sub-list for field type_name
+	22, // 26: cellindex.peer.v1.CellReport.stopped_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	15, // 27: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
+	17, // 28: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
+	17, // 29: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
+	20, // 30: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
+	31, // [31:31] is the sub-list for method output_type
+	31, // [31:31] is the sub-list for method input_type
+	31, // [31:31] is the sub-list for extension type_name
+	31, // [31:31] is the sub-list for extension extendee
+	0,  // [0:31] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_cell_proto_init() }

@@ -396,6 +396,19 @@ func (m *CellReport) CloneVT() *CellReport {
 			r.Backup = proto.Clone(rhs).(*v1.CellBackupStatus)
 		}
 	}
+	if rhs := m.StoppedRestores; rhs != nil {
+		tmpContainer := make([]*v1.RestoreBucketRequest, len(rhs))
+		for k, v := range rhs {
+			if vtpb, ok := interface{}(v).(interface {
+				CloneVT() *v1.RestoreBucketRequest
+			}); ok {
+				tmpContainer[k] = vtpb.CloneVT()
+			} else {
+				tmpContainer[k] = proto.Clone(v).(*v1.RestoreBucketRequest)
+			}
+		}
+		r.StoppedRestores = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1130,6 +1143,29 @@ func (this *CellReport) EqualVT(that *CellReport) bool {
 	}
 	if this.OwnershipBackupPending != that.OwnershipBackupPending {
 		return false
+	}
+	if len(this.StoppedRestores) != len(that.StoppedRestores) {
+		return false
+	}
+	for i, vx := range this.StoppedRestores {
+		vy := that.StoppedRestores[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &v1.RestoreBucketRequest{}
+			}
+			if q == nil {
+				q = &v1.RestoreBucketRequest{}
+			}
+			if equal, ok := interface{}(p).(interface {
+				EqualVT(*v1.RestoreBucketRequest) bool
+			}); ok {
+				if !equal.EqualVT(q) {
+					return false
+				}
+			} else if !proto.Equal(p, q) {
+				return false
+			}
+		}
 	}
 	if this.RefusesWrites != that.RefusesWrites {
 		return false
@@ -2153,6 +2189,32 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf0
 	}
+	if len(m.StoppedRestores) > 0 {
+		for iNdEx := len(m.StoppedRestores) - 1; iNdEx >= 0; iNdEx-- {
+			if vtmsg, ok := interface{}(m.StoppedRestores[iNdEx]).(interface {
+				MarshalToSizedBufferVT([]byte) (int, error)
+			}); ok {
+				size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+				if err != nil {
+					return 0, err
+				}
+				i -= size
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			} else {
+				encoded, err := proto.Marshal(m.StoppedRestores[iNdEx])
+				if err != nil {
+					return 0, err
+				}
+				i -= len(encoded)
+				copy(dAtA[i:], encoded)
+				i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+			}
+			i--
+			dAtA[i] = 0x1
+			i--
+			dAtA[i] = 0xba
+		}
+	}
 	if m.OwnershipBackupPending {
 		i--
 		if m.OwnershipBackupPending {
@@ -3123,6 +3185,18 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.OwnershipBackupPending {
 		n += 3
+	}
+	if len(m.StoppedRestores) > 0 {
+		for _, e := range m.StoppedRestores {
+			if size, ok := interface{}(e).(interface {
+				SizeVT() int
+			}); ok {
+				l = size.SizeVT()
+			} else {
+				l = proto.Size(e)
+			}
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.RefusesWrites {
 		n += 3
@@ -5637,6 +5711,48 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.OwnershipBackupPending = bool(v != 0)
+		case 23:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedRestores", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoppedRestores = append(m.StoppedRestores, &v1.RestoreBucketRequest{})
+			if unmarshal, ok := interface{}(m.StoppedRestores[len(m.StoppedRestores)-1]).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.StoppedRestores[len(m.StoppedRestores)-1]); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RefusesWrites", wireType)

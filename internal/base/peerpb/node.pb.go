@@ -378,8 +378,10 @@ type InitialRestore struct {
 	UnacceptedLosses []string `protobuf:"bytes,4,rep,name=unaccepted_losses,json=unacceptedLosses,proto3" json:"unaccepted_losses,omitempty"`
 	// The Unix time at which the restore has accepted freed locations, or 0.
 	DeliveryLossTimeMs int64 `protobuf:"varint,5,opt,name=delivery_loss_time_ms,json=deliveryLossTimeMs,proto3" json:"delivery_loss_time_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The Unix time of the first call.
+	StartTimeMs   int64 `protobuf:"varint,6,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InitialRestore) Reset() {
@@ -443,6 +445,13 @@ func (x *InitialRestore) GetUnacceptedLosses() []string {
 func (x *InitialRestore) GetDeliveryLossTimeMs() int64 {
 	if x != nil {
 		return x.DeliveryLossTimeMs
+	}
+	return 0
+}
+
+func (x *InitialRestore) GetStartTimeMs() int64 {
+	if x != nil {
+		return x.StartTimeMs
 	}
 	return 0
 }
@@ -2232,14 +2241,15 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x11initial_placement\x18F \x01(\v2#.cellindex.peer.v1.InitialPlacementR\x10initialPlacement\"\x80\x01\n" +
 	"\x10InitialPlacement\x12/\n" +
 	"\x05cells\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingCellR\x05cells\x12;\n" +
-	"\arestore\x18\x02 \x01(\v2!.cellindex.peer.v1.InitialRestoreR\arestore\"\x9d\x05\n" +
+	"\arestore\x18\x02 \x01(\v2!.cellindex.peer.v1.InitialRestoreR\arestore\"\xc1\x05\n" +
 	"\x0eInitialRestore\x127\n" +
 	"\n" +
 	"source_map\x18\x01 \x01(\v2\x18.cellindex.v1.RoutingMapR\tsourceMap\x12<\n" +
 	"\x05cells\x18\x02 \x03(\v2&.cellindex.peer.v1.InitialRestore.CellR\x05cells\x12=\n" +
 	"\tretention\x18\x03 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x12+\n" +
 	"\x11unaccepted_losses\x18\x04 \x03(\tR\x10unacceptedLosses\x121\n" +
-	"\x15delivery_loss_time_ms\x18\x05 \x01(\x03R\x12deliveryLossTimeMs\x1a\xda\x01\n" +
+	"\x15delivery_loss_time_ms\x18\x05 \x01(\x03R\x12deliveryLossTimeMs\x12\"\n" +
+	"\rstart_time_ms\x18\x06 \x01(\x03R\vstartTimeMs\x1a\xda\x01\n" +
 	"\x04Cell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x05point\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.RestorePointR\x05point\x12\x1d\n" +

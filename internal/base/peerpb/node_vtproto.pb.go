@@ -160,6 +160,7 @@ func (m *InitialRestore) CloneVT() *InitialRestore {
 	}
 	r := new(InitialRestore)
 	r.DeliveryLossTimeMs = m.DeliveryLossTimeMs
+	r.StartTimeMs = m.StartTimeMs
 	if rhs := m.SourceMap; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMap }); ok {
 			r.SourceMap = vtpb.CloneVT()
@@ -1054,6 +1055,9 @@ func (this *InitialRestore) EqualVT(that *InitialRestore) bool {
 		}
 	}
 	if this.DeliveryLossTimeMs != that.DeliveryLossTimeMs {
+		return false
+	}
+	if this.StartTimeMs != that.StartTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2452,6 +2456,11 @@ func (m *InitialRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartTimeMs != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimeMs))
+		i--
+		dAtA[i] = 0x30
 	}
 	if m.DeliveryLossTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryLossTimeMs))
@@ -4264,6 +4273,9 @@ func (m *InitialRestore) SizeVT() (n int) {
 	}
 	if m.DeliveryLossTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveryLossTimeMs))
+	}
+	if m.StartTimeMs != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6202,6 +6214,25 @@ func (m *InitialRestore) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DeliveryLossTimeMs |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimeMs", wireType)
+			}
+			m.StartTimeMs = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -76,6 +76,7 @@ func (s *Service) RestoreBucket(
 	if err := t.restoreSlot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
+	defer t.reportRequests.addRequest()
 	defer t.restoreSlot.Release(1)
 
 	// Only a plan ends with its caller. A restore would leave a mix of two states.
@@ -137,31 +138,37 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 	if err := a.checkLostDeliveries(ctx, region); err != nil {
 		return nil, err
 	}
-	earlier, err := a.readBucket(ctx, region, a.order.Key, instant)
-	if err != nil {
-		return nil, err
-	}
-	defer earlier.Close()
-	switch restore, err := a.newBucketRestore(earlier); {
-	case err != nil:
-		return nil, err
-	case a.isDryRun:
-		return a.leader.Restorer.PlanRestore(ctx, restore)
-	default:
+	return a.restoreFrom(ctx, region, func(earlier *PastState, restore *index.BucketRestore) (*restorePlan, error) {
 		isOwnState := earlier.Ownership.Cell == a.cell && earlier.Ownership.FindOwned(a.order.Key) != nil
 		if err := a.recordHold(ctx, region.openCell(a.cell), restore, !isOwnState && !isUnfinished); err != nil {
 			return nil, err
 		}
 		return a.applyRestore(ctx, region, restore, progress.StartTime)
-	}
+	})
 }
 
-func (a restoreAttempt) newBucketRestore(earlier *PastState) (*index.BucketRestore, error) {
-	restore, found, err := index.NewBucketRestore(earlier, a.order)
-	if err == nil && !found {
-		err = fmt.Errorf("%s is %w: the bucket did not exist then", formatTime(a.order.TargetTime), ErrNotRestorable)
+type restorePlan = cellindexv1.BucketRestorePlan
+
+// restoreFrom reads the bucket's earlier state from region. It plans the restore in a dry run, and else calls apply.
+func (a restoreAttempt) restoreFrom(
+	ctx context.Context, region *Region, apply func(*PastState, *index.BucketRestore) (*restorePlan, error),
+) (*restorePlan, error) {
+	earlier, err := a.readBucket(ctx, region, a.order.Key, a.order.TargetTime)
+	if err != nil {
+		return nil, err
 	}
-	return restore, err
+	defer earlier.Close()
+	switch restore, found, err := index.NewBucketRestore(earlier, a.order); {
+	case err != nil:
+		return nil, err
+	case !found:
+		return nil, fmt.Errorf("%s is %w: the bucket did not exist then",
+			formatTime(a.order.TargetTime), ErrNotRestorable)
+	case a.isDryRun:
+		return a.leader.Restorer.PlanRestore(ctx, restore)
+	default:
+		return apply(earlier, restore)
+	}
 }
 
 // applyRestore starts restore if startTime is zero, and else resumes it.

@@ -87,6 +87,7 @@ func (t *term) storeRecoveredHolds(ctx context.Context, b cellBackup) error {
 	for i := 0; err == nil && i < len(restores); i++ {
 		name := holdName{newWallTime(restores[i].TargetTime), restores[i].Key}
 		err = b.holds.writeMessage(ctx, name.String(), describeRestore(restores[i]))
+		t.reportRequests.addRequest()
 	}
 	return err
 }

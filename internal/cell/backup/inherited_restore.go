@@ -45,17 +45,7 @@ func (a restoreAttempt) finishInheritedRestore(
 	}
 	defer region.Close()
 	a.readsSource = true
-	earlier, err := a.readBucket(ctx, region, a.order.Key, instant)
-	if err != nil {
-		return nil, err
-	}
-	defer earlier.Close()
-	switch restore, err := a.newBucketRestore(earlier); {
-	case err != nil:
-		return nil, err
-	case a.isDryRun:
-		return a.leader.Restorer.PlanRestore(ctx, restore)
-	default:
+	return a.restoreFrom(ctx, region, func(_ *PastState, restore *index.BucketRestore) (*restorePlan, error) {
 		return a.leader.Restorer.StartRestore(ctx, restore)
-	}
+	})
 }

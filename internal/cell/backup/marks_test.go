@@ -100,7 +100,8 @@ func TestForkStopsTheExpiryAndTheReadsOfOtherCells(t *testing.T) {
 }
 
 func TestOnlyANewIncarnationInheritsARecordedRelease(t *testing.T) {
-	first, second := mark{position: position{1, 9}, releasedTime: 200}, mark{position: position{2, 9}, releasedTime: 100}
+	first := mark{position: position{1, 9}, releasedTime: 200}
+	second := mark{position: position{2, 9}, releasedTime: 100}
 	newest := chain{snapshot: snapshotName{position: position{1, 1}}}
 	require.EqualValues(t, 200, findInheritedRelease([]mark{first}, newest, 2))
 	newest.lastListed.position = position{2, 9}

@@ -67,7 +67,7 @@ type term struct {
 	cell   routing.CellID
 	leader *cell.Leader
 	store  *storage.Store
-	// calls counts the RPCs that use leader.
+	// calls counts the RPCs and tasks that use leader.
 	calls sync.WaitGroup
 	// restoreSlot admits one bucket restore at a time.
 	restoreSlot *semaphore.Weighted
@@ -80,8 +80,8 @@ type term struct {
 	writers atomic.Pointer[writerHistory]
 	// firstRetainedIndex is the first entry for whose upload the replacement of a member waits, or 0.
 	firstRetainedIndex atomic.Uint64
-	// A request ends the current upload interval, or check interval.
-	uploadRequests, checkRequests requests
+	// A request ends the current upload interval, check interval, or restoreReportInterval.
+	uploadRequests, checkRequests, reportRequests requests
 }
 
 // requests holds at most one pending request.
@@ -128,10 +128,12 @@ func (s *Service) Lead(ctx context.Context, leader *cell.Leader, store *storage.
 		nonce:          rand.Uint64() | 1,
 		uploadRequests: make(requests, 1),
 		checkRequests:  make(requests, 1),
+		reportRequests: make(requests, 1),
 	}
 	s.setTerm(t.cell, t)
 	defer t.calls.Wait()
 	defer s.setTerm(t.cell, nil)
+	leader.Go(&t.calls, func() { s.runRestoreReports(t) })
 	s.runShippers(t)
 }
 

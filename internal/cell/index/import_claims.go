@@ -94,8 +94,8 @@ type claimSet struct {
 
 func (s *claimSet) addVersion(imported *cellindexv1.ObjectVersion, lineNumber int64) error {
 	if s.garbage.mayHaveLostRelease(imported) && !s.options.GetConfirmBytesExist() {
-		return newInvalidArgument("a location may have been freed: the version precedes a recovery or restore with " +
-			"--accept-freed-locations, which can have lost its delivery. " +
+		return newInvalidArgument("a location may have been freed: the version precedes a recovery, restore or " +
+			"recreation of its cell, which can have lost its delivery. " +
 			"Pass --confirm-bytes-exist if the data plane has the bytes")
 	}
 	needsRecord := s.garbage.bucket.mayHaveCollected(imported)

@@ -29,11 +29,12 @@ type deliveryChecker struct {
 	deliveryLossTimeMs int64
 }
 
-// mayHaveLostRelease reports whether a recovery can have lost the deletion of imported from this bucket, with the
-// delivery of its locations. A later garbage record then proves nothing. An absent time precedes the recovery.
+// mayHaveLostRelease reports whether a recovery can have lost the deletion of imported from a bucket of this name,
+// with the delivery of its locations. It can have lost that bucket too, so no record proves anything. An absent time
+// precedes the recovery.
 func (c *deliveryChecker) mayHaveLostRelease(imported *cellindexv1.ObjectVersion) bool {
-	return c.deliveryLossTimeMs != 0 && c.bucket.generation != 0 && len(imported.Location)+len(imported.Parts) > 0 &&
-		max(c.bucket.creationTimeMs, imported.LastModifiedMs) <= c.deliveryLossTimeMs
+	return c.deliveryLossTimeMs != 0 && len(imported.Location)+len(imported.Parts) > 0 &&
+		imported.LastModifiedMs <= c.deliveryLossTimeMs
 }
 
 // precedesRecovery reports whether a recovery can have lost the delivery of record. identifierOffset never decreases.

@@ -95,7 +95,7 @@ func TestKnownIssueImportAcceptsAFreedLocationOfAnotherBucket(t *testing.T) {
 	knownissue.ExpectFailure(t, "unverifiable-import", opened.AddSegment(t.Context(), h.store, segment) == nil)
 }
 
-func TestImportAfterADeliveryLossRefusesOnlyWhatTheBucketCanHaveHad(t *testing.T) {
+func TestImportAfterADeliveryLossRefusesOnlyEarlierVersions(t *testing.T) {
 	const lossTimeMs = 2_000_000_000_000
 	for name, test := range map[string]struct {
 		bucket         string
@@ -105,7 +105,7 @@ func TestImportAfterADeliveryLossRefusesOnlyWhatTheBucketCanHaveHad(t *testing.T
 		"earlier version":        {"", lossTimeMs, "a location may have been freed"},
 		"version without a time": {"", 0, "a location may have been freed"},
 		"later version":          {"", lossTimeMs + 1, ""},
-		"new bucket":             {"other", lossTimeMs, ""},
+		"lost bucket":            {"other", lossTimeMs, "a location may have been freed"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := buildHistory(t, "put:A delete")

@@ -64,15 +64,32 @@ func ListUnfinishedRestores(reader kv.Reader, backupStartTime time.Time) (restor
 		if err := bucket.decodeScanned(storageKey, value); err != nil {
 			return err
 		}
-		if isHeld, err := hasRestoreHold(reader, bucket.routingKey, backupStartTime); !isHeld || err != nil {
-			return err
+		restore, err := bucket.readUnfinishedRestore(reader, backupStartTime)
+		if restore != nil {
+			restores = append(restores, *restore)
 		}
-		record, err := readRestoreRecord(reader, bucket.routingKey)
-		restores = append(restores,
-			UnfinishedRestore{bucket.routingKey, string(bucket.account), string(bucket.name), record.targetTime})
 		return err
 	})
 	return restores, err
+}
+
+// FindUnfinishedRestore is ListUnfinishedRestores for one bucket. It returns nil if there is none.
+func FindUnfinishedRestore(
+	reader kv.Reader, routingKey routing.Key, backupStartTime time.Time,
+) (*UnfinishedRestore, error) {
+	var bucket bucketReader
+	if err := bucket.load(reader, routingKey); err != nil {
+		return nil, err
+	}
+	return bucket.readUnfinishedRestore(reader, backupStartTime)
+}
+
+func (b *bucketReader) readUnfinishedRestore(reader kv.Reader, backupStartTime time.Time) (*UnfinishedRestore, error) {
+	if isHeld, err := hasRestoreHold(reader, b.routingKey, backupStartTime); !isHeld || err != nil {
+		return nil, err
+	}
+	record, err := readRestoreRecord(reader, b.routingKey)
+	return &UnfinishedRestore{b.routingKey, string(b.account), string(b.name), record.targetTime}, err
 }
 
 // IsRestoreUnfinished reports whether the last restore of a bucket has targetTime, and lacks its last step.

@@ -3,41 +3,67 @@ package ownership
 import (
 	"slices"
 	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // RecoveryTimes are the Unix times, or 0, before which a span may not know all deliveries of its garbage.
 type RecoveryTimes struct {
 	// V3RecoveryTimeMs is that of the last recovery before protocol version 4, in which IDs do not jump.
 	V3RecoveryTimeMs int64
-	// DeliveryLossTimeMs is that of the last recovery or restore that has accepted freed locations. It can have
-	// lost garbage records too.
+	// DeliveryLossTimeMs is that of the last recovery or restore that has accepted freed locations, or that
+	// has left the span empty or outdated. It can have lost garbage records and whole buckets too.
 	DeliveryLossTimeMs int64
 }
 
 // MarkV3Recovery raises RecoveryTimes.V3RecoveryTimeMs of the owned and the disputed spans.
 func (s *State) MarkV3Recovery(wallTime time.Time) *State {
-	return s.updateRecoveryTimes(func(t *RecoveryTimes) {
+	return s.updateRecoveryTimes(routing.FullSpan, func(t *RecoveryTimes) {
 		t.V3RecoveryTimeMs = max(t.V3RecoveryTimeMs, wallTime.UnixMilli())
 	})
 }
 
 // MarkDeliveryLoss raises RecoveryTimes.DeliveryLossTimeMs of the owned and the disputed spans.
 func (s *State) MarkDeliveryLoss(wallTime time.Time) *State {
-	return s.updateRecoveryTimes(func(t *RecoveryTimes) {
+	return s.MarkSpanDeliveryLoss(routing.FullSpan, wallTime)
+}
+
+// MarkSpanDeliveryLoss is MarkDeliveryLoss for the records and disputes that overlap span.
+func (s *State) MarkSpanDeliveryLoss(span routing.Span, wallTime time.Time) *State {
+	return s.updateRecoveryTimes(span, func(t *RecoveryTimes) {
 		t.DeliveryLossTimeMs = max(t.DeliveryLossTimeMs, wallTime.UnixMilli())
 	})
 }
 
-func (s *State) updateRecoveryTimes(update func(*RecoveryTimes)) *State {
+// MarkLostSpans calls State.MarkSpanDeliveryLoss for each span that the cell would serve empty or outdated.
+func (r *Recovery) MarkLostSpans(wallTime time.Time) error {
+	for _, described := range r.Spans {
+		outcome := described.Outcome
+		if outcome != cellindexv1.SpanRecovery_EMPTY && outcome != cellindexv1.SpanRecovery_OUTDATED {
+			continue
+		}
+		span, err := routing.ParseSpan(described.Span)
+		if err != nil {
+			return err
+		}
+		r.State = r.State.MarkSpanDeliveryLoss(span, wallTime)
+	}
+	return nil
+}
+
+func (s *State) updateRecoveryTimes(span routing.Span, update func(*RecoveryTimes)) *State {
 	next := s.clone()
 	next.Records = slices.Clone(s.Records)
 	for i := range next.Records {
-		if next.Records[i].Cell == s.Cell {
+		if next.Records[i].Cell == s.Cell && next.Records[i].Span.Overlaps(span) {
 			update(&next.Records[i].RecoveryTimes)
 		}
 	}
 	for i := range next.Disputes {
-		update(&next.Disputes[i].RecoveryTimes)
+		if next.Disputes[i].Span.Overlaps(span) {
+			update(&next.Disputes[i].RecoveryTimes)
+		}
 	}
 	return next
 }

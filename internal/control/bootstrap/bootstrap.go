@@ -29,6 +29,7 @@ import (
 const (
 	// nodeStartTimeout lets the command run while the nodes are still starting.
 	nodeStartTimeout   = 15 * time.Second
+	electionTimeout    = time.Minute
 	maxConcurrentNodes = 128
 )
 
@@ -60,7 +61,7 @@ func (s *Service) InitializeRegion(
 	isNew := routingMap == nil
 	plan := &regionPlan{routingMap: routingMap}
 	if err == nil && isNew {
-		plan, err = createCells(ctx, request, nodes)
+		plan, err = s.createCells(ctx, request, nodes)
 	} else if err == nil {
 		err = checkNoNewNodes(routingMap, nodes)
 	}
@@ -137,7 +138,7 @@ func listReports(nodes []initialNode) []*peerpb.NodeReport {
 	return reports
 }
 
-func createCells(
+func (s *Service) createCells(
 	ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []initialNode,
 ) (*regionPlan, error) {
 	var plan *regionPlan
@@ -162,15 +163,23 @@ func createCells(
 			break
 		}
 	}
-	for _, includesCell := range []func(routing.CellID) bool{isDataCell, isControlCell} {
-		createReplicas := func(ctx context.Context, _ int, node initialNode) error {
-			return node.createReplicas(ctx, plan.listOrders(node, includesCell))
-		}
-		if err := concurrent.ForEach(ctx, maxConcurrentNodes, nodes, createReplicas); err != nil {
-			return nil, err
-		}
+	err = plan.createReplicas(ctx, nodes, isDataCell)
+	if err == nil && plan.needsDeliveryLossMark {
+		err = s.markDeliveryLoss(ctx, plan.routingMap)
 	}
-	return plan, nil
+	if err != nil {
+		return nil, err
+	}
+	return plan, plan.createReplicas(ctx, nodes, isControlCell)
+}
+
+func (p *regionPlan) createReplicas(
+	ctx context.Context, nodes []initialNode, includesCell func(routing.CellID) bool,
+) error {
+	createOnNode := func(ctx context.Context, _ int, node initialNode) error {
+		return node.createReplicas(ctx, p.listOrders(node, includesCell))
+	}
+	return concurrent.ForEach(ctx, maxConcurrentNodes, nodes, createOnNode)
 }
 
 func isDataCell(cell routing.CellID) bool    { return cell != routing.ControlCell }

@@ -48,6 +48,8 @@ type regionPlan struct {
 	restore *peerpb.InitialRestore
 	// unfinishedRestores are the bucket restores within which that backup ends.
 	unfinishedRestores []*cellindexv1.RestoreBucketRequest
+	// needsDeliveryLossMark means that a repeated call has accepted freed locations.
+	needsDeliveryLossMark bool
 }
 
 // planRegion requires nodes to be sorted by name.

@@ -196,8 +196,9 @@ func newRestoredEffects(
 	effectsByCell := map[routing.CellID]kv.Batch{}
 	for i, restored := range cells {
 		recoveries[i].State = recoveries[i].State.MarkDeliveryLoss(time.UnixMilli(initial.DeliveryLossTimeMs))
+		markErr := recoveries[i].MarkLostSpans(time.UnixMilli(initial.StartTimeMs))
 		effects, err := cell.RecoveryEffects(recoveries[i])
-		if err := errors.Join(err, cell.WriteRetention(&effects, initial.Retention)); err != nil {
+		if err := errors.Join(markErr, err, cell.WriteRetention(&effects, initial.Retention)); err != nil {
 			return nil, nil, err
 		}
 		cell.DeleteBackupRecords(&effects)

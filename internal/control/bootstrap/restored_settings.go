@@ -39,6 +39,12 @@ func newRestoredRetention(
 	newest.EarlierSources = backup.ListSources(newest)
 	newest.SourceRegionId, newest.SourceBackupUrl = source.RegionID(), backupURL
 	newest.SourceCopyTime = backup.FindCopyTime(listEnds(cells))
+	for _, restored := range cells {
+		for _, restore := range restored.unfinishedRestores {
+			key := source.Hasher().Key(restore.Account, restore.Bucket)
+			newest.InheritedRestoreKeys = append(newest.InheritedRestoreKeys, key[:])
+		}
+	}
 	return newest, nil
 }
 

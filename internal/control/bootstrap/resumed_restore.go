@@ -1,14 +1,20 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
+	"time"
+
+	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
 // The backup of a running region advances between two calls, and all replicas of a cell must start from
@@ -19,6 +25,7 @@ func encodeRestore(
 ) *peerpb.InitialRestore {
 	restore := &peerpb.InitialRestore{
 		SourceMap: source.Proto(), Retention: retention, UnacceptedLosses: unacceptedLosses,
+		StartTimeMs: time.Now().UnixMilli(),
 	}
 	for _, restored := range cells {
 		encoded := restored.Encode()
@@ -61,22 +68,47 @@ func resumeRestore(
 		return nil, err
 	}
 	hasAdvanced := !slices.EqualFunc(cells, latest, func(a, b restoredCell) bool { return a.Point.EqualVT(b.Point) })
-	if hasAdvanced && !request.AcceptFreedLocations {
-		err = backup.CheckSources(ctx, backup.ListSources(restore.Retention), "")
+	var risk error
+	if hasAdvanced {
+		risk = backup.CheckSources(ctx, backup.ListSources(restore.Retention), "")
 	}
-	if err == nil {
+	if err = risk; risk == nil || request.AcceptFreedLocations {
 		err = stageCells(ctx, nodes, cells)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("resume an interrupted init: %w. To restore the backup's current end instead, "+
 			"empty the data directories", err)
 	}
-	if !request.AcceptFreedLocations {
-		if err := checkNoFreedLocations(ctx, stored, cells, restore.Retention); err != nil {
-			return nil, err
-		}
+	risk = cmp.Or(risk, checkNoFreedLocations(ctx, stored, cells, restore.Retention))
+	if risk != nil && !request.AcceptFreedLocations {
+		return nil, risk
 	}
-	return newRestoredPlan(request, nodes, routingMap, sourceMap, cells, restore)
+	plan, err := newRestoredPlan(request, nodes, routingMap, sourceMap, cells, restore)
+	if err != nil {
+		return nil, err
+	}
+	plan.needsDeliveryLossMark = risk != nil
+	return plan, nil
+}
+
+// markDeliveryLoss records in each data cell's log what the state of the first call lacks. It precedes the
+// control cell, without whose map no node accepts an import, and without which the call can be repeated.
+func (s *Service) markDeliveryLoss(ctx context.Context, routingMap *routing.Map) error {
+	caller := peer.NewCaller(s.Pool)
+	markCell := func(ctx context.Context, _ int, listed routing.Cell) error {
+		ctx, cancel := context.WithTimeout(ctx, electionTimeout)
+		defer cancel()
+		request := &peerpb.MarkDeliveryLossRequest{RegionId: routingMap.RegionID(), CellId: uint32(listed.ID)}
+		call := func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.MarkDeliveryLossResponse, error) {
+			return peerpb.NewCellBackupServiceClient(connection).MarkDeliveryLoss(ctx, request)
+		}
+		if _, err := peer.CallLeader(ctx, caller, peer.TargetIn(routingMap, listed.ID), call); err != nil {
+			return fmt.Errorf("record the accepted freed locations in %v: %w. Repeat the command, "+
+				"after emptying the data directories if it fails again", listed.ID, err)
+		}
+		return nil
+	}
+	return concurrent.ForEach(ctx, maxConcurrentNodes, routingMap.DataCells(), markCell)
 }
 
 func parseRestoredCells(restore *peerpb.InitialRestore, latest []restoredCell) ([]restoredCell, error) {

@@ -94,7 +94,6 @@ func newInspection(t *testing.T, incarnation, lastIndex, voterCount uint64) []*p
 }
 
 func recoverTestCell(ctx context.Context, region Region) error {
-	region.WallClock = time.Now
 	_, err := region.RecoverCell(ctx, 1, &cellindexv1.RecoverCellRequest{AcceptFreedLocations: true})
 	return err
 }

@@ -47,6 +47,9 @@ func (r Region) correctOwnership(
 	if err != nil {
 		return nil, err
 	}
+	if err := recovery.MarkLostSpans(r.WallClock()); err != nil {
+		return nil, err
+	}
 	summary.Spans = recovery.Spans
 	if err := r.addMovedBuckets(ctx, summary, evidence.Serving); err != nil {
 		return nil, err

@@ -26,9 +26,8 @@ type Region struct {
 	// Fences includes those of the reachable nodes.
 	Fences *fence.Store
 	// Map is the newest that a reachable node holds.
-	Map   *routing.Map
-	Cells []*status.CellView
-	// WallClock is required by RecoverCell.
+	Map       *routing.Map
+	Cells     []*status.CellView
 	WallClock func() time.Time
 }
 

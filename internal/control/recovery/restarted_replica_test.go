@@ -55,6 +55,7 @@ func startRegion(t *testing.T, host peerpb.HostServiceServer) Region {
 	t.Cleanup(pool.Close)
 	return Region{
 		Pool: pool, Fences: fence.Open(fence.Config{}), Map: routingMap, Cells: status.ObserveCells(routingMap, nil),
+		WallClock: time.Now,
 	}
 }
 

@@ -16,13 +16,16 @@ const (
 	maxBackupFailureDuration = 30 * time.Second
 )
 
-// findBackupProblems reports the most serious problem of each cell's backup.
+// findBackupProblems reports the most serious problem of each cell's backup, and each stopped restore.
 func findBackupProblems(cells []*CellView, reports Reports) (problems []*cellindexv1.Problem) {
 	addProblem := func(code, subject, message string) {
 		problems = append(problems, newProblem(degraded, code, subject, message))
 	}
 	for _, cell := range cells {
 		backup, name := cell.Leader.GetCell().GetBackup(), cell.Status.Id
+		for _, restore := range cell.Leader.GetCell().GetStoppedRestores() {
+			addProblem("restore_unfinished", name, describeStoppedRestore(restore))
+		}
 		maxLag := max(maxBackupLag, 3*cell.Leader.GetCell().GetRetention().GetUploadInterval().AsDuration())
 		switch lag := backup.GetLag().AsDuration(); {
 		case backup.GetDiverged():
@@ -43,4 +46,10 @@ func findBackupProblems(cells []*CellView, reports Reports) (problems []*cellind
 		}
 	}
 	return problems
+}
+
+func describeStoppedRestore(restore *cellindexv1.RestoreBucketRequest) string {
+	return fmt.Sprintf("an unfinished restore has left %s/%s with a mix of two states; run 'cellindex bucket restore "+
+		"%[1]s/%[2]s --time %[3]s --confirm'. If that is refused, restore a time that 'cellindex backup status' shows",
+		restore.Account, restore.Bucket, restore.Time.AsTime().Format(time.RFC3339Nano))
 }

@@ -32,7 +32,8 @@ func (p restoreProbe) restoreBackupOfLostSide(survivingStore *backupStore) error
 	time.Sleep(time.Second)
 	voters, lostStore := p.WaitForVoters(p.source), newBackupStore(p.t)
 	lostSide := voters[:2]
-	otherSide := slices.DeleteFunc(slices.Clone(p.Machines), func(m *Machine) bool { return slices.Contains(lostSide, m) })
+	isLost := func(machine *Machine) bool { return slices.Contains(lostSide, machine) }
+	otherSide := slices.DeleteFunc(slices.Clone(p.Machines), isLost)
 	heal := p.Partition(ListHosts(lostSide...), ListHosts(otherSide...))
 	time.Sleep(5 * time.Second)
 	p.enableBackupThrough(lostSide[0], lostStore)

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -24,7 +25,21 @@ func (p restoreProbe) endBackupWithinRestore() (instant time.Time) {
 	return instant
 }
 
+// waitForRestoreReport waits until the status has, or lacks, the command that finishes the restore to instant.
+func (p restoreProbe) waitForRestoreReport(instant time.Time, isExpected bool) {
+	command := fmt.Sprintf("cellindex bucket restore %s/%[1]s --time %s --confirm",
+		bulkName, instant.UTC().Format(time.RFC3339Nano))
+	isReport := func(problem *cellindexv1.Problem) bool {
+		return problem.Code == "restore_unfinished" && strings.Contains(problem.Message, command)
+	}
+	p.WaitUntil(fmt.Sprint("the restore is reported: ", isExpected), func(status *cellindexv1.RegionStatus) bool {
+		return slices.ContainsFunc(status.Problems, isReport) == isExpected
+	})
+}
+
 func (p restoreProbe) requireRestoreFinishes(instant time.Time) {
+	p.waitForRestoreReport(instant, true)
+	defer p.waitForRestoreReport(instant, false)
 	p.reconnect()
 	require.Greater(p.t, p.countObjects(), int64(1))
 	require.NoError(p.t, p.restoreBucket(instant))
@@ -73,7 +88,7 @@ func TestRestoredCellReportsAndFinishesAnUnfinishedBucketRestore(t *testing.T) {
 		stop()
 		time.Sleep(3 * restoreWindow)
 		p.WaitUntil("the unfinished restore is reported", func(status *cellindexv1.RegionStatus) bool {
-			return strings.Contains(fmt.Sprint(status.Problems), "unfinished restore")
+			return strings.Contains(fmt.Sprint(status.Problems), "unfinished restore keeps the backup")
 		})
 		p.requireRestoreFinishes(instant)
 	})
@@ -90,6 +105,13 @@ func TestInheritedRestoreIsRefusedOnceItsSourceIsRetired(t *testing.T) {
 			&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(false), SourceRegionRetired: true})
 		require.NoError(t, err)
 		require.ErrorContains(t, p.restoreBucket(instant), "freed")
+
+		p.waitForRestoreReport(instant, true)
+		p.setWindow(restoreWindow)
+		p.waitForBackup()
+		p.reconnect()
+		require.NoError(t, p.restoreBucket(p.putETag("accepted")))
+		p.waitForRestoreReport(instant, false)
 	})
 }
 

@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
+)
+
+// restoreReportInterval bounds the delay until a cell reports the restore of a bucket that has moved into it.
+const restoreReportInterval = 30 * time.Second
+
+// runRestoreReports publishes the unfinished restores of the cell's buckets until the term ends. It reads only the
+// buckets that have a hold in the store, or that the settings list as inherited.
+func (s *Service) runRestoreReports(t *term) {
+	var holds []holdName
+	for {
+		// The inherited restores must not wait for the store.
+		t.reportStoppedRestores(holds)
+		// The shipper reports a failure of the store.
+		if listed, err := s.listCurrentHolds(t); err == nil && !slices.Equal(listed, holds) {
+			holds = listed
+			t.reportStoppedRestores(holds)
+		}
+		select {
+		case <-time.After(restoreReportInterval):
+		case <-t.reportRequests:
+		case <-t.ctx.Done():
+			return
+		}
+	}
+}
+
+func (s *Service) listCurrentHolds(t *term) ([]holdName, error) {
+	url := t.leader.Retention.Settings().GetBackupUrl()
+	if url == "" {
+		return nil, nil
+	}
+	region, err := s.OpenRegion(url, s.config.GetRegionID())
+	if err != nil {
+		return nil, err
+	}
+	defer region.Close()
+	ctx, cancel := context.WithTimeout(t.ctx, restoreReportInterval)
+	defer cancel()
+	return region.openCell(t.cell).listHolds(ctx)
+}
+
+// reportStoppedRestores keeps the previous report while a restore runs, or if a read fails.
+func (t *term) reportStoppedRestores(holds []holdName) {
+	if !t.restoreSlot.TryAcquire(1) {
+		return
+	}
+	defer t.restoreSlot.Release(1)
+	settings, minTimeByKey := t.leader.Retention.Settings(), map[routing.Key]time.Time{}
+	for _, hold := range holds {
+		minTimeByKey[hold.key] = settings.GetBackupEnableTime().AsTime()
+	}
+	for _, encoded := range settings.GetInheritedRestoreKeys() {
+		if key, err := routing.ParseKey(encoded); err == nil {
+			minTimeByKey[key] = time.Time{}
+		}
+	}
+	state, _ := t.leader.Ownership()
+	view := t.store.NewView()
+	defer view.Close()
+	var stopped []*cellindexv1.RestoreBucketRequest
+	for _, key := range slices.SortedFunc(maps.Keys(minTimeByKey), routing.Key.Compare) {
+		if state.FindOwned(key) == nil {
+			continue
+		}
+		restore, err := index.FindUnfinishedRestore(view, key, minTimeByKey[key])
+		if err != nil {
+			return
+		}
+		if restore != nil {
+			stopped = append(stopped, describeRestore(*restore))
+		}
+	}
+	t.leader.Retention.SetStoppedRestores(stopped)
+}
