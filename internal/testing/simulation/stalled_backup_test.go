@@ -18,8 +18,13 @@ import (
 
 // startMove returns after the handoff. The move need not have finished.
 func (p restoreProbe) startMove() {
-	_, err := cellindexv1.NewMoveServiceClient(p.ConnectToControl()).MoveBucket(p.t.Context(),
-		&cellindexv1.MoveBucketRequest{Account: bulkName, Bucket: bulkName})
+	var err error
+	// A new leader of the control cell serves shortly before it accepts commands.
+	p.WaitUntil("the control leader answers", func(*cellindexv1.RegionStatus) bool {
+		_, err = cellindexv1.NewMoveServiceClient(p.ConnectToControl()).MoveBucket(p.t.Context(),
+			&cellindexv1.MoveBucketRequest{Account: bulkName, Bucket: bulkName})
+		return cellindexv1.AsError(err).GetReason() != cellindexv1.Error_NOT_LEADER
+	})
 	require.NoError(p.t, err)
 	time.Sleep(5 * time.Second)
 }
