@@ -97,7 +97,7 @@ Every automatic repair now reads every data cell linearizably, as `cell repair-s
 
 ## What remains
 
-`known_issues_test.go` has both.
+`known_issues_test.go` has this state.
 
 **`late-copy-only-archived` cannot be fixed.** Cell C has moved a span away and deleted its copy. One replica of C was cut off before that, and still
 has it. The span's owner is then recovered without the span, and the operator confirms `empty`.
@@ -110,9 +110,4 @@ has it. The span's owner is then recovered without the span, and the operator co
 
 The copy is therefore archived, and `cell export-archive` reads it. No write is lost that the confirmed plan did not name.
 
-**`span-needs-repair`** remains only where no cell has a copy, so that the span can only be served empty.
-
-- A cell is recreated while a false claim names another owner of its span, before the control cell has overridden that claim. The plan
-  does not show the span, so the operator has to confirm its loss.
-- A third cell records an offer, and both cells of the offer then forget it. A plan has shown `empty` here, so a fix can exist: the dispute
-  could read the named cell, and take the span back. It is untried. Two such disputes could both win, which is worse than the command.
+A span without any copy [no longer needs a repair](ownerless-spans.md).

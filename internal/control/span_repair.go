@@ -45,7 +45,7 @@ func (l *leader) repairSpans(
 	return plan, nil
 }
 
-// repairSpansAutomatically overrides the false claims that recoveries have left, unless a span would end empty.
+// repairSpansAutomatically overrides the false claims that recoveries have left.
 func (l *leader) repairSpansAutomatically(ctx context.Context) error {
 	if hasRecoveredCell := l.Fences.GetDigest() != 0; !hasRecoveredCell || l.isPaused() || l.mapQuorumErr != nil {
 		return nil

@@ -108,3 +108,17 @@ func TestAutomaticRepairKeepsAnOwnerOnlyIfEveryCellConfirmsThatItIsNoSecondOwner
 		})
 	}
 }
+
+func TestAutomaticRepairServesASpanEmptyOnlyIfItsDisputeCannotEnd(t *testing.T) {
+	spans := routing.SplitEvenly(3)
+	disputing := &ownership.State{Cell: 1, Disputes: []ownership.Dispute{{
+		Record: ownership.Record{Span: spans[0], Cell: 2, Epoch: 4}, Peer: 2,
+	}}}
+	// No cell owns or disputes the span of cell 3.
+	l := newRepairLeader(t, disputing, ownership.NewState(2, spans[1]), ownership.NewState(3))
+	repairs, err := l.planAutomaticSpanRepairs(t.Context())
+	require.NoError(t, err)
+	require.Len(t, repairs, 1)
+	require.Equal(t, routing.Route{Span: spans[0], Cell: 1, Epoch: 5}, repairs[0].Route)
+	require.Equal(t, cellindexv1.SpanRecovery_EMPTY, repairs[0].Outcome)
+}

@@ -153,18 +153,20 @@ func (s *State) addDispute(dispute Dispute) {
 	s.Disputes = append(s.Disputes, dispute)
 }
 
-// listRelinquished returns the spans of a resolved dispute whose data s no longer needs. It refuses to
-// delete data if the routing map is the only evidence.
+// listRelinquished returns the spans of a resolved dispute whose data s no longer needs. It refuses
+// an owner that does not confirm its epoch: the dispute must remain, or the span could have no owner.
 func (s *State) listRelinquished(dispute Dispute, peer *State) (spans []routing.Span, err error) {
 	for _, record := range s.clipRecords(dispute.Span) {
-		if !dispute.HasData || record.Cell == s.Cell {
+		if record.Cell == s.Cell {
 			continue
 		}
 		if record.Cell == peer.Cell &&
 			!peer.coversSpan(record.Span, func(known *Record) bool { return known.Epoch >= record.Epoch }) {
 			return nil, newRefusal("%v does not confirm epoch %d of span %v", peer.Cell, record.Epoch, record.Span)
 		}
-		spans = append(spans, record.Span)
+		if dispute.HasData {
+			spans = append(spans, record.Span)
+		}
 	}
 	return spans, nil
 }

@@ -15,6 +15,10 @@ type fragment struct {
 	Dispute
 	// survivorEpoch is the latest epoch that the surviving replica knows.
 	survivorEpoch routing.Epoch
+	// mappedEpoch is that of the routing map, which follows only an owner's claim.
+	mappedEpoch routing.Epoch
+	// stoppedMappedCell is the owner in the routing map, if that is another cell and does not serve.
+	stoppedMappedCell routing.CellID
 	// movePeer is the other cell of a move that could change the owner, to moveEpoch.
 	movePeer  routing.CellID
 	moveEpoch routing.Epoch
@@ -81,7 +85,18 @@ func (t *fragmentTable) addSurvivor(survivor ReplicaState, records []Record) {
 
 // addOwners records the latest activation of each key.
 func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
-	routes := slices.Clone(evidence.Routes)
+	routes, isStopped := slices.Clone(evidence.Routes), map[routing.CellID]bool{}
+	for _, state := range evidence.Stopped {
+		isStopped[state.Cell] = true
+	}
+	for _, route := range routes {
+		t.update(route.Span, func(f *fragment) {
+			f.mappedEpoch = route.Epoch
+			if isStopped[route.Cell] {
+				f.stoppedMappedCell = route.Cell
+			}
+		})
+	}
 	for _, state := range evidence.listStates() {
 		for _, dispute := range state.Disputes {
 			routes = append(routes, dispute.toRoute())

@@ -20,18 +20,3 @@ func TestOldCopyAppearsAfterItsSpanIsServedEmpty(t *testing.T) {
 	isServed := m.getCell(m.routes[0].Cell).copies[0].contains(oldest.copies[0].latest)
 	knownissue.ExpectFailure(t, "late-copy-only-archived", !isServed)
 }
-
-func TestSpanWithoutACopyNeedsARepair(t *testing.T) {
-	m := forgetActivation()
-	m.recoverFrom(modelReplica{ReplicaState: ReplicaState{State: NewState(1)}})
-	m.runUntilStable()
-	knownissue.ExpectFailure(t, "span-needs-repair", len(m.listOwners(m.routes[0])) == 0)
-	require.NoError(t, m.repairSpans(), m.formatTrace())
-}
-
-func TestSpanWithoutACopyNeedsARepairAfterAForgottenOffer(t *testing.T) {
-	m, _ := newHarshModel(157_862)
-	require.ErrorContains(t, m.runBursts(4), "ends with the owners")
-	knownissue.ExpectFailure(t, "span-needs-repair", len(m.listOwners(m.routes[0])) == 0)
-	require.NoError(t, m.repairSpans(), m.formatTrace())
-}

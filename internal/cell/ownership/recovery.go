@@ -151,11 +151,17 @@ func (r *Recovery) addFragment(f fragment) {
 
 // choosePeer returns the cell whose state decides the owner of f, or noCell.
 func (f fragment) choosePeer(self routing.CellID) routing.CellID {
+	// Both cells of a move can have forgotten an activation that only a third cell shows.
+	isUnconfirmed := !f.isStoredByServingCell && f.Epoch > max(f.mappedEpoch, f.survivorEpoch)
 	switch {
+	case f.Cell == self && isUnconfirmed:
+		return cmp.Or(f.movePeer, f.Peer, f.copyHolder, f.stoppedMappedCell)
 	case f.Cell == self:
 		return cmp.Or(f.movePeer, f.Peer, f.copyHolder)
 	case f.HasData:
 		return f.Cell
+	case f.isRelevant && isUnconfirmed:
+		return cmp.Or(f.movePeer, f.Peer, f.Cell)
 	default:
 		return cmp.Or(f.movePeer, f.Peer)
 	}

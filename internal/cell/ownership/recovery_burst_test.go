@@ -37,4 +37,6 @@ func TestEachKeyHasOneOwnerAfterBurstsOfLosses(t *testing.T) {
 	for _, seed := range []uint64{128_414, 139_097, 205_925} {
 		requireValidBursts(t, seed, true)
 	}
+	// In this one, a third cell records an offer that both of its cells forget.
+	requireValidBursts(t, 157_862, false)
 }

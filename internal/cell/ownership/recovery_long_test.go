@@ -35,3 +35,8 @@ func TestManyFalseClaimsOfServedSpansNeedNoOperator(t *testing.T) {
 	t.Parallel()
 	runFalseClaimModels(t, 50_000)
 }
+
+func TestManyLossesAfterFalseClaimsNeedNoOperator(t *testing.T) {
+	t.Parallel()
+	runLossAfterFalseClaimModels(t, 50_000)
+}

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -24,9 +25,11 @@ type regionClaims struct {
 	// competingEpoch is the highest of the claims that differ from the owner's.
 	competingEpoch routing.Epoch
 	// copyHolder disputes the key with newestCopy.
-	copyHolder           routing.CellID
-	newestCopy           Copy
-	isDisputed, isMoving bool
+	copyHolder routing.CellID
+	newestCopy Copy
+	// disputingCell is any cell that disputes the key.
+	disputingCell routing.CellID
+	isMoving      bool
 }
 
 // PlanRepairs finds the spans that no further transition would make available. They
@@ -56,7 +59,7 @@ func PlanLosslessRepairs(routes []routing.Route, states []*State) (repairs []Rep
 	var resolving routing.SpanSet
 	for _, state := range states {
 		for _, dispute := range state.Disputes {
-			if peer := findState(states, dispute.Peer); peer == nil || state.canAdvance(dispute, peer) {
+			if peer := findState(states, dispute.Peer); peer != nil && state.canAdvance(dispute, peer) {
 				resolving = resolving.Union(routing.SpanSet{dispute.Span})
 			}
 		}
@@ -73,20 +76,22 @@ func PlanLosslessRepairs(routes []routing.Route, states []*State) (repairs []Rep
 	return repairs
 }
 
-// PlanRepairsFromCopies returns the result of PlanRepairs for the spans that have a copy and no owner. Like any
-// dispute, they serve the newest copy of a confirmed recovery, so they need no operator. An empty span does.
+// PlanRepairsFromCopies returns the result of PlanRepairs for the disputed spans that have no owner. Like any
+// dispute, they serve the newest copy of a confirmed recovery, or are empty if it has lost every copy. So they need
+// no operator. An empty span that no cell disputes does, because no plan has shown its loss.
 func PlanRepairsFromCopies(routes []routing.Route, states []*State) []Repair {
 	if !slices.ContainsFunc(states, func(state *State) bool { return len(state.Disputes) > 0 }) {
 		return nil
 	}
 	repairs, _ := PlanRepairs(routes, states) // A refusal leaves nothing to repair yet.
 	return slices.DeleteFunc(repairs, func(repair Repair) bool {
-		return repair.Outcome != cellindexv1.SpanRecovery_OUTDATED
+		isDisputed := slices.ContainsFunc(states, func(state *State) bool { return state.IsDisputed(repair.Span) })
+		return repair.Outcome == cellindexv1.SpanRecovery_KEPT || !isDisputed
 	})
 }
 
 func (c regionClaims) needsRepair() bool {
-	return !c.isMoving && c.mappedCell != noCell && (c.ownerEpoch <= c.competingEpoch || c.isDisputed)
+	return !c.isMoving && c.mappedCell != noCell && (c.ownerEpoch <= c.competingEpoch || c.disputingCell != noCell)
 }
 
 func (c regionClaims) planRepair(span routing.Span, states []*State) Repair {
@@ -110,7 +115,7 @@ func (c regionClaims) chooseOwner() (routing.CellID, cellindexv1.SpanRecovery_Ou
 	case c.copyHolder != noCell:
 		return c.copyHolder, cellindexv1.SpanRecovery_OUTDATED
 	default:
-		return c.mappedCell, cellindexv1.SpanRecovery_EMPTY
+		return cmp.Or(c.disputingCell, c.mappedCell), cellindexv1.SpanRecovery_EMPTY
 	}
 }
 
@@ -168,7 +173,7 @@ func tabulateClaims(routes []routing.Route, states []*State) []spanRow[regionCla
 		for _, dispute := range state.Disputes {
 			table.update(dispute.Span, func(c *regionClaims) {
 				// An announced move neither starts nor ends while its source disputes the span.
-				c.isDisputed, c.isMoving = true, c.isMoving && state.Cell != c.mappedCell
+				c.disputingCell, c.isMoving = state.Cell, c.isMoving && state.Cell != c.mappedCell
 				if dispute.isNewerThan(c.newestCopy, c.competingEpoch) {
 					c.copyHolder, c.newestCopy = state.Cell, dispute.Copy
 				}

@@ -54,7 +54,7 @@ func (m *regionModel) repairSpans() error {
 
 // addFalseClaim gives a cell the record or dispute that a forgotten activation leaves behind, which is
 // too rare to wait for.
-func (m *regionModel) addFalseClaim(route routing.Route) (isAdded bool) {
+func (m *regionModel) addFalseClaim(route routing.Route, precedesLoss bool) (isAdded bool) {
 	c, claimed := m.cells[m.random.IntN(len(m.cells))], m.cells[m.random.IntN(len(m.cells))]
 	claim := Record{Span: route.Span, Cell: claimed.Cell, Epoch: route.Epoch + routing.Epoch(m.random.IntN(3))}
 	if c.IsDisputed(claim.Span) || c == claimed || c.FindOwned(claim.Span.First) != nil ||
@@ -67,9 +67,10 @@ func (m *regionModel) addFalseClaim(route routing.Route) (isAdded bool) {
 			claimed.addToPlan(claim.Span, cellindexv1.SpanRecovery_EMPTY)
 		}
 	}
-	// An unknown version is not older than that of a real copy, so a disputed key gets the oldest version.
+	// An unknown version is not older than that of a real copy, so a key that is or will be disputed gets the oldest.
 	planted := Copy{HasData: true}
-	if slices.ContainsFunc(m.cells, func(other *recoverableCell) bool { return other.IsDisputed(claim.Span) }) {
+	isDisputing := func(other *recoverableCell) bool { return other.IsDisputed(claim.Span) }
+	if precedesLoss || slices.ContainsFunc(m.cells, isDisputing) {
 		planted.Version = CopyVersion{c.Cell, 0, 1, 0}
 	}
 	next := c.clone()
@@ -94,7 +95,7 @@ func (m *regionModel) runWithRepairs(stepCount int) error {
 	for range stepCount {
 		switch action := m.random.IntN(12); {
 		case action == 0 && claimCount < modelKeyCount:
-			isAdded := m.addFalseClaim(m.routes[claimCount])
+			isAdded := m.addFalseClaim(m.routes[claimCount], false)
 			if isAdded {
 				claimCount++
 			}
@@ -133,7 +134,7 @@ func runFalseClaimModels(t *testing.T, seedCount uint64) {
 		m := newRegionModel(seed)
 		err := m.run(10 + int(seed%100))
 		for _, route := range m.routes {
-			m.addFalseClaim(route)
+			m.addFalseClaim(route, false)
 		}
 		m.stopPeriod = math.MaxInt
 		if err := errors.Join(err, m.run(int(seed%50))); err != nil {

@@ -94,13 +94,13 @@ func (s *State) listDisputePeers(span routing.Span) (peers []routing.CellID) {
 }
 
 // awaitThirdCells continues a resolved dispute where a third cell can have a newer
-// copy than s, or is a later owner that can have lost its own.
+// copy than s, or is a later owner that can have forgotten its activation.
 func (s *State) awaitThirdCells(resolved Dispute) {
 	for _, record := range s.clipRecords(resolved.Span) {
 		switch {
 		case record.Cell == s.Cell && resolved.NextPeer != noCell:
 			s.addDispute(resolved.continueWith(resolved.NextPeer, record))
-		case record.Cell != s.Cell && record.Cell != resolved.Peer && resolved.HasData:
+		case record.Cell != s.Cell && record.Cell != resolved.Peer:
 			s.addDispute(resolved.continueWith(record.Cell, record))
 		}
 	}
