@@ -42,6 +42,11 @@ The argument assumes nothing about the protocol. In particular:
 - *A write quorum that meets the survivors* must include B or C. B forgets, and waiting for C breaks the first requirement.
 - *A clean shutdown, a boot ID or a longer wait* can be equal in both runs too.
 
+With more racks, further nodes start with B and C. By the quorum rule, four racks of two nodes wait too. The argument holds if those nodes are also off
+from t in run 2, where A and B must still acknowledge, because a cell needs no other node. Any set of nodes without A that may restart the cell thus adds
+runs to the [rollback in place](copied-files.md). Accepting two of four racks would add only runs with two racks down. It was not built, because it too
+exchanges an outage for lost writes.
+
 Only state outside the volume would help, such as a hardware counter or the backup store. A node is required to have neither.
 
 The product keeps the first and the third requirement wherever B's rack has a second data node. Four of the six nodes are down here, so

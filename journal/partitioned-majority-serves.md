@@ -10,6 +10,10 @@ other, the rest is cut off and has replaced the cell. The cell's nodes receive t
 rest likewise cannot tell cut-off nodes from destroyed ones, which it must be able to replace. A lease from the other nodes would
 separate the runs, but a failure of those nodes would then stop every cell, and a clock would decide results.
 
+The backup store or a client could carry the fence across the partition. Neither prevents the wrong answers: the store can be down in both runs,
+and a client on the old side hears nothing else. Where the old leader does reach the store, the [start of a later incarnation](restore-from-discarded-side.md)
+there could end its service sooner. A recovered clone of the region writes the same blob, however, and would stop the original cell. That was not built.
+
 ## What has changed
 
 The old replicas used to serve until they reached both a newer map and a running replica of the new incarnation. They now stop when they
