@@ -58,7 +58,7 @@ func encodeConfirmedClaims(spans routing.SpanSet) *peerpb.SpanClaims {
 
 // GetKnownClaims returns the claims of the fence of cell, or none if they are unknown.
 func (s *Store) GetKnownClaims(cell routing.CellID) routing.SpanSet {
-	if claims := s.current.Load().byCell[uint32(cell)].GetClaims(); claims != nil {
+	if claims := s.GetFence(cell).GetClaims(); claims != nil {
 		return parseClaims(claims)
 	}
 	return nil

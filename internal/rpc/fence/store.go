@@ -75,9 +75,7 @@ func Open(config Config) *Store {
 }
 
 // GetIncarnation returns the fence of cell, or 0 if it has none.
-func (s *Store) GetIncarnation(cell routing.CellID) uint64 {
-	return s.current.Load().byCell[uint32(cell)].GetIncarnation()
-}
+func (s *Store) GetIncarnation(cell routing.CellID) uint64 { return s.GetFence(cell).GetIncarnation() }
 
 // GetFence returns nil if cell has none. The caller must not modify the result.
 func (s *Store) GetFence(cell routing.CellID) *peerpb.Fence {
