@@ -23,6 +23,8 @@ func (h *harness) getListing(query string) string {
 	status, document := h.sendSignedRequest(http.MethodGet, *testBucket+"?"+query, "")
 	require.Equal(h.t, http.StatusOK, status)
 	require.NotContains(h.t, document, `xmlns=""`, "a parser that checks namespaces would skip the element")
+	require.Equal(h.t, 1, strings.Count(document, "xmlns="), "s3cmd skips an entry that repeats the namespace")
+	require.Regexp(h.t, `<List\w+Result xmlns="`+regexp.QuoteMeta(s3Namespace)+`">`, document)
 	return document
 }
 

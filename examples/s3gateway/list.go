@@ -134,7 +134,7 @@ func (g *gateway) ListMultipartUploads(
 	document.NextUploadIDMarker = &page.NextUploadIdMarker
 	for _, upload := range page.Uploads {
 		document.Entries = append(document.Entries, listedEntry{
-			XMLName:      xml.Name{Space: s3Namespace, Local: "Upload"},
+			XMLName:      xml.Name{Local: "Upload"},
 			Key:          encoder.encodeKey(upload.Key),
 			UploadID:     &upload.UploadId,
 			Initiated:    formatListingTime(upload.InitiatedMs),

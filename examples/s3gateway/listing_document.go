@@ -17,7 +17,9 @@ const listingTimeLayout = "2006-01-02T15:04:05.000Z"
 // listingDocument is the XML of an object, version or upload listing. versitygw's own
 // documents replace control characters in keys, and separate versions from delete markers.
 type listingDocument struct {
-	XMLName                                  xml.Name
+	XMLName xml.Name
+	// Namespace is not in XMLName, because every entry would then get an xmlns attribute, and s3cmd would skip it.
+	Namespace                                string `xml:"xmlns,attr"`
 	Name, Bucket, EncodingType               *string
 	Prefix, Delimiter, StartAfter            *keyElement
 	Marker, NextMarker                       *keyElement
@@ -111,7 +113,8 @@ type (
 
 func (e listingEncoder) newDocument(rootName string, request listingRequest, page listingPage) *listingDocument {
 	document := &listingDocument{
-		XMLName:      xml.Name{Space: s3Namespace, Local: rootName},
+		XMLName:      xml.Name{Local: rootName},
+		Namespace:    s3Namespace,
 		EncodingType: omitZero(e.encodingType),
 		Prefix:       e.encodeKey(request.GetPrefix()),
 		Delimiter:    e.encodeOptionalKey(request.GetDelimiter()),
@@ -125,7 +128,7 @@ func (e listingEncoder) newDocument(rootName string, request listingRequest, pag
 
 func (e listingEncoder) encodeObject(elementName string, summary *cellindexv1.ObjectSummary) listedEntry {
 	entry := listedEntry{
-		XMLName:      xml.Name{Space: s3Namespace, Local: "DeleteMarker"},
+		XMLName:      xml.Name{Local: "DeleteMarker"},
 		Key:          e.encodeKey(summary.Key),
 		LastModified: formatListingTime(summary.LastModifiedMs),
 		Owner:        e.owner,
