@@ -93,6 +93,25 @@ func TestRejectionOfAReusedRequestIDIsFinalAndFreesNoReferencedLocation(t *testi
 	})
 }
 
+func TestReusedRequestIDIsReportedAlsoWithACollectedLocation(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		put := f.repeatWithoutDeadline(f.newPut(bucketKey, "a"))
+		versionID := f.requireSuccess(put).GetPutObject().VersionId
+		deletion := &cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: "a", VersionId: versionID}
+		f.requireSuccess(f.newCall(bucketKey, deletion.Envelope()))
+		time.Sleep(2 * celltest.GarbageGracePeriod)
+		fetch := f.newCall(bucketKey, (&cellindexv1.FetchGarbageRequest{Span: testMove.Span.Proto()}).Envelope())
+		require.Len(t, f.requireSuccess(fetch).GetFetchGarbage().Records, 1)
+
+		changed := f.repeatWithoutDeadline(put)
+		changed.Request.GetPutObject().Size++
+		f.requireFailure(changed, cellindexv1.Error_INVALID_ARGUMENT)
+		changed = f.repeatWithoutDeadline(changed)
+		changed.Request.SetRequestID("new")
+		f.requireFailure(changed, cellindexv1.Error_LOCATION_COLLECTED)
+	})
+}
+
 func TestReusedRequestIDReleasesOnlyItsOwnLocationAfterAMove(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
 		put := m.source.repeatWithoutDeadline(m.source.newPut(bucketKey, "a"))

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -50,6 +51,8 @@ func (e *Evaluator) Evaluate(
 	switch err := e.deliveries.checkOffer(&bucket.bucketReader, offered, bucket.lookahead, searchScanLimit); {
 	case errors.Is(err, kv.ErrScanLimit):
 		return nil, e.newLongScanError(bucket, request, true)
+	case isRejection(err):
+		return nil, cmp.Or(scope.Rejection, err)
 	case err != nil:
 		return nil, err
 	}
