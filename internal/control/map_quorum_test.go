@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/fence"
@@ -31,7 +32,8 @@ func TestMapQuorumIntersectsEveryRecovery(t *testing.T) {
 func TestLeaderStopsWhenAnyNodeHasALaterControlEpoch(t *testing.T) {
 	runInRegion(t, topology{nodeCount: 6, rackCount: 3, cellCount: 1}, func(t *testing.T, r *testRegion) {
 		nodes := []routing.Node{r.DescribeNode("node-06").Node}
-		fence.Open(fence.Config{}).Raise(t.Context(), r.controller.config.Pool, "", nodes, routing.ControlCell, 2)
+		proposed := &peerpb.Fence{CellId: uint32(routing.ControlCell), Incarnation: 2}
+		fence.Open(fence.Config{}).Raise(t.Context(), r.controller.config.Pool, "", nodes, proposed)
 		time.Sleep(settleDuration)
 		_, err := r.controller.ListOperations(t.Context(), nil)
 		require.Equal(t, cellindexv1.Error_NOT_LEADER, cellindexv1.AsError(err).GetReason())

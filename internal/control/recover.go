@@ -87,9 +87,8 @@ func (r *region) planRecovery(ctx context.Context, epoch uint64) (_ *routing.Map
 // fenceControlCell reserves epoch for this recovery. Afterwards r has observed every
 // map for which an earlier control cell can have found a quorum.
 func (r *region) fenceControlCell(ctx context.Context, epoch uint64) error {
-	mapVersions := r.Fences.Raise(
-		ctx, r.Pool, r.routingMap.RegionID(), r.listReachableNodes(), routing.ControlCell, epoch,
-	)
+	proposed := &peerpb.Fence{CellId: uint32(routing.ControlCell), Incarnation: epoch}
+	mapVersions := r.Fences.Raise(ctx, r.Pool, r.routingMap.RegionID(), r.listReachableNodes(), proposed)
 	if count, total := r.countRecoveryQuorum(slices.Collect(maps.Keys(mapVersions))); count <= total/2 {
 		return grpcstatus.Errorf(codes.Aborted, "%d of %d nodes have stored control epoch %d for this command, "+
 			"expected more than half: repeat it, unless another recovery has succeeded", count, total, epoch)

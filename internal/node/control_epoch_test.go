@@ -13,8 +13,9 @@ import (
 func TestNodeRefusesTheOrdersOfAFencedControlCellAfterARestart(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		nodes := []routing.Node{r.a.describe()}
-		require.Len(t, r.w.node.fences.Raise(t.Context(), r.w.node.pool, r.id, nodes, routing.ControlCell, 2), 1)
-		require.Empty(t, r.w.node.fences.Raise(t.Context(), r.w.node.pool, r.id, nodes, routing.ControlCell, 2),
+		proposed := &peerpb.Fence{CellId: uint32(routing.ControlCell), Incarnation: 2}
+		require.Len(t, r.w.node.fences.Raise(t.Context(), r.w.node.pool, r.id, nodes, proposed.CloneVT()), 1)
+		require.Empty(t, r.w.node.fences.Raise(t.Context(), r.w.node.pool, r.id, nodes, proposed.CloneVT()),
 			"a node stores an epoch for one recovery only")
 		r.restartOnly("a")
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -38,7 +39,8 @@ func TestDisputeWaitsForAStoppedCellWhoseFenceClaimsItsSpan(t *testing.T) {
 		r.routeMovedSpanTo(destinationCell)
 		r.deleteEveryReplica(thirdCell)
 		fences := r.w.node.fences
-		fences.Raise(t.Context(), r.w.node.pool, r.id, r.describeNodes(), thirdCell, 2, r.getMovedSpan())
+		proposed := &peerpb.Fence{CellId: uint32(thirdCell), Incarnation: 2}
+		fences.Raise(t.Context(), r.w.node.pool, r.id, r.describeNodes(), proposed, r.getMovedSpan())
 
 		r.recoverFromC(testCell)
 		r.recoverFromC(destinationCell)

@@ -73,7 +73,7 @@ func (r Region) planArchiveRecovery(
 ) (plan, error) {
 	node, archive := request.SourceNode, request.Archive
 	s := r.inspectRegion(ctx, id)
-	s.fence, s.previousNodes = fence.GetIncarnation(), fence.GetPreviousNodes()
+	s.fence = fence
 	archives := r.inspectDirectories(ctx, id, r.Map.Nodes(), peerpb.HostServiceClient.InspectArchives)
 	s.copies = slices.Concat(s.copies, archives.copies)
 	archives.copies = slices.DeleteFunc(archives.copies, func(c replicaCopy) bool {

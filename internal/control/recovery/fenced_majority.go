@@ -14,7 +14,7 @@ import (
 // hasFencedMajority reports whether a majority has returned, after an interrupted recovery,
 // on nodes of protocol version 3. Those ignore the fence, so it may be serving.
 func (s cellInventory) hasFencedMajority() bool {
-	return s.hasIntactMajority() && s.findNewestDescriptor().Incarnation < s.fence
+	return s.hasIntactMajority() && s.findNewestDescriptor().Incarnation < s.fence.GetIncarnation()
 }
 
 // recoverFencedMajority archives the majority, which is the only way to stop it. It chooses

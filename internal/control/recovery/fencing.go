@@ -36,13 +36,13 @@ func (r Region) fenceCell(ctx context.Context, s cellInventory, incarnation uint
 	if err := r.checkUnchanged(ctx, s); err != nil {
 		return err
 	}
-	if actual := r.Fences.GetIncarnation(id); actual != s.fence {
+	if actual := r.Fences.GetIncarnation(id); actual != s.fence.GetIncarnation() {
 		return grpcstatus.Errorf(codes.Aborted, "the fence of %s is %d, expected %d: "+
-			"repeat the command, unless another recovery has succeeded", id, actual, s.fence)
+			"repeat the command, unless another recovery has succeeded", id, actual, s.fence.GetIncarnation())
 	}
 	claims := state.ListUnroutedClaims(r.Map.Routes(), r.Fences.GetKnownClaims(id))
 	proposed := &peerpb.Fence{CellId: uint32(id), Incarnation: incarnation, PreviousNodes: s.mappedNodes}
-	mapVersions := r.Fences.RaiseFence(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), proposed, claims)
+	mapVersions := r.Fences.Raise(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), proposed, claims...)
 	if 2*len(mapVersions) <= r.Map.NodeCount() {
 		return grpcstatus.Errorf(codes.Aborted,
 			"%d of %d nodes have stored incarnation %d of %s for this command, expected more than half: repeat it",

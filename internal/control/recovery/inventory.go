@@ -31,10 +31,8 @@ type cellInventory struct {
 	reachableNodes map[string]routing.Node
 	// copies is sorted by node and sequence.
 	copies []replicaCopy
-	// fence is the latest incarnation that a recovery had proposed before the inspection. copies can lack it.
-	fence uint64
-	// previousNodes hosted the cell when that recovery began.
-	previousNodes []string
+	// fence is the latest that a recovery had proposed before the inspection, or nil. copies can lack its incarnation.
+	fence *peerpb.Fence
 	// mayBeServing is set if the replicas are to be archived and inspected again, so their logs may grow.
 	mayBeServing bool
 	// backupEnd is set if the cell is to be restored from its backup.
@@ -42,7 +40,7 @@ type cellInventory struct {
 }
 
 func (s cellInventory) isFenced(c replicaCopy) bool {
-	return c.Manifest.Cell.GetIncarnation() < s.fence
+	return c.Manifest.Cell.GetIncarnation() < s.fence.GetIncarnation()
 }
 
 // wasMember reports whether the routing map listed the node of c for as long as its incarnation served.
@@ -50,7 +48,8 @@ func (s cellInventory) wasMember(c replicaCopy) bool {
 	if !s.isFenced(c) {
 		return slices.Contains(s.mappedNodes, c.node.Name)
 	}
-	return c.Manifest.Cell.GetIncarnation()+1 == s.fence && slices.Contains(s.previousNodes, c.node.Name)
+	return c.Manifest.Cell.GetIncarnation()+1 == s.fence.GetIncarnation() &&
+		slices.Contains(s.fence.GetPreviousNodes(), c.node.Name)
 }
 
 func (s cellInventory) listReachableNodes() []routing.Node {
@@ -131,8 +130,7 @@ func (r Region) inspectDirectories(
 	shortened := r.callInspectors(ctx, cell, affectedNodes, inspect, termStarts)
 	mapped, _ := r.Map.Cell(cell)
 	result := cellInventory{
-		cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{},
-		fence: fence.GetIncarnation(), previousNodes: fence.GetPreviousNodes(),
+		cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}, fence: fence,
 	}
 	for _, node := range nodes {
 		response, usedStarts := inspections[node.Name], []*peerpb.TermStart(nil)

@@ -29,5 +29,5 @@ func (s cellInventory) describeAffectedBuckets(source replicaCopy) *cellindexv1.
 // isSuperseded reports whether a later incarnation can have served. No entry of incarnation then
 // dates the loss, because a discarded majority can commit after the later one has started.
 func (s cellInventory) isSuperseded(incarnation uint64) bool {
-	return incarnation < max(s.fence, s.findNewestDescriptor().GetIncarnation())
+	return incarnation < max(s.fence.GetIncarnation(), s.findNewestDescriptor().GetIncarnation())
 }

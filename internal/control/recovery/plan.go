@@ -206,7 +206,7 @@ func (s cellInventory) listIntactVoters(current *peerpb.CellDescriptor) (nodes [
 func (s cellInventory) newIncarnation(current *peerpb.CellDescriptor, source replicaCopy) *peerpb.CellDescriptor {
 	descriptor := &peerpb.CellDescriptor{
 		CellId:          current.CellId,
-		Incarnation:     max(current.Incarnation, s.fence) + 1,
+		Incarnation:     max(current.Incarnation, s.fence.GetIncarnation()) + 1,
 		Version:         current.Version + 1,
 		NextReplicaId:   max(current.NextReplicaId, source.Manifest.ReplicaId+1),
 		ControlEpoch:    current.ControlEpoch,

@@ -23,7 +23,7 @@ func (r Region) PlanRestoration(ctx context.Context, source *backup.PastState) (
 		restart.Summary.AffectedBuckets.Since = nil
 	}
 	survivor := source.Ownership
-	survivor.IsFenced = source.Point.GetIncarnation() < restart.inventory.fence
+	survivor.IsFenced = source.Point.GetIncarnation() < restart.inventory.fence.GetIncarnation()
 	restart.Effects, err = r.correctOwnership(ctx, survivor, restart.Summary)
 	return restart, err
 }

@@ -26,22 +26,13 @@ func (s *Store) Synchronize(ctx context.Context, connection *grpc.ClientConn, re
 	return err
 }
 
-// Raise proposes incarnation as the fence of cell to nodes, with claims. It returns those that have
+// Raise sends proposed to nodes, after it has set its nonce and its claims. It returns those that have
 // stored it for this call and no other, each with the version of its routing map at that
 // time. The caller may start the incarnation only if they are a quorum. Whatever the
 // result, the earlier incarnations may stop.
 func (s *Store) Raise(
 	ctx context.Context, pool *transport.Pool, regionID string, nodes []routing.Node,
-	cell routing.CellID, incarnation uint64, claims ...routing.Span,
-) map[string]routing.Version {
-	proposed := &peerpb.Fence{CellId: uint32(cell), Incarnation: incarnation}
-	return s.RaiseFence(ctx, pool, regionID, nodes, proposed, claims)
-}
-
-// RaiseFence is Raise for a fence with further fields. It sets the nonce and the claims of proposed.
-func (s *Store) RaiseFence(
-	ctx context.Context, pool *transport.Pool, regionID string, nodes []routing.Node,
-	proposed *peerpb.Fence, claims []routing.Span,
+	proposed *peerpb.Fence, claims ...routing.Span,
 ) map[string]routing.Version {
 	proposed.Nonce, proposed.Claims = rand.Uint64(), encodeClaims(claims)
 	isProposed := func(stored *peerpb.Fence) bool {

@@ -25,7 +25,7 @@ func TestRaiseCountsANodeOfProtocolVersion3AndNoSilentOne(t *testing.T) {
 	defer pool.Close()
 
 	nodes := []routing.Node{{Name: "old", Address: "old:1"}, {Name: "stopped", Address: "stopped:1"}}
-	actual := Open(Config{}).Raise(t.Context(), pool, "east", nodes, 1, 2)
+	actual := Open(Config{}).Raise(t.Context(), pool, "east", nodes, &peerpb.Fence{CellId: 1, Incarnation: 2})
 	require.Equal(t, map[string]routing.Version{"old": {}}, actual)
 }
 

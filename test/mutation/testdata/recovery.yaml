@@ -60,7 +60,7 @@ VoteIsNotWitnessed:
 
 RecoveryIgnoresFence:
   package: internal/control/recovery
-  original: max(current.Incarnation, s.fence)
+  original: max(current.Incarnation, s.fence.GetIncarnation())
   replacement: current.Incarnation
   test_package: internal/node
   tests: TestRecoveryFromAReplicaThatMissedARecoveryGetsALaterIncarnation
