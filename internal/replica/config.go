@@ -67,6 +67,8 @@ type NodeConfig struct {
 	Congestion   *scheduling.CongestionMeter
 	// HasOtherHotReplica may be nil. While it is true, the replica transfers and declines the leadership.
 	HasOtherHotReplica func(routing.CellID) bool
+	// GetQueueDelay may be nil. It returns how long calls wait in the node's queue for a cell, and must not block.
+	GetQueueDelay func(routing.CellID) time.Duration
 	// ObserveLogSync may be nil. It must not block.
 	ObserveLogSync func(routing.CellID, time.Duration)
 	// GrantLeases makes the replica promise its leader not to vote for LeaseDuration. With a

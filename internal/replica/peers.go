@@ -116,9 +116,9 @@ type peer struct {
 	// matchIndex is the last entry that the member has synced.
 	matchIndex uint64
 
-	// localDelay, probedRoundTrip and declinesLeadership are from the member's speedMonitor.
-	localDelay, probedRoundTrip time.Duration
-	declinesLeadership          bool
+	// These are from the member's speedMonitor.
+	localDelay, probedRoundTrip, queueDelay time.Duration
+	declinesLeadership                      bool
 
 	// promiseOffset, if positive, is a time since the start of the term at or after
 	// which the member has promised a lease.
@@ -152,6 +152,7 @@ func (p *peer) recordProgress(response *peerpb.RaftMessage) {
 		p.stalled, p.declinesLeadership = response.Stalled, response.DeclinesLeadership
 		p.localDelay = time.Duration(response.LocalDelayNanoseconds)
 		p.probedRoundTrip = time.Duration(response.RoundTripNanoseconds)
+		p.queueDelay = time.Duration(response.QueueDelayNanoseconds)
 	} else if !response.Reject {
 		p.matchIndex = max(p.matchIndex, response.Index)
 	}

@@ -11,6 +11,9 @@ import (
 // A member's call delay is what it would add to a call as the leader: the delay of
 // its process, one log sync, and the round trip to the nearest other voter. A leader
 // transfers the leadership to a member whose call delay is much lower. See journal/slow-leaders.md.
+//
+// A member's queue delay counts against it as a successor. It is no part of the call delay,
+// because a leader's queue would follow the leadership. See journal/successor-with-backlog.md.
 const (
 	// A delay is much higher than another if it exceeds slowFactor times that plus slowMargin.
 	slowFactor = 2
@@ -22,7 +25,7 @@ const (
 	// declineTicks is how long a replica declines the leadership after it has left it for
 	// being slow or unreachable. It bounds the rate of transfers that do not help.
 	declineTicks = 300
-	// A campaign waits for campaignPenaltyFactor times the call delay beyond slowMargin.
+	// A campaign waits for campaignPenaltyFactor times the call and queue delay beyond slowMargin.
 	// maxCampaignPenalty gives the other voters time to repeat a refused pre-vote.
 	campaignPenaltyFactor = 4
 	maxCampaignPenalty    = 250 * time.Millisecond
@@ -38,6 +41,7 @@ type speedMonitor struct {
 	congestion *scheduling.CongestionMeter
 
 	hasOtherHotReplica func(routing.CellID) bool
+	getCellQueueDelay  func(routing.CellID) time.Duration
 
 	logSync scheduling.RecentDelay
 
@@ -49,6 +53,17 @@ type speedMonitor struct {
 }
 
 func (m *speedMonitor) getLocalDelay() time.Duration { return m.process.Delay() + m.logSync.Median() }
+
+func (m *speedMonitor) getCellID() routing.CellID {
+	return routing.CellID(m.local.descriptor.Load().CellId)
+}
+
+func (m *speedMonitor) getQueueDelay() time.Duration {
+	if m.getCellQueueDelay == nil {
+		return 0
+	}
+	return m.getCellQueueDelay(m.getCellID())
+}
 
 // getShortestRoundTrip returns the shortest round trip that a follower or its node has measured, or 0.
 func (m *speedMonitor) getShortestRoundTrip(now time.Time) (shortest time.Duration) {
@@ -100,7 +115,7 @@ func (m *speedMonitor) isDecliningLeadership() bool {
 }
 
 func (m *speedMonitor) sharesNodeWithHotReplica() bool {
-	return m.hasOtherHotReplica != nil && m.hasOtherHotReplica(routing.CellID(m.local.descriptor.Load().CellId))
+	return m.hasOtherHotReplica != nil && m.hasOtherHotReplica(m.getCellID())
 }
 
 // getCampaignPenalty returns how long this replica lets faster voters replace a lost leader.
@@ -108,7 +123,7 @@ func (m *speedMonitor) getCampaignPenalty() time.Duration {
 	if m.isDecliningLeadership() {
 		return maxCampaignPenalty
 	}
-	excessDelay := max(m.getLocalDelay()+m.getShortestRoundTrip(time.Now())-slowMargin, 0)
+	excessDelay := max(m.getLocalDelay()+m.getShortestRoundTrip(time.Now())+m.getQueueDelay()-slowMargin, 0)
 	return min(campaignPenaltyFactor*excessDelay, maxCampaignPenalty)
 }
 
@@ -116,6 +131,7 @@ func (m *speedMonitor) getCampaignPenalty() time.Duration {
 func (m *speedMonitor) annotateResponse(response *peerpb.RaftMessage) {
 	response.LocalDelayNanoseconds = int64(m.getLocalDelay())
 	response.RoundTripNanoseconds = int64(m.getShortestRoundTrip(time.Now()))
+	response.QueueDelayNanoseconds = int64(m.getQueueDelay())
 	response.DeclinesLeadership = m.isDecliningLeadership()
 }
 

@@ -1,8 +1,10 @@
 package replica
 
 import (
+	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -74,7 +76,7 @@ func newNoSuccessorError(replicaID uint64) error {
 }
 
 // chooseSuccessorLocked returns a healthy voter, or raft.None. If requestedID names one,
-// it refuses a slow one. Otherwise it returns the voter with the lowest call delay among
+// it refuses a slow one. Otherwise it returns the voter with the lowest call and queue delay among
 // those that are not about to be stopped or removed and do not decline, or else any.
 func (t *transferrer) chooseSuccessorLocked(lead *leadership, requestedID uint64) uint64 {
 	now := time.Now()
@@ -97,16 +99,22 @@ func (t *transferrer) chooseSuccessorLocked(lead *leadership, requestedID uint64
 	return successor.id
 }
 
-// rankSuccessorLocked returns the voter's call delay, plus lastResortPenalty if it should not lead.
+// rankSuccessorLocked returns the voter's call and queue delay, plus lastResortPenalty if it should not lead.
 func (t *transferrer) rankSuccessorLocked(voter *peer, now time.Time) time.Duration {
 	const lastResortPenalty = time.Hour
 	descriptor := t.local.descriptor.Load()
 	isLeaving := membership.HasPermit(descriptor, descriptor.FindMember(voter.id).GetNode()) ||
 		voter.id == descriptor.Replacement.GetOldReplicaId()
+	delay := voter.estimateCallDelay(now) + voter.queueDelay
 	if isLeaving || voter.declinesLeadership {
-		return voter.estimateCallDelay(now) + lastResortPenalty
+		return delay + lastResortPenalty
 	}
-	return voter.estimateCallDelay(now)
+	return delay
+}
+
+// isMuchFasterLocked compares voter with leaderDelay. Its queue counts only where it exceeds the leader's.
+func (t *transferrer) isMuchFasterLocked(voter *peer, leaderDelay time.Duration, now time.Time) bool {
+	return isMuchHigher(leaderDelay, t.rankSuccessorLocked(voter, now)-min(voter.queueDelay, t.speed.getQueueDelay()))
 }
 
 func (t *transferrer) startTransferLocked(lead *leadership, successor uint64) {
@@ -181,7 +189,7 @@ func (t *transferrer) transferIfSlowLocked(lead *leadership) {
 	if lead.mayBeSlow && !lead.transferring {
 		successor = t.chooseSuccessorLocked(lead, raft.None)
 	}
-	isSlow := successor != raft.None && isMuchHigher(delay, t.rankSuccessorLocked(lead.peers.byID[successor], now))
+	isSlow := successor != raft.None && t.isMuchFasterLocked(lead.peers.byID[successor], delay, now)
 	isPersistentlySlow := t.speed.recordTick(isSlow)
 	mustTransfer := isPersistentlySlow && (sharesNode || t.speed.congestion.AllowTransfer(now))
 	if mustTransfer {
@@ -208,10 +216,14 @@ func (t *transferrer) transferToReporterLocked(lead *leadership, reporterID uint
 // transferIfBackloggedLocked handles a LEADER_BACKLOGGED. The reporter is never
 // the successor, because it cannot tell the leader's link from its own.
 func (t *transferrer) transferIfBackloggedLocked(lead *leadership, reporterID uint64) {
-	if lead.transferring || t.speed.getLeaderDelay(lead, time.Now()) > maxDelayForBacklogReport {
+	now := time.Now()
+	if lead.transferring || t.speed.getLeaderDelay(lead, now) > maxDelayForBacklogReport {
 		return
 	}
-	for _, voter := range lead.peers.otherVoters {
+	compareRanks := func(a, b *peer) int {
+		return cmp.Compare(t.rankSuccessorLocked(a, now), t.rankSuccessorLocked(b, now))
+	}
+	for _, voter := range slices.SortedStableFunc(slices.Values(lead.peers.otherVoters), compareRanks) {
 		if voter.id != reporterID && t.chooseSuccessorLocked(lead, voter.id) != raft.None {
 			t.local.logger.Warn("transferring leadership because calls exceed the bandwidth of the node",
 				"successor", voter.id, "reporter", reporterID)

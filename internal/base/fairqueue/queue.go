@@ -3,7 +3,10 @@
 // lengthens only its own wait. A Queue is not safe for concurrent use.
 package fairqueue
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // maxRecycledCapacity bounds the memory that the recycled flow retains.
 const maxRecycledCapacity = 1024
@@ -106,6 +109,17 @@ func (q *Queue[T]) Peek(key string) (oldest T, waitingCount int) {
 		return oldest, 0
 	}
 	return flow.items[flow.head], flow.Len()
+}
+
+// ListWaiting yields the waiting items of each flow, in order. The caller must not modify them or the queue.
+func (q *Queue[T]) ListWaiting() iter.Seq[[]T] {
+	return func(yield func([]T) bool) {
+		for _, flow := range q.flows {
+			if !yield(flow.items[flow.head:]) {
+				return
+			}
+		}
+	}
 }
 
 // Pop makes the first item of the next ready flow active. Ready must be true.

@@ -651,9 +651,11 @@ type RaftMessage struct {
 	// In HEARTBEAT_RESPONSE: the sender has recently left the leadership for being slow or unreachable.
 	DeclinesLeadership bool `protobuf:"varint,34,opt,name=declines_leadership,json=declinesLeadership,proto3" json:"declines_leadership,omitempty"`
 	// In APPEND_PART and APPEND_PART_RESPONSE.
-	Part          *EntryPart `protobuf:"bytes,35,opt,name=part,proto3" json:"part,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Part *EntryPart `protobuf:"bytes,35,opt,name=part,proto3" json:"part,omitempty"`
+	// In HEARTBEAT_RESPONSE: how long calls wait in the sender's queue for this cell.
+	QueueDelayNanoseconds int64 `protobuf:"varint,36,opt,name=queue_delay_nanoseconds,json=queueDelayNanoseconds,proto3" json:"queue_delay_nanoseconds,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RaftMessage) Reset() {
@@ -859,6 +861,13 @@ func (x *RaftMessage) GetPart() *EntryPart {
 		return x.Part
 	}
 	return nil
+}
+
+func (x *RaftMessage) GetQueueDelayNanoseconds() int64 {
+	if x != nil {
+		return x.QueueDelayNanoseconds
+	}
+	return 0
 }
 
 // EntryPart locates some bytes in the data of a log entry.
@@ -1722,8 +1731,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0enew_replica_id\x18\x02 \x01(\x04R\fnewReplicaId\"A\n" +
 	"\x06Permit\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xf5\n" +
-	"\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xad\v\n" +
 	"\vRaftMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1753,7 +1761,8 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x17local_delay_nanoseconds\x18  \x01(\x03R\x15localDelayNanoseconds\x124\n" +
 	"\x16round_trip_nanoseconds\x18! \x01(\x03R\x14roundTripNanoseconds\x12/\n" +
 	"\x13declines_leadership\x18\" \x01(\bR\x12declinesLeadership\x120\n" +
-	"\x04part\x18# \x01(\v2\x1c.cellindex.peer.v1.EntryPartR\x04part\"\xb2\x03\n" +
+	"\x04part\x18# \x01(\v2\x1c.cellindex.peer.v1.EntryPartR\x04part\x126\n" +
+	"\x17queue_delay_nanoseconds\x18$ \x01(\x03R\x15queueDelayNanoseconds\"\xb2\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +

@@ -147,6 +147,7 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.RoundTripNanoseconds = m.RoundTripNanoseconds
 	r.DeclinesLeadership = m.DeclinesLeadership
 	r.Part = m.Part.CloneVT()
+	r.QueueDelayNanoseconds = m.QueueDelayNanoseconds
 	if rhs := m.Entries; rhs != nil {
 		tmpContainer := make([]*RaftEntry, len(rhs))
 		for k, v := range rhs {
@@ -656,6 +657,9 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if !this.Part.EqualVT(that.Part) {
+		return false
+	}
+	if this.QueueDelayNanoseconds != that.QueueDelayNanoseconds {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1341,6 +1345,13 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.QueueDelayNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.QueueDelayNanoseconds))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.Part != nil {
 		size, err := m.Part.MarshalToSizedBufferVT(dAtA[:i])
@@ -2429,6 +2440,9 @@ func (m *RaftMessage) SizeVT() (n int) {
 	if m.Part != nil {
 		l = m.Part.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.QueueDelayNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.QueueDelayNanoseconds))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3926,6 +3940,25 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 36:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field QueueDelayNanoseconds", wireType)
+			}
+			m.QueueDelayNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.QueueDelayNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

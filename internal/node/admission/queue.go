@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"sync"
 	"time"
 
@@ -53,7 +54,8 @@ type Ticket[C any] struct {
 
 	// position is the length of the account's queue just after the call entered it.
 	position int
-	flow     *fairqueue.Flow[*Ticket[C]]
+	// flow is nil until the call first leaves the queue.
+	flow *fairqueue.Flow[*Ticket[C]]
 	// isSuspended is true from Suspend until Release or Requeue.
 	isSuspended bool
 }
@@ -185,6 +187,19 @@ func (q *Queue[C]) Stats() Stats {
 	defer q.dispatchAndUnlock()
 	q.stats.QueuedCalls = q.waiting.Len()
 	return q.stats
+}
+
+// GetDelay returns the age of the oldest call that waits for its first execution, or 0. It
+// ignores a requeued call, whose age includes a wait for the leader. It does not block.
+func (q *Queue[C]) GetDelay(now time.Time) (delay time.Duration) {
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	for tickets := range q.waiting.ListWaiting() {
+		if index := slices.IndexFunc(tickets, func(t *Ticket[C]) bool { return t.flow == nil }); index >= 0 {
+			delay = max(delay, now.Sub(tickets[index].ArrivalTime))
+		}
+	}
+	return delay
 }
 
 // Close refuses all queued and future calls.

@@ -170,6 +170,14 @@ func (s *Server) HasOtherHotReplica(id routing.CellID) bool {
 	return s.countHotReplicas(now) > 0 && (own == nil || !own.load.isHot(now))
 }
 
+// GetQueueDelay returns how long calls wait in the queue of cell id.
+func (s *Server) GetQueueDelay(id routing.CellID) time.Duration {
+	if e := s.executors.Load(id); e != nil {
+		return e.queue.GetDelay(time.Now())
+	}
+	return 0
+}
+
 // hasHeadroom reports whether the node can be a proxy without harm to its own cells.
 func (s *Server) hasHeadroom(now time.Time) bool {
 	delay := s.config.NodeDelay.Delay() + s.config.NodeDelay.ShortestRoundTrip(now)

@@ -38,6 +38,8 @@ type Options struct {
 	// Latency delays every message.
 	Latency     time.Duration
 	GrantLeases bool
+	// GetQueueDelay, if set, supplies replica.NodeConfig.GetQueueDelay.
+	GetQueueDelay func(*Node) time.Duration
 	// NewStateMachine is called at each start of a node, whose Store is open. The
 	// default keeps no state.
 	NewStateMachine func(*Node) replica.StateMachine

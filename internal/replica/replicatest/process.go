@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
@@ -79,6 +81,9 @@ func (p *process) startRun() error {
 		StateMachine: StatelessMachine{}, Network: p.endpoint,
 	}
 	config.Node = replica.NodeConfig{GrantLeases: options.GrantLeases, Congestion: &scheduling.CongestionMeter{}}
+	if options.GetQueueDelay != nil {
+		config.Node.GetQueueDelay = func(routing.CellID) time.Duration { return options.GetQueueDelay(node) }
+	}
 	if options.NewStateMachine != nil {
 		config.StateMachine = options.NewStateMachine(node)
 	}
