@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
+	"google.golang.org/protobuf/proto"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -57,16 +58,27 @@ func (s *Store) GetRoutingMap(
 	return update, nil
 }
 
-// omitControlBackup returns a copy of update without the region's settings and operations.
+// omitControlBackup returns a shallow copy of update without the region's settings and operations.
 func omitControlBackup(update *cellindexv1.RoutingMapUpdate) *cellindexv1.RoutingMapUpdate {
-	public := update.CloneVT()
-	if public.Full != nil {
+	public := &cellindexv1.RoutingMapUpdate{}
+	if update.Full != nil {
+		public.Full = copyShallow(update.Full)
 		public.Full.ControlBackup = nil
 	}
-	for _, delta := range public.Deltas {
-		delta.ControlBackup = nil
+	for i, delta := range update.Deltas {
+		public.Deltas = append(public.Deltas, copyShallow(delta))
+		public.Deltas[i].ControlBackup = nil
 	}
 	return public
+}
+
+// copyShallow returns a message that shares the values of source's fields.
+func copyShallow[M proto.Message](source M) M {
+	copied := source.ProtoReflect().New()
+	for field, value := range source.ProtoReflect().Range {
+		copied.Set(field, value)
+	}
+	return copied.Interface().(M)
 }
 
 // Refresh asks one node for a newer map and adopts it.
