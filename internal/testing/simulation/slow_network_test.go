@@ -151,3 +151,51 @@ func TestLeaderWithLittleInboundBandwidthLeavesBeforeCallsFail(t *testing.T) {
 		require.NotSame(t, leader, region.WaitForVoters(faultedCell)[0])
 	})
 }
+
+// blockAllButFirstFollower lets a bulkWriter reach the cell only through voters[1]. voters[0] leads.
+func blockAllButFirstFollower(region *Region, voters []*Machine) {
+	region.DegradeLinks(ListLinks([]string{bulkName}, ListHosts(voters[0], voters[2])),
+		faultnet.Conditions{Blocked: true})
+}
+
+// The calls need twice the bandwidth of the follower that forwards them.
+func TestFollowerWithLittleBandwidthCausesNoElection(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		const putCount, interval, bytesPerSecond = 800, 10 * time.Millisecond, 110_000
+		writer, voters := newBulkWriter(region), region.WaitForVoters(faultedCell)
+		blockAllButFirstFollower(region, voters)
+		term := region.WaitForCell(faultedCell).Term
+		region.Network.LimitBandwidth(voters[1].Name, faultnet.Outbound, bytesPerSecond)
+		require.Zero(t, writer.countFailedPuts(putCount, interval, time.Minute))
+		region.Network.Heal()
+		time.Sleep(5 * time.Second)
+		require.Equal(t, term, region.WaitForCell(faultedCell).Term)
+	})
+}
+
+func TestUnusableRelayFailsNoCall(t *testing.T) {
+	for name, disableRelay := range map[string]func(region *Region, leader, relay *Machine){
+		"killed":      func(_ *Region, _, relay *Machine) { relay.Kill() },
+		"powered off": func(_ *Region, _, relay *Machine) { PowerOff(relay) },
+		"cut off from the leader": func(region *Region, leader, relay *Machine) {
+			hosts := ListHosts(leader, relay)
+			region.DegradeLinks(ListLinks(hosts, hosts), faultnet.Conditions{Blocked: true})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, Config{}, func(t *testing.T, region *Region) {
+				const interval, bytesPerSecond = 25 * time.Millisecond, 45_000
+				writer, voters := newBulkWriter(region), region.WaitForVoters(faultedCell)
+				blockAllButFirstFollower(region, voters)
+				require.Zero(t, writer.countFailedPuts(40, interval, client.DefaultCallTimeout))
+				// This backlog makes the follower use the relay.
+				region.Network.LimitBandwidth(voters[1].Name, faultnet.Outbound, bytesPerSecond)
+				require.Zero(t, writer.countFailedPuts(60, interval, client.DefaultCallTimeout))
+				region.Network.Heal()
+				blockAllButFirstFollower(region, voters)
+				disableRelay(region, voters[0], voters[2])
+				require.Zero(t, writer.countFailedPuts(200, interval, client.DefaultCallTimeout))
+			})
+		})
+	}
+}
