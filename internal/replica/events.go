@@ -100,7 +100,7 @@ func (r *Replica) tickLocked(heartbeatDue bool) {
 	case r.role.leading != nil:
 		r.tickLeaderLocked(r.role.leading, heartbeatDue)
 	case r.raft.hasLeader():
-		r.speed.probeVoters(r.raft.leaderID())
+		r.speed.probeVoters(r.raft.leaderID(), heartbeatDue)
 		r.election.recordTick()
 	}
 }

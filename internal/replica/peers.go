@@ -80,9 +80,10 @@ func (s *peerSet) isSilent(peer *peer) bool {
 
 func (s *peerSet) isActive(peer *peer) bool { return !peer.isDisconnected && !s.isSilent(peer) }
 
-// hasActiveMajorityOfOthers reports whether an election can succeed without the leader.
-func (s *peerSet) hasActiveMajorityOfOthers() bool {
-	return s.quorum.hasMajority(false, func(voter *respondent) bool { return s.isActive(s.byID[voter.id]) })
+// hasConnectedMajorityOfOthers reports whether an election can succeed without the leader.
+// It ignores a short silence, which the leader's own congested link can cause.
+func (s *peerSet) hasConnectedMajorityOfOthers() bool {
+	return s.quorum.hasMajority(false, func(voter *respondent) bool { return !voter.isDisconnected })
 }
 
 func (s *peerSet) isHealthy(peer *peer) bool {

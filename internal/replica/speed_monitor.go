@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -45,8 +47,10 @@ type speedMonitor struct {
 
 	logSync scheduling.RecentDelay
 
-	// A follower measures its round trips only while its leader asks for them.
-	probed map[uint64]*link
+	// A follower measures its round trips while its leader asks for them, which is isProbingRequested. On a
+	// congested link that answer takes seconds, so it also measures them while its node leads no cell.
+	probed             map[uint64]*link
+	isProbingRequested bool
 
 	slowTickCount  int
 	declineEndTick uint64
@@ -70,7 +74,7 @@ func (m *speedMonitor) getShortestRoundTrip(now time.Time) (shortest time.Durati
 	shortest = m.process.ShortestRoundTrip(now)
 	for _, probed := range m.probed {
 		roundTrip := probed.estimateRoundTrip(now)
-		if probed.roundTrip.Median() > 0 && (shortest == 0 || roundTrip < shortest) {
+		if probed.roundTrip.Median() > 0 && m.isReportable(roundTrip) && (shortest == 0 || roundTrip < shortest) {
 			shortest = roundTrip
 		}
 	}
@@ -143,22 +147,32 @@ func (m *speedMonitor) observeResponse(response *peerpb.RaftMessage) {
 	}
 }
 
+// isReportable is false for a long round trip while the leader is not slow, because the probed voter explains it.
+func (m *speedMonitor) isReportable(roundTrip time.Duration) bool {
+	return m.isProbingRequested || roundTrip <= slowMargin
+}
+
 // setProbing starts or ends the measurement of a follower's round trips.
-func (m *speedMonitor) setProbing(enabled bool) {
-	if !enabled {
+func (m *speedMonitor) setProbing(isRequested bool) {
+	m.isProbingRequested = isRequested
+	if !isRequested && m.process.ShortestRoundTrip(time.Now()) > 0 {
 		m.probed = nil
 	} else if m.probed == nil {
 		m.probed = make(map[uint64]*link)
 	}
 }
 
-// probeVoters sends a follower's probes, once per tick.
-func (m *speedMonitor) probeVoters(leaderID uint64) {
-	if m.probed == nil {
+// probeVoters sends a follower's probes: once per tick if they are requested, and otherwise once per heartbeat.
+func (m *speedMonitor) probeVoters(leaderID uint64, heartbeatDue bool) {
+	if m.probed == nil || !m.isProbingRequested && !heartbeatDue {
 		return
 	}
+	voters := m.local.termState.Load().Voters
+	maps.DeleteFunc(m.probed, func(id uint64, probed *link) bool {
+		return id == leaderID || !slices.Contains(voters, id) || !m.isReportable(probed.estimateRoundTrip(time.Now()))
+	})
 	round := m.local.tickCount // The roundTripMonitor reads the responses too.
-	for _, id := range m.local.termState.Load().Voters {
+	for _, id := range voters {
 		if id == m.local.id || id == leaderID {
 			continue
 		}

@@ -138,7 +138,7 @@ func (t *transferrer) orderEarlyCampaignLocked(lead *leadership, lastIndex uint6
 		return
 	}
 	successor, hasSentAll := lead.peers.byID[t.raft.BasicStatus().LeadTransferee], false
-	if successor == nil || successor.transfer != nil || !lead.peers.hasActiveMajorityOfOthers() {
+	if successor == nil || successor.transfer != nil || !lead.peers.hasConnectedMajorityOfOthers() {
 		return
 	}
 	t.raft.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
@@ -174,7 +174,8 @@ func (t *transferrer) transferIfStalledLocked(lead *leadership) {
 
 func (t *transferrer) transferIfSlowLocked(lead *leadership) {
 	// The parts of a large entry lengthen the round trips of any leader.
-	if lead.proposals.hasLargeEntry() {
+	isReceivingParts := func(voter *peer) bool { return voter.transfer != nil }
+	if lead.proposals.hasLargeEntry() || slices.ContainsFunc(lead.peers.otherVoters, isReceivingParts) {
 		return
 	}
 	now := time.Now()
