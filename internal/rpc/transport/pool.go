@@ -131,9 +131,9 @@ func (c dialCredentials) ClientHandshake(
 
 func (c dialCredentials) Clone() credentials.TransportCredentials { return c }
 
-func newServerCredentials(config *tls.Config) credentials.TransportCredentials {
+func newServerCredentials(config *tls.Config, limiter *handshakeLimiter) credentials.TransportCredentials {
 	if config == nil {
 		return insecure.NewCredentials()
 	}
-	return credentials.NewTLS(config)
+	return limitedCredentials{credentials.NewTLS(config), limiter}
 }

@@ -43,6 +43,7 @@ type Acceptor func(stream *Stream) (Receiver, error)
 type Server struct {
 	listener     net.Listener
 	tls          *tls.Config
+	handshakes   *handshakeLimiter
 	grpc         *requestlimit.GRPCServer
 	grpcListener *channelListener
 	acceptors    map[Protocol]Acceptor
@@ -64,12 +65,13 @@ func Listen(config ServerConfig) (*Server, error) {
 	server := &Server{
 		listener:     listener,
 		tls:          config.TLS,
-		grpc:         newGRPCServer(newServerCredentials(config.TLS), config.GRPCOptions),
 		grpcListener: newChannelListener(listener.Addr()),
 		acceptors:    make(map[Protocol]Acceptor),
 		loop:         config.Loop,
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
+	server.handshakes = newHandshakeLimiter(server.ctx)
+	server.grpc = newGRPCServer(newServerCredentials(config.TLS, server.handshakes), config.GRPCOptions)
 	return server, nil
 }
 
@@ -180,7 +182,9 @@ func (s *Server) secureConnection(conn net.Conn) (*socket, *tls.ConnectionState,
 	if s.tls == nil {
 		return newSocket(output, nil), nil, nil
 	}
-	secure := tls.Server(output, s.tls)
+	limited, finish := s.handshakes.limitConn(output)
+	defer finish()
+	secure := tls.Server(limited, s.tls)
 	if err := secure.Handshake(); err != nil {
 		return nil, nil, err
 	}
