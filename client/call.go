@@ -11,6 +11,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/fairqueue"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
@@ -163,8 +164,9 @@ type call struct {
 	// hedgeTime is when a read that is queued or in flight tries a further replica, or 0.
 	hedgeTime time.Duration
 	attempt
-	isQueued   bool
-	tableIndex int
+	isQueued    bool
+	queueHandle fairqueue.Handle
+	tableIndex  int
 
 	finished, expired bool
 	response          *cellindexv1.Response

@@ -102,7 +102,7 @@ func (c *Client) deliverReleased(next *call, now time.Duration) {
 
 func (s *session) enqueueLocked(c *call) {
 	c.stateTime, c.hedgeTime, c.isQueued = s.now, 0, true
-	s.queued.Push(c.account, c)
+	c.queueHandle = s.queued.Push(c.account, c)
 	s.throttle.restoreLimit(c.account, s.now)
 	if s.search.leader == nil && c.mayUseFollower() {
 		c.hedgeTime = s.now + minHedgeDelay
@@ -138,7 +138,7 @@ func (s *session) dispatchLocked() {
 func (s *session) withdrawLocked(c *call) {
 	if c.isQueued {
 		c.isQueued = false
-		s.queued.Remove(c.account, c)
+		s.queued.Remove(c.account, c.queueHandle)
 	} else if c.isInFlight() {
 		c.recordUnknownOutcome()
 		s.endAttemptLocked(c)

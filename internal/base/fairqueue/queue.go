@@ -4,6 +4,7 @@
 package fairqueue
 
 import (
+	"cmp"
 	"iter"
 	"slices"
 )
@@ -11,13 +12,23 @@ import (
 // maxRecycledCapacity bounds the memory that the recycled flow retains.
 const maxRecycledCapacity = 1024
 
+// Handle identifies an item within its flow for as long as it waits.
+type Handle int64
+
+type entry[T comparable] struct {
+	item      T
+	handle    Handle
+	isRemoved bool
+}
+
 // Flow is the FIFO queue of one key. It exists while it has waiting or active
 // items; an item is active from Pop until Release.
 type Flow[T comparable] struct {
 	key string
-	// items[head:] are waiting.
-	items        []T
+	// items[head:] are sorted by handle. They are waiting, except for removedCount of them, which exclude the first.
+	items        []entry[T]
 	head         int
+	removedCount int
 	activeCount  int
 	limit        int
 	skippedTurns int
@@ -26,7 +37,7 @@ type Flow[T comparable] struct {
 }
 
 // Len returns the number of waiting items.
-func (f *Flow[T]) Len() int { return len(f.items) - f.head }
+func (f *Flow[T]) Len() int { return len(f.items) - f.head - f.removedCount }
 
 // ActiveCount returns the number of active items.
 func (f *Flow[T]) ActiveCount() int { return f.activeCount }
@@ -35,14 +46,25 @@ func (f *Flow[T]) ActiveCount() int { return f.activeCount }
 // flows. It charges the flow for an item that costs more than one turn.
 func (f *Flow[T]) SkipTurns(count int) { f.skippedTurns = count }
 
-func (f *Flow[T]) takeFirst() T {
-	item := f.items[f.head]
-	clear(f.items[f.head : f.head+1])
-	f.head++
-	if f.head > f.Len() {
-		f.items, f.head = slices.Delete(f.items, 0, f.head), 0
+// removeEntry returns the item at index. It takes amortized constant time.
+func (f *Flow[T]) removeEntry(index int) T {
+	item := f.items[index].item
+	f.items[index] = entry[T]{handle: f.items[index].handle, isRemoved: true}
+	f.removedCount++
+	for f.head < len(f.items) && f.items[f.head].isRemoved {
+		f.head++
+		f.removedCount--
+	}
+	if f.head+f.removedCount > f.Len() {
+		f.deleteEntries(func(T) bool { return false })
 	}
 	return item
+}
+
+// deleteEntries compacts items to the waiting ones for which remove returns false.
+func (f *Flow[T]) deleteEntries(remove func(T) bool) {
+	f.items = slices.DeleteFunc(f.items, func(e entry[T]) bool { return e.isRemoved || remove(e.item) })
+	f.head, f.removedCount = 0, 0
 }
 
 // Queue holds items of type T in flows identified by keys.
@@ -55,6 +77,7 @@ type Queue[T comparable] struct {
 	// activeCount < limit. update restores it after each change to a flow.
 	ready        *Flow[T]
 	waitingCount int
+	lastHandle   Handle
 	// recycled saves an allocation per item when flows are short-lived.
 	recycled *Flow[T]
 }
@@ -71,7 +94,7 @@ func (q *Queue[T]) Len() int { return q.waitingCount }
 func (q *Queue[T]) Ready() bool { return q.ready != nil }
 
 // Push appends item to the flow of key.
-func (q *Queue[T]) Push(key string, item T) {
+func (q *Queue[T]) Push(key string, item T) Handle {
 	flow := q.flows[key]
 	if flow == nil {
 		flow, q.recycled = q.recycled, nil
@@ -81,22 +104,29 @@ func (q *Queue[T]) Push(key string, item T) {
 		flow.key, flow.limit, flow.skippedTurns = key, q.initialLimit, 0
 		q.flows[key] = flow
 	}
-	flow.items = append(flow.items, item)
+	q.lastHandle++
+	flow.items = append(flow.items, entry[T]{item: item, handle: q.lastHandle})
 	q.waitingCount++
 	q.updateFlow(flow)
+	return q.lastHandle
 }
 
 // Return makes an active item of flow the first that waits in it.
-func (q *Queue[T]) Return(flow *Flow[T], item T) {
+func (q *Queue[T]) Return(flow *Flow[T], item T) Handle {
+	handle := q.lastHandle
+	if flow.Len() > 0 {
+		handle = flow.items[flow.head].handle - 1
+	}
 	if flow.head == 0 {
-		// The gap amortizes the copy, and is too small for takeFirst to close it.
+		// The gap amortizes the copy, and is too small for removeEntry to close it.
 		flow.head = 1 + flow.Len()/2
-		flow.items = slices.Insert(flow.items, 0, make([]T, flow.head)...)
+		flow.items = slices.Insert(flow.items, 0, slices.Repeat([]entry[T]{{isRemoved: true}}, flow.head)...)
 	}
 	flow.head--
-	flow.items[flow.head] = item
+	flow.items[flow.head] = entry[T]{item: item, handle: handle}
 	q.waitingCount++
 	q.Release(flow)
+	return handle
 }
 
 // Peek returns the number of waiting items of the flow of key, and the first of them.
@@ -108,14 +138,16 @@ func (q *Queue[T]) Peek(key string) (oldest T, waitingCount int) {
 	if flow == nil || flow.Len() == 0 {
 		return oldest, 0
 	}
-	return flow.items[flow.head], flow.Len()
+	return flow.items[flow.head].item, flow.Len()
 }
 
-// ListWaiting yields the waiting items of each flow, in order. The caller must not modify them or the queue.
-func (q *Queue[T]) ListWaiting() iter.Seq[[]T] {
-	return func(yield func([]T) bool) {
+// ListFirstMatches yields, for each flow, the first waiting item for which matches returns true.
+func (q *Queue[T]) ListFirstMatches(matches func(T) bool) iter.Seq[T] {
+	isMatch := func(e entry[T]) bool { return !e.isRemoved && matches(e.item) }
+	return func(yield func(T) bool) {
 		for _, flow := range q.flows {
-			if !yield(flow.items[flow.head:]) {
+			waiting := flow.items[flow.head:]
+			if index := slices.IndexFunc(waiting, isMatch); index >= 0 && !yield(waiting[index].item) {
 				return
 			}
 		}
@@ -130,7 +162,7 @@ func (q *Queue[T]) Pop() (T, *Flow[T]) {
 		flow.skippedTurns--
 	}
 	flow.skippedTurns = 0
-	item := flow.takeFirst()
+	item := flow.removeEntry(flow.head)
 	flow.activeCount++
 	q.waitingCount--
 	q.ready = flow.next
@@ -152,13 +184,13 @@ func (q *Queue[T]) SetLimit(key string, limit int) {
 	}
 }
 
-// Remove removes item, which must be waiting in the flow of key. Its cost is
-// proportional to the number of items that wait before it.
-func (q *Queue[T]) Remove(key string, item T) {
+// Remove removes the item of handle, which must be waiting in the flow of key. It takes logarithmic time.
+func (q *Queue[T]) Remove(key string, handle Handle) {
 	flow := q.flows[key]
-	waiting := flow.items[flow.head:]
-	copy(waiting[1:], waiting[:slices.Index(waiting, item)])
-	flow.takeFirst()
+	index, _ := slices.BinarySearchFunc(flow.items[flow.head:], handle, func(e entry[T], handle Handle) int {
+		return cmp.Compare(e.handle, handle)
+	})
+	flow.removeEntry(flow.head + index)
 	q.waitingCount--
 	q.updateFlow(flow)
 }
@@ -167,9 +199,9 @@ func (q *Queue[T]) Remove(key string, item T) {
 // the items of each flow in order. remove must not modify the queue.
 func (q *Queue[T]) RemoveFunc(remove func(T) bool) {
 	for _, flow := range q.flows {
-		keptCount := len(slices.DeleteFunc(flow.items[flow.head:], remove))
-		q.waitingCount -= flow.Len() - keptCount
-		flow.items = flow.items[:flow.head+keptCount]
+		previousCount := flow.Len()
+		flow.deleteEntries(remove)
+		q.waitingCount -= previousCount - flow.Len()
 		q.updateFlow(flow)
 	}
 }

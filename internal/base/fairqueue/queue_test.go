@@ -51,7 +51,7 @@ func TestQueue_MatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		queue := New[int](initialLimit)
 		var model [flowCount]modelFlow
-		itemCount := 0
+		itemCount, handles := 0, map[int]Handle{}
 		drawActiveFlow := func(t *rapid.T) *modelFlow {
 			flow := &model[rapid.IntRange(0, flowCount-1).Draw(t, "key")]
 			if flow.activeCount == 0 {
@@ -63,7 +63,7 @@ func TestQueue_MatchesModel(t *testing.T) {
 			"push": func(t *rapid.T) {
 				key := rapid.IntRange(0, flowCount-1).Draw(t, "key")
 				itemCount++
-				queue.Push(strconv.Itoa(key), itemCount*flowCount+key)
+				handles[itemCount*flowCount+key] = queue.Push(strconv.Itoa(key), itemCount*flowCount+key)
 				model[key].waiting = append(model[key].waiting, itemCount*flowCount+key)
 			},
 			"pop": func(t *rapid.T) {
@@ -87,7 +87,7 @@ func TestQueue_MatchesModel(t *testing.T) {
 				itemCount++
 				flow.waiting = slices.Insert(flow.waiting, 0, itemCount*flowCount+key)
 				flow.activeCount--
-				queue.Return(flow.actual, flow.waiting[0])
+				handles[flow.waiting[0]] = queue.Return(flow.actual, flow.waiting[0])
 			},
 			"set limit": func(t *rapid.T) {
 				flow := drawActiveFlow(t)
@@ -101,7 +101,7 @@ func TestQueue_MatchesModel(t *testing.T) {
 					t.Skip("flow has no waiting item")
 				}
 				index := rapid.IntRange(0, len(flow.waiting)-1).Draw(t, "index")
-				queue.Remove(strconv.Itoa(key), flow.waiting[index])
+				queue.Remove(strconv.Itoa(key), handles[flow.waiting[index]])
 				flow.waiting = slices.Delete(flow.waiting, index, index+1)
 			},
 			"remove": func(*rapid.T) {

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"slices"
 	"sync"
 	"time"
 
@@ -194,10 +193,8 @@ func (q *Queue[C]) Stats() Stats {
 func (q *Queue[C]) GetDelay(now time.Time) (delay time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for tickets := range q.waiting.ListWaiting() {
-		if index := slices.IndexFunc(tickets, func(t *Ticket[C]) bool { return t.flow == nil }); index >= 0 {
-			delay = max(delay, now.Sub(tickets[index].ArrivalTime))
-		}
+	for ticket := range q.waiting.ListFirstMatches(func(t *Ticket[C]) bool { return t.flow == nil }) {
+		delay = max(delay, now.Sub(ticket.ArrivalTime))
 	}
 	return delay
 }
