@@ -12,7 +12,21 @@ a cell that executes one call at a time; none repeats a real run.
 
 **What did not reproduce.** A stop of 0.7 s at 99% of the capacity failed no call with a timeout of 30 s. One client with 200,000 calls and a
 timeout of 1 s ended each within 10 ms of it on the simulated clock. With 300,000 on the real clock and a load average of 81, that was 73 ms.
-So the 0.53 s of [history-checking](history-checking.md) is probably a lack of CPU.
+[late-timeouts](late-timeouts.md) later found a defect and measured the effect of a lack of CPU.
 
-**Not attempted.** A follower's call delay omits its own queue of reads, so a leadership can go to a follower with a backlog. The patch of
-[real-machine-runs](real-machine-runs.md) could also block the balancer's transfers, and only those machines showed the effect.
+A leadership could go to a follower with a backlog, which [successor-with-backlog](successor-with-backlog.md) fixes.
+
+## Attempts on pinned cores
+
+Eight cores of a 32-core virtual machine were reserved. Kernel threads of other disk work still ran on them. All data was in tmpfs, so no
+sync or read waited for a disk, and the page cache was never cold. Nodes used TLS, and calls had Poisson arrivals. Each case ran once, unless its entry says
+otherwise.
+
+| Case | Entry | Defect |
+|---|---|---|
+| The loss of a cell | [lost-cell-latency](lost-cell-latency.md) | None at these rates |
+| A hot bucket after a restart, and with a fault | [hot-bucket-below-capacity](hot-bucket-below-capacity.md) | None |
+| A drain with a full backup store | [drain-with-full-store](drain-with-full-store.md) | None |
+| A flood | [flood-below-capacity](flood-below-capacity.md) | None |
+| Clients that start together | [handshake-collapse](handshake-collapse.md) | Fixed |
+| Calls that end after their timeout | [late-timeouts](late-timeouts.md) | Fixed |

@@ -46,7 +46,7 @@ func connectStream(dialer Dialer, address string) bool {
 	select {
 	case <-receiver.messages:
 		return true
-	case <-receiver.causes:
+	case <-stream.Done():
 		return false
 	}
 }
