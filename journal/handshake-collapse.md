@@ -9,7 +9,7 @@ repeated `New` until it succeeded. Once all were connected they sent 1,200 calls
 |---|---|---|---|
 | One core each, with and without `ConnectAll` | Slowest call of the connected client | 3.3, 2.6 s | 47, 186 ms |
 | | Failed calls of new clients | 0, 0 | 0, 1 |
-| One core for all three; two runs with `ConnectAll` and one without | Failed calls of the connected client, of 32,000 | 29,233; 22,902; 27,850 | 0, 0, 0 |
+| One core for all three; two runs with `ConnectAll` and one without | Failed calls of the connected client, of 32,000 | 29,233; 22,907; 27,101 | 0, 0, 0 |
 | | Its slowest call | The timeout | 199, 297, 268 ms |
 | | Failed calls of new clients | Most | 0, 0, 30 |
 

@@ -8,7 +8,7 @@ whose calls waited for 2 s, although the other had no queue.
 
 **Fix.** A heartbeat response carries the age of the oldest call in the follower's queue. It counts in the choice of a successor and in the
 delay of a campaign. Whether a slow leader leaves at all depends only on the excess over its own queue. A read that has returned to the queue
-is ignored, because it has waited for the leader.
+is ignored, because it has waited for the leader. So is a call in a batch that has started.
 
 | Rejected option | Reason |
 |---|---|

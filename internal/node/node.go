@@ -285,6 +285,7 @@ func (n *Node) openHost() (err error) {
 		StartTime:      time.Now(),
 
 		HasOtherHotReplica: func(id routing.CellID) bool { return n.calls.HasOtherHotReplica(id) },
+		GetQueueDelay:      func(id routing.CellID) time.Duration { return n.calls.GetQueueDelay(id) },
 	}
 	n.host, err = replicahost.Open(replicahost.Config{
 		Replicas:            shared,
