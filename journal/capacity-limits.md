@@ -24,7 +24,7 @@ otherwise.
 
 | Case | Entry | Defect |
 |---|---|---|
-| The loss of a cell | [lost-cell-latency](lost-cell-latency.md) | None at these rates |
+| The loss of a cell | [lost-cell-latency](lost-cell-latency.md) | None at 2,000 calls/s; 0.1 ms is unexplained at 10,000 |
 | A hot bucket after a restart, and with a fault | [hot-bucket-below-capacity](hot-bucket-below-capacity.md) | None |
 | A drain with a full backup store | [drain-with-full-store](drain-with-full-store.md) | None |
 | A flood | [flood-below-capacity](flood-below-capacity.md) | None |
