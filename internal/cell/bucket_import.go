@@ -26,6 +26,7 @@ type Importer struct {
 	config           *Config
 	log              tableLog
 	getOwnership     func() *ownership.State
+	getSettings      func() *cellindexv1.RetentionSettings
 	readClock        func() time.Duration
 	setWriteFields   func(*index.Scope, time.Time)
 	newRedirect      func(*ownership.State, routing.Key) Result
@@ -38,6 +39,7 @@ func NewImporter(leader *Leader) *Importer {
 		config:           &leader.cell.config,
 		log:              leader,
 		getOwnership:     leader.applied.Load,
+		getSettings:      leader.Retention.Settings,
 		readClock:        leader.readClock,
 		setWriteFields:   leader.setWriteFields,
 		newRedirect:      leader.cell.newRedirect,
@@ -102,7 +104,7 @@ func (i *Importer) newScope(key routing.Key) index.Scope {
 	if record := i.getOwnership().FindOwned(key); record != nil {
 		scope.Time = i.readClock() + record.TimeOffset
 		scope.SkippedTime = record.SkippedTime
-		scope.DeliveryLossTimeMs = record.DeliveryLossTimeMs
+		scope.DeliveryLossTimeMs = max(record.DeliveryLossTimeMs, i.getSettings().GetDeliveryLossTimeMs())
 		scope.RecoveryIdentifier = uint64(time.UnixMilli(record.V3RecoveryTimeMs).UnixMicro())
 		if record.ResumeTime >= ownership.MinResumeTime {
 			scope.RecoveryIdentifier = computeResumedIdentifier(record.ResumeTime)

@@ -63,7 +63,8 @@ type BackupProgress struct {
 	// CellTime is that of the last restorable entry, or 0 if it is unknown.
 	CellTime time.Duration
 	// ReleasedTime is the cell time up to which the backup records that garbage may have been delivered.
-	ReleasedTime time.Duration
+	// It is negative in a cell that is younger than the restore window, and nil if the last mark permits no delivery.
+	ReleasedTime *time.Duration
 	// LagStart is the wall time of the last restorable entry, or the leader's estimate of it.
 	LagStart time.Time
 	Status   *cellindexv1.CellBackupStatus
@@ -118,14 +119,14 @@ func (r *Retention) getOrphanDelay(record *ownership.Record, cellTime time.Durat
 		return indefiniteGarbageDelay
 	case settings.GetBackupUrl() == "":
 		return 0
-	case progress.CellTime == 0:
+	case progress.CellTime == 0 || progress.ReleasedTime == nil:
 		return indefiniteGarbageDelay
 	case r.isOwnershipBackupPending():
 		// A restore takes a span that this backup lacks from the backup of its source, which can be of any age.
 		return indefiniteGarbageDelay
 	default:
 		windowStart := min(cellTime, progress.CellTime) - settings.RestoreWindow.AsDuration()
-		releasedTime := min(windowStart, progress.ReleasedTime)
+		releasedTime := min(windowStart, *progress.ReleasedTime)
 		if record.ResumeTime != 0 && releasedTime+record.TimeOffset < record.ResumeTime {
 			// The window reaches a state that a recovery has discarded. It can reference a location for which
 			// the span has only an older garbage record, or none. The record follows the span to other cells.

@@ -23,7 +23,9 @@ func TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem(t *testing.T) {
 	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(record, now))
 
 	current := retention.GetBackupActivation()
-	retention.SetBackupProgress(BackupProgress{Activation: current, CellTime: now - 2*time.Hour, ReleasedTime: now})
+	retention.SetBackupProgress(BackupProgress{
+		Activation: current, CellTime: now - 2*time.Hour, ReleasedTime: new(now),
+	})
 	release := retention.HoldGarbage()
 	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(record, now))
 	release()
@@ -31,8 +33,10 @@ func TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem(t *testing.T) {
 	retention.ownershipChangeTime.Store(int64(now))
 	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(record, now))
 
-	retention.SetBackupProgress(BackupProgress{Activation: current, CellTime: now, ReleasedTime: now - 4*time.Hour})
+	retention.SetBackupProgress(BackupProgress{Activation: current, CellTime: now, ReleasedTime: new(now - 4*time.Hour)})
 	require.Equal(t, 4*time.Hour, retention.getOrphanDelay(record, now))
+	retention.SetBackupProgress(BackupProgress{Activation: current, CellTime: now})
+	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(record, now))
 }
 
 func TestBackupThatIsEnabledAgainDoesNotReportItsEarlierInterval(t *testing.T) {

@@ -138,10 +138,11 @@ func (s BackupService) attemptUpdate(
 	if losses := backup.ListLosses(previous, settings, s.WallClock()); len(losses) > 0 && !request.Confirmed {
 		return nil, newConfirmationRefusal(previous, settings, losses)
 	}
-	if !request.AcceptFreedLocations {
-		if err := r.checkPromotion(ctx, previous, settings); err != nil {
-			return nil, err
+	if risk := r.checkPromotion(ctx, previous, settings); risk != nil {
+		if !request.AcceptFreedLocations {
+			return nil, risk
 		}
+		settings.DeliveryLossTimeMs = max(settings.DeliveryLossTimeMs, s.WallClock().UnixMilli())
 	}
 	if err := s.updateStores(ctx, r, request, previous, settings); err != nil {
 		return nil, err

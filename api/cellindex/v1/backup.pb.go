@@ -54,10 +54,12 @@ type RetentionSettings struct {
 	RetiringRegionId string `protobuf:"bytes,62,opt,name=retiring_region_id,json=retiringRegionId,proto3" json:"retiring_region_id,omitempty"`
 	// The latest backups that backup_url has replaced, newest first.
 	ReplacedBackups []*ReplacedBackup `protobuf:"bytes,63,rep,name=replaced_backups,json=replacedBackups,proto3" json:"replaced_backups,omitempty"`
-	// The routing keys of the buckets within whose restore the backup of a source had ended.
-	InheritedRestoreKeys [][]byte `protobuf:"bytes,64,rep,name=inherited_restore_keys,json=inheritedRestoreKeys,proto3" json:"inherited_restore_keys,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The bucket restores that were unfinished when this region was restored.
+	InheritedRestores []*InheritedRestore `protobuf:"bytes,65,rep,name=inherited_restores,json=inheritedRestores,proto3" json:"inherited_restores,omitempty"`
+	// The Unix time of the last promotion that needed accept_freed_locations, or 0. It applies to every span.
+	DeliveryLossTimeMs int64 `protobuf:"varint,66,opt,name=delivery_loss_time_ms,json=deliveryLossTimeMs,proto3" json:"delivery_loss_time_ms,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *RetentionSettings) Reset() {
@@ -202,11 +204,80 @@ func (x *RetentionSettings) GetReplacedBackups() []*ReplacedBackup {
 	return nil
 }
 
-func (x *RetentionSettings) GetInheritedRestoreKeys() [][]byte {
+func (x *RetentionSettings) GetInheritedRestores() []*InheritedRestore {
 	if x != nil {
-		return x.InheritedRestoreKeys
+		return x.InheritedRestores
 	}
 	return nil
+}
+
+func (x *RetentionSettings) GetDeliveryLossTimeMs() int64 {
+	if x != nil {
+		return x.DeliveryLossTimeMs
+	}
+	return 0
+}
+
+// InheritedRestore is a bucket restore that began in a source of the region.
+type InheritedRestore struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	RoutingKey []byte                 `protobuf:"bytes,1,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
+	Time       *timestamppb.Timestamp `protobuf:"bytes,2,opt,name=time,proto3" json:"time,omitempty"`
+	// The region in which it began, whose backup has the state at time.
+	SourceRegionId string `protobuf:"bytes,3,opt,name=source_region_id,json=sourceRegionId,proto3" json:"source_region_id,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *InheritedRestore) Reset() {
+	*x = InheritedRestore{}
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *InheritedRestore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*InheritedRestore) ProtoMessage() {}
+
+func (x *InheritedRestore) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use InheritedRestore.ProtoReflect.Descriptor instead.
+func (*InheritedRestore) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *InheritedRestore) GetRoutingKey() []byte {
+	if x != nil {
+		return x.RoutingKey
+	}
+	return nil
+}
+
+func (x *InheritedRestore) GetTime() *timestamppb.Timestamp {
+	if x != nil {
+		return x.Time
+	}
+	return nil
+}
+
+func (x *InheritedRestore) GetSourceRegionId() string {
+	if x != nil {
+		return x.SourceRegionId
+	}
+	return ""
 }
 
 // ReplacedBackup is a period in which a backup was enabled.
@@ -222,7 +293,7 @@ type ReplacedBackup struct {
 
 func (x *ReplacedBackup) Reset() {
 	*x = ReplacedBackup{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -234,7 +305,7 @@ func (x *ReplacedBackup) String() string {
 func (*ReplacedBackup) ProtoMessage() {}
 
 func (x *ReplacedBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -247,7 +318,7 @@ func (x *ReplacedBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedBackup.ProtoReflect.Descriptor instead.
 func (*ReplacedBackup) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{1}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ReplacedBackup) GetEnableTime() *timestamppb.Timestamp {
@@ -284,7 +355,7 @@ type SettingRevisions struct {
 
 func (x *SettingRevisions) Reset() {
 	*x = SettingRevisions{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +367,7 @@ func (x *SettingRevisions) String() string {
 func (*SettingRevisions) ProtoMessage() {}
 
 func (x *SettingRevisions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +380,7 @@ func (x *SettingRevisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingRevisions.ProtoReflect.Descriptor instead.
 func (*SettingRevisions) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SettingRevisions) GetBackupUrl() uint64 {
@@ -373,7 +444,7 @@ type SourceBackup struct {
 
 func (x *SourceBackup) Reset() {
 	*x = SourceBackup{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -385,7 +456,7 @@ func (x *SourceBackup) String() string {
 func (*SourceBackup) ProtoMessage() {}
 
 func (x *SourceBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -398,7 +469,7 @@ func (x *SourceBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceBackup.ProtoReflect.Descriptor instead.
 func (*SourceBackup) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SourceBackup) GetRegionId() string {
@@ -444,7 +515,7 @@ type UpdateRetentionRequest struct {
 
 func (x *UpdateRetentionRequest) Reset() {
 	*x = UpdateRetentionRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -456,7 +527,7 @@ func (x *UpdateRetentionRequest) String() string {
 func (*UpdateRetentionRequest) ProtoMessage() {}
 
 func (x *UpdateRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -469,7 +540,7 @@ func (x *UpdateRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *UpdateRetentionRequest) GetBackupUrl() string {
@@ -548,7 +619,7 @@ type RetentionPlan struct {
 
 func (x *RetentionPlan) Reset() {
 	*x = RetentionPlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -560,7 +631,7 @@ func (x *RetentionPlan) String() string {
 func (*RetentionPlan) ProtoMessage() {}
 
 func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -573,7 +644,7 @@ func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionPlan.ProtoReflect.Descriptor instead.
 func (*RetentionPlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *RetentionPlan) GetCurrent() *RetentionSettings {
@@ -608,7 +679,7 @@ type UpdateRetentionResponse struct {
 
 func (x *UpdateRetentionResponse) Reset() {
 	*x = UpdateRetentionResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +691,7 @@ func (x *UpdateRetentionResponse) String() string {
 func (*UpdateRetentionResponse) ProtoMessage() {}
 
 func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +704,7 @@ func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionResponse.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UpdateRetentionResponse) GetSettings() *RetentionSettings {
@@ -658,7 +729,7 @@ type GetBackupStatusRequest struct {
 
 func (x *GetBackupStatusRequest) Reset() {
 	*x = GetBackupStatusRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -670,7 +741,7 @@ func (x *GetBackupStatusRequest) String() string {
 func (*GetBackupStatusRequest) ProtoMessage() {}
 
 func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -683,7 +754,7 @@ func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 type BackupStatus struct {
@@ -700,7 +771,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -712,7 +783,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -725,7 +796,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupStatus) GetRegionId() string {
@@ -778,7 +849,7 @@ type CellBackupStatus struct {
 
 func (x *CellBackupStatus) Reset() {
 	*x = CellBackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -790,7 +861,7 @@ func (x *CellBackupStatus) String() string {
 func (*CellBackupStatus) ProtoMessage() {}
 
 func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -803,7 +874,7 @@ func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellBackupStatus.ProtoReflect.Descriptor instead.
 func (*CellBackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *CellBackupStatus) GetCell() string {
@@ -879,7 +950,7 @@ type RestoreCellRequest struct {
 
 func (x *RestoreCellRequest) Reset() {
 	*x = RestoreCellRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -891,7 +962,7 @@ func (x *RestoreCellRequest) String() string {
 func (*RestoreCellRequest) ProtoMessage() {}
 
 func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -904,7 +975,7 @@ func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestoreCellRequest) GetCell() string {
@@ -952,7 +1023,7 @@ type AllocateRestoreIDRequest struct {
 
 func (x *AllocateRestoreIDRequest) Reset() {
 	*x = AllocateRestoreIDRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -964,7 +1035,7 @@ func (x *AllocateRestoreIDRequest) String() string {
 func (*AllocateRestoreIDRequest) ProtoMessage() {}
 
 func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -977,7 +1048,7 @@ func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRestoreIDRequest.ProtoReflect.Descriptor instead.
 func (*AllocateRestoreIDRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *AllocateRestoreIDRequest) GetAccount() string {
@@ -1003,7 +1074,7 @@ type AllocateRestoreIDResponse struct {
 
 func (x *AllocateRestoreIDResponse) Reset() {
 	*x = AllocateRestoreIDResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1015,7 +1086,7 @@ func (x *AllocateRestoreIDResponse) String() string {
 func (*AllocateRestoreIDResponse) ProtoMessage() {}
 
 func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1028,7 +1099,7 @@ func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRestoreIDResponse.ProtoReflect.Descriptor instead.
 func (*AllocateRestoreIDResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AllocateRestoreIDResponse) GetRestoreId() int64 {
@@ -1055,7 +1126,7 @@ type RestoreBucketRequest struct {
 
 func (x *RestoreBucketRequest) Reset() {
 	*x = RestoreBucketRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1067,7 +1138,7 @@ func (x *RestoreBucketRequest) String() string {
 func (*RestoreBucketRequest) ProtoMessage() {}
 
 func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1080,7 +1151,7 @@ func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RestoreBucketRequest) GetAccount() string {
@@ -1137,7 +1208,7 @@ type BucketRestorePlan struct {
 
 func (x *BucketRestorePlan) Reset() {
 	*x = BucketRestorePlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1149,7 +1220,7 @@ func (x *BucketRestorePlan) String() string {
 func (*BucketRestorePlan) ProtoMessage() {}
 
 func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1162,7 +1233,7 @@ func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketRestorePlan.ProtoReflect.Descriptor instead.
 func (*BucketRestorePlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BucketRestorePlan) GetRestoredVersionCount() int64 {
@@ -1190,7 +1261,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xec\a\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\b\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -1208,8 +1279,14 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x12confirmed_revision\x18) \x01(\x04R\x11confirmedRevision\x12K\n" +
 	"\x11setting_revisions\x18< \x01(\v2\x1e.cellindex.v1.SettingRevisionsR\x10settingRevisions\x12,\n" +
 	"\x12retiring_region_id\x18> \x01(\tR\x10retiringRegionId\x12G\n" +
-	"\x10replaced_backups\x18? \x03(\v2\x1c.cellindex.v1.ReplacedBackupR\x0freplacedBackups\x124\n" +
-	"\x16inherited_restore_keys\x18@ \x03(\fR\x14inheritedRestoreKeys\"r\n" +
+	"\x10replaced_backups\x18? \x03(\v2\x1c.cellindex.v1.ReplacedBackupR\x0freplacedBackups\x12M\n" +
+	"\x12inherited_restores\x18A \x03(\v2\x1e.cellindex.v1.InheritedRestoreR\x11inheritedRestores\x121\n" +
+	"\x15delivery_loss_time_ms\x18B \x01(\x03R\x12deliveryLossTimeMsJ\x04\b@\x10A\"\x8d\x01\n" +
+	"\x10InheritedRestore\x12\x1f\n" +
+	"\vrouting_key\x18\x01 \x01(\fR\n" +
+	"routingKey\x12.\n" +
+	"\x04time\x18\x02 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12(\n" +
+	"\x10source_region_id\x18\x03 \x01(\tR\x0esourceRegionId\"r\n" +
 	"\x0eReplacedBackup\x12;\n" +
 	"\venable_time\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"enableTime\x12#\n" +
@@ -1305,68 +1382,71 @@ func file_api_cellindex_v1_backup_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_backup_proto_rawDescData
 }
 
-var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_cellindex_v1_backup_proto_goTypes = []any{
 	(*RetentionSettings)(nil),         // 0: cellindex.v1.RetentionSettings
-	(*ReplacedBackup)(nil),            // 1: cellindex.v1.ReplacedBackup
-	(*SettingRevisions)(nil),          // 2: cellindex.v1.SettingRevisions
-	(*SourceBackup)(nil),              // 3: cellindex.v1.SourceBackup
-	(*UpdateRetentionRequest)(nil),    // 4: cellindex.v1.UpdateRetentionRequest
-	(*RetentionPlan)(nil),             // 5: cellindex.v1.RetentionPlan
-	(*UpdateRetentionResponse)(nil),   // 6: cellindex.v1.UpdateRetentionResponse
-	(*GetBackupStatusRequest)(nil),    // 7: cellindex.v1.GetBackupStatusRequest
-	(*BackupStatus)(nil),              // 8: cellindex.v1.BackupStatus
-	(*CellBackupStatus)(nil),          // 9: cellindex.v1.CellBackupStatus
-	(*RestoreCellRequest)(nil),        // 10: cellindex.v1.RestoreCellRequest
-	(*AllocateRestoreIDRequest)(nil),  // 11: cellindex.v1.AllocateRestoreIDRequest
-	(*AllocateRestoreIDResponse)(nil), // 12: cellindex.v1.AllocateRestoreIDResponse
-	(*RestoreBucketRequest)(nil),      // 13: cellindex.v1.RestoreBucketRequest
-	(*BucketRestorePlan)(nil),         // 14: cellindex.v1.BucketRestorePlan
-	(*durationpb.Duration)(nil),       // 15: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 16: google.protobuf.Timestamp
-	(*CellRecoveryPlan)(nil),          // 17: cellindex.v1.CellRecoveryPlan
+	(*InheritedRestore)(nil),          // 1: cellindex.v1.InheritedRestore
+	(*ReplacedBackup)(nil),            // 2: cellindex.v1.ReplacedBackup
+	(*SettingRevisions)(nil),          // 3: cellindex.v1.SettingRevisions
+	(*SourceBackup)(nil),              // 4: cellindex.v1.SourceBackup
+	(*UpdateRetentionRequest)(nil),    // 5: cellindex.v1.UpdateRetentionRequest
+	(*RetentionPlan)(nil),             // 6: cellindex.v1.RetentionPlan
+	(*UpdateRetentionResponse)(nil),   // 7: cellindex.v1.UpdateRetentionResponse
+	(*GetBackupStatusRequest)(nil),    // 8: cellindex.v1.GetBackupStatusRequest
+	(*BackupStatus)(nil),              // 9: cellindex.v1.BackupStatus
+	(*CellBackupStatus)(nil),          // 10: cellindex.v1.CellBackupStatus
+	(*RestoreCellRequest)(nil),        // 11: cellindex.v1.RestoreCellRequest
+	(*AllocateRestoreIDRequest)(nil),  // 12: cellindex.v1.AllocateRestoreIDRequest
+	(*AllocateRestoreIDResponse)(nil), // 13: cellindex.v1.AllocateRestoreIDResponse
+	(*RestoreBucketRequest)(nil),      // 14: cellindex.v1.RestoreBucketRequest
+	(*BucketRestorePlan)(nil),         // 15: cellindex.v1.BucketRestorePlan
+	(*durationpb.Duration)(nil),       // 16: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 17: google.protobuf.Timestamp
+	(*CellRecoveryPlan)(nil),          // 18: cellindex.v1.CellRecoveryPlan
 }
 var file_api_cellindex_v1_backup_proto_depIdxs = []int32{
-	15, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
-	16, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
-	15, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
-	16, // 3: cellindex.v1.RetentionSettings.source_copy_time:type_name -> google.protobuf.Timestamp
-	3,  // 4: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
-	16, // 5: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
-	15, // 6: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
-	2,  // 7: cellindex.v1.RetentionSettings.setting_revisions:type_name -> cellindex.v1.SettingRevisions
-	1,  // 8: cellindex.v1.RetentionSettings.replaced_backups:type_name -> cellindex.v1.ReplacedBackup
-	16, // 9: cellindex.v1.ReplacedBackup.enable_time:type_name -> google.protobuf.Timestamp
-	16, // 10: cellindex.v1.SourceBackup.copy_time:type_name -> google.protobuf.Timestamp
-	15, // 11: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
-	15, // 12: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
-	15, // 13: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
-	0,  // 14: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
-	0,  // 15: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
-	0,  // 16: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
-	0,  // 17: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
-	9,  // 18: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
-	16, // 19: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
-	16, // 20: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
-	15, // 21: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
-	15, // 22: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
-	16, // 23: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
-	16, // 24: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
-	7,  // 25: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
-	4,  // 26: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	10, // 27: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
-	11, // 28: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
-	13, // 29: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
-	8,  // 30: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
-	6,  // 31: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	17, // 32: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
-	12, // 33: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	14, // 34: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	30, // [30:35] is the sub-list for method output_type
-	25, // [25:30] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	16, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
+	17, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
+	16, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
+	17, // 3: cellindex.v1.RetentionSettings.source_copy_time:type_name -> google.protobuf.Timestamp
+	4,  // 4: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
+	17, // 5: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
+	16, // 6: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
+	3,  // 7: cellindex.v1.RetentionSettings.setting_revisions:type_name -> cellindex.v1.SettingRevisions
+	2,  // 8: cellindex.v1.RetentionSettings.replaced_backups:type_name -> cellindex.v1.ReplacedBackup
+	1,  // 9: cellindex.v1.RetentionSettings.inherited_restores:type_name -> cellindex.v1.InheritedRestore
+	17, // 10: cellindex.v1.InheritedRestore.time:type_name -> google.protobuf.Timestamp
+	17, // 11: cellindex.v1.ReplacedBackup.enable_time:type_name -> google.protobuf.Timestamp
+	17, // 12: cellindex.v1.SourceBackup.copy_time:type_name -> google.protobuf.Timestamp
+	16, // 13: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
+	16, // 14: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
+	16, // 15: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
+	0,  // 16: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
+	0,  // 17: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
+	0,  // 18: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
+	0,  // 19: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
+	10, // 20: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
+	17, // 21: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
+	17, // 22: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
+	16, // 23: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
+	16, // 24: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
+	17, // 25: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
+	17, // 26: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
+	8,  // 27: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
+	5,  // 28: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	11, // 29: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
+	12, // 30: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
+	14, // 31: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
+	9,  // 32: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
+	7,  // 33: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	18, // 34: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
+	13, // 35: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	15, // 36: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	32, // [32:37] is the sub-list for method output_type
+	27, // [27:32] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_backup_proto_init() }
@@ -1375,14 +1455,14 @@ func file_api_cellindex_v1_backup_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_recovery_proto_init()
-	file_api_cellindex_v1_backup_proto_msgTypes[4].OneofWrappers = []any{}
+	file_api_cellindex_v1_backup_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_backup_proto_rawDesc), len(file_api_cellindex_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

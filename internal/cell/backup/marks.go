@@ -15,13 +15,13 @@ import (
 // mark is the name of an empty blob, the high-water mark of an incarnation. It shows that segments at the
 // end of the log are missing, which would otherwise look like lag.
 //
-// Invariant: a leader delivers no garbage that is newer than the releasedCellTime of a stored mark, and
-// never lowers it. So a restored state from that time on references no freed location, whatever is lost.
+// Invariant: a leader delivers no garbage that is newer than the releasedCellTime or the releasedTime of a stored
+// mark, and never lowers the former. So a restored state from then on references no freed location, whatever is lost.
 type mark struct {
 	// position and time are those of an uploaded entry.
 	position
 	time wallTime
-	// releasedTime is an upper bound of the wall time at releasedCellTime.
+	// releasedTime is a wall time, so it also bounds the garbage that a span has brought from another cell.
 	releasedCellTime time.Duration
 	releasedTime     wallTime
 	// mapVersion is that of a routing map which the control cell has had maxShippingDelay to upload.
@@ -44,6 +44,8 @@ func mergeMarks(marks []mark) (merged mark) {
 		if next.incarnation == merged.incarnation {
 			if merged.releasedCellTime > next.releasedCellTime {
 				next.releasedCellTime, next.releasedTime = merged.releasedCellTime, merged.releasedTime
+			} else if merged.releasedCellTime == next.releasedCellTime {
+				next.releasedTime = max(next.releasedTime, merged.releasedTime)
 			}
 			next.mapVersion = getLaterVersion(next.mapVersion, merged.mapVersion)
 		}
@@ -57,18 +59,27 @@ func getLaterVersion(a, b routing.Version) routing.Version {
 }
 
 // releaseGarbage raises the released times to those that settings permit if end is restorable.
-func (m *mark) releaseGarbage(end cell.EntryTime, settings *cellindexv1.RetentionSettings) {
-	switch window := settings.RestoreWindow.AsDuration(); {
+// It returns the cell.BackupProgress.ReleasedTime that applies once m is stored.
+func (m *mark) releaseGarbage(end cell.EntryTime, settings *cellindexv1.RetentionSettings) *time.Duration {
+	window, endTime := settings.RestoreWindow.AsDuration(), newWallTime(end.Wall)
+	switch {
 	case settings.GarbagePaused && m.releasedTime != 0:
 		// m covers every delivery before the pause. Without a recorded release, earlier marks may be missing.
 	case end.Cell-window > m.releasedCellTime:
-		m.releasedCellTime, m.releasedTime = end.Cell-window, max(newWallTime(end.Wall)-wallTime(window), 0)
+		m.releasedCellTime, m.releasedTime = end.Cell-window, max(endTime-wallTime(window), 0)
 	case settings.GarbagePaused:
 		// A cell that is younger than window inherits the releases of its spans, whose earlier owners can be removed.
 		// A revision is at least the Unix time of its update in microseconds.
 		pauseTime := time.UnixMicro(int64(cell.GetSettingRevisions(settings).GarbagePaused))
-		m.releasedTime = max(min(newWallTime(pauseTime), newWallTime(end.Wall))-wallTime(window), 0)
+		m.releasedTime = max(min(newWallTime(pauseTime), endTime)-wallTime(window), 0)
+	default:
+		// A span can be older than its cell. The limit of endTime corrects the mark of a clock that was fast.
+		m.releasedTime = max(min(m.releasedTime, endTime), endTime-wallTime(window), 0)
 	}
+	if settings.GarbagePaused {
+		return nil
+	}
+	return new(end.Cell - window)
 }
 
 func (b cellBackup) listMarks(ctx context.Context) ([]mark, error) {
@@ -118,8 +129,9 @@ func (s *shipper) writeMark(ctx context.Context, uploaded *segment) error {
 	w, state := &s.marks, s.progress.getState()
 	next, endTime := w.last, cmp.Or(uploaded.lastTime, state.lastTime)
 	next.position, next.time = uploaded.name.position, newWallTime(endTime.Wall)
+	var releasedCellTime *time.Duration
 	if state.snapshot != nil {
-		next.releaseGarbage(endTime, s.leader.Retention.Settings())
+		releasedCellTime = next.releaseGarbage(endTime, s.leader.Retention.Settings())
 	}
 	if time.Since(w.sampleTime) >= maxShippingDelay {
 		next.mapVersion = getLaterVersion(next.mapVersion, w.sampledVersion)
@@ -130,7 +142,7 @@ func (s *shipper) writeMark(ctx context.Context, uploaded *segment) error {
 	}
 	replaced := slices.DeleteFunc(w.stored, func(m mark) bool { return m == next })
 	w.last, w.stored = next, []mark{next}
-	s.progress.updateState(func(state *progressState) { state.releasedCellTime = next.releasedCellTime })
+	s.progress.updateState(func(state *progressState) { state.releasedCellTime = releasedCellTime })
 	for _, earlier := range replaced {
 		// A store that refuses deletions must not stop the log. The expiry reports it.
 		_ = s.target.marks.deleteBlob(ctx, earlier.String())

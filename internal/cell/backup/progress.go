@@ -27,8 +27,8 @@ type progressState struct {
 	logSize int64
 	// maxTime is the latest time of snapshot and of that log. It exceeds lastTime after the clock has gone back.
 	maxTime wallTime
-	// releasedCellTime is that of the last mark in the store.
-	releasedCellTime time.Duration
+	// releasedCellTime is the cell.BackupProgress.ReleasedTime that the last mark in the store covers.
+	releasedCellTime *time.Duration
 	// lagStart stands in for the end of the backup until that is known.
 	lagStart time.Time
 

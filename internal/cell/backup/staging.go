@@ -11,7 +11,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
-	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -54,7 +53,7 @@ func describeStagedStore(reader kv.Reader) (*peerpb.StageRestoreResponse, error)
 		return nil, err
 	}
 	response := &peerpb.StageRestoreResponse{State: state}
-	restores, err := index.ListUnfinishedRestores(reader, settings.Retention.GetBackupEnableTime().AsTime())
+	restores, err := listOwnAndInheritedRestores(reader, settings.Retention)
 	for _, restore := range restores {
 		response.UnfinishedRestores = append(response.UnfinishedRestores, describeRestore(restore))
 	}

@@ -60,8 +60,8 @@ func (t *term) reportStoppedRestores(holds []holdName) {
 	for _, hold := range holds {
 		minTimeByKey[hold.key] = settings.GetBackupEnableTime().AsTime()
 	}
-	for _, encoded := range settings.GetInheritedRestoreKeys() {
-		if key, err := routing.ParseKey(encoded); err == nil {
+	for _, inherited := range settings.GetInheritedRestores() {
+		if key, err := routing.ParseKey(inherited.RoutingKey); err == nil {
 			minTimeByKey[key] = time.Time{}
 		}
 	}

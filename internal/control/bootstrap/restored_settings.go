@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -39,12 +40,16 @@ func newRestoredRetention(
 	newest.EarlierSources = backup.ListSources(newest)
 	newest.SourceRegionId, newest.SourceBackupUrl = source.RegionID(), backupURL
 	newest.SourceCopyTime = backup.FindCopyTime(listEnds(cells))
+	var inherited []*cellindexv1.InheritedRestore
 	for _, restored := range cells {
 		for _, restore := range restored.unfinishedRestores {
 			key := source.Hasher().Key(restore.Account, restore.Bucket)
-			newest.InheritedRestoreKeys = append(newest.InheritedRestoreKeys, key[:])
+			sourceID := cmp.Or(backup.FindRestoreSource(newest, key, restore.Time.AsTime()), source.RegionID())
+			inherited = append(inherited,
+				&cellindexv1.InheritedRestore{RoutingKey: key[:], Time: restore.Time, SourceRegionId: sourceID})
 		}
 	}
+	newest.InheritedRestores = inherited
 	return newest, nil
 }
 

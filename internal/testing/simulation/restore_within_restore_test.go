@@ -71,6 +71,23 @@ func TestRestoredRegionNamesAndFinishesAnUnfinishedBucketRestore(t *testing.T) {
 	}
 }
 
+func TestCopyOfACopyNamesAndFinishesAnInheritedBucketRestore(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		instant := p.endBackupWithinRestore()
+		p.wipeRegion()
+		p.restoreRegion()
+		p.WaitUntilHealthy()
+		p.store = newBackupStore(t)
+		p.setWindow(restoreWindow)
+		p.waitForBackup()
+		p.wipeRegion()
+		require.Len(t, p.restoreRegion().UnfinishedRestores, 1)
+		p.WaitUntilHealthy()
+		p.requireRestoreFinishes(instant)
+	})
+}
+
 func TestRestoredCellReportsAndFinishesAnUnfinishedBucketRestore(t *testing.T) {
 	Run(t, separateCells, func(t *testing.T, region *Region) {
 		p := startRestoreProbe(region, restoreWindow)

@@ -12,7 +12,7 @@ GarbageIgnoresTheRestoreWindow:
 
 GarbageIgnoresTheHighWaterMark:
   package: internal/cell
-  original: min(windowStart, progress.ReleasedTime)
+  original: min(windowStart, *progress.ReleasedTime)
   replacement: windowStart
   tests: TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem
 
