@@ -17,7 +17,10 @@ import (
 	"github.com/vokara/cellindex/internal/control/bootstrap"
 )
 
-const servingPollInterval = 100 * time.Millisecond
+const (
+	servingPollInterval    = 100 * time.Millisecond
+	acknowledgementTimeout = 5 * time.Second
+)
 
 func newInitCommand(env *environment) *cobra.Command {
 	request := &cellindexv1.InitializeRegionRequest{}
@@ -58,14 +61,19 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 			if err != nil {
 				return err
 			}
-			if request.BackupUrl != "" && !region.Created {
+			if request.BackupUrl != "" && !region.Created && !region.RepeatsRestore {
 				return withExitCode(exitRefused, fmt.Errorf(
 					"restore refused: the nodes already form region %s, which was not changed", region.RegionId))
 			}
-			err = printResult(env, region, printLine(describeInitialization(region)))
-			problems := listRestoreProblems(region)
-			if err != nil || len(problems) == 0 {
+			if err := printResult(env, region, printLine(describeInitialization(region))); err != nil {
 				return err
+			}
+			if request.BackupUrl != "" {
+				acknowledgeRestore(ctx, env, region.RegionId)
+			}
+			problems := listRestoreProblems(region)
+			if len(problems) == 0 {
+				return nil
 			}
 			return fmt.Errorf("the region is restored and serves, but %s", strings.Join(problems, "; "))
 		},
@@ -88,6 +96,18 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 		command.MarkFlagsMutuallyExclusive("from-backup", restored)
 	}
 	return command
+}
+
+// acknowledgeRestore ignores a failure, after which a repeated command only prints the same result again.
+func acknowledgeRestore(ctx context.Context, env *environment, regionID string) {
+	ctx, cancel := context.WithTimeout(ctx, acknowledgementTimeout)
+	defer cancel()
+	pool := env.newPool()
+	defer pool.Close()
+	if connection, err := pool.Get(env.endpoints[0]); err == nil {
+		request := &cellindexv1.AcknowledgeRestoreRequest{Addresses: env.endpoints, RegionId: regionID}
+		_, _ = cellindexv1.NewBootstrapServiceClient(connection).AcknowledgeRestore(ctx, request)
+	}
 }
 
 func listRestoreProblems(region *cellindexv1.InitializeRegionResponse) []string {

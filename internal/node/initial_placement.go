@@ -1,6 +1,13 @@
 package node
 
 import (
+	"context"
+	"errors"
+	"io/fs"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
@@ -26,4 +33,19 @@ func (n *Node) readInitialPlacement() *peerpb.InitialPlacement {
 		return nil
 	}
 	return placement
+}
+
+// DeleteInitialPlacement implements peerpb.NodeServiceServer.
+func (s *nodeService) DeleteInitialPlacement(
+	_ context.Context, request *peerpb.DeleteInitialPlacementRequest,
+) (*peerpb.DeleteInitialPlacementResponse, error) {
+	n := s.node
+	if current := n.maps.Current(); current == nil || current.RegionID() != request.RegionId {
+		return nil, status.Errorf(codes.FailedPrecondition, "the node has no routing map of region %s", request.RegionId)
+	}
+	path := n.directory.Path(initialPlacementName)
+	if err := n.config.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
+	return &peerpb.DeleteInitialPlacementResponse{}, atomicfile.SyncDirectory(n.config.FS, n.config.FS.PathDir(path))
 }

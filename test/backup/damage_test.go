@@ -11,7 +11,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials/insecure"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 	"github.com/vokara/cellindex/internal/testing/filedamage"
@@ -98,6 +101,33 @@ func TestRegionIsRestoredUpToATruncatedLastSegmentAndNamesTheLoss(t *testing.T) 
 
 	f.requireFailure(1, "is restored and serves, but cell-001 loses its writes", "init", "--from-backup", store.url)
 	require.Equal(t, []string{"before"}, newFixture(t, f.Region).listKeys(bucket))
+}
+
+func TestRepeatedInitNamesTheLossThatAnInterruptedOneHasNotPrinted(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, _ := startOneCell(t)
+	f.RequireCLI("backup", "enable", store.url)
+	f.waitForBackup()
+	f.waitForBackup()
+	f.wipeRegion()
+	segments := listBlobs(t, store, "segments/*")
+	require.NoError(t, filedamage.Truncate(segments[len(segments)-1]))
+	request := &cellindexv1.InitializeRegionRequest{BackupUrl: store.url}
+	for _, node := range f.Nodes {
+		request.Addresses = append(request.Addresses, node.Address)
+	}
+	connection, err := grpc.NewClient(request.Addresses[0], grpc.WithTransportCredentials(insecure.NewCredentials()))
+	require.NoError(t, err)
+	defer connection.Close()
+	service := cellindexv1.NewBootstrapServiceClient(connection)
+	_, err = service.InitializeRegion(t.Context(), request, grpc.WaitForReady(true))
+	require.NoError(t, err)
+
+	f.requireFailure(3, "already form region", "init", "--from-backup", store.url+"-other")
+	result := f.requireFailure(1, "but cell-001 loses its writes", "init", "--from-backup", store.url)
+	require.Contains(t, result.Stdout, "may be lost")
+	f.requireFailure(3, "already form region", "init", "--from-backup", store.url)
 }
 
 // waitForMark returns once the high-water mark of lostCell is at least two segments after the time of the call.

@@ -22,6 +22,96 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type AcknowledgeRestoreRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Those of the InitializeRegionRequest.
+	Addresses []string `protobuf:"bytes,1,rep,name=addresses,proto3" json:"addresses,omitempty"`
+	// That of the InitializeRegionResponse.
+	RegionId      string `protobuf:"bytes,2,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgeRestoreRequest) Reset() {
+	*x = AcknowledgeRestoreRequest{}
+	mi := &file_api_cellindex_v1_bootstrap_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgeRestoreRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgeRestoreRequest) ProtoMessage() {}
+
+func (x *AcknowledgeRestoreRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bootstrap_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgeRestoreRequest.ProtoReflect.Descriptor instead.
+func (*AcknowledgeRestoreRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bootstrap_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *AcknowledgeRestoreRequest) GetAddresses() []string {
+	if x != nil {
+		return x.Addresses
+	}
+	return nil
+}
+
+func (x *AcknowledgeRestoreRequest) GetRegionId() string {
+	if x != nil {
+		return x.RegionId
+	}
+	return ""
+}
+
+type AcknowledgeRestoreResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *AcknowledgeRestoreResponse) Reset() {
+	*x = AcknowledgeRestoreResponse{}
+	mi := &file_api_cellindex_v1_bootstrap_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *AcknowledgeRestoreResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*AcknowledgeRestoreResponse) ProtoMessage() {}
+
+func (x *AcknowledgeRestoreResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bootstrap_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use AcknowledgeRestoreResponse.ProtoReflect.Descriptor instead.
+func (*AcknowledgeRestoreResponse) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bootstrap_proto_rawDescGZIP(), []int{1}
+}
+
 type InitializeRegionRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The address of every node.
@@ -46,7 +136,7 @@ type InitializeRegionRequest struct {
 
 func (x *InitializeRegionRequest) Reset() {
 	*x = InitializeRegionRequest{}
-	mi := &file_api_cellindex_v1_bootstrap_proto_msgTypes[0]
+	mi := &file_api_cellindex_v1_bootstrap_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -58,7 +148,7 @@ func (x *InitializeRegionRequest) String() string {
 func (*InitializeRegionRequest) ProtoMessage() {}
 
 func (x *InitializeRegionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bootstrap_proto_msgTypes[0]
+	mi := &file_api_cellindex_v1_bootstrap_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -71,7 +161,7 @@ func (x *InitializeRegionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeRegionRequest.ProtoReflect.Descriptor instead.
 func (*InitializeRegionRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bootstrap_proto_rawDescGZIP(), []int{0}
+	return file_api_cellindex_v1_bootstrap_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *InitializeRegionRequest) GetAddresses() []string {
@@ -150,13 +240,15 @@ type InitializeRegionResponse struct {
 	RestoredUntil *timestamppb.Timestamp `protobuf:"bytes,31,opt,name=restored_until,json=restoredUntil,proto3" json:"restored_until,omitempty"`
 	// The bucket and time of each bucket restore within which the backup ends. RestoreBucket finishes it.
 	UnfinishedRestores []*RestoreBucketRequest `protobuf:"bytes,32,rep,name=unfinished_restores,json=unfinishedRestores,proto3" json:"unfinished_restores,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// An earlier call has restored the region from the same backup, and this is its unacknowledged result.
+	RepeatsRestore bool `protobuf:"varint,33,opt,name=repeats_restore,json=repeatsRestore,proto3" json:"repeats_restore,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *InitializeRegionResponse) Reset() {
 	*x = InitializeRegionResponse{}
-	mi := &file_api_cellindex_v1_bootstrap_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_bootstrap_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +260,7 @@ func (x *InitializeRegionResponse) String() string {
 func (*InitializeRegionResponse) ProtoMessage() {}
 
 func (x *InitializeRegionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bootstrap_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_bootstrap_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +273,7 @@ func (x *InitializeRegionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InitializeRegionResponse.ProtoReflect.Descriptor instead.
 func (*InitializeRegionResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bootstrap_proto_rawDescGZIP(), []int{1}
+	return file_api_cellindex_v1_bootstrap_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *InitializeRegionResponse) GetRegionId() string {
@@ -233,11 +325,22 @@ func (x *InitializeRegionResponse) GetUnfinishedRestores() []*RestoreBucketReque
 	return nil
 }
 
+func (x *InitializeRegionResponse) GetRepeatsRestore() bool {
+	if x != nil {
+		return x.RepeatsRestore
+	}
+	return false
+}
+
 var File_api_cellindex_v1_bootstrap_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"\n" +
-	" api/cellindex/v1/bootstrap.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x9a\x03\n" +
+	" api/cellindex/v1/bootstrap.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"V\n" +
+	"\x19AcknowledgeRestoreRequest\x12\x1c\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1b\n" +
+	"\tregion_id\x18\x02 \x01(\tR\bregionId\"\x1c\n" +
+	"\x1aAcknowledgeRestoreResponse\"\x9a\x03\n" +
 	"\x17InitializeRegionRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
@@ -249,7 +352,7 @@ const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"backup_url\x18\x14 \x01(\tR\tbackupUrl\x12(\n" +
 	"\x10backup_region_id\x18\x15 \x01(\tR\x0ebackupRegionId\x124\n" +
 	"\x16accept_freed_locations\x18\x19 \x01(\bR\x14acceptFreedLocations\x12'\n" +
-	"\x0faccepted_losses\x18\x1e \x03(\tR\x0eacceptedLosses\"\xd4\x02\n" +
+	"\x0faccepted_losses\x18\x1e \x03(\tR\x0eacceptedLosses\"\xfd\x02\n" +
 	"\x18InitializeRegionResponse\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x18\n" +
 	"\acreated\x18\x02 \x01(\bR\acreated\x12\x1d\n" +
@@ -259,9 +362,11 @@ const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"cell_count\x18\x04 \x01(\rR\tcellCount\x12+\n" +
 	"\x11unaccepted_losses\x18\x1e \x03(\tR\x10unacceptedLosses\x12A\n" +
 	"\x0erestored_until\x18\x1f \x01(\v2\x1a.google.protobuf.TimestampR\rrestoredUntil\x12S\n" +
-	"\x13unfinished_restores\x18  \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores2u\n" +
+	"\x13unfinished_restores\x18  \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\x12'\n" +
+	"\x0frepeats_restore\x18! \x01(\bR\x0erepeatsRestore2\xde\x01\n" +
 	"\x10BootstrapService\x12a\n" +
-	"\x10InitializeRegion\x12%.cellindex.v1.InitializeRegionRequest\x1a&.cellindex.v1.InitializeRegionResponseB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\x10InitializeRegion\x12%.cellindex.v1.InitializeRegionRequest\x1a&.cellindex.v1.InitializeRegionResponse\x12g\n" +
+	"\x12AcknowledgeRestore\x12'.cellindex.v1.AcknowledgeRestoreRequest\x1a(.cellindex.v1.AcknowledgeRestoreResponseB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_bootstrap_proto_rawDescOnce sync.Once
@@ -275,20 +380,24 @@ func file_api_cellindex_v1_bootstrap_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_bootstrap_proto_rawDescData
 }
 
-var file_api_cellindex_v1_bootstrap_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_api_cellindex_v1_bootstrap_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_api_cellindex_v1_bootstrap_proto_goTypes = []any{
-	(*InitializeRegionRequest)(nil),  // 0: cellindex.v1.InitializeRegionRequest
-	(*InitializeRegionResponse)(nil), // 1: cellindex.v1.InitializeRegionResponse
-	(*timestamppb.Timestamp)(nil),    // 2: google.protobuf.Timestamp
-	(*RestoreBucketRequest)(nil),     // 3: cellindex.v1.RestoreBucketRequest
+	(*AcknowledgeRestoreRequest)(nil),  // 0: cellindex.v1.AcknowledgeRestoreRequest
+	(*AcknowledgeRestoreResponse)(nil), // 1: cellindex.v1.AcknowledgeRestoreResponse
+	(*InitializeRegionRequest)(nil),    // 2: cellindex.v1.InitializeRegionRequest
+	(*InitializeRegionResponse)(nil),   // 3: cellindex.v1.InitializeRegionResponse
+	(*timestamppb.Timestamp)(nil),      // 4: google.protobuf.Timestamp
+	(*RestoreBucketRequest)(nil),       // 5: cellindex.v1.RestoreBucketRequest
 }
 var file_api_cellindex_v1_bootstrap_proto_depIdxs = []int32{
-	2, // 0: cellindex.v1.InitializeRegionResponse.restored_until:type_name -> google.protobuf.Timestamp
-	3, // 1: cellindex.v1.InitializeRegionResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	0, // 2: cellindex.v1.BootstrapService.InitializeRegion:input_type -> cellindex.v1.InitializeRegionRequest
-	1, // 3: cellindex.v1.BootstrapService.InitializeRegion:output_type -> cellindex.v1.InitializeRegionResponse
-	3, // [3:4] is the sub-list for method output_type
-	2, // [2:3] is the sub-list for method input_type
+	4, // 0: cellindex.v1.InitializeRegionResponse.restored_until:type_name -> google.protobuf.Timestamp
+	5, // 1: cellindex.v1.InitializeRegionResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	2, // 2: cellindex.v1.BootstrapService.InitializeRegion:input_type -> cellindex.v1.InitializeRegionRequest
+	0, // 3: cellindex.v1.BootstrapService.AcknowledgeRestore:input_type -> cellindex.v1.AcknowledgeRestoreRequest
+	3, // 4: cellindex.v1.BootstrapService.InitializeRegion:output_type -> cellindex.v1.InitializeRegionResponse
+	1, // 5: cellindex.v1.BootstrapService.AcknowledgeRestore:output_type -> cellindex.v1.AcknowledgeRestoreResponse
+	4, // [4:6] is the sub-list for method output_type
+	2, // [2:4] is the sub-list for method input_type
 	2, // [2:2] is the sub-list for extension type_name
 	2, // [2:2] is the sub-list for extension extendee
 	0, // [0:2] is the sub-list for field type_name
@@ -306,7 +415,7 @@ func file_api_cellindex_v1_bootstrap_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bootstrap_proto_rawDesc), len(file_api_cellindex_v1_bootstrap_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,7 +19,8 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	BootstrapService_InitializeRegion_FullMethodName = "/cellindex.v1.BootstrapService/InitializeRegion"
+	BootstrapService_InitializeRegion_FullMethodName   = "/cellindex.v1.BootstrapService/InitializeRegion"
+	BootstrapService_AcknowledgeRestore_FullMethodName = "/cellindex.v1.BootstrapService/AcknowledgeRestore"
 )
 
 // BootstrapServiceClient is the client API for BootstrapService service.
@@ -31,6 +32,9 @@ type BootstrapServiceClient interface {
 	// InitializeRegion is idempotent, and resumes an interrupted call that had the
 	// same parameters. It returns once every node holds the routing map.
 	InitializeRegion(ctx context.Context, in *InitializeRegionRequest, opts ...grpc.CallOption) (*InitializeRegionResponse, error)
+	// AcknowledgeRestore states that the result of a call with backup_url has reached the operator.
+	// Until then, a repeated call returns that result again.
+	AcknowledgeRestore(ctx context.Context, in *AcknowledgeRestoreRequest, opts ...grpc.CallOption) (*AcknowledgeRestoreResponse, error)
 }
 
 type bootstrapServiceClient struct {
@@ -51,6 +55,16 @@ func (c *bootstrapServiceClient) InitializeRegion(ctx context.Context, in *Initi
 	return out, nil
 }
 
+func (c *bootstrapServiceClient) AcknowledgeRestore(ctx context.Context, in *AcknowledgeRestoreRequest, opts ...grpc.CallOption) (*AcknowledgeRestoreResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(AcknowledgeRestoreResponse)
+	err := c.cc.Invoke(ctx, BootstrapService_AcknowledgeRestore_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // BootstrapServiceServer is the server API for BootstrapService service.
 // All implementations must embed UnimplementedBootstrapServiceServer
 // for forward compatibility.
@@ -60,6 +74,9 @@ type BootstrapServiceServer interface {
 	// InitializeRegion is idempotent, and resumes an interrupted call that had the
 	// same parameters. It returns once every node holds the routing map.
 	InitializeRegion(context.Context, *InitializeRegionRequest) (*InitializeRegionResponse, error)
+	// AcknowledgeRestore states that the result of a call with backup_url has reached the operator.
+	// Until then, a repeated call returns that result again.
+	AcknowledgeRestore(context.Context, *AcknowledgeRestoreRequest) (*AcknowledgeRestoreResponse, error)
 	mustEmbedUnimplementedBootstrapServiceServer()
 }
 
@@ -72,6 +89,9 @@ type UnimplementedBootstrapServiceServer struct{}
 
 func (UnimplementedBootstrapServiceServer) InitializeRegion(context.Context, *InitializeRegionRequest) (*InitializeRegionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method InitializeRegion not implemented")
+}
+func (UnimplementedBootstrapServiceServer) AcknowledgeRestore(context.Context, *AcknowledgeRestoreRequest) (*AcknowledgeRestoreResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method AcknowledgeRestore not implemented")
 }
 func (UnimplementedBootstrapServiceServer) mustEmbedUnimplementedBootstrapServiceServer() {}
 func (UnimplementedBootstrapServiceServer) testEmbeddedByValue()                          {}
@@ -112,6 +132,24 @@ func _BootstrapService_InitializeRegion_Handler(srv interface{}, ctx context.Con
 	return interceptor(ctx, in, info, handler)
 }
 
+func _BootstrapService_AcknowledgeRestore_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(AcknowledgeRestoreRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BootstrapServiceServer).AcknowledgeRestore(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BootstrapService_AcknowledgeRestore_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BootstrapServiceServer).AcknowledgeRestore(ctx, req.(*AcknowledgeRestoreRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // BootstrapService_ServiceDesc is the grpc.ServiceDesc for BootstrapService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -122,6 +160,10 @@ var BootstrapService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "InitializeRegion",
 			Handler:    _BootstrapService_InitializeRegion_Handler,
+		},
+		{
+			MethodName: "AcknowledgeRestore",
+			Handler:    _BootstrapService_AcknowledgeRestore_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -74,7 +74,7 @@ func (x ReplicaReport_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use ReplicaReport_State.Descriptor instead.
 func (ReplicaReport_State) EnumDescriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{10, 0}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12, 0}
 }
 
 type GetNodeReportRequest struct {
@@ -379,9 +379,11 @@ type InitialRestore struct {
 	// The Unix time at which the restore has accepted freed locations, or 0.
 	DeliveryLossTimeMs int64 `protobuf:"varint,5,opt,name=delivery_loss_time_ms,json=deliveryLossTimeMs,proto3" json:"delivery_loss_time_ms,omitempty"`
 	// The Unix time of the first call.
-	StartTimeMs   int64 `protobuf:"varint,6,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StartTimeMs int64 `protobuf:"varint,6,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
+	// The bucket restores within which the backup ends.
+	UnfinishedRestores []*v1.RestoreBucketRequest `protobuf:"bytes,7,rep,name=unfinished_restores,json=unfinishedRestores,proto3" json:"unfinished_restores,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *InitialRestore) Reset() {
@@ -456,6 +458,93 @@ func (x *InitialRestore) GetStartTimeMs() int64 {
 	return 0
 }
 
+func (x *InitialRestore) GetUnfinishedRestores() []*v1.RestoreBucketRequest {
+	if x != nil {
+		return x.UnfinishedRestores
+	}
+	return nil
+}
+
+type DeleteInitialPlacementRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RegionId      string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteInitialPlacementRequest) Reset() {
+	*x = DeleteInitialPlacementRequest{}
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteInitialPlacementRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteInitialPlacementRequest) ProtoMessage() {}
+
+func (x *DeleteInitialPlacementRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteInitialPlacementRequest.ProtoReflect.Descriptor instead.
+func (*DeleteInitialPlacementRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *DeleteInitialPlacementRequest) GetRegionId() string {
+	if x != nil {
+		return x.RegionId
+	}
+	return ""
+}
+
+type DeleteInitialPlacementResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DeleteInitialPlacementResponse) Reset() {
+	*x = DeleteInitialPlacementResponse{}
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DeleteInitialPlacementResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DeleteInitialPlacementResponse) ProtoMessage() {}
+
+func (x *DeleteInitialPlacementResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DeleteInitialPlacementResponse.ProtoReflect.Descriptor instead.
+func (*DeleteInitialPlacementResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{5}
+}
+
 // CallReport is what clients have recently told a node, and what delays its calls.
 type CallReport struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -471,7 +560,7 @@ type CallReport struct {
 
 func (x *CallReport) Reset() {
 	*x = CallReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -483,7 +572,7 @@ func (x *CallReport) String() string {
 func (*CallReport) ProtoMessage() {}
 
 func (x *CallReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -496,7 +585,7 @@ func (x *CallReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CallReport.ProtoReflect.Descriptor instead.
 func (*CallReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CallReport) GetClientResults() map[uint32]*ClientResults {
@@ -539,7 +628,7 @@ type UnreachableNode struct {
 
 func (x *UnreachableNode) Reset() {
 	*x = UnreachableNode{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -551,7 +640,7 @@ func (x *UnreachableNode) String() string {
 func (*UnreachableNode) ProtoMessage() {}
 
 func (x *UnreachableNode) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -564,7 +653,7 @@ func (x *UnreachableNode) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UnreachableNode.ProtoReflect.Descriptor instead.
 func (*UnreachableNode) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *UnreachableNode) GetNode() string {
@@ -594,7 +683,7 @@ type ClientResults struct {
 
 func (x *ClientResults) Reset() {
 	*x = ClientResults{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +695,7 @@ func (x *ClientResults) String() string {
 func (*ClientResults) ProtoMessage() {}
 
 func (x *ClientResults) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +708,7 @@ func (x *ClientResults) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ClientResults.ProtoReflect.Descriptor instead.
 func (*ClientResults) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ClientResults) GetCounts() map[uint32]uint64 {
@@ -651,7 +740,7 @@ type DiskReport struct {
 
 func (x *DiskReport) Reset() {
 	*x = DiskReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -663,7 +752,7 @@ func (x *DiskReport) String() string {
 func (*DiskReport) ProtoMessage() {}
 
 func (x *DiskReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -676,7 +765,7 @@ func (x *DiskReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DiskReport.ProtoReflect.Descriptor instead.
 func (*DiskReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DiskReport) GetTotalBytes() uint64 {
@@ -731,7 +820,7 @@ type MachineReport struct {
 
 func (x *MachineReport) Reset() {
 	*x = MachineReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -743,7 +832,7 @@ func (x *MachineReport) String() string {
 func (*MachineReport) ProtoMessage() {}
 
 func (x *MachineReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -756,7 +845,7 @@ func (x *MachineReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MachineReport.ProtoReflect.Descriptor instead.
 func (*MachineReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *MachineReport) GetCoreCount() float64 {
@@ -809,7 +898,7 @@ type ProcessReport struct {
 
 func (x *ProcessReport) Reset() {
 	*x = ProcessReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -821,7 +910,7 @@ func (x *ProcessReport) String() string {
 func (*ProcessReport) ProtoMessage() {}
 
 func (x *ProcessReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -834,7 +923,7 @@ func (x *ProcessReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProcessReport.ProtoReflect.Descriptor instead.
 func (*ProcessReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ProcessReport) GetBuildVersion() string {
@@ -900,7 +989,7 @@ type ReplicaReport struct {
 
 func (x *ReplicaReport) Reset() {
 	*x = ReplicaReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1001,7 @@ func (x *ReplicaReport) String() string {
 func (*ReplicaReport) ProtoMessage() {}
 
 func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1014,7 @@ func (x *ReplicaReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaReport.ProtoReflect.Descriptor instead.
 func (*ReplicaReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReplicaReport) GetCellId() uint32 {
@@ -1032,7 +1121,7 @@ type ScrubReport struct {
 
 func (x *ScrubReport) Reset() {
 	*x = ScrubReport{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1044,7 +1133,7 @@ func (x *ScrubReport) String() string {
 func (*ScrubReport) ProtoMessage() {}
 
 func (x *ScrubReport) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1057,7 +1146,7 @@ func (x *ScrubReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubReport.ProtoReflect.Descriptor instead.
 func (*ScrubReport) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ScrubReport) GetCompletedCount() uint64 {
@@ -1091,7 +1180,7 @@ type PushRoutingMapResponse struct {
 
 func (x *PushRoutingMapResponse) Reset() {
 	*x = PushRoutingMapResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1103,7 +1192,7 @@ func (x *PushRoutingMapResponse) String() string {
 func (*PushRoutingMapResponse) ProtoMessage() {}
 
 func (x *PushRoutingMapResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1116,7 +1205,7 @@ func (x *PushRoutingMapResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PushRoutingMapResponse.ProtoReflect.Descriptor instead.
 func (*PushRoutingMapResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PushRoutingMapResponse) GetVersion() *v1.RoutingMapVersion {
@@ -1143,7 +1232,7 @@ type Fence struct {
 
 func (x *Fence) Reset() {
 	*x = Fence{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1155,7 +1244,7 @@ func (x *Fence) String() string {
 func (*Fence) ProtoMessage() {}
 
 func (x *Fence) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1168,7 +1257,7 @@ func (x *Fence) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Fence.ProtoReflect.Descriptor instead.
 func (*Fence) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Fence) GetCellId() uint32 {
@@ -1218,7 +1307,7 @@ type SpanClaims struct {
 
 func (x *SpanClaims) Reset() {
 	*x = SpanClaims{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1319,7 @@ func (x *SpanClaims) String() string {
 func (*SpanClaims) ProtoMessage() {}
 
 func (x *SpanClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1332,7 @@ func (x *SpanClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanClaims.ProtoReflect.Descriptor instead.
 func (*SpanClaims) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SpanClaims) GetSpans() []*v1.Span {
@@ -1270,7 +1359,7 @@ type FenceTable struct {
 
 func (x *FenceTable) Reset() {
 	*x = FenceTable{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1282,7 +1371,7 @@ func (x *FenceTable) String() string {
 func (*FenceTable) ProtoMessage() {}
 
 func (x *FenceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1295,7 +1384,7 @@ func (x *FenceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceTable.ProtoReflect.Descriptor instead.
 func (*FenceTable) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FenceTable) GetFences() []*Fence {
@@ -1318,7 +1407,7 @@ type ExchangeFencesRequest struct {
 
 func (x *ExchangeFencesRequest) Reset() {
 	*x = ExchangeFencesRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1330,7 +1419,7 @@ func (x *ExchangeFencesRequest) String() string {
 func (*ExchangeFencesRequest) ProtoMessage() {}
 
 func (x *ExchangeFencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1343,7 +1432,7 @@ func (x *ExchangeFencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeFencesRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeFencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExchangeFencesRequest) GetRegionId() string {
@@ -1380,7 +1469,7 @@ type ExchangeFencesResponse struct {
 
 func (x *ExchangeFencesResponse) Reset() {
 	*x = ExchangeFencesResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1392,7 +1481,7 @@ func (x *ExchangeFencesResponse) String() string {
 func (*ExchangeFencesResponse) ProtoMessage() {}
 
 func (x *ExchangeFencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1405,7 +1494,7 @@ func (x *ExchangeFencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeFencesResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeFencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExchangeFencesResponse) GetFences() []*Fence {
@@ -1446,7 +1535,7 @@ type BootstrapReplicaRequest struct {
 
 func (x *BootstrapReplicaRequest) Reset() {
 	*x = BootstrapReplicaRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1458,7 +1547,7 @@ func (x *BootstrapReplicaRequest) String() string {
 func (*BootstrapReplicaRequest) ProtoMessage() {}
 
 func (x *BootstrapReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1471,7 +1560,7 @@ func (x *BootstrapReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReplicaRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BootstrapReplicaRequest) GetRegionId() string {
@@ -1517,7 +1606,7 @@ type BootstrapReplicaResponse struct {
 
 func (x *BootstrapReplicaResponse) Reset() {
 	*x = BootstrapReplicaResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1529,7 +1618,7 @@ func (x *BootstrapReplicaResponse) String() string {
 func (*BootstrapReplicaResponse) ProtoMessage() {}
 
 func (x *BootstrapReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1542,7 +1631,7 @@ func (x *BootstrapReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReplicaResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{21}
 }
 
 type ChangeCellRequest struct {
@@ -1565,7 +1654,7 @@ type ChangeCellRequest struct {
 
 func (x *ChangeCellRequest) Reset() {
 	*x = ChangeCellRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1666,7 @@ func (x *ChangeCellRequest) String() string {
 func (*ChangeCellRequest) ProtoMessage() {}
 
 func (x *ChangeCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1679,7 @@ func (x *ChangeCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeCellRequest) GetRegionId() string {
@@ -1724,7 +1813,7 @@ type CompareReplicasRequest struct {
 
 func (x *CompareReplicasRequest) Reset() {
 	*x = CompareReplicasRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1736,7 +1825,7 @@ func (x *CompareReplicasRequest) String() string {
 func (*CompareReplicasRequest) ProtoMessage() {}
 
 func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1749,7 +1838,7 @@ func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CompareReplicasRequest) GetCellId() uint32 {
@@ -1769,7 +1858,7 @@ type DeleteCellRequest struct {
 
 func (x *DeleteCellRequest) Reset() {
 	*x = DeleteCellRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1781,7 +1870,7 @@ func (x *DeleteCellRequest) String() string {
 func (*DeleteCellRequest) ProtoMessage() {}
 
 func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1794,7 +1883,7 @@ func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCellRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeleteCellRequest) GetRegionId() string {
@@ -1819,7 +1908,7 @@ type DeleteCellResponse struct {
 
 func (x *DeleteCellResponse) Reset() {
 	*x = DeleteCellResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1920,7 @@ func (x *DeleteCellResponse) String() string {
 func (*DeleteCellResponse) ProtoMessage() {}
 
 func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1933,7 @@ func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCellResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{25}
 }
 
 type InitialRestore_Cell struct {
@@ -1864,7 +1953,7 @@ type InitialRestore_Cell struct {
 
 func (x *InitialRestore_Cell) Reset() {
 	*x = InitialRestore_Cell{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1876,7 +1965,7 @@ func (x *InitialRestore_Cell) String() string {
 func (*InitialRestore_Cell) ProtoMessage() {}
 
 func (x *InitialRestore_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1940,7 +2029,7 @@ type InitialRestore_Loss struct {
 
 func (x *InitialRestore_Loss) Reset() {
 	*x = InitialRestore_Loss{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +2041,7 @@ func (x *InitialRestore_Loss) String() string {
 func (*InitialRestore_Loss) ProtoMessage() {}
 
 func (x *InitialRestore_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2008,7 +2097,7 @@ type ChangeCellRequest_ReplaceMember struct {
 
 func (x *ChangeCellRequest_ReplaceMember) Reset() {
 	*x = ChangeCellRequest_ReplaceMember{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2020,7 +2109,7 @@ func (x *ChangeCellRequest_ReplaceMember) String() string {
 func (*ChangeCellRequest_ReplaceMember) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2033,7 +2122,7 @@ func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest_ReplaceMember.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_ReplaceMember) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{20, 0}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *ChangeCellRequest_ReplaceMember) GetOldReplicaId() uint64 {
@@ -2058,7 +2147,7 @@ type ChangeCellRequest_CancelReplacement struct {
 
 func (x *ChangeCellRequest_CancelReplacement) Reset() {
 	*x = ChangeCellRequest_CancelReplacement{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2070,7 +2159,7 @@ func (x *ChangeCellRequest_CancelReplacement) String() string {
 func (*ChangeCellRequest_CancelReplacement) ProtoMessage() {}
 
 func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2083,7 +2172,7 @@ func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ChangeCellRequest_CancelReplacement.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{20, 1}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22, 1}
 }
 
 type ChangeCellRequest_ReleasePermit struct {
@@ -2095,7 +2184,7 @@ type ChangeCellRequest_ReleasePermit struct {
 
 func (x *ChangeCellRequest_ReleasePermit) Reset() {
 	*x = ChangeCellRequest_ReleasePermit{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2107,7 +2196,7 @@ func (x *ChangeCellRequest_ReleasePermit) String() string {
 func (*ChangeCellRequest_ReleasePermit) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2120,7 +2209,7 @@ func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest_ReleasePermit.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_ReleasePermit) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{20, 2}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22, 2}
 }
 
 func (x *ChangeCellRequest_ReleasePermit) GetOperationId() string {
@@ -2138,7 +2227,7 @@ type ChangeCellRequest_FenceControlEpoch struct {
 
 func (x *ChangeCellRequest_FenceControlEpoch) Reset() {
 	*x = ChangeCellRequest_FenceControlEpoch{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2150,7 +2239,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) String() string {
 func (*ChangeCellRequest_FenceControlEpoch) ProtoMessage() {}
 
 func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2163,7 +2252,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ChangeCellRequest_FenceControlEpoch.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_FenceControlEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{20, 3}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22, 3}
 }
 
 type ChangeCellRequest_TransferLeadership struct {
@@ -2176,7 +2265,7 @@ type ChangeCellRequest_TransferLeadership struct {
 
 func (x *ChangeCellRequest_TransferLeadership) Reset() {
 	*x = ChangeCellRequest_TransferLeadership{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2188,7 +2277,7 @@ func (x *ChangeCellRequest_TransferLeadership) String() string {
 func (*ChangeCellRequest_TransferLeadership) ProtoMessage() {}
 
 func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2201,7 +2290,7 @@ func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use ChangeCellRequest_TransferLeadership.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_TransferLeadership) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{20, 4}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22, 4}
 }
 
 func (x *ChangeCellRequest_TransferLeadership) GetReplicaId() uint64 {
@@ -2241,7 +2330,7 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x11initial_placement\x18F \x01(\v2#.cellindex.peer.v1.InitialPlacementR\x10initialPlacement\"\x80\x01\n" +
 	"\x10InitialPlacement\x12/\n" +
 	"\x05cells\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingCellR\x05cells\x12;\n" +
-	"\arestore\x18\x02 \x01(\v2!.cellindex.peer.v1.InitialRestoreR\arestore\"\xc1\x05\n" +
+	"\arestore\x18\x02 \x01(\v2!.cellindex.peer.v1.InitialRestoreR\arestore\"\x96\x06\n" +
 	"\x0eInitialRestore\x127\n" +
 	"\n" +
 	"source_map\x18\x01 \x01(\v2\x18.cellindex.v1.RoutingMapR\tsourceMap\x12<\n" +
@@ -2249,7 +2338,8 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\tretention\x18\x03 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x12+\n" +
 	"\x11unaccepted_losses\x18\x04 \x03(\tR\x10unacceptedLosses\x121\n" +
 	"\x15delivery_loss_time_ms\x18\x05 \x01(\x03R\x12deliveryLossTimeMs\x12\"\n" +
-	"\rstart_time_ms\x18\x06 \x01(\x03R\vstartTimeMs\x1a\xda\x01\n" +
+	"\rstart_time_ms\x18\x06 \x01(\x03R\vstartTimeMs\x12S\n" +
+	"\x13unfinished_restores\x18\a \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\x1a\xda\x01\n" +
 	"\x04Cell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
 	"\x05point\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.RestorePointR\x05point\x12\x1d\n" +
@@ -2261,7 +2351,10 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12&\n" +
 	"\x0fis_last_segment\x18\x03 \x01(\bR\risLastSegment\x121\n" +
-	"\x14unmarked_nanoseconds\x18\x04 \x01(\x03R\x13unmarkedNanoseconds\"\x8e\x03\n" +
+	"\x14unmarked_nanoseconds\x18\x04 \x01(\x03R\x13unmarkedNanoseconds\"<\n" +
+	"\x1dDeleteInitialPlacementRequest\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\tR\bregionId\" \n" +
+	"\x1eDeleteInitialPlacementResponse\"\x8e\x03\n" +
 	"\n" +
 	"CallReport\x12W\n" +
 	"\x0eclient_results\x18\x01 \x03(\v20.cellindex.peer.v1.CallReport.ClientResultsEntryR\rclientResults\x12:\n" +
@@ -2393,12 +2486,13 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x11DeleteCellRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\"\x14\n" +
-	"\x12DeleteCellResponse2\xa8\x05\n" +
+	"\x12DeleteCellResponse2\xa7\x06\n" +
 	"\vNodeService\x12W\n" +
 	"\rGetNodeReport\x12'.cellindex.peer.v1.GetNodeReportRequest\x1a\x1d.cellindex.peer.v1.NodeReport\x12[\n" +
 	"\x0ePushRoutingMap\x12\x1e.cellindex.v1.RoutingMapUpdate\x1a).cellindex.peer.v1.PushRoutingMapResponse\x12e\n" +
 	"\x0eExchangeFences\x12(.cellindex.peer.v1.ExchangeFencesRequest\x1a).cellindex.peer.v1.ExchangeFencesResponse\x12k\n" +
-	"\x10BootstrapReplica\x12*.cellindex.peer.v1.BootstrapReplicaRequest\x1a+.cellindex.peer.v1.BootstrapReplicaResponse\x12U\n" +
+	"\x10BootstrapReplica\x12*.cellindex.peer.v1.BootstrapReplicaRequest\x1a+.cellindex.peer.v1.BootstrapReplicaResponse\x12}\n" +
+	"\x16DeleteInitialPlacement\x120.cellindex.peer.v1.DeleteInitialPlacementRequest\x1a1.cellindex.peer.v1.DeleteInitialPlacementResponse\x12U\n" +
 	"\n" +
 	"ChangeCell\x12$.cellindex.peer.v1.ChangeCellRequest\x1a!.cellindex.peer.v1.CellDescriptor\x12]\n" +
 	"\x0fCompareReplicas\x12).cellindex.peer.v1.CompareReplicasRequest\x1a\x1f.cellindex.peer.v1.DigestReport\x12Y\n" +
@@ -2418,117 +2512,123 @@ func file_internal_base_peerpb_node_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(ReplicaReport_State)(0),                     // 0: cellindex.peer.v1.ReplicaReport.State
 	(*GetNodeReportRequest)(nil),                 // 1: cellindex.peer.v1.GetNodeReportRequest
 	(*NodeReport)(nil),                           // 2: cellindex.peer.v1.NodeReport
 	(*InitialPlacement)(nil),                     // 3: cellindex.peer.v1.InitialPlacement
 	(*InitialRestore)(nil),                       // 4: cellindex.peer.v1.InitialRestore
-	(*CallReport)(nil),                           // 5: cellindex.peer.v1.CallReport
-	(*UnreachableNode)(nil),                      // 6: cellindex.peer.v1.UnreachableNode
-	(*ClientResults)(nil),                        // 7: cellindex.peer.v1.ClientResults
-	(*DiskReport)(nil),                           // 8: cellindex.peer.v1.DiskReport
-	(*MachineReport)(nil),                        // 9: cellindex.peer.v1.MachineReport
-	(*ProcessReport)(nil),                        // 10: cellindex.peer.v1.ProcessReport
-	(*ReplicaReport)(nil),                        // 11: cellindex.peer.v1.ReplicaReport
-	(*ScrubReport)(nil),                          // 12: cellindex.peer.v1.ScrubReport
-	(*PushRoutingMapResponse)(nil),               // 13: cellindex.peer.v1.PushRoutingMapResponse
-	(*Fence)(nil),                                // 14: cellindex.peer.v1.Fence
-	(*SpanClaims)(nil),                           // 15: cellindex.peer.v1.SpanClaims
-	(*FenceTable)(nil),                           // 16: cellindex.peer.v1.FenceTable
-	(*ExchangeFencesRequest)(nil),                // 17: cellindex.peer.v1.ExchangeFencesRequest
-	(*ExchangeFencesResponse)(nil),               // 18: cellindex.peer.v1.ExchangeFencesResponse
-	(*BootstrapReplicaRequest)(nil),              // 19: cellindex.peer.v1.BootstrapReplicaRequest
-	(*BootstrapReplicaResponse)(nil),             // 20: cellindex.peer.v1.BootstrapReplicaResponse
-	(*ChangeCellRequest)(nil),                    // 21: cellindex.peer.v1.ChangeCellRequest
-	(*CompareReplicasRequest)(nil),               // 22: cellindex.peer.v1.CompareReplicasRequest
-	(*DeleteCellRequest)(nil),                    // 23: cellindex.peer.v1.DeleteCellRequest
-	(*DeleteCellResponse)(nil),                   // 24: cellindex.peer.v1.DeleteCellResponse
-	(*InitialRestore_Cell)(nil),                  // 25: cellindex.peer.v1.InitialRestore.Cell
-	(*InitialRestore_Loss)(nil),                  // 26: cellindex.peer.v1.InitialRestore.Loss
-	nil,                                          // 27: cellindex.peer.v1.CallReport.ClientResultsEntry
-	nil,                                          // 28: cellindex.peer.v1.ClientResults.CountsEntry
-	nil,                                          // 29: cellindex.peer.v1.ClientResults.OverloadCountsEntry
-	(*ChangeCellRequest_ReplaceMember)(nil),      // 30: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	(*ChangeCellRequest_CancelReplacement)(nil),  // 31: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	(*ChangeCellRequest_ReleasePermit)(nil),      // 32: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 33: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	(*ChangeCellRequest_TransferLeadership)(nil), // 34: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	(*v1.RoutingMapVersion)(nil),                 // 35: cellindex.v1.RoutingMapVersion
-	(*v1.RoutingCell)(nil),                       // 36: cellindex.v1.RoutingCell
-	(*v1.RoutingMap)(nil),                        // 37: cellindex.v1.RoutingMap
-	(*v1.RetentionSettings)(nil),                 // 38: cellindex.v1.RetentionSettings
-	(*ReplicaStatus)(nil),                        // 39: cellindex.peer.v1.ReplicaStatus
-	(*CellReport)(nil),                           // 40: cellindex.peer.v1.CellReport
-	(*v1.Span)(nil),                              // 41: cellindex.v1.Span
-	(*CellDescriptor)(nil),                       // 42: cellindex.peer.v1.CellDescriptor
-	(*RestorePoint)(nil),                         // 43: cellindex.peer.v1.RestorePoint
-	(*Permit)(nil),                               // 44: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 45: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 46: cellindex.v1.RoutingMapUpdate
-	(*DigestReport)(nil),                         // 47: cellindex.peer.v1.DigestReport
+	(*DeleteInitialPlacementRequest)(nil),        // 5: cellindex.peer.v1.DeleteInitialPlacementRequest
+	(*DeleteInitialPlacementResponse)(nil),       // 6: cellindex.peer.v1.DeleteInitialPlacementResponse
+	(*CallReport)(nil),                           // 7: cellindex.peer.v1.CallReport
+	(*UnreachableNode)(nil),                      // 8: cellindex.peer.v1.UnreachableNode
+	(*ClientResults)(nil),                        // 9: cellindex.peer.v1.ClientResults
+	(*DiskReport)(nil),                           // 10: cellindex.peer.v1.DiskReport
+	(*MachineReport)(nil),                        // 11: cellindex.peer.v1.MachineReport
+	(*ProcessReport)(nil),                        // 12: cellindex.peer.v1.ProcessReport
+	(*ReplicaReport)(nil),                        // 13: cellindex.peer.v1.ReplicaReport
+	(*ScrubReport)(nil),                          // 14: cellindex.peer.v1.ScrubReport
+	(*PushRoutingMapResponse)(nil),               // 15: cellindex.peer.v1.PushRoutingMapResponse
+	(*Fence)(nil),                                // 16: cellindex.peer.v1.Fence
+	(*SpanClaims)(nil),                           // 17: cellindex.peer.v1.SpanClaims
+	(*FenceTable)(nil),                           // 18: cellindex.peer.v1.FenceTable
+	(*ExchangeFencesRequest)(nil),                // 19: cellindex.peer.v1.ExchangeFencesRequest
+	(*ExchangeFencesResponse)(nil),               // 20: cellindex.peer.v1.ExchangeFencesResponse
+	(*BootstrapReplicaRequest)(nil),              // 21: cellindex.peer.v1.BootstrapReplicaRequest
+	(*BootstrapReplicaResponse)(nil),             // 22: cellindex.peer.v1.BootstrapReplicaResponse
+	(*ChangeCellRequest)(nil),                    // 23: cellindex.peer.v1.ChangeCellRequest
+	(*CompareReplicasRequest)(nil),               // 24: cellindex.peer.v1.CompareReplicasRequest
+	(*DeleteCellRequest)(nil),                    // 25: cellindex.peer.v1.DeleteCellRequest
+	(*DeleteCellResponse)(nil),                   // 26: cellindex.peer.v1.DeleteCellResponse
+	(*InitialRestore_Cell)(nil),                  // 27: cellindex.peer.v1.InitialRestore.Cell
+	(*InitialRestore_Loss)(nil),                  // 28: cellindex.peer.v1.InitialRestore.Loss
+	nil,                                          // 29: cellindex.peer.v1.CallReport.ClientResultsEntry
+	nil,                                          // 30: cellindex.peer.v1.ClientResults.CountsEntry
+	nil,                                          // 31: cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	(*ChangeCellRequest_ReplaceMember)(nil),      // 32: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	(*ChangeCellRequest_CancelReplacement)(nil),  // 33: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	(*ChangeCellRequest_ReleasePermit)(nil),      // 34: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 35: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	(*ChangeCellRequest_TransferLeadership)(nil), // 36: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	(*v1.RoutingMapVersion)(nil),                 // 37: cellindex.v1.RoutingMapVersion
+	(*v1.RoutingCell)(nil),                       // 38: cellindex.v1.RoutingCell
+	(*v1.RoutingMap)(nil),                        // 39: cellindex.v1.RoutingMap
+	(*v1.RetentionSettings)(nil),                 // 40: cellindex.v1.RetentionSettings
+	(*v1.RestoreBucketRequest)(nil),              // 41: cellindex.v1.RestoreBucketRequest
+	(*ReplicaStatus)(nil),                        // 42: cellindex.peer.v1.ReplicaStatus
+	(*CellReport)(nil),                           // 43: cellindex.peer.v1.CellReport
+	(*v1.Span)(nil),                              // 44: cellindex.v1.Span
+	(*CellDescriptor)(nil),                       // 45: cellindex.peer.v1.CellDescriptor
+	(*RestorePoint)(nil),                         // 46: cellindex.peer.v1.RestorePoint
+	(*Permit)(nil),                               // 47: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 48: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 49: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 50: cellindex.peer.v1.DigestReport
 }
 var file_internal_base_peerpb_node_proto_depIdxs = []int32{
-	35, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
-	8,  // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
-	11, // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
-	10, // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
-	9,  // 4: cellindex.peer.v1.NodeReport.machine:type_name -> cellindex.peer.v1.MachineReport
-	5,  // 5: cellindex.peer.v1.NodeReport.calls:type_name -> cellindex.peer.v1.CallReport
+	37, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	10, // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
+	13, // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
+	12, // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
+	11, // 4: cellindex.peer.v1.NodeReport.machine:type_name -> cellindex.peer.v1.MachineReport
+	7,  // 5: cellindex.peer.v1.NodeReport.calls:type_name -> cellindex.peer.v1.CallReport
 	3,  // 6: cellindex.peer.v1.NodeReport.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	36, // 7: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
+	38, // 7: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
 	4,  // 8: cellindex.peer.v1.InitialPlacement.restore:type_name -> cellindex.peer.v1.InitialRestore
-	37, // 9: cellindex.peer.v1.InitialRestore.source_map:type_name -> cellindex.v1.RoutingMap
-	25, // 10: cellindex.peer.v1.InitialRestore.cells:type_name -> cellindex.peer.v1.InitialRestore.Cell
-	38, // 11: cellindex.peer.v1.InitialRestore.retention:type_name -> cellindex.v1.RetentionSettings
-	27, // 12: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
-	6,  // 13: cellindex.peer.v1.CallReport.unreachable_nodes:type_name -> cellindex.peer.v1.UnreachableNode
-	28, // 14: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
-	29, // 15: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
-	0,  // 16: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
-	39, // 17: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
-	40, // 18: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
-	12, // 19: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
-	35, // 20: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
-	15, // 21: cellindex.peer.v1.Fence.claims:type_name -> cellindex.peer.v1.SpanClaims
-	41, // 22: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
-	14, // 23: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
-	14, // 24: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
-	14, // 25: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
-	35, // 26: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
-	42, // 27: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	43, // 28: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
-	3,  // 29: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	30, // 30: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	31, // 31: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	44, // 32: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	32, // 33: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	33, // 34: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	34, // 35: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	43, // 36: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
-	26, // 37: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
-	7,  // 38: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
-	45, // 39: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 40: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	46, // 41: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	17, // 42: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
-	19, // 43: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	21, // 44: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	22, // 45: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	23, // 46: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
-	2,  // 47: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	13, // 48: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	18, // 49: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
-	20, // 50: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	42, // 51: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	47, // 52: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	24, // 53: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
-	47, // [47:54] is the sub-list for method output_type
-	40, // [40:47] is the sub-list for method input_type
-	40, // [40:40] is the sub-list for extension type_name
-	40, // [40:40] is the sub-list for extension extendee
-	0,  // [0:40] is the sub-list for field type_name
+	39, // 9: cellindex.peer.v1.InitialRestore.source_map:type_name -> cellindex.v1.RoutingMap
+	27, // 10: cellindex.peer.v1.InitialRestore.cells:type_name -> cellindex.peer.v1.InitialRestore.Cell
+	40, // 11: cellindex.peer.v1.InitialRestore.retention:type_name -> cellindex.v1.RetentionSettings
+	41, // 12: cellindex.peer.v1.InitialRestore.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	29, // 13: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
+	8,  // 14: cellindex.peer.v1.CallReport.unreachable_nodes:type_name -> cellindex.peer.v1.UnreachableNode
+	30, // 15: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
+	31, // 16: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	0,  // 17: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
+	42, // 18: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
+	43, // 19: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
+	14, // 20: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
+	37, // 21: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
+	17, // 22: cellindex.peer.v1.Fence.claims:type_name -> cellindex.peer.v1.SpanClaims
+	44, // 23: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
+	16, // 24: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
+	16, // 25: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
+	16, // 26: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
+	37, // 27: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	45, // 28: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	46, // 29: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
+	3,  // 30: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
+	32, // 31: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	33, // 32: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	47, // 33: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	34, // 34: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	35, // 35: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	36, // 36: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	46, // 37: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
+	28, // 38: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
+	9,  // 39: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
+	48, // 40: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 41: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	49, // 42: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	19, // 43: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
+	21, // 44: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	5,  // 45: cellindex.peer.v1.NodeService.DeleteInitialPlacement:input_type -> cellindex.peer.v1.DeleteInitialPlacementRequest
+	23, // 46: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	24, // 47: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	25, // 48: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
+	2,  // 49: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	15, // 50: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	20, // 51: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
+	22, // 52: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	6,  // 53: cellindex.peer.v1.NodeService.DeleteInitialPlacement:output_type -> cellindex.peer.v1.DeleteInitialPlacementResponse
+	45, // 54: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	50, // 55: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	26, // 56: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
+	49, // [49:57] is the sub-list for method output_type
+	41, // [41:49] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_node_proto_init() }
@@ -2539,7 +2639,7 @@ func file_internal_base_peerpb_node_proto_init() {
 	file_internal_base_peerpb_backup_proto_init()
 	file_internal_base_peerpb_cell_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
-	file_internal_base_peerpb_node_proto_msgTypes[20].OneofWrappers = []any{
+	file_internal_base_peerpb_node_proto_msgTypes[22].OneofWrappers = []any{
 		(*ChangeCellRequest_ReplaceMember_)(nil),
 		(*ChangeCellRequest_CancelReplacement_)(nil),
 		(*ChangeCellRequest_GrantPermit)(nil),
@@ -2553,7 +2653,7 @@ func file_internal_base_peerpb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_node_proto_rawDesc), len(file_internal_base_peerpb_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   34,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

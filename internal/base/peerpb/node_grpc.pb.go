@@ -20,13 +20,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	NodeService_GetNodeReport_FullMethodName    = "/cellindex.peer.v1.NodeService/GetNodeReport"
-	NodeService_PushRoutingMap_FullMethodName   = "/cellindex.peer.v1.NodeService/PushRoutingMap"
-	NodeService_ExchangeFences_FullMethodName   = "/cellindex.peer.v1.NodeService/ExchangeFences"
-	NodeService_BootstrapReplica_FullMethodName = "/cellindex.peer.v1.NodeService/BootstrapReplica"
-	NodeService_ChangeCell_FullMethodName       = "/cellindex.peer.v1.NodeService/ChangeCell"
-	NodeService_CompareReplicas_FullMethodName  = "/cellindex.peer.v1.NodeService/CompareReplicas"
-	NodeService_DeleteCell_FullMethodName       = "/cellindex.peer.v1.NodeService/DeleteCell"
+	NodeService_GetNodeReport_FullMethodName          = "/cellindex.peer.v1.NodeService/GetNodeReport"
+	NodeService_PushRoutingMap_FullMethodName         = "/cellindex.peer.v1.NodeService/PushRoutingMap"
+	NodeService_ExchangeFences_FullMethodName         = "/cellindex.peer.v1.NodeService/ExchangeFences"
+	NodeService_BootstrapReplica_FullMethodName       = "/cellindex.peer.v1.NodeService/BootstrapReplica"
+	NodeService_DeleteInitialPlacement_FullMethodName = "/cellindex.peer.v1.NodeService/DeleteInitialPlacement"
+	NodeService_ChangeCell_FullMethodName             = "/cellindex.peer.v1.NodeService/ChangeCell"
+	NodeService_CompareReplicas_FullMethodName        = "/cellindex.peer.v1.NodeService/CompareReplicas"
+	NodeService_DeleteCell_FullMethodName             = "/cellindex.peer.v1.NodeService/DeleteCell"
 )
 
 // NodeServiceClient is the client API for NodeService service.
@@ -45,6 +46,8 @@ type NodeServiceClient interface {
 	// has a replica of that cell. It must not be sent once the cell serves
 	// clients: a node that has lost its disk would vote under its former ID.
 	BootstrapReplica(ctx context.Context, in *BootstrapReplicaRequest, opts ...grpc.CallOption) (*BootstrapReplicaResponse, error)
+	// DeleteInitialPlacement is refused unless the node holds a routing map of the region.
+	DeleteInitialPlacement(ctx context.Context, in *DeleteInitialPlacementRequest, opts ...grpc.CallOption) (*DeleteInitialPlacementResponse, error)
 	// ChangeCell commits a change to a cell's descriptor and returns the result.
 	// Only the leader accepts it; others return the reason NOT_LEADER. The codes
 	// of a refusal are FAILED_PRECONDITION (the change is unsafe), ABORTED
@@ -106,6 +109,16 @@ func (c *nodeServiceClient) BootstrapReplica(ctx context.Context, in *BootstrapR
 	return out, nil
 }
 
+func (c *nodeServiceClient) DeleteInitialPlacement(ctx context.Context, in *DeleteInitialPlacementRequest, opts ...grpc.CallOption) (*DeleteInitialPlacementResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DeleteInitialPlacementResponse)
+	err := c.cc.Invoke(ctx, NodeService_DeleteInitialPlacement_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *nodeServiceClient) ChangeCell(ctx context.Context, in *ChangeCellRequest, opts ...grpc.CallOption) (*CellDescriptor, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CellDescriptor)
@@ -152,6 +165,8 @@ type NodeServiceServer interface {
 	// has a replica of that cell. It must not be sent once the cell serves
 	// clients: a node that has lost its disk would vote under its former ID.
 	BootstrapReplica(context.Context, *BootstrapReplicaRequest) (*BootstrapReplicaResponse, error)
+	// DeleteInitialPlacement is refused unless the node holds a routing map of the region.
+	DeleteInitialPlacement(context.Context, *DeleteInitialPlacementRequest) (*DeleteInitialPlacementResponse, error)
 	// ChangeCell commits a change to a cell's descriptor and returns the result.
 	// Only the leader accepts it; others return the reason NOT_LEADER. The codes
 	// of a refusal are FAILED_PRECONDITION (the change is unsafe), ABORTED
@@ -184,6 +199,9 @@ func (UnimplementedNodeServiceServer) ExchangeFences(context.Context, *ExchangeF
 }
 func (UnimplementedNodeServiceServer) BootstrapReplica(context.Context, *BootstrapReplicaRequest) (*BootstrapReplicaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method BootstrapReplica not implemented")
+}
+func (UnimplementedNodeServiceServer) DeleteInitialPlacement(context.Context, *DeleteInitialPlacementRequest) (*DeleteInitialPlacementResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DeleteInitialPlacement not implemented")
 }
 func (UnimplementedNodeServiceServer) ChangeCell(context.Context, *ChangeCellRequest) (*CellDescriptor, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeCell not implemented")
@@ -287,6 +305,24 @@ func _NodeService_BootstrapReplica_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _NodeService_DeleteInitialPlacement_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DeleteInitialPlacementRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(NodeServiceServer).DeleteInitialPlacement(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: NodeService_DeleteInitialPlacement_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(NodeServiceServer).DeleteInitialPlacement(ctx, req.(*DeleteInitialPlacementRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _NodeService_ChangeCell_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeCellRequest)
 	if err := dec(in); err != nil {
@@ -363,6 +399,10 @@ var NodeService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "BootstrapReplica",
 			Handler:    _NodeService_BootstrapReplica_Handler,
+		},
+		{
+			MethodName: "DeleteInitialPlacement",
+			Handler:    _NodeService_DeleteInitialPlacement_Handler,
 		},
 		{
 			MethodName: "ChangeCell",

@@ -63,6 +63,7 @@ func (s *Service) InitializeRegion(
 	if err == nil && isNew {
 		plan, err = s.createCells(ctx, request, nodes)
 	} else if err == nil {
+		plan.restore = findUnacknowledgedRestore(request, routingMap, nodes)
 		err = checkNoNewNodes(routingMap, nodes)
 	}
 	if err == nil {
@@ -78,8 +79,9 @@ func (s *Service) InitializeRegion(
 		NodeCount:          uint32(len(routingMap.Nodes())),
 		CellCount:          uint32(len(routingMap.DataCells())),
 		UnacceptedLosses:   plan.restore.GetUnacceptedLosses(),
-		UnfinishedRestores: plan.unfinishedRestores,
+		UnfinishedRestores: plan.restore.GetUnfinishedRestores(),
 		RestoredUntil:      plan.restore.GetRetention().GetSourceCopyTime(),
+		RepeatsRestore:     !isNew && plan.restore != nil,
 	}, nil
 }
 

@@ -110,7 +110,7 @@ func newRestoredPlan(
 		return nil, err
 	}
 	plan := newRegionPlan(routingMap, effectsByCell, listReports(nodes))
-	plan.restore, plan.unfinishedRestores = restore, unfinishedRestores
+	plan.restore, restore.UnfinishedRestores = restore, unfinishedRestores
 	for _, restored := range cells {
 		for _, order := range plan.replicasByNode[restored.Nodes[0]] {
 			if order.Cell.CellId == uint32(restored.ID) {

@@ -71,6 +71,20 @@ func TestRestoredRegionNamesAndFinishesAnUnfinishedBucketRestore(t *testing.T) {
 	}
 }
 
+func TestRepeatedRegionRestoreNamesAnUnfinishedBucketRestore(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		p.endBackupWithinRestore()
+		p.wipeRegion()
+		first := p.restoreRegion()
+		p.WaitUntilHealthy()
+		repeated := p.restoreRegion()
+		require.Len(t, repeated.UnfinishedRestores, 1)
+		require.True(t, first.UnfinishedRestores[0].EqualVT(repeated.UnfinishedRestores[0]))
+		require.Equal(t, first.RestoredUntil.AsTime(), repeated.RestoredUntil.AsTime())
+	})
+}
+
 func TestCopyOfACopyNamesAndFinishesAnInheritedBucketRestore(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
 		p := startRestoreProbe(region, restoreWindow)
