@@ -24,6 +24,7 @@ const (
 	temporaryMarker = ".cellindex-partial-"
 	// temporaryFileLifetime is the time without a write after which List removes such a file.
 	temporaryFileLifetime = time.Hour
+	maxDirectoryReadCount = 16
 )
 
 type directoryStore struct {
@@ -138,7 +139,7 @@ func (s directoryStore) Get(ctx context.Context, path string) (io.ReadCloser, er
 
 func (s directoryStore) List(ctx context.Context, directory, startAfter string) ([]Entry, error) {
 	return runInterruptibly(ctx, s.newTarget(directory), func() ([]Entry, error) {
-		return s.listFiles(filepath.Join(s.root, directory), startAfter)
+		return listFiles(s.readDirectory, filepath.Join(s.root, directory), startAfter)
 	})
 }
 
@@ -191,14 +192,26 @@ func (s directoryStore) listTree(directory, startAfter string) (page []Entry, _ 
 	return page[:min(len(page), PageSize)], err
 }
 
-func (s directoryStore) listFiles(directory, startAfter string) (page []Entry, _ error) {
-	files, err := s.readDirectory(directory)
-	for i := 0; err == nil && i < len(files) && len(page) < PageSize; i++ {
-		if name := files[i].Name(); name > startAfter {
-			page, err = appendEntry(page, filepath.Join(directory, name), name)
+// listFiles reads directory again if a file has vanished, because its writer can have replaced it with another name.
+func listFiles(
+	readDirectory func(string) ([]fs.DirEntry, error), directory, startAfter string,
+) (page []Entry, _ error) {
+	isVisited := map[string]bool{}
+	for range maxDirectoryReadCount {
+		files, err := readDirectory(directory)
+		expectedCount := len(page)
+		for i := 0; err == nil && i < len(files) && len(page) < PageSize; i++ {
+			if name := files[i].Name(); name > startAfter && !isVisited[name] {
+				isVisited[name], expectedCount = true, expectedCount+1
+				page, err = appendEntry(page, filepath.Join(directory, name), name)
+			}
+		}
+		if err != nil || len(page) == expectedCount || len(page) == PageSize {
+			sortEntries(page)
+			return page, err
 		}
 	}
-	return page, err
+	return nil, fmt.Errorf("list %s: its files are replaced faster than they are read", directory)
 }
 
 // appendEntry omits a file that was deleted after its directory was read.
@@ -226,4 +239,8 @@ func (s directoryStore) Delete(ctx context.Context, path string) error {
 		return struct{}{}, os.RemoveAll(filepath.Join(s.root, path))
 	})
 	return err
+}
+
+func sortEntries(page []Entry) {
+	slices.SortFunc(page, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
 }

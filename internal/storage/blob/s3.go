@@ -12,7 +12,6 @@ import (
 	"net/url"
 	"os"
 	"path"
-	"slices"
 	"strings"
 
 	"github.com/minio/minio-go/v7"
@@ -145,7 +144,7 @@ func (s bucketStore) listObjects(
 		}
 	}
 	// A response has its subdirectories after its blobs.
-	slices.SortFunc(page, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+	sortEntries(page)
 	// The iterator ends without an error when ctx does.
 	return page, s.describeError("list", directory, ctx.Err())
 }
