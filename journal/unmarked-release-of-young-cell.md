@@ -17,6 +17,7 @@ that span if the cell has been down.
 
 A negative cell time in the mark's name was rejected: 0 would still have had two meanings, and the previous release reads these names.
 
-**Cost.** After `garbage resume`, and after the snapshot that closes a gap, all garbage waits for the next upload, and not only the newer.
+**Cost.** After `garbage resume`, and after the snapshot that closes a gap, all garbage waits for the next upload, and not only the newer. A
+resumed cell uploads within 0.5 s, whatever its upload interval.
 
 **Tests.** `TestDeliveryOfAYoungCellOutdatesACopy`, `TestResumedCellDeliversOnlyAfterItsNextMark`.

@@ -17,7 +17,7 @@ func TestGarbageIsWithheldWhileADiscardedStateIsRestorable(t *testing.T) {
 	var retention Retention
 	retention.initialize(newCellSettings(settings), cellTime)
 	retention.SetBackupProgress(BackupProgress{
-		Activation: retention.GetBackupActivation(), CellTime: cellTime, ReleasedTime: &cellTime,
+		Activation: retention.GetBackupActivation(), CellTime: cellTime, ReleasedTime: new(cellTime),
 	})
 	for elapsed, expected := range map[time.Duration]time.Duration{
 		59 * time.Minute: indefiniteGarbageDelay, 61 * time.Minute: time.Hour,

@@ -90,6 +90,8 @@ func (b cellBackup) listMarks(ctx context.Context) ([]mark, error) {
 type markWriter struct {
 	// last is zero until the incarnation has a mark.
 	last mark
+	// isPaused means that last was written while the garbage was paused.
+	isPaused bool
 	// stored lists the marks that the next one replaces.
 	stored []mark
 	// sampledVersion is the version of the node's routing map at sampleTime.
@@ -126,12 +128,12 @@ func findInheritedRelease(marks []mark, newest chain, incarnation uint64) (relea
 
 // writeMark follows the upload of each segment, and only then releases the garbage that it permits.
 func (s *shipper) writeMark(ctx context.Context, uploaded *segment) error {
-	w, state := &s.marks, s.progress.getState()
+	w, state, settings := &s.marks, s.progress.getState(), s.leader.Retention.Settings()
 	next, endTime := w.last, cmp.Or(uploaded.lastTime, state.lastTime)
 	next.position, next.time = uploaded.name.position, newWallTime(endTime.Wall)
 	var releasedCellTime *time.Duration
 	if state.snapshot != nil {
-		releasedCellTime = next.releaseGarbage(endTime, s.leader.Retention.Settings())
+		releasedCellTime = next.releaseGarbage(endTime, settings)
 	}
 	if time.Since(w.sampleTime) >= maxShippingDelay {
 		next.mapVersion = getLaterVersion(next.mapVersion, w.sampledVersion)
@@ -141,7 +143,7 @@ func (s *shipper) writeMark(ctx context.Context, uploaded *segment) error {
 		return err
 	}
 	replaced := slices.DeleteFunc(w.stored, func(m mark) bool { return m == next })
-	w.last, w.stored = next, []mark{next}
+	w.last, w.stored, w.isPaused = next, []mark{next}, settings.GarbagePaused
 	s.progress.updateState(func(state *progressState) { state.releasedCellTime = releasedCellTime })
 	for _, earlier := range replaced {
 		// A store that refuses deletions must not stop the log. The expiry reports it.

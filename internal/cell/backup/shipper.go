@@ -179,6 +179,9 @@ func (s *shipper) waitUntilUploadIsDue(ctx context.Context, lastUpload time.Time
 		}
 		select {
 		case <-time.After(min(remaining, settingsPollInterval)):
+			if s.marks.isPaused && !s.leader.Retention.Settings().GarbagePaused {
+				return // The garbage waits for the next mark.
+			}
 		case <-ctx.Done():
 		case <-ownershipChanged:
 			return
