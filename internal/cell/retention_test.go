@@ -33,7 +33,9 @@ func TestOrphansAreWithheldForAsLongAsARestoreCanReferenceThem(t *testing.T) {
 	retention.ownershipChangeTime.Store(int64(now))
 	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(record, now))
 
-	retention.SetBackupProgress(BackupProgress{Activation: current, CellTime: now, ReleasedTime: new(now - 4*time.Hour)})
+	retention.SetBackupProgress(BackupProgress{
+		Activation: current, CellTime: now, ReleasedTime: new(now - 4*time.Hour),
+	})
 	require.Equal(t, 4*time.Hour, retention.getOrphanDelay(record, now))
 	retention.SetBackupProgress(BackupProgress{Activation: current, CellTime: now})
 	require.Equal(t, indefiniteGarbageDelay, retention.getOrphanDelay(record, now))

@@ -41,7 +41,7 @@ func (s *nodeService) DeleteInitialPlacement(
 ) (*peerpb.DeleteInitialPlacementResponse, error) {
 	n := s.node
 	if current := n.maps.Current(); current == nil || current.RegionID() != request.RegionId {
-		return nil, status.Errorf(codes.FailedPrecondition, "the node has no routing map of region %s", request.RegionId)
+		return nil, status.Errorf(codes.FailedPrecondition, "the node has no map of region %s", request.RegionId)
 	}
 	path := n.directory.Path(initialPlacementName)
 	if err := n.config.FS.Remove(path); err != nil && !errors.Is(err, fs.ErrNotExist) {
