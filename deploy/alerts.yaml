@@ -77,6 +77,12 @@ groups:
         labels: {severity: page}
         annotations:
           summary: "{{ $labels.subject }} has less free space than its disk reserve."
+      - alert: CellindexDiskFailed
+        expr: cellindex:problem{code="disk_failed"}
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.subject }} cannot write to its disk."
       - alert: CellindexBackupLagging
         expr: cellindex:problem{code="backup_lagging"}
         for: 5m

@@ -13,7 +13,7 @@ Penalizing a node after a failure was rejected: the first command would still fa
 a failed staging can also mean a damaged backup. A periodic probe would let the status name the node, but adds writes to every node.
 
 **Cost.** One sync per chosen node. A stalled disk delays the command, and the control leader, by 10 s. A node of protocol version 3
-cannot probe, and is chosen as before. The status still does not show the failed disk of an empty node.
+cannot probe, and is chosen as before. The status [now shows](failed-disk-status.md) such a disk too.
 
 **Tests.** `TestLostCellAvoidsFailedDisks`, `TestNewCellAvoidsFailedDisks`, `TestNewCellWaitsForItsOnlyPossibleDisk`,
 `TestRecoveredControlCellAvoidsFailedDisks`, `TestDiskProbeFailsOnlyWhileWritesDo`.

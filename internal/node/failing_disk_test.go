@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"crypto/rand"
 	"path"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
@@ -124,4 +126,31 @@ func TestDiskProbeFailsOnlyWhileWritesDo(t *testing.T) {
 		require.NoError(t, err)
 		require.ElementsMatch(t, expected, r.b.listDirectory(path.Dir(testReplicaPath)))
 	})
+}
+
+func TestStatusReportsTheFailedDiskOfANodeWithoutReplicas(t *testing.T) {
+	for expected, inject := range map[string]func(repaired context.Context) error{
+		"input/output error": func(context.Context) error { return syscall.EIO },
+		"stalled":            func(repaired context.Context) error { <-repaired.Done(); return nil },
+	} {
+		t.Run(expected, func(t *testing.T) {
+			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				require.Empty(t, r.w.node.Report().Replicas)
+				earlierCodes := r.listProblemCodes() // The region has no control cell.
+				repaired, repairDisk := context.WithCancel(t.Context())
+				defer repairDisk()
+				r.w.disk.fault.Store(&writeFault{"/", func() error { return inject(repaired) }})
+				time.Sleep(15 * time.Second)
+				require.ElementsMatch(t, append([]string{"disk_failed"}, earlierCodes...), r.listProblemCodes())
+				problem := r.getStatus().Problems[slices.Index(r.listProblemCodes(), "disk_failed")]
+				require.Equal(t, r.w.name, problem.Subject)
+				require.Contains(t, problem.Message, expected)
+
+				r.w.disk.fault.Store(nil)
+				repairDisk()
+				time.Sleep(2 * time.Second)
+				require.Equal(t, earlierCodes, r.listProblemCodes())
+			})
+		})
+	}
 }

@@ -30,6 +30,7 @@ func (n *Node) Report() *peerpb.NodeReport {
 		ControlOnly:       n.config.ControlOnly,
 		RoutingMapVersion: n.getMapVersion(),
 		Disk:              n.host.DiskReport(),
+		DiskFailure:       n.gossip.DescribeDiskFailure(),
 		Replicas:          n.host.ReportReplicas(),
 		ProtocolVersion:   peerpb.CurrentProtocol,
 		Machine:           n.config.Load.Report(),

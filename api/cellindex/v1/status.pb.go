@@ -908,7 +908,9 @@ type NodeStatus struct {
 	// Present if the leaders of most of the node's cells find it much slower than themselves.
 	Slowness *NodeSlowness `protobuf:"bytes,20,opt,name=slowness,proto3" json:"slowness,omitempty"`
 	// The node has no replica and receives none, so it is safe to stop.
-	Drained       bool `protobuf:"varint,21,opt,name=drained,proto3" json:"drained,omitempty"`
+	Drained bool `protobuf:"varint,21,opt,name=drained,proto3" json:"drained,omitempty"`
+	// The error of the node's latest periodic write to its disk. Empty if that has succeeded.
+	DiskFailure   string `protobuf:"bytes,22,opt,name=disk_failure,json=diskFailure,proto3" json:"disk_failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1088,6 +1090,13 @@ func (x *NodeStatus) GetDrained() bool {
 		return x.Drained
 	}
 	return false
+}
+
+func (x *NodeStatus) GetDiskFailure() string {
+	if x != nil {
+		return x.DiskFailure
+	}
+	return ""
 }
 
 type NodeSlowness struct {
@@ -1296,7 +1305,7 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\x12'\n" +
-	"\x0funflushed_bytes\x18\t \x01(\x04R\x0eunflushedBytes\"\xa2\x06\n" +
+	"\x0funflushed_bytes\x18\t \x01(\x04R\x0eunflushedBytes\"\xc5\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1321,7 +1330,8 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\x0fcpu_utilization\x18\x12 \x01(\x01R\x0ecpuUtilization\x124\n" +
 	"\x16unreachable_by_clients\x18\x13 \x01(\bR\x14unreachableByClients\x126\n" +
 	"\bslowness\x18\x14 \x01(\v2\x1a.cellindex.v1.NodeSlownessR\bslowness\x12\x18\n" +
-	"\adrained\x18\x15 \x01(\bR\adrained\"\x9a\x01\n" +
+	"\adrained\x18\x15 \x01(\bR\adrained\x12!\n" +
+	"\fdisk_failure\x18\x16 \x01(\tR\vdiskFailure\"\x9a\x01\n" +
 	"\fNodeSlowness\x12,\n" +
 	"\x12call_delay_seconds\x18\x01 \x01(\x01R\x10callDelaySeconds\x122\n" +
 	"\x15process_delay_seconds\x18\x02 \x01(\x01R\x13processDelaySeconds\x12(\n" +

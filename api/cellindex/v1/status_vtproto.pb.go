@@ -298,6 +298,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.UnreachableByClients = m.UnreachableByClients
 	r.Slowness = m.Slowness.CloneVT()
 	r.Drained = m.Drained
+	r.DiskFailure = m.DiskFailure
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -862,6 +863,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.Drained != that.Drained {
+		return false
+	}
+	if this.DiskFailure != that.DiskFailure {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1730,6 +1734,15 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.DiskFailure) > 0 {
+		i -= len(m.DiskFailure)
+		copy(dAtA[i:], m.DiskFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiskFailure)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb2
+	}
 	if m.Drained {
 		i--
 		if m.Drained {
@@ -2400,6 +2413,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 	}
 	if m.Drained {
 		n += 3
+	}
+	l = len(m.DiskFailure)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4913,6 +4930,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Drained = bool(v != 0)
+		case 22:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiskFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -142,6 +142,8 @@ type NodeReport struct {
 	// Absent if the node holds no map.
 	RoutingMapVersion *v1.RoutingMapVersion `protobuf:"bytes,6,opt,name=routing_map_version,json=routingMapVersion,proto3" json:"routing_map_version,omitempty"`
 	Disk              *DiskReport           `protobuf:"bytes,7,opt,name=disk,proto3" json:"disk,omitempty"`
+	// Set while the write of the generation, which is due each second, fails or is stalled.
+	DiskFailure string `protobuf:"bytes,11,opt,name=disk_failure,json=diskFailure,proto3" json:"disk_failure,omitempty"`
 	// Sorted by cell, with at most one replica per cell.
 	Replicas []*ReplicaReport `protobuf:"bytes,8,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	Process  *ProcessReport   `protobuf:"bytes,9,opt,name=process,proto3" json:"process,omitempty"`
@@ -241,6 +243,13 @@ func (x *NodeReport) GetDisk() *DiskReport {
 		return x.Disk
 	}
 	return nil
+}
+
+func (x *NodeReport) GetDiskFailure() string {
+	if x != nil {
+		return x.DiskFailure
+	}
+	return ""
 }
 
 func (x *NodeReport) GetReplicas() []*ReplicaReport {
@@ -2307,7 +2316,7 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a!internal/base/peerpb/backup.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\"w\n" +
 	"\x14GetNodeReportRequest\x12#\n" +
 	"\rinclude_calls\x18\x01 \x01(\bR\fincludeCalls\x12:\n" +
-	"\x19include_initial_placement\x18\x14 \x01(\bR\x17includeInitialPlacement\"\x9e\x06\n" +
+	"\x19include_initial_placement\x18\x14 \x01(\bR\x17includeInitialPlacement\"\xc1\x06\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2316,7 +2325,8 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\tregion_id\x18\x04 \x01(\tR\bregionId\x12!\n" +
 	"\fcontrol_only\x18\x05 \x01(\bR\vcontrolOnly\x12O\n" +
 	"\x13routing_map_version\x18\x06 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\x11routingMapVersion\x121\n" +
-	"\x04disk\x18\a \x01(\v2\x1d.cellindex.peer.v1.DiskReportR\x04disk\x12<\n" +
+	"\x04disk\x18\a \x01(\v2\x1d.cellindex.peer.v1.DiskReportR\x04disk\x12!\n" +
+	"\fdisk_failure\x18\v \x01(\tR\vdiskFailure\x12<\n" +
 	"\breplicas\x18\b \x03(\v2 .cellindex.peer.v1.ReplicaReportR\breplicas\x12:\n" +
 	"\aprocess\x18\t \x01(\v2 .cellindex.peer.v1.ProcessReportR\aprocess\x12:\n" +
 	"\amachine\x18\x1e \x01(\v2 .cellindex.peer.v1.MachineReportR\amachine\x12)\n" +

@@ -51,6 +51,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.RegionId = m.RegionId
 	r.ControlOnly = m.ControlOnly
 	r.Disk = m.Disk.CloneVT()
+	r.DiskFailure = m.DiskFailure
 	r.Process = m.Process.CloneVT()
 	r.Machine = m.Machine.CloneVT()
 	r.ProtocolVersion = m.ProtocolVersion
@@ -920,6 +921,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if this.ProtocolVersion != that.ProtocolVersion {
+		return false
+	}
+	if this.DiskFailure != that.DiskFailure {
 		return false
 	}
 	if !this.Machine.EqualVT(that.Machine) {
@@ -2228,6 +2232,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf2
+	}
+	if len(m.DiskFailure) > 0 {
+		i -= len(m.DiskFailure)
+		copy(dAtA[i:], m.DiskFailure)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DiskFailure)))
+		i--
+		dAtA[i] = 0x5a
 	}
 	if m.ProtocolVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
@@ -4327,6 +4338,10 @@ func (m *NodeReport) SizeVT() (n int) {
 	if m.ProtocolVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
 	}
+	l = len(m.DiskFailure)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.Machine != nil {
 		l = m.Machine.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5565,6 +5580,38 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DiskFailure", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DiskFailure = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 30:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Machine", wireType)

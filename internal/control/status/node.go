@@ -55,6 +55,7 @@ func evaluateNode(node routing.Node, report *peerpb.NodeReport, observed nodeObs
 		DiskTotalBytes:     report.GetDisk().GetTotalBytes(),
 		DiskAvailableBytes: report.GetDisk().GetAvailableBytes(),
 		DiskFull:           report.GetDisk().GetFull(),
+		DiskFailure:        report.GetDiskFailure(),
 		BuildVersion:       report.GetProcess().GetBuildVersion(),
 		UptimeSeconds:      report.GetProcess().GetUptimeSeconds(),
 		CpuSeconds:         report.GetProcess().GetCpuSeconds(),

@@ -62,6 +62,8 @@ func checkNode(node *cellindexv1.NodeStatus) (problems []*cellindexv1.Problem) {
 	}
 	if node.DiskFull {
 		addProblem("disk_full", humanize.IBytes(node.DiskAvailableBytes)+" are free, less than its reserve")
+	} else if node.DiskFailure != "" {
+		addProblem("disk_failed", node.DiskFailure+"; it hosts "+formatReplicaCount(node))
 	}
 	if slowness := node.Slowness; slowness != nil {
 		addProblem("node_slow", fmt.Sprintf("responds %s late; process delay %s, log sync %s, CPU %.0f%% busy",

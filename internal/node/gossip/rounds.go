@@ -20,6 +20,8 @@ const (
 	peersPerRound    = 8
 	// controlCallsPerRound limits the calls of the whole region to the control nodes.
 	controlCallsPerRound = 200
+	// stalledWriteTimeout is longer than a sync on a disk that is only busy.
+	stalledWriteTimeout = 10 * time.Second
 )
 
 // runRounds advances the generation and reports it to witnesses in rotation.
@@ -53,6 +55,15 @@ func (a *Agent) runRounds(ctx context.Context) {
 			a.config.Logger.Error("failed to record a rollback", "error", err)
 		}
 	}
+}
+
+// DescribeDiskFailure is empty while the rounds can write the generation. It performs no I/O.
+// That write is the only one of a node without replicas.
+func (a *Agent) DescribeDiskFailure() string {
+	if err := a.ledger.CheckWrites(stalledWriteTimeout); err != nil {
+		return err.Error()
+	}
+	return ""
 }
 
 // startRoundTimer returns a context that ends when the next round is due. A vote makes it due

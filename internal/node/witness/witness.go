@@ -28,6 +28,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -104,6 +105,9 @@ type Ledger struct {
 	// sequence counts the writes that have started. A record is durable if its
 	// UpdateSequence is below syncedSequence.
 	sequence, syncedSequence uint64
+	// writeStartTime is zero between two writes, and writeErr is the result of the latest finished one.
+	writeStartTime time.Time
+	writeErr       error
 }
 
 // Open returns the ledger in directory. If there is no readable ledger, it
@@ -224,18 +228,31 @@ func (l *Ledger) write(next Claim, addedMarks ...LogMark) error {
 		boots:        next.listBoots(),
 		logMarks:     l.listLogMarksLocked(addedMarks),
 	}
+	l.writeStartTime = time.Now()
 	l.mutex.Unlock()
 
-	if err := l.file.write(content); err != nil {
-		return fmt.Errorf("write generation %d: %w", next.Generation, err)
-	}
+	err := l.file.write(content)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	l.writeStartTime, l.writeErr = time.Time{}, err
+	if err != nil {
+		return fmt.Errorf("write generation %d: %w", next.Generation, err)
+	}
 	l.claim, l.syncedSequence = next, content.Sequence
 	for _, mark := range addedMarks {
 		l.logMarks[mark.Cell] = mark
 	}
 	return nil
+}
+
+// CheckWrites returns an error if the latest write has failed, or the current one has taken timeout.
+func (l *Ledger) CheckWrites(timeout time.Duration) error {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if duration := time.Since(l.writeStartTime); !l.writeStartTime.IsZero() && duration >= timeout {
+		return fmt.Errorf("a write has been stalled for %v", duration.Round(time.Second))
+	}
+	return l.writeErr
 }
 
 // trimRecordsLocked evicts records beyond maxRecordCount and returns the rest.
