@@ -4,8 +4,10 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
+	"regexp"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/stretchr/testify/require"
@@ -16,6 +18,8 @@ import (
 )
 
 const crashDirectoryVariable = "STORAGE_TEST_CRASH_DIRECTORY"
+
+var crashHeaderPattern = regexp.MustCompile("panic: injected panic|fatal error: fault")
 
 func newEngineWithCrashLog(t *testing.T, directory string) *Engine {
 	crashes, err := crashlog.Open(filepath.Join(directory, "crash.log"))
@@ -44,6 +48,26 @@ func crashInFlush(t *testing.T, engine *Engine, directory string) {
 	flushKey(t, store)
 }
 
+// crashInMemoryFault ends the process without a panic, as a wrong offset in a block does.
+func crashInMemoryFault(t *testing.T, engine *Engine, directory string) {
+	store := openStoreIn(t, engine, directory)
+	page, err := syscall.Mmap(-1, 0, 1, syscall.PROT_NONE, syscall.MAP_ANON|syscall.MAP_PRIVATE)
+	require.NoError(t, err)
+	store.options.EventListener.FlushEnd = func(pebble.FlushInfo) { page[0] = 1 }
+	flushKey(t, store)
+}
+
+// crashInStatistics panics on the goroutine that reads every table after each Open.
+func crashInStatistics(t *testing.T, engine *Engine, directory string) {
+	store := openStoreIn(t, engine, directory)
+	options := store.newOptions()
+	options.Experimental.CompactionScheduler = newStoreScheduler(engine.compactions, store.health)
+	options.EventListener.TableStatsLoaded = func(pebble.TableStatsInfo) { panic("injected panic") }
+	_, err := pebble.Open(filepath.Join(directory, "nested"), options)
+	require.NoError(t, err)
+	time.Sleep(time.Minute)
+}
+
 func flushKey(t *testing.T, store *Store) {
 	applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(1), nil) })
 	require.NoError(t, store.Flush())
@@ -64,9 +88,9 @@ func crashProcess(t *testing.T, crashCount int, crash func(*testing.T, *Engine, 
 		child.Env = append(os.Environ(), crashDirectoryVariable+"="+directory)
 		output, err := child.CombinedOutput()
 		require.Error(t, err)
-		require.Contains(t, string(output), "injected panic")
+		require.Regexp(t, "injected panic|unexpected fault address", string(output))
 		knownissue.ExpectFailure(t, "storage-panic",
-			child.ProcessState.ExitCode() == 2 && strings.Contains(string(output), "panic: injected panic"))
+			child.ProcessState.ExitCode() == 2 && crashHeaderPattern.Match(output))
 	}
 	return directory
 }
@@ -74,6 +98,7 @@ func crashProcess(t *testing.T, crashCount int, crash func(*testing.T, *Engine, 
 func TestStoreWhoseJobEndedTheProcessFailsToOpenOnce(t *testing.T) {
 	for name, crash := range map[string]func(*testing.T, *Engine, string){
 		"flush": crashInFlush, "compaction": crashInCompaction,
+		"memory_fault": crashInMemoryFault, "statistics": crashInStatistics,
 	} {
 		t.Run(name, func(t *testing.T) {
 			directory := crashProcess(t, 1, crash)
@@ -94,5 +119,13 @@ func TestStoreThatEndedTwoProcessesStaysClosedUntilTheNextOne(t *testing.T) {
 		_, err := engine.Open(filepath.Join(directory, "crashing"))
 		require.ErrorIs(t, err, ErrCrashed)
 	}
+	openStoreIn(t, newEngineWithCrashLog(t, directory), filepath.Join(directory, "crashing"))
+}
+
+func TestPanicOutsidePebbleIsAttributedToNoStore(t *testing.T) {
+	directory := crashProcess(t, 1, func(t *testing.T, engine *Engine, directory string) {
+		openStoreIn(t, engine, directory)
+		panic("injected panic")
+	})
 	openStoreIn(t, newEngineWithCrashLog(t, directory), filepath.Join(directory, "crashing"))
 }

@@ -96,7 +96,7 @@ func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (_ vfs.File, er
 	defer fs.store.endDiskRead()
 	file, err := fs.FS.Open(path, options...)
 	if err != nil {
-		return nil, err
+		return nil, fs.store.health.recordReadError(err)
 	}
 	return readFile{file, fs.store, fs.store.engine.warmup.findTable(path)}, nil
 }

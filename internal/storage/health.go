@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"runtime/debug"
 	"sync/atomic"
@@ -92,6 +93,22 @@ func (h *health) waitForRetryIfFailed() {
 	if h.isRetryDelayed.Load() && h.getFailure() != nil {
 		h.waitForRetry()
 	}
+}
+
+// recordReadError returns err, the result of opening or reading a file. An I/O error or a truncated
+// table fails the store: Pebble would retry without a pause and forever, and a leader would keep
+// failing the calls that another replica can answer. A lack of descriptors only delays the retry.
+func (h *health) recordReadError(err error) error {
+	switch {
+	case errors.Is(err, fs.ErrNotExist): // Pebble decides whether the file must exist.
+	case errors.Is(err, syscall.EMFILE) || errors.Is(err, syscall.ENFILE):
+		h.waitForRetry()
+	case errors.Is(err, io.EOF): // Pebble reads only within the size that the table had.
+		h.fail(fmt.Errorf("%w: a table is truncated: %w", kv.ErrCorruption, err))
+	case isIOError(err):
+		h.fail(err)
+	}
+	return err
 }
 
 // recordFlush is called by one flush at a time. Pebble also reports an error

@@ -13,8 +13,11 @@ type readFile struct {
 	cold *coldTable
 }
 
-// ReadAt fails the store on an I/O error. Pebble would retry a compaction forever, and
-// a leader would keep failing the calls that another replica can answer.
+func (f readFile) Stat() (vfs.FileInfo, error) {
+	info, err := f.File.Stat()
+	return info, f.store.health.recordReadError(err)
+}
+
 func (f readFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	defer f.store.health.containPanic(&err)
 	// A wrapper of the file system may inject faults, which its descriptor would bypass.
@@ -32,10 +35,7 @@ func (f readFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 		return len(buffer), nil
 	}
 	count, err = f.File.ReadAt(buffer, offset)
-	if isIOError(err) {
-		f.store.health.fail(err)
-	}
-	return count, err
+	return count, f.store.health.recordReadError(err)
 }
 
 // Prefetch reads ahead only for long scans. Pebble asks for readahead after

@@ -60,6 +60,7 @@ func (r *reclaimer) scheduleLocked() {
 }
 
 func (r *reclaimer) reclaimAfterDelay() {
+	r.store.engine.config.Crashes.LabelGoroutine(r.store.directory)
 	flushedIndex := r.store.FlushedIndex()
 	if !concurrent.Sleep(r.store.health.closing, minReclaimDelay+rand.N(maxReclaimDelay-minReclaimDelay)) {
 		return

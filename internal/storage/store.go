@@ -14,7 +14,7 @@ import (
 
 // ErrCrashed is the result of the first attempt to open a store after it has ended the process,
 // and of every attempt after it has done so twice.
-var ErrCrashed = errors.New("a panic in its flush or compaction ended an earlier process")
+var ErrCrashed = errors.New("a crash in its storage engine ended an earlier process")
 
 // Store is the applied state of one replica. Calls of Apply must not overlap;
 // the other methods are safe for concurrent use.
@@ -62,12 +62,14 @@ type storeState struct {
 }
 
 // Open opens or creates the store in directory. Its cost does not depend on the
-// number of keys.
+// number of keys. A later crash within Pebble, on the calling goroutine or one that it
+// starts, is attributed to this store.
 func (e *Engine) Open(directory string) (*Store, error) {
 	hasCrashed := e.config.Crashes.TakeCrash(directory)
 	if hasCrashed {
 		return nil, fmt.Errorf("open store %s: %w", directory, ErrCrashed)
 	}
+	e.config.Crashes.LabelGoroutine(directory)
 	s := &Store{engine: e, directory: directory, logger: e.config.Logger.With("store", directory), health: newHealth()}
 	s.memtables = e.memtables.addStore()
 	if err := s.open(); err != nil {

@@ -1,7 +1,9 @@
 package scheduling
 
 import (
+	"context"
 	"runtime"
+	"runtime/pprof"
 	"slices"
 	"sync"
 	"time"
@@ -131,6 +133,8 @@ func (l *Loop) startGoroutineLocked(run func()) {
 	}
 	l.goroutineCount++
 	l.goroutines.Go(func() {
+		// The goroutine runs the tasks of all replicas, so it must not inherit the labels of one.
+		pprof.SetGoroutineLabels(context.Background())
 		growStack()
 		run()
 		l.mutex.Lock()

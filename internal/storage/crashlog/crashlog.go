@@ -1,12 +1,16 @@
-// Package crashlog finds the store whose flush or compaction has ended the previous process.
+// Package crashlog finds the store whose work has ended the previous process. Without
+// that, one store could end every later process too.
 //
-// Pebble runs those jobs on its own goroutines, whose panics no other package can recover.
-// Each job therefore writes its goroutine's ID to the file that receives the runtime's
-// report of a crash. Without that, one store could end every later process too.
+// No other package can recover a panic on Pebble's goroutines. A store's goroutines
+// therefore have a profiler label, which the runtime prints in its report of a crash.
+// A flush or compaction loses its labels as a panic unwinds, so it also writes its
+// goroutine's ID to the file that receives the report.
 package crashlog
 
 import (
 	"cmp"
+	"context"
+	"encoding/hex"
 	"errors"
 	"fmt"
 	"io"
@@ -14,17 +18,28 @@ import (
 	"regexp"
 	"runtime"
 	"runtime/debug"
+	"runtime/pprof"
 	"slices"
+	"strings"
 	"sync/atomic"
 )
 
 // maxRecordCount bounds the file. A job that loses its record is found after its next crash.
 const maxRecordCount = 4096
 
+const (
+	// directoryLabel has a hexadecimal value, which the report does not escape.
+	directoryLabel = "store_directory"
+	pebblePackage  = "github.com/cockroachdb/pebble"
+)
+
 var (
 	goroutinePattern = regexp.MustCompile(`goroutine (\d+)`)
-	// panicPattern captures the first stack of a report, which names its goroutine and that one's creator.
-	panicPattern  = regexp.MustCompile(`(?ms)^panic: .*?^(goroutine \d+ .*?)(?:\n\n|\z)`)
+	// stackPattern finds the first stack of a report, which names its goroutine and that one's creator.
+	stackPattern = regexp.MustCompile(`(?ms)^goroutine [1-9]\d* .*?(?:\n\n|\z)`)
+	// dumpPattern matches a report that another process has requested, whose first stack is arbitrary.
+	dumpPattern   = regexp.MustCompile(`(?m)^SIG(QUIT|ABRT): `)
+	labelPattern  = regexp.MustCompile(directoryLabel + `\W+([0-9a-f]+)`)
 	recordPattern = regexp.MustCompile(`(?m)^job (\d+) (.*)$`)
 	crashPattern  = regexp.MustCompile(`(?m)^crash (.*)$`)
 )
@@ -46,10 +61,16 @@ func Open(path string) (*Log, error) {
 	}
 	content, err := io.ReadAll(file)
 	l := &Log{file: file, crashes: listCrashes(string(content))}
-	if err = errors.Join(err, l.resetFile(), debug.SetCrashOutput(file, debug.CrashOptions{})); err != nil {
+	err = errors.Join(err, l.resetFile(), enableTracebackLabels(), debug.SetCrashOutput(file, debug.CrashOptions{}))
+	if err != nil {
 		return nil, errors.Join(err, file.Close())
 	}
 	return l, nil
+}
+
+// enableTracebackLabels uses the environment, because go.mod does not accept this setting.
+func enableTracebackLabels() error {
+	return os.Setenv("GODEBUG", strings.TrimPrefix(os.Getenv("GODEBUG")+",tracebacklabels=1", ","))
 }
 
 func (l *Log) resetFile() error {
@@ -73,15 +94,19 @@ func listCrashes(content string) (directories []string) {
 }
 
 func findCrashedStore(content string) (directory string) {
-	report := panicPattern.FindStringSubmatch(content)
-	if report == nil {
+	stack := stackPattern.FindString(content)
+	if dumpPattern.MatchString(content) || !strings.Contains(stack, pebblePackage) {
 		return ""
+	}
+	if label := labelPattern.FindStringSubmatch(stack); label != nil {
+		decoded, _ := hex.DecodeString(label[1]) // A truncated label names no store.
+		return string(decoded)
 	}
 	directoriesByID := map[string]string{}
 	for _, record := range recordPattern.FindAllStringSubmatch(content, -1) {
 		directoriesByID[record[1]] = record[2]
 	}
-	for _, goroutine := range goroutinePattern.FindAllStringSubmatch(report[1], -1) {
+	for _, goroutine := range goroutinePattern.FindAllStringSubmatch(stack, -1) {
 		if directory, found := directoriesByID[goroutine[1]]; found {
 			return directory
 		}
@@ -89,12 +114,21 @@ func findCrashedStore(content string) (directory string) {
 	return ""
 }
 
-// RecordJob attributes a panic of the calling goroutine, or of one that it starts, to the
-// store in directory. It ignores errors, which only lose that attribution.
+// LabelGoroutine attributes a crash within Pebble to the store in directory, if it occurs on
+// the calling goroutine or on a later descendant. It replaces the goroutine's profiler labels.
+func (l *Log) LabelGoroutine(directory string) {
+	if l != nil {
+		labels := pprof.Labels(directoryLabel, hex.EncodeToString([]byte(directory)))
+		pprof.SetGoroutineLabels(pprof.WithLabels(context.Background(), labels))
+	}
+}
+
+// RecordJob is LabelGoroutine for a flush or compaction. It ignores errors, which only lose the attribution.
 func (l *Log) RecordJob(directory string) {
 	if l == nil {
 		return
 	}
+	l.LabelGoroutine(directory)
 	recordNumber := l.recordCount.Add(1)
 	if recordNumber%maxRecordCount == 0 {
 		_ = l.resetFile()
