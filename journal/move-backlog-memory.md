@@ -27,12 +27,32 @@ Pebble's batch. The runtime's memory limit was twice that.
 | The effects grow by doubling; the log record and the batch are allocated once | 896, 962, 1,043; 1,167 | About 30 to 65; 95 |
 | The limit's headroom follows the scanned heap, and is at least half of the live one | 966; 986, 1,134, 1,156 | 95; 115 |
 
-The runs with 1,167 and 966 MiB ran side by side. The last change was not measured on a quiet machine. **The bug remains on an overloaded
+The runs with 1,167 and 966 MiB ran side by side. The last change was not measured on a quiet machine. **The bug remained on an overloaded
 machine,** by up to 13%. Those peaks were not profiled. The probable cause is the entries that the leader holds or reads for a lagging
 follower. Waiting for that follower would let a minority slow the cell. What is left to try is a journal record that refers to the
 entry's own writes, which halves the entry.
 
 **Cost.** A heap of mostly buffers is collected up to twice as often once it nears the budget. Batches above 8 MiB no longer overlap.
 
-**Tests.** `TestStreamBoundsTheBytesInFlight`, `TestLargeEntryIsJournaledInPartsAndCopiedAsAWhole`,
+## Third attempt
+
+Overload was only half of the trigger. With all six nodes on two busy cores, the leader reached 797 MiB, because its block cache was half empty. After 400 MB
+of other objects had been written and read, it reached BASE MiB on three such cores. Its heap then had up to 656 MiB, where its share is 288. The memory limit
+rose with the live heap, and nothing gave way for it.
+
+| Cause | Fix |
+|---|---|
+| The caches kept their share while the heap exceeded its own | Before the limit rises, the block cache shrinks by the excess, up to a third of `--cache-size`, and `malloc_trim` returns the pages. It grows again a minute after the last such need |
+| Doubling left effects of 52 MB in a buffer of 107 MB | The journal reserves its space once |
+
+With both, the source's highest node reached 828, 918 and 813 MiB in the same case. The leadership moved in two of those runs. The parts were not measured separately.
+
+The record that refers to the entry's own writes was not built. As a reference by key, it would send later values, and the copy would pass through states that the source never had. As a
+reference by offset, it is a new operation of the log and the backup. It would halve three of the five copies, and leave a heap that any other load can raise.
+
+**Cost.** A node whose heap exceeds its share has fewer cached blocks, and loses its [prepared reserve](storage-cpu.md#preparing-in-idle-time). The bound is still soft:
+the cache follows within 2 s, and by no more than that third.
+
+**Tests.** `TestCachesShrinkBeforeTheHeapExceedsItsShare`, `TestShrunkBlockCacheEvictsBlocksUntilItsCapacityIsRestored`, `TestRepeatedEffectsLeaveLittleUnusedCapacity`,
+`TestStreamBoundsTheBytesInFlight`, `TestLargeEntryIsJournaledInPartsAndCopiedAsAWhole`,
 `TestLargeEffectsAreNotCopiedRepeatedly`, `TestMemoryLimitAllowsLessHeadroomForBuffers`.

@@ -24,7 +24,7 @@ and the scheduler already recover. The comparer and the merger are Pebble's defa
 without that line, and every other goroutine. Two of those read tables at each start: the replica's own, and Pebble's for statistics.
 
 **Fix.** Opening a store sets a profiler label, which later goroutines inherit, and `tracebacklabels` makes the runtime print it. Any fatal error counts if its stack
-is within Pebble. The event loop is shared, so it clears the label. In the search, about two thirds of the crashes named no store before, and none of 433 after. The real
+is within Pebble. The event loop is shared, so it clears the label. In the search, about 70% of the crashes named no store before, and none of 433 after. The real
 node exits once, and its replica is rebuilt. With an intact table it does not exit.
 
 | Rejected option | Reason |

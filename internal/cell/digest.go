@@ -107,7 +107,7 @@ func (v MoveView) ScanJournaledKeys(since ownership.Progress, batchSize int, vis
 	}
 	list := newKeyList()
 	err := kv.Scan(v.view, journaled, func(_, changes []byte) error {
-		if err := appendChangesIn(list, changes, copied); err != nil || len(list.deletions) < batchSize {
+		if _, err := appendChangesIn(list, changes, copied); err != nil || len(list.deletions) < batchSize {
 			return err
 		}
 		full := list.deletions

@@ -58,6 +58,7 @@ func (j *journal) flush(transaction kv.Transaction, sequence ownership.Sequence)
 	if !hasEffects {
 		return fmt.Errorf("a %T cannot list its effects", transaction)
 	}
+	stored.PrepareToRepeatEffects()
 	effects := stored.GetEffects()
 	for _, move := range j.moves {
 		if err := j.writeRecord(transaction, move, sequence, effects); err != nil {

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/dedup"
@@ -56,8 +57,9 @@ func (e *copier) copyJournal() error {
 			}
 		}
 		e.batch.To.Sequence = decodeJournalKey(key)
-		e.batch.AddedSize += measureIndexDataOutside(changes, copied)
-		return appendChangesIn(&e.batch.Changes, changes, copied)
+		omittedSize, err := appendChangesIn(&e.batch.Changes, changes, copied)
+		e.batch.AddedSize += omittedSize
+		return err
 	})
 	if err != nil {
 		return err
@@ -66,29 +68,21 @@ func (e *copier) copyJournal() error {
 	return e.flushBatch()
 }
 
-// measureIndexDataOutside leaves a malformed operation to appendChangesIn.
-func measureIndexDataOutside(changes kv.Batch, bounds kv.Range) (size int) {
-	for operation, err := range changes.All() {
-		isSet := err == nil && operation.Kind == kv.OperationSet
-		if isSet && operation.Key[0] != dedup.Keyspace && !bounds.Contains(operation.Key) {
-			size += len(operation.Key) + len(operation.Value)
-		}
-	}
-	return size
-}
-
-func appendChangesIn(output kv.Writer, changes kv.Batch, bounds kv.Range) error {
+// appendChangesIn also returns the size of the index data that changes write outside bounds.
+func appendChangesIn(output kv.Writer, changes kv.Batch, bounds kv.Range) (omittedSize int, _ error) {
 	for operation, err := range changes.All() {
 		switch {
 		case err != nil:
-			return err
+			return 0, err
 		case operation.Kind == kv.OperationDeleteRange:
 			output.DeleteRange(bounds.Intersect(kv.Range{Start: operation.Key, End: operation.End}))
 		case bounds.Contains(operation.Key):
 			operation.ApplyTo(output)
+		case operation.Kind == kv.OperationSet && operation.Key[0] != dedup.Keyspace:
+			omittedSize += len(operation.Key) + len(operation.Value)
 		}
 	}
-	return nil
+	return omittedSize, nil
 }
 
 // copyRound sends the journal, and keys of the first range that has any from the cursor
@@ -115,20 +109,23 @@ func (e *copier) copyRound() error {
 	return e.flushBatch()
 }
 
-// scanKeys visits about size bytes from the start of bounds. It returns the first
-// key that it has not visited, or else bounds.End.
+// scanKeys visits about size bytes from the start of bounds. visit may decline a key with kv.ErrStopScan.
+// scanKeys returns the first key that it has not visited, or else bounds.End.
 func (v MoveView) scanKeys(bounds kv.Range, size int, visit func(key, value []byte) error) (cursor string, err error) {
 	cursor = string(bounds.End)
 	if bounds.IsEmpty() {
 		return cursor, nil
 	}
 	err = kv.Scan(v.view.NewPacedReader(copyUrgency), bounds, func(key, value []byte) error {
-		if size <= 0 {
-			cursor = string(key)
-			return kv.ErrStopScan
+		err := kv.ErrStopScan
+		if size > 0 {
+			size -= len(key) + len(value)
+			err = visit(key, value)
 		}
-		size -= len(key) + len(value)
-		return visit(key, value)
+		if errors.Is(err, kv.ErrStopScan) {
+			cursor = string(key)
+		}
+		return err
 	})
 	return cursor, err
 }
@@ -138,16 +135,7 @@ func (e *copier) copyResults(bounds kv.Range) (err error) {
 	if err := e.copyJournal(); err != nil {
 		return err
 	}
-	e.batch.To.Cursor = string(bounds.End)
-	scannedSize := 0
-	err = kv.Scan(e.view.NewPacedReader(copyUrgency), bounds, func(key, page []byte) error {
-		if scannedSize >= e.limits.BatchSize || e.batch.CopiedResultSize >= e.limits.TableSize {
-			e.batch.To.Cursor = string(key)
-			return kv.ErrStopScan
-		}
-		scannedSize += len(key) + len(page)
-		return e.copyResultPage(key, page)
-	})
+	e.batch.To.Cursor, err = e.scanKeys(bounds, e.limits.BatchSize, e.copyResultPage)
 	if err != nil {
 		return err
 	}
@@ -157,6 +145,9 @@ func (e *copier) copyResults(bounds kv.Range) (err error) {
 // copyResultPage counts neither other spans' results nor those of live writes as copied. New
 // pages sort last, so a cursor that is paced for them might never reach the end.
 func (e *copier) copyResultPage(key, page []byte) error {
+	if e.batch.CopiedResultSize >= e.limits.TableSize {
+		return kv.ErrStopScan
+	}
 	share, err := dedup.FilterPage(nil, page, e.move.Span)
 	if len(share) == 0 {
 		return err

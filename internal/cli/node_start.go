@@ -51,7 +51,6 @@ its leaderships before it exits.`,
 				return withExitCode(exitUsage, err)
 			}
 			config.CacheSizeBytes, config.HeapBytes = budget.CacheBytes, budget.HeapBytes
-			go budget.TuneGarbageCollector(command.Context())
 			return runNode(command.Context(), env, config)
 		},
 	}

@@ -33,7 +33,8 @@ type Config struct {
 	JoinAddresses []string
 	// ControlOnly keeps replicas of data cells off the node.
 	ControlOnly bool
-	// OwnsProcess makes the node record a crash of the process in DataDirectory, bypassing FS.
+	// OwnsProcess makes the node tune the garbage collector for HeapBytes, and record a crash
+	// of the process in DataDirectory, bypassing FS.
 	OwnsProcess bool
 	// CacheSizeBytes is resources.MemoryBudget.CacheBytes. Zero selects a small cache.
 	CacheSizeBytes int64

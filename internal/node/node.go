@@ -29,6 +29,7 @@ import (
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/node/gossip"
 	"github.com/vokara/cellindex/internal/node/replicahost"
+	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/indexservice"
@@ -262,6 +263,10 @@ func (n *Node) openHost() (err error) {
 		Logger:    n.config.Logger,
 	})
 	n.runOnExit(n.engine.Close)
+	if n.config.OwnsProcess && n.config.HeapBytes > 0 {
+		budget := resources.MemoryBudget{HeapBytes: n.config.HeapBytes}
+		n.runInBackground(func(ctx context.Context) { budget.BalanceHeapAndCaches(ctx, n.engine.ShrinkBlockCache) })
+	}
 	peers := gossip.NewPeerTable()
 	processDelay := &n.delay
 	n.runInBackground(processDelay.Run)

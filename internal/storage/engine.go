@@ -60,6 +60,8 @@ type Engine struct {
 	preloadSlot *semaphore.Weighted
 	// diskSize is that of all open stores, and so about what the block cache could hold.
 	diskSize atomic.Int64
+	// restoreBlockCapacity undoes the last ShrinkBlockCache.
+	restoreBlockCapacity func()
 }
 
 // NewEngine returns an Engine without stores.
@@ -78,6 +80,8 @@ func NewEngine(config EngineConfig) *Engine {
 		compactions: &compactionPool{freeSlotCount: max(1, scheduling.GetCoreCount()/2)},
 		preloadSlot: semaphore.NewWeighted(1),
 		warmup:      &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},
+
+		restoreBlockCapacity: func() {},
 	}
 }
 

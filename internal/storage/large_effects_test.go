@@ -36,3 +36,18 @@ func TestLargeEffectsAreNotCopiedRepeatedly(t *testing.T) {
 	})
 	require.Less(t, allocatedSize, 3*transaction.Size()/2, "bytes allocated by the batch")
 }
+
+func TestRepeatedEffectsLeaveLittleUnusedCapacity(t *testing.T) {
+	store, value := openStore(t, vfs.NewMem()), make([]byte, 28<<10)
+	for writeCount := 50; writeCount < 100; writeCount += 7 {
+		transaction := store.NewOverlay().Begin()
+		for i := range 2 * writeCount {
+			if i == writeCount {
+				transaction.PrepareToRepeatEffects()
+			}
+			transaction.Set(makeKey(i), value)
+		}
+		require.Less(t, cap(transaction.effects), transaction.Size()*11/10, "%d writes", writeCount)
+		transaction.Discard()
+	}
+}

@@ -17,6 +17,12 @@ __attribute__((constructor)) static void configure_malloc(void) {
 	mallopt(M_TRIM_THRESHOLD, -1);
 #endif
 }
+
+static void trim_heap(void) {
+#ifdef __GLIBC__
+	malloc_trim(0);
+#endif
+}
 */
 import "C"
 
@@ -28,8 +34,11 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// releaseFreeMemory returns the free pages of the heap to the kernel, also those between allocated blocks.
+func releaseFreeMemory() { C.trim_heap() }
+
 // populateHeap makes size bytes of free memory in the heap resident. It frees them first, so that
-// the cache can use each page at once. The heap never shrinks, and populating a page does not change it.
+// the cache can use each page at once. Populating a page does not change it, and fails if it has been unmapped.
 func (e *Engine) populateHeap(ctx context.Context, size int64) {
 	const chunkSize = 64 << 10
 	pacer := e.newBackgroundPacer()

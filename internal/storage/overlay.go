@@ -103,6 +103,16 @@ func (t *Transaction) reserveSpace(size int) {
 	}
 }
 
+// PrepareToRepeatEffects makes room for as many bytes as large effects already have, and for some headers.
+// Doubling could leave them a buffer of four times that size until they are applied.
+func (t *Transaction) PrepareToRepeatEffects() {
+	const headerDivisor = 64
+	capacity := 2*len(t.effects) + len(t.effects)/headerDivisor + minSpareSize
+	if len(t.effects) >= minDoubledEffectsSize && cap(t.effects) < capacity {
+		t.effects = append(make(kv.Batch, 0, capacity), t.effects...)
+	}
+}
+
 // Delete implements kv.Writer.
 func (t *Transaction) Delete(key []byte) {
 	t.indexNextWrite(key)

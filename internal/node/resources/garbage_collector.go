@@ -21,6 +21,8 @@ const (
 	maxGCPercent         = 800
 	// runtimeOverheadBytes covers what counts toward the memory limit besides the heap.
 	runtimeOverheadBytes = 16 << 20
+	// excessHoldDuration keeps a heap whose size fluctuates from emptying and refilling the caches.
+	excessHoldDuration = time.Minute
 )
 
 // TuneGarbageCollector adjusts GOGC and GOMEMLIMIT until ctx ends. The environment can
@@ -37,6 +39,13 @@ func TuneGarbageCollector(ctx context.Context) {
 // TuneGarbageCollector is like the function, but also keeps the heap within b.HeapBytes
 // while its live part allows that.
 func (b MemoryBudget) TuneGarbageCollector(ctx context.Context) {
+	b.BalanceHeapAndCaches(ctx, func(int64) {})
+}
+
+// BalanceHeapAndCaches is TuneGarbageCollector for a process with caches. Before it lets the heap exceed
+// its share, it passes the excess to shrinkCaches. Each call of that replaces the previous one.
+func (b MemoryBudget) BalanceHeapAndCaches(ctx context.Context, shrinkCaches func(excessBytes int64)) {
+	excess := heapExcess{shrinkCaches: shrinkCaches}
 	isPercentFixed := os.Getenv("GOGC") != ""
 	maxLimit := debug.SetMemoryLimit(-1) // A negative argument only reads the limit.
 	headroomBytes := min(GetMemoryBytes()/headroomDivisor, int64(scheduling.GetCoreCount())*headroomBytesPerCore)
@@ -50,11 +59,31 @@ func (b MemoryBudget) TuneGarbageCollector(ctx context.Context) {
 			debug.SetGCPercent(percent)
 			currentPercent = percent
 		}
-		if limit := min(chooseMemoryLimit(liveBytes, scannedBytes, targetBytes), maxLimit); limit != currentLimit {
+		limit := min(chooseMemoryLimit(liveBytes, scannedBytes, targetBytes), maxLimit)
+		excess.updateSize(max(limit-targetBytes, 0))
+		if limit != currentLimit {
 			debug.SetMemoryLimit(limit)
 			currentLimit = limit
 		}
 	}
+}
+
+// heapExcess is the memory that the caches have given up. It rises at once, and falls after excessHoldDuration.
+type heapExcess struct {
+	shrinkCaches func(excessBytes int64)
+	currentBytes int64
+	// lastNeededTime is when the heap last needed all of currentBytes.
+	lastNeededTime time.Time
+}
+
+func (e *heapExcess) updateSize(neededBytes int64) {
+	if neededBytes < e.currentBytes && time.Since(e.lastNeededTime) < excessHoldDuration {
+		return
+	}
+	if neededBytes != e.currentBytes {
+		e.shrinkCaches(neededBytes)
+	}
+	e.currentBytes, e.lastNeededTime = neededBytes, time.Now()
 }
 
 // chooseGCPercent moves in powers of two, because each change stops the world.

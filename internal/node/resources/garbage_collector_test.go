@@ -2,10 +2,14 @@ package resources
 
 import (
 	"math"
+	"runtime"
 	"runtime/debug"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -30,4 +34,37 @@ func TestEnvironmentDoesNotDisableTheHeapBudget(t *testing.T) {
 			require.Equal(t, test.expectedPercent, debug.SetGCPercent(previousPercent), test)
 		})
 	}
+}
+
+func TestCachesShrinkBeforeTheHeapExceedsItsShare(t *testing.T) {
+	const heapBytes, targetBytes = 64 << 20, 48 << 20
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(math.MaxInt64))
+	defer debug.SetGCPercent(debug.SetGCPercent(100))
+	synctest.Test(t, func(t *testing.T) {
+		var excessBytes atomic.Int64
+		runtime.GC()
+		go MemoryBudget{HeapBytes: heapBytes}.BalanceHeapAndCaches(t.Context(), func(size int64) {
+			assert.LessOrEqual(t, debug.SetMemoryLimit(-1), targetBytes+excessBytes.Load())
+			excessBytes.Store(size)
+		})
+		waitForTuning := func(duration time.Duration) {
+			runtime.GC()
+			time.Sleep(duration)
+			synctest.Wait()
+		}
+		waitForTuning(tuningInterval)
+		require.Zero(t, excessBytes.Load())
+
+		entry := make([]byte, heapBytes)
+		waitForTuning(tuningInterval)
+		runtime.KeepAlive(entry)
+		peakExcessBytes := excessBytes.Load()
+		require.Greater(t, peakExcessBytes, int64(heapBytes-targetBytes))
+		require.Equal(t, debug.SetMemoryLimit(-1), targetBytes+peakExcessBytes)
+
+		waitForTuning(excessHoldDuration / 2)
+		require.Equal(t, peakExcessBytes, excessBytes.Load())
+		waitForTuning(excessHoldDuration)
+		require.Zero(t, excessBytes.Load())
+	})
 }
