@@ -147,3 +147,17 @@ and keeps 16 flushed segments of 4 MiB. That was checked on one busy machine:
 
 The last cell waits for its node to read the logs at the disk's limit. The second run's generator reported no wrong answer, and was void for latency because of
 its send lag. Stores that exceed memory, a load near capacity and the loss of unsynced writes were not covered.
+
+### More data and more load
+
+A later developer repeated that with 36 million objects and budgets of 256 MiB, so each node had two to four times its budget in tables. [Performance](../docs/performance.md#restart-under-load)
+has the method and the results. The 12 running nodes shared 12 cores with other work. With warm caches and unlimited disks, a closed loop had reached 80,000 calls/s on 8 cores.
+The cells of two nodes received about 56 MB of large records each while the third rack was down. A log that outgrew its retention of 64 MiB was truncated, so a few were short
+in each run. The page cache was not limited, and the disk limit again omitted writeback.
+
+Two first runs were discarded: a remount had not emptied the page cache of every node, as their bytes read showed. The later ones evicted each file with `POSIX_FADV_DONTNEED`, and
+each node then read 0.5 to 1.4 GiB. No answer was wrong.
+
+No defect of the restart was found. Calls to cells that already serve compete with the replay, which took 33 to 47 s on the nodes with full logs instead of 24. The cells of
+those nodes then had leaders. The rest of the time is overload: at 40,000 calls/s a node gets 3,300 per second, most of which need one of its 500 reads, and a PUT waits among them.
+That run missed the 90 s by 0.4 s. Reading all tables ahead would shorten it here only because this machine's page cache holds them, so it was not built.
