@@ -37,7 +37,7 @@ entry's own writes, which halves the entry.
 ## Third attempt
 
 Overload was only half of the trigger. With all six nodes on two busy cores, the leader reached 797 MiB, because its block cache was half empty. After 400 MB
-of other objects had been written and read, it reached BASE MiB on three such cores. Its heap then had up to 656 MiB, where its share is 288. The memory limit
+of other objects had been written and read, it reached 1,222 and 1,014 MiB on three such cores. Its heap then had up to 656 MiB, where its share is 288. The memory limit
 rose with the live heap, and nothing gave way for it.
 
 | Cause | Fix |
