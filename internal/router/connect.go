@@ -5,8 +5,10 @@ import (
 	"errors"
 	"io"
 	"math"
+	"mime"
 	"net/http"
 	"strconv"
+	"strings"
 
 	"connectrpc.com/connect"
 	"google.golang.org/grpc/credentials"
@@ -23,6 +25,7 @@ import (
 const (
 	jsonMediaType   = "application/json"
 	binaryMediaType = "application/proto"
+	utf8Suffix      = "; charset=utf-8"
 )
 
 // connectMux serves Connect methods whose requests and replies count against limiter.
@@ -105,7 +108,7 @@ func registerMethod[Request, Response any](
 	}
 	handler := connect.NewUnaryHandlerSimple(path, serve,
 		connect.WithCodec(responseCodec{"json", apijson.Append}),
-		connect.WithCodec(responseCodec{"json; charset=utf-8", apijson.Append}),
+		connect.WithCodec(responseCodec{"json" + utf8Suffix, apijson.Append}),
 		connect.WithCodec(responseCodec{"proto", proto.MarshalOptions{}.MarshalAppend}),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(describeExpiry)),
 		// Many HTTP clients offer gzip by default, which costs more than it saves inside a region.
@@ -125,6 +128,20 @@ func describeExpiry(next connect.UnaryFunc) connect.UnaryFunc {
 		}
 		return response, err
 	}
+}
+
+// normalizeContentType gives the header the exact name of one of the handler's codecs, or refuses it.
+func normalizeContentType(header http.Header) *cellindexv1.Error {
+	received := header.Get("Content-Type")
+	mediaType, parameters, err := mime.ParseMediaType(received)
+	normalized := strings.ToLower(mime.FormatMediaType(mediaType, parameters))
+	isJSON := strings.TrimSuffix(normalized, utf8Suffix) == jsonMediaType
+	if err != nil || (!isJSON && normalized != binaryMediaType) {
+		return newInvalidArgument("Content-Type is %.100q, expected %s, optionally with charset=utf-8, or %s",
+			received, jsonMediaType, binaryMediaType)
+	}
+	header.Set("Content-Type", normalized)
+	return nil
 }
 
 // checkConnectHeaders refuses the headers that Connect would refuse without a detail.
@@ -148,12 +165,13 @@ func (m connectMux) serveCall(
 	handler http.Handler, writer http.ResponseWriter, request *http.Request, message proto.Message,
 ) {
 	if request.Method != http.MethodPost {
-		handler.ServeHTTP(writer, request) // It answers 405.
+		writer.Header().Set("Allow", http.MethodPost)
+		rejectRequest(statusOverride{writer, http.StatusMethodNotAllowed}, request,
+			newInvalidArgument("the HTTP method is %.20q, expected POST", request.Method))
 		return
 	}
-	if mediaType := getMediaType(request); mediaType != jsonMediaType && mediaType != binaryMediaType {
-		rejectRequest(statusOverride{writer, http.StatusUnsupportedMediaType}, request,
-			newInvalidArgument("Content-Type is %q, expected %s or %s", mediaType, jsonMediaType, binaryMediaType))
+	if rejection := normalizeContentType(request.Header); rejection != nil {
+		rejectRequest(statusOverride{writer, http.StatusUnsupportedMediaType}, request, rejection)
 		return
 	}
 	if err := security.IdentifyConnection(request.TLS).Authorize(security.AccessData); err != nil {

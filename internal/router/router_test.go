@@ -188,12 +188,28 @@ func TestJSONCallWithAnUnusableHeaderHasAnOutcome(t *testing.T) {
 		"Connect-Timeout-Ms: 1s":          "INVALID_ARGUMENT",
 		"Connect-Timeout-Ms: 10000000000": "INVALID_ARGUMENT",
 		"Connect-Protocol-Version: 2":     "INVALID_ARGUMENT",
+
+		"Content-Type: application/json; charset=ISO-8859-1": "INVALID_ARGUMENT",
+		"Content-Type: application/json; version=1":          "INVALID_ARGUMENT",
+		"Content-Type: application/proto; charset=utf-8":     "INVALID_ARGUMENT",
 	} {
 		name, value, _ := strings.Cut(header, ": ")
 		_, body := c.postJSON("PutObject", `{"key": "k"}`, http.Header{name: {value}})
 		require.Regexp(t, `"reason": ?"`+expectedReason, body, header)
 		require.Regexp(t, `"outcome": ?"(REJECTED|NOT_APPLIED)"`, body, header)
 	}
+}
+
+func TestHTTPGetOfAMethodHasAnOutcome(t *testing.T) {
+	c := newPlaintextCaller(t)
+	reply, err := c.http.Get(c.url + cellindexv1.IndexService_GetObject_FullMethodName)
+	require.NoError(t, err)
+	defer reply.Body.Close()
+	body, err := io.ReadAll(reply.Body)
+	require.NoError(t, err)
+	require.Equal(t, http.StatusMethodNotAllowed, reply.StatusCode)
+	require.Equal(t, http.MethodPost, reply.Header.Get("Allow"))
+	require.Contains(t, string(body), `"type":"cellindex.v1.Error"`)
 }
 
 func TestHealthAndReflection(t *testing.T) {
