@@ -57,3 +57,11 @@ What remains needs the loss of the cell's other replicas, of every node with the
 are then the same as if the replica had never been replaced, so the recovery cannot tell. Closing it takes one of the two rejected options above: the grace period or the flag in every case.
 
 **Tests.** `TestLocationStaysPendingUntilTheMapShowsThatAFormerLeaderIsReplaced`, and `TestKnownIssueRecoveryAfterEveryRecordOfAReplacementIsLost` for the rest.
+
+## A replica that was rebuilt on its node
+
+An independent tester of the core found the previous case too, and one in which the former leader's node starts without its disk, is rebuilt in place, and gets the disk
+back after the cell is lost. The map lists that node throughout. The record of the election already made the recovery omit the write. A recovery now also takes a replica for
+no member if any copy has a later descriptor without its ID. If every such copy and every record of the election is lost, this is the remainder above.
+
+**Test.** `TestReplicaThatWasRebuiltOnItsNodeIsNoMember`.

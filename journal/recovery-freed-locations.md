@@ -27,5 +27,5 @@ it, so every survivor looked as old as its last flush. A cell without any write 
 `TestUncommittedEntryDoesNotShowThatASurvivorIsRecent` covers it. The plan's time of the first lost write still comes from the last entry.
 
 **Cost.** Without a backup, a recovery more than one grace period after the survivor's last entry needs the flag, even if nothing was freed. The
-age compares two nodes' wall clocks. **Tests:** `TestBackupReplacesASurvivorThatReferencesFreedLocations`,
+age compared two nodes' wall clocks until [a later fix](survivor-age-wrong-clock.md). **Tests:** `TestBackupReplacesASurvivorThatReferencesFreedLocations`,
 `TestOnlyUnchangedSettingsProtectAnEarlierState`.

@@ -8,6 +8,7 @@ import (
 
 func newCellRecreateCommand(env *environment) *cobra.Command {
 	var options recoveryOptions
+	request := &cellindexv1.RecreateCellRequest{}
 	command := &cobra.Command{
 		Use:   "recreate CELL",
 		Short: "Restart a cell that has lost every replica, without its buckets",
@@ -22,7 +23,7 @@ unreachable, and while a missing node is paused or reachable from anywhere.`,
   cellindex cell recreate cell-017 --discard node-101,node-212,node-540`,
 		Args: requireCellArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
-			request := &cellindexv1.RecreateCellRequest{Cell: arguments[0], DiscardedNodes: options.discardedNodes}
+			request.Cell, request.DiscardedNodes = arguments[0], options.discardedNodes
 			return env.withControl(command.Context(), func(control *controlConnection) error {
 				requestPlan := func(isDryRun bool) (*cellindexv1.CellRecoveryPlan, error) {
 					request.DryRun = isDryRun
@@ -33,5 +34,6 @@ unreachable, and while a missing node is paused or reachable from anywhere.`,
 		},
 	}
 	options.addFlags(command)
+	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	return command
 }

@@ -93,10 +93,7 @@ func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) err
 		})
 	}
 	if plan.FreedLocationRisk != "" {
-		sections = append(sections, table{
-			{"The replica can reference freed locations: " + plan.FreedLocationRisk + "."},
-			{"If the cell has a later backup, 'cellindex cell restore' avoids that."},
-		})
+		sections = append(sections, describeFreedLocationRisk(plan))
 	}
 	if plan.BackupTime != nil {
 		return printSections(output, append(sections, summarizeRestoration(plan)))
@@ -105,6 +102,25 @@ func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) err
 		return printSections(output, append(sections, summarizeRecreation(plan)))
 	}
 	return printSections(output, append(sections, summarizeRecovery(plan)))
+}
+
+func describeFreedLocationRisk(plan *cellindexv1.CellRecoveryPlan) table {
+	if plan.Source == nil {
+		return table{{"The result can reference freed locations: " + plan.FreedLocationRisk + "."}}
+	}
+	return table{
+		{"The replica can reference freed locations: " + plan.FreedLocationRisk + "."},
+		{"If the cell has a later backup, 'cellindex cell restore' avoids that."},
+	}
+}
+
+// formatConfirmation returns the flags that apply plan.
+func formatConfirmation(plan *cellindexv1.CellRecoveryPlan) string {
+	discardFlag := "--discard=" + strings.Join(plan.DiscardedNodes, ",")
+	if plan.FreedLocationRisk != "" {
+		return "--accept-freed-locations " + discardFlag
+	}
+	return discardFlag
 }
 
 func tabulateInspectedReplicas(replicas []*cellindexv1.CellRecoveryPlan_Replica) table {
@@ -163,10 +179,7 @@ func summarizeRecovery(plan *cellindexv1.CellRecoveryPlan) table {
 	if source.Archive != "" {
 		flags += " --from-archive=" + source.Archive
 	}
-	if plan.FreedLocationRisk != "" {
-		flags += " --accept-freed-locations"
-	}
-	flags += " --discard=" + strings.Join(plan.DiscardedNodes, ",")
+	flags += " " + formatConfirmation(plan)
 	return table{
 		{
 			fmt.Sprintf(
@@ -204,6 +217,6 @@ func summarizeRecreation(plan *cellindexv1.CellRecoveryPlan) table {
 	return table{
 		{fmt.Sprintf("%s would restart empty on %s.", plan.Cell, voters)},
 		{"Every bucket of the cell would be lost; with a backup, use 'cell restore' instead. To proceed:"},
-		{fmt.Sprintf("  cellindex cell recreate %s --discard=%s", plan.Cell, strings.Join(plan.DiscardedNodes, ","))},
+		{fmt.Sprintf("  cellindex cell recreate %s %s", plan.Cell, formatConfirmation(plan))},
 	}
 }

@@ -162,7 +162,7 @@ func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellin
 		return nil, newRefusal(risk.Error(), nil)
 	}
 	c.risksFreedLocations = risk != nil || c.source.Time.Before(enableTime)
-	restart, err := l.newRecoveryRegion().PlanRestoration(ctx, c.source)
+	restart, err := c.planRestart(ctx, l)
 	if err != nil {
 		return nil, err
 	}
@@ -175,6 +175,14 @@ func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellin
 	}
 	restart.Summary.Voters = c.voters
 	return restart.Summary, nil
+}
+
+func (c *cellRestoration) planRestart(ctx context.Context, l *leader) (recovery.Restart, error) {
+	restart, err := l.newRecoveryRegion().PlanRestoration(ctx, c.source)
+	if err == nil {
+		err = recovery.CheckAcceptance(restart.Summary, c.request.AcceptFreedLocations)
+	}
+	return restart, err
 }
 
 // stageStores has each voter read the backup, so that the cell starts fully replicated.
@@ -198,7 +206,7 @@ func (c *cellRestoration) stageStores(ctx context.Context, config Config) error 
 
 // startCell plans again, because replicas can return and moves can end while the stores are staged.
 func (c *cellRestoration) startCell(ctx context.Context, l *leader) (*cellindexv1.CellRecoveryPlan, error) {
-	restart, err := l.newRecoveryRegion().PlanRestoration(ctx, c.source)
+	restart, err := c.planRestart(ctx, l)
 	if err != nil {
 		return nil, err
 	}

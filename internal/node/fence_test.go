@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -131,7 +132,8 @@ func TestRecoveryFromAFencedReplicaWaitsForACellThatCanOwnItsSpans(t *testing.T)
 		r.a.powerOff()
 		require.NoError(t, r.b.node.host.DeleteReplicas(destinationCell))
 		require.NoError(t, r.c.node.host.DeleteReplicas(destinationCell))
-		r.w.node.fences.Merge(t.Context(), &peerpb.Fence{CellId: uint32(testCell), Incarnation: 2})
+		forks := []*peerpb.Fork{{Incarnation: 2, PreviousIncarnation: 1, Time: timestamppb.Now()}}
+		r.w.node.fences.Merge(t.Context(), &peerpb.Fence{CellId: uint32(testCell), Incarnation: 2, Forks: forks})
 		_, err := r.recoverCell("a", "c")
 		require.ErrorContains(t, err, "cell-002 has no reachable replica")
 

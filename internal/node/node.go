@@ -326,6 +326,7 @@ func (n *Node) openHost() (err error) {
 		Logger:        n.config.Logger,
 		Peers:         peers,
 		ResumeClock:   n.resumeClock,
+		WallClock:     n.config.WallClock,
 		SeedAddresses: n.config.JoinAddresses,
 	})
 	if err != nil {

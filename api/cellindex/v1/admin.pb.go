@@ -1254,8 +1254,10 @@ type RecreateCellRequest struct {
 	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
 	// Must equal the plan's discarded_nodes, unless dry_run is set.
 	DiscardedNodes []string `protobuf:"bytes,3,rep,name=discarded_nodes,json=discardedNodes,proto3" json:"discarded_nodes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Required if the plan has a freed_location_risk, unless dry_run is set.
+	AcceptFreedLocations bool `protobuf:"varint,4,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RecreateCellRequest) Reset() {
@@ -1307,6 +1309,13 @@ func (x *RecreateCellRequest) GetDiscardedNodes() []string {
 		return x.DiscardedNodes
 	}
 	return nil
+}
+
+func (x *RecreateCellRequest) GetAcceptFreedLocations() bool {
+	if x != nil {
+		return x.AcceptFreedLocations
+	}
+	return false
 }
 
 type RepairSpansRequest struct {
@@ -1708,11 +1717,12 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x10calls_per_second\x18\x03 \x01(\rR\x0ecallsPerSecond\"=\n" +
 	"\n" +
 	"RateLimits\x12/\n" +
-	"\x06limits\x18\x01 \x03(\v2\x17.cellindex.v1.RateLimitR\x06limits\"k\n" +
+	"\x06limits\x18\x01 \x03(\v2\x17.cellindex.v1.RateLimitR\x06limits\"\xa1\x01\n" +
 	"\x13RecreateCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
-	"\x0fdiscarded_nodes\x18\x03 \x03(\tR\x0ediscardedNodes\"P\n" +
+	"\x0fdiscarded_nodes\x18\x03 \x03(\tR\x0ediscardedNodes\x124\n" +
+	"\x16accept_freed_locations\x18\x04 \x01(\bR\x14acceptFreedLocations\"P\n" +
 	"\x12RepairSpansRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12!\n" +
 	"\flossy_owners\x18\x02 \x03(\tR\vlossyOwners\"0\n" +

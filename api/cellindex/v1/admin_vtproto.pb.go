@@ -456,6 +456,7 @@ func (m *RecreateCellRequest) CloneVT() *RecreateCellRequest {
 	r := new(RecreateCellRequest)
 	r.Cell = m.Cell
 	r.DryRun = m.DryRun
+	r.AcceptFreedLocations = m.AcceptFreedLocations
 	if rhs := m.DiscardedNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1195,6 +1196,9 @@ func (this *RecreateCellRequest) EqualVT(that *RecreateCellRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AcceptFreedLocations != that.AcceptFreedLocations {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2435,6 +2439,16 @@ func (m *RecreateCellRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptFreedLocations {
+		i--
+		if m.AcceptFreedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.DiscardedNodes) > 0 {
 		for iNdEx := len(m.DiscardedNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.DiscardedNodes[iNdEx])
@@ -3114,6 +3128,9 @@ func (m *RecreateCellRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AcceptFreedLocations {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6056,6 +6073,26 @@ func (m *RecreateCellRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DiscardedNodes = append(m.DiscardedNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptFreedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptFreedLocations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

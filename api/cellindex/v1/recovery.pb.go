@@ -302,7 +302,7 @@ type CellRecoveryPlan struct {
 	Voters []string `protobuf:"bytes,8,rep,name=voters,proto3" json:"voters,omitempty"`
 	// Present if the cell is restored. The backup has every write that was acknowledged before it.
 	BackupTime *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
-	// Why source can reference locations that were delivered as garbage. Empty if it cannot.
+	// Why the result can reference locations that were delivered as garbage. Empty if it cannot.
 	FreedLocationRisk string `protobuf:"bytes,60,opt,name=freed_location_risk,json=freedLocationRisk,proto3" json:"freed_location_risk,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache

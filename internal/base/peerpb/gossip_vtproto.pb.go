@@ -118,6 +118,7 @@ func (m *GossipState) CloneVT() *GossipState {
 	r.HasCopiedReplicas = m.HasCopiedReplicas
 	r.FenceDigest = m.FenceDigest
 	r.ResumeTime = m.ResumeTime
+	r.WallTime = m.WallTime
 	if rhs := m.RoutingMapVersion; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMapVersion }); ok {
 			r.RoutingMapVersion = vtpb.CloneVT()
@@ -327,6 +328,9 @@ func (this *GossipState) EqualVT(that *GossipState) bool {
 		return false
 	}
 	if this.ResumeTime != that.ResumeTime {
+		return false
+	}
+	if this.WallTime != that.WallTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -668,6 +672,13 @@ func (m *GossipState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WallTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTime))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x80
+	}
 	if m.ResumeTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTime))
 		i--
@@ -993,6 +1004,9 @@ func (m *GossipState) SizeVT() (n int) {
 	}
 	if m.ResumeTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeTime))
+	}
+	if m.WallTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1909,6 +1923,25 @@ func (m *GossipState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ResumeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 32:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
+			}
+			m.WallTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WallTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -756,7 +756,9 @@ type InspectReplicasResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Replicas []*ReplicaInspection   `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Those of the cell that the node has stored.
-	TermStarts    []*TermStart `protobuf:"bytes,2,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	TermStarts []*TermStart `protobuf:"bytes,2,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	// What the node has observed of the wall clocks of the cell's nodes.
+	ClockPeriods  []*ClockPeriod `protobuf:"bytes,3,rep,name=clock_periods,json=clockPeriods,proto3" json:"clock_periods,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -805,6 +807,83 @@ func (x *InspectReplicasResponse) GetTermStarts() []*TermStart {
 	return nil
 }
 
+func (x *InspectReplicasResponse) GetClockPeriods() []*ClockPeriod {
+	if x != nil {
+		return x.ClockPeriods
+	}
+	return nil
+}
+
+// ClockPeriod lasts from one step of a wall clock to the next. Its times are Unix times in nanoseconds.
+type ClockPeriod struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	FirstTime int64                  `protobuf:"varint,1,opt,name=first_time,json=firstTime,proto3" json:"first_time,omitempty"`
+	LastTime  int64                  `protobuf:"varint,2,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
+	// What the clock would show without a later step, by the observer's monotonic clock.
+	CurrentTime   int64 `protobuf:"varint,3,opt,name=current_time,json=currentTime,proto3" json:"current_time,omitempty"`
+	HasEnded      bool  `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ClockPeriod) Reset() {
+	*x = ClockPeriod{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ClockPeriod) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ClockPeriod) ProtoMessage() {}
+
+func (x *ClockPeriod) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ClockPeriod.ProtoReflect.Descriptor instead.
+func (*ClockPeriod) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *ClockPeriod) GetFirstTime() int64 {
+	if x != nil {
+		return x.FirstTime
+	}
+	return 0
+}
+
+func (x *ClockPeriod) GetLastTime() int64 {
+	if x != nil {
+		return x.LastTime
+	}
+	return 0
+}
+
+func (x *ClockPeriod) GetCurrentTime() int64 {
+	if x != nil {
+		return x.CurrentTime
+	}
+	return 0
+}
+
+func (x *ClockPeriod) GetHasEnded() bool {
+	if x != nil {
+		return x.HasEnded
+	}
+	return false
+}
+
 // TermStart is the first entry of a term, and is committed. No entry of an earlier term commits at or after its index.
 type TermStart struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -818,7 +897,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -830,7 +909,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -843,7 +922,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TermStart) GetCellId() uint32 {
@@ -884,7 +963,7 @@ type TermStartTable struct {
 
 func (x *TermStartTable) Reset() {
 	*x = TermStartTable{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -896,7 +975,7 @@ func (x *TermStartTable) String() string {
 func (*TermStartTable) ProtoMessage() {}
 
 func (x *TermStartTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -909,7 +988,7 @@ func (x *TermStartTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStartTable.ProtoReflect.Descriptor instead.
 func (*TermStartTable) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TermStartTable) GetTermStarts() []*TermStart {
@@ -929,7 +1008,7 @@ type StoreTermStartRequest struct {
 
 func (x *StoreTermStartRequest) Reset() {
 	*x = StoreTermStartRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -941,7 +1020,7 @@ func (x *StoreTermStartRequest) String() string {
 func (*StoreTermStartRequest) ProtoMessage() {}
 
 func (x *StoreTermStartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -954,7 +1033,7 @@ func (x *StoreTermStartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTermStartRequest.ProtoReflect.Descriptor instead.
 func (*StoreTermStartRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreTermStartRequest) GetTarget() *HostTarget {
@@ -979,7 +1058,7 @@ type StoreTermStartResponse struct {
 
 func (x *StoreTermStartResponse) Reset() {
 	*x = StoreTermStartResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -991,7 +1070,7 @@ func (x *StoreTermStartResponse) String() string {
 func (*StoreTermStartResponse) ProtoMessage() {}
 
 func (x *StoreTermStartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1004,7 +1083,7 @@ func (x *StoreTermStartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTermStartResponse.ProtoReflect.Descriptor instead.
 func (*StoreTermStartResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
 }
 
 type RaiseResumeClockRequest struct {
@@ -1018,7 +1097,7 @@ type RaiseResumeClockRequest struct {
 
 func (x *RaiseResumeClockRequest) Reset() {
 	*x = RaiseResumeClockRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1030,7 +1109,7 @@ func (x *RaiseResumeClockRequest) String() string {
 func (*RaiseResumeClockRequest) ProtoMessage() {}
 
 func (x *RaiseResumeClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1043,7 +1122,7 @@ func (x *RaiseResumeClockRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseResumeClockRequest.ProtoReflect.Descriptor instead.
 func (*RaiseResumeClockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RaiseResumeClockRequest) GetRegionId() string {
@@ -1069,7 +1148,7 @@ type RaiseResumeClockResponse struct {
 
 func (x *RaiseResumeClockResponse) Reset() {
 	*x = RaiseResumeClockResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1081,7 +1160,7 @@ func (x *RaiseResumeClockResponse) String() string {
 func (*RaiseResumeClockResponse) ProtoMessage() {}
 
 func (x *RaiseResumeClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1094,7 +1173,7 @@ func (x *RaiseResumeClockResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RaiseResumeClockResponse.ProtoReflect.Descriptor instead.
 func (*RaiseResumeClockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *RaiseResumeClockResponse) GetTime() int64 {
@@ -1129,7 +1208,7 @@ type ReplicaInspection struct {
 
 func (x *ReplicaInspection) Reset() {
 	*x = ReplicaInspection{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1141,7 +1220,7 @@ func (x *ReplicaInspection) String() string {
 func (*ReplicaInspection) ProtoMessage() {}
 
 func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1154,7 +1233,7 @@ func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInspection.ProtoReflect.Descriptor instead.
 func (*ReplicaInspection) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ReplicaInspection) GetSequence() uint64 {
@@ -1235,7 +1314,7 @@ type ArchiveReplicasResponse struct {
 
 func (x *ArchiveReplicasResponse) Reset() {
 	*x = ArchiveReplicasResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1326,7 @@ func (x *ArchiveReplicasResponse) String() string {
 func (*ArchiveReplicasResponse) ProtoMessage() {}
 
 func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1339,7 @@ func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ArchiveReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
 }
 
 type CheckStoppedRequest struct {
@@ -1272,7 +1351,7 @@ type CheckStoppedRequest struct {
 
 func (x *CheckStoppedRequest) Reset() {
 	*x = CheckStoppedRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1284,7 +1363,7 @@ func (x *CheckStoppedRequest) String() string {
 func (*CheckStoppedRequest) ProtoMessage() {}
 
 func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1297,7 +1376,7 @@ func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoppedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CheckStoppedRequest) GetNodes() []*v1.RoutingNode {
@@ -1319,7 +1398,7 @@ type CheckStoppedResponse struct {
 
 func (x *CheckStoppedResponse) Reset() {
 	*x = CheckStoppedResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1331,7 +1410,7 @@ func (x *CheckStoppedResponse) String() string {
 func (*CheckStoppedResponse) ProtoMessage() {}
 
 func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1344,7 +1423,7 @@ func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedResponse.ProtoReflect.Descriptor instead.
 func (*CheckStoppedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *CheckStoppedResponse) GetObjection() string {
@@ -1369,7 +1448,7 @@ type ProbeDiskRequest struct {
 
 func (x *ProbeDiskRequest) Reset() {
 	*x = ProbeDiskRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1381,7 +1460,7 @@ func (x *ProbeDiskRequest) String() string {
 func (*ProbeDiskRequest) ProtoMessage() {}
 
 func (x *ProbeDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1394,7 +1473,7 @@ func (x *ProbeDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDiskRequest.ProtoReflect.Descriptor instead.
 func (*ProbeDiskRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{25}
 }
 
 type ProbeDiskResponse struct {
@@ -1405,7 +1484,7 @@ type ProbeDiskResponse struct {
 
 func (x *ProbeDiskResponse) Reset() {
 	*x = ProbeDiskResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1496,7 @@ func (x *ProbeDiskResponse) String() string {
 func (*ProbeDiskResponse) ProtoMessage() {}
 
 func (x *ProbeDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1509,7 @@ func (x *ProbeDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDiskResponse.ProtoReflect.Descriptor instead.
 func (*ProbeDiskResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{26}
 }
 
 type ProbePeersRequest struct {
@@ -1442,7 +1521,7 @@ type ProbePeersRequest struct {
 
 func (x *ProbePeersRequest) Reset() {
 	*x = ProbePeersRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1454,7 +1533,7 @@ func (x *ProbePeersRequest) String() string {
 func (*ProbePeersRequest) ProtoMessage() {}
 
 func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1467,7 +1546,7 @@ func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersRequest.ProtoReflect.Descriptor instead.
 func (*ProbePeersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{26}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ProbePeersRequest) GetNodes() []*v1.RoutingNode {
@@ -1487,7 +1566,7 @@ type ProbePeersResponse struct {
 
 func (x *ProbePeersResponse) Reset() {
 	*x = ProbePeersResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1499,7 +1578,7 @@ func (x *ProbePeersResponse) String() string {
 func (*ProbePeersResponse) ProtoMessage() {}
 
 func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1512,7 +1591,7 @@ func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersResponse.ProtoReflect.Descriptor instead.
 func (*ProbePeersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{27}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ProbePeersResponse) GetReachableNodes() []string {
@@ -1539,7 +1618,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1551,7 +1630,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1564,7 +1643,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{28}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *RecoverReplicaRequest) GetTarget() *HostTarget {
@@ -1617,7 +1696,7 @@ type RecoverReplicaResponse struct {
 
 func (x *RecoverReplicaResponse) Reset() {
 	*x = RecoverReplicaResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1708,7 @@ func (x *RecoverReplicaResponse) String() string {
 func (*RecoverReplicaResponse) ProtoMessage() {}
 
 func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1721,7 @@ func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{29}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{30}
 }
 
 // ReplicaManifest is the content of the file "manifest" in a replica's directory.
@@ -1662,7 +1741,7 @@ type ReplicaManifest struct {
 
 func (x *ReplicaManifest) Reset() {
 	*x = ReplicaManifest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1674,7 +1753,7 @@ func (x *ReplicaManifest) String() string {
 func (*ReplicaManifest) ProtoMessage() {}
 
 func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1687,7 +1766,7 @@ func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaManifest.ProtoReflect.Descriptor instead.
 func (*ReplicaManifest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{30}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReplicaManifest) GetReplicaId() uint64 {
@@ -1738,7 +1817,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1750,7 +1829,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1763,7 +1842,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{31}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *Suspicion) GetReason() string {
@@ -1797,7 +1876,7 @@ type SnapshotFiles_File struct {
 
 func (x *SnapshotFiles_File) Reset() {
 	*x = SnapshotFiles_File{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1888,7 @@ func (x *SnapshotFiles_File) String() string {
 func (*SnapshotFiles_File) ProtoMessage() {}
 
 func (x *SnapshotFiles_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1894,11 +1973,18 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\"\x1a\n" +
-	"\x18ReportDivergenceResponse\"\x9a\x01\n" +
+	"\x18ReportDivergenceResponse\"\xdf\x01\n" +
 	"\x17InspectReplicasResponse\x12@\n" +
 	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\x12=\n" +
 	"\vterm_starts\x18\x02 \x03(\v2\x1c.cellindex.peer.v1.TermStartR\n" +
-	"termStarts\"{\n" +
+	"termStarts\x12C\n" +
+	"\rclock_periods\x18\x03 \x03(\v2\x1e.cellindex.peer.v1.ClockPeriodR\fclockPeriods\"\x89\x01\n" +
+	"\vClockPeriod\x12\x1d\n" +
+	"\n" +
+	"first_time\x18\x01 \x01(\x03R\tfirstTime\x12\x1b\n" +
+	"\tlast_time\x18\x02 \x01(\x03R\blastTime\x12!\n" +
+	"\fcurrent_time\x18\x03 \x01(\x03R\vcurrentTime\x12\x1b\n" +
+	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\"{\n" +
 	"\tTermStart\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1998,7 +2084,7 @@ func file_internal_base_peerpb_host_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_host_proto_rawDescData
 }
 
-var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 34)
+var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*HostTarget)(nil),               // 0: cellindex.peer.v1.HostTarget
 	(*ProbeReplicaResponse)(nil),     // 1: cellindex.peer.v1.ProbeReplicaResponse
@@ -2014,98 +2100,100 @@ var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*ReportDivergenceRequest)(nil),  // 11: cellindex.peer.v1.ReportDivergenceRequest
 	(*ReportDivergenceResponse)(nil), // 12: cellindex.peer.v1.ReportDivergenceResponse
 	(*InspectReplicasResponse)(nil),  // 13: cellindex.peer.v1.InspectReplicasResponse
-	(*TermStart)(nil),                // 14: cellindex.peer.v1.TermStart
-	(*TermStartTable)(nil),           // 15: cellindex.peer.v1.TermStartTable
-	(*StoreTermStartRequest)(nil),    // 16: cellindex.peer.v1.StoreTermStartRequest
-	(*StoreTermStartResponse)(nil),   // 17: cellindex.peer.v1.StoreTermStartResponse
-	(*RaiseResumeClockRequest)(nil),  // 18: cellindex.peer.v1.RaiseResumeClockRequest
-	(*RaiseResumeClockResponse)(nil), // 19: cellindex.peer.v1.RaiseResumeClockResponse
-	(*ReplicaInspection)(nil),        // 20: cellindex.peer.v1.ReplicaInspection
-	(*ArchiveReplicasResponse)(nil),  // 21: cellindex.peer.v1.ArchiveReplicasResponse
-	(*CheckStoppedRequest)(nil),      // 22: cellindex.peer.v1.CheckStoppedRequest
-	(*CheckStoppedResponse)(nil),     // 23: cellindex.peer.v1.CheckStoppedResponse
-	(*ProbeDiskRequest)(nil),         // 24: cellindex.peer.v1.ProbeDiskRequest
-	(*ProbeDiskResponse)(nil),        // 25: cellindex.peer.v1.ProbeDiskResponse
-	(*ProbePeersRequest)(nil),        // 26: cellindex.peer.v1.ProbePeersRequest
-	(*ProbePeersResponse)(nil),       // 27: cellindex.peer.v1.ProbePeersResponse
-	(*RecoverReplicaRequest)(nil),    // 28: cellindex.peer.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),   // 29: cellindex.peer.v1.RecoverReplicaResponse
-	(*ReplicaManifest)(nil),          // 30: cellindex.peer.v1.ReplicaManifest
-	(*Suspicion)(nil),                // 31: cellindex.peer.v1.Suspicion
-	(*SnapshotFiles_File)(nil),       // 32: cellindex.peer.v1.SnapshotFiles.File
-	nil,                              // 33: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	(*v1.Span)(nil),                  // 34: cellindex.v1.Span
-	(*ReplicaReport)(nil),            // 35: cellindex.peer.v1.ReplicaReport
-	(*CellDescriptor)(nil),           // 36: cellindex.peer.v1.CellDescriptor
-	(*SnapshotHeader)(nil),           // 37: cellindex.peer.v1.SnapshotHeader
-	(*v1.AffectedBuckets)(nil),       // 38: cellindex.v1.AffectedBuckets
-	(*v1.RoutingNode)(nil),           // 39: cellindex.v1.RoutingNode
+	(*ClockPeriod)(nil),              // 14: cellindex.peer.v1.ClockPeriod
+	(*TermStart)(nil),                // 15: cellindex.peer.v1.TermStart
+	(*TermStartTable)(nil),           // 16: cellindex.peer.v1.TermStartTable
+	(*StoreTermStartRequest)(nil),    // 17: cellindex.peer.v1.StoreTermStartRequest
+	(*StoreTermStartResponse)(nil),   // 18: cellindex.peer.v1.StoreTermStartResponse
+	(*RaiseResumeClockRequest)(nil),  // 19: cellindex.peer.v1.RaiseResumeClockRequest
+	(*RaiseResumeClockResponse)(nil), // 20: cellindex.peer.v1.RaiseResumeClockResponse
+	(*ReplicaInspection)(nil),        // 21: cellindex.peer.v1.ReplicaInspection
+	(*ArchiveReplicasResponse)(nil),  // 22: cellindex.peer.v1.ArchiveReplicasResponse
+	(*CheckStoppedRequest)(nil),      // 23: cellindex.peer.v1.CheckStoppedRequest
+	(*CheckStoppedResponse)(nil),     // 24: cellindex.peer.v1.CheckStoppedResponse
+	(*ProbeDiskRequest)(nil),         // 25: cellindex.peer.v1.ProbeDiskRequest
+	(*ProbeDiskResponse)(nil),        // 26: cellindex.peer.v1.ProbeDiskResponse
+	(*ProbePeersRequest)(nil),        // 27: cellindex.peer.v1.ProbePeersRequest
+	(*ProbePeersResponse)(nil),       // 28: cellindex.peer.v1.ProbePeersResponse
+	(*RecoverReplicaRequest)(nil),    // 29: cellindex.peer.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),   // 30: cellindex.peer.v1.RecoverReplicaResponse
+	(*ReplicaManifest)(nil),          // 31: cellindex.peer.v1.ReplicaManifest
+	(*Suspicion)(nil),                // 32: cellindex.peer.v1.Suspicion
+	(*SnapshotFiles_File)(nil),       // 33: cellindex.peer.v1.SnapshotFiles.File
+	nil,                              // 34: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	(*v1.Span)(nil),                  // 35: cellindex.v1.Span
+	(*ReplicaReport)(nil),            // 36: cellindex.peer.v1.ReplicaReport
+	(*CellDescriptor)(nil),           // 37: cellindex.peer.v1.CellDescriptor
+	(*SnapshotHeader)(nil),           // 38: cellindex.peer.v1.SnapshotHeader
+	(*v1.AffectedBuckets)(nil),       // 39: cellindex.v1.AffectedBuckets
+	(*v1.RoutingNode)(nil),           // 40: cellindex.v1.RoutingNode
 }
 var file_internal_base_peerpb_host_proto_depIdxs = []int32{
-	34, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
-	14, // 1: cellindex.peer.v1.HostTarget.term_starts:type_name -> cellindex.peer.v1.TermStart
-	35, // 2: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
+	35, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
+	15, // 1: cellindex.peer.v1.HostTarget.term_starts:type_name -> cellindex.peer.v1.TermStart
+	36, // 2: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
 	0,  // 3: cellindex.peer.v1.PrepareProtocolRequest.target:type_name -> cellindex.peer.v1.HostTarget
 	0,  // 4: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	36, // 5: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	37, // 5: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
 	0,  // 6: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
-	37, // 7: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	38, // 7: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
 	7,  // 8: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
-	32, // 9: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
+	33, // 9: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
 	0,  // 10: cellindex.peer.v1.DelegateSnapshotRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	37, // 11: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	38, // 11: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
 	0,  // 12: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	20, // 13: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
-	14, // 14: cellindex.peer.v1.InspectReplicasResponse.term_starts:type_name -> cellindex.peer.v1.TermStart
-	14, // 15: cellindex.peer.v1.TermStartTable.term_starts:type_name -> cellindex.peer.v1.TermStart
-	0,  // 16: cellindex.peer.v1.StoreTermStartRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	14, // 17: cellindex.peer.v1.StoreTermStartRequest.term_start:type_name -> cellindex.peer.v1.TermStart
-	30, // 18: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
-	38, // 19: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
-	39, // 20: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	33, // 21: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	39, // 22: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	0,  // 23: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	36, // 24: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	36, // 25: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	31, // 26: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
-	0,  // 27: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
-	35, // 28: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
-	0,  // 29: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
-	4,  // 30: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
-	6,  // 31: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
-	8,  // 32: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
-	11, // 33: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
-	0,  // 34: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 35: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 36: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
-	16, // 37: cellindex.peer.v1.HostService.StoreTermStart:input_type -> cellindex.peer.v1.StoreTermStartRequest
-	18, // 38: cellindex.peer.v1.HostService.RaiseResumeClock:input_type -> cellindex.peer.v1.RaiseResumeClockRequest
-	22, // 39: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
-	26, // 40: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
-	24, // 41: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
-	2,  // 42: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
-	28, // 43: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 44: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	5,  // 45: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	10, // 46: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
-	9,  // 47: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
-	12, // 48: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	13, // 49: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	13, // 50: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	21, // 51: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
-	17, // 52: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
-	19, // 53: cellindex.peer.v1.HostService.RaiseResumeClock:output_type -> cellindex.peer.v1.RaiseResumeClockResponse
-	23, // 54: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
-	27, // 55: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
-	25, // 56: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
-	3,  // 57: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
-	29, // 58: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	44, // [44:59] is the sub-list for method output_type
-	29, // [29:44] is the sub-list for method input_type
-	29, // [29:29] is the sub-list for extension type_name
-	29, // [29:29] is the sub-list for extension extendee
-	0,  // [0:29] is the sub-list for field type_name
+	21, // 13: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
+	15, // 14: cellindex.peer.v1.InspectReplicasResponse.term_starts:type_name -> cellindex.peer.v1.TermStart
+	14, // 15: cellindex.peer.v1.InspectReplicasResponse.clock_periods:type_name -> cellindex.peer.v1.ClockPeriod
+	15, // 16: cellindex.peer.v1.TermStartTable.term_starts:type_name -> cellindex.peer.v1.TermStart
+	0,  // 17: cellindex.peer.v1.StoreTermStartRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	15, // 18: cellindex.peer.v1.StoreTermStartRequest.term_start:type_name -> cellindex.peer.v1.TermStart
+	31, // 19: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
+	39, // 20: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
+	40, // 21: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	34, // 22: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	40, // 23: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	0,  // 24: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	37, // 25: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	37, // 26: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	32, // 27: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
+	0,  // 28: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
+	36, // 29: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
+	0,  // 30: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
+	4,  // 31: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
+	6,  // 32: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
+	8,  // 33: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
+	11, // 34: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
+	0,  // 35: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 36: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 37: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
+	17, // 38: cellindex.peer.v1.HostService.StoreTermStart:input_type -> cellindex.peer.v1.StoreTermStartRequest
+	19, // 39: cellindex.peer.v1.HostService.RaiseResumeClock:input_type -> cellindex.peer.v1.RaiseResumeClockRequest
+	23, // 40: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
+	27, // 41: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
+	25, // 42: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
+	2,  // 43: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
+	29, // 44: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 45: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	5,  // 46: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	10, // 47: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
+	9,  // 48: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
+	12, // 49: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	13, // 50: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	13, // 51: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	22, // 52: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
+	18, // 53: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
+	20, // 54: cellindex.peer.v1.HostService.RaiseResumeClock:output_type -> cellindex.peer.v1.RaiseResumeClockResponse
+	24, // 55: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
+	28, // 56: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
+	26, // 57: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
+	3,  // 58: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
+	30, // 59: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	45, // [45:60] is the sub-list for method output_type
+	30, // [30:45] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_host_proto_init() }
@@ -2115,14 +2203,14 @@ func file_internal_base_peerpb_host_proto_init() {
 	}
 	file_internal_base_peerpb_node_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
-	file_internal_base_peerpb_host_proto_msgTypes[30].OneofWrappers = []any{}
+	file_internal_base_peerpb_host_proto_msgTypes[31].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_host_proto_rawDesc), len(file_internal_base_peerpb_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   34,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -14,8 +14,12 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 )
 
-// markListingTimeout keeps a store that does not answer from blocking a recovery.
-const markListingTimeout = 5 * time.Second
+const (
+	// markListingTimeout keeps a store that does not answer from blocking a recovery.
+	markListingTimeout = 5 * time.Second
+	// maxEntryLead is how far an entry can be in the future before that shows a wrong clock.
+	maxEntryLead = 2 * time.Second
+)
 
 // EarlierState is the state of a replica that may lack later entries of its cell.
 type EarlierState struct {
@@ -28,34 +32,68 @@ type EarlierState struct {
 	// HasUnprotectedEntries means that a leader can have discarded the end of the log, and reported the locations
 	// of those entries as unreferenced without a grace period.
 	HasUnprotectedEntries bool
+	// Forks describe the later incarnations, which can have started long before the last entry.
+	Forks []*peerpb.Fork
 }
 
-// CheckLocations returns nil only if it can show that the cell has released no location of an entry
-// after s. newest are the last known settings of the region, or nil if they were never changed.
-func (s EarlierState) CheckLocations(ctx context.Context, newest *cellindexv1.RetentionSettings, now time.Time) error {
+// AgeFunc returns an upper bound of the time since a wall clock has shown wallTime.
+type AgeFunc func(wallTime time.Time) time.Duration
+
+// CheckLocations returns nil only if it can show that no other state of the cell has released a location of s.
+// newest are the last known settings of the region, or nil if they were never changed.
+func (s EarlierState) CheckLocations(
+	ctx context.Context, newest *cellindexv1.RetentionSettings, measureAge AgeFunc,
+) error {
 	if len(s.Writes) == 0 {
 		return errors.New("its node runs an earlier release, which does not report the committed state")
 	}
 	lastEntry, timeErr := cell.ParseLastEntryTime(s.Writes)
 	settings, settingsErr := cell.ParseSettings(s.Writes)
-	if err := errors.Join(timeErr, settingsErr); err != nil {
+	if err := errors.Join(timeErr, settingsErr); err != nil || lastEntry.IsInitial() {
 		return err
 	}
-	if lastEntry.IsInitial() || isPausedThroughout(settings.Retention, newest) {
+	if err := s.checkSince(ctx, lastEntry, settings, newest, measureAge); err != nil {
+		return fmt.Errorf("its last entry is from %s, and %w", formatTime(lastEntry.Wall), err)
+	}
+	for _, fork := range s.Forks {
+		if isPausedThroughout(fork.Retention, newest) {
+			continue
+		}
+		if fork.Time == nil {
+			return errors.New("a later incarnation has replaced it at an unknown time")
+		}
+		forkTime := cell.EntryTime{Cell: lastEntry.Cell, Wall: fork.Time.AsTime()}
+		forkSettings := &peerpb.CellSettings{GarbageGracePeriod: settings.GarbageGracePeriod, Retention: fork.Retention}
+		if err := s.checkSince(ctx, forkTime, forkSettings, newest, measureAge); err != nil {
+			return fmt.Errorf("incarnation %d has had other states since %s, and %w",
+				fork.Incarnation, formatTime(forkTime.Wall), err)
+		}
+	}
+	return nil
+}
+
+// checkSince fails unless the garbage of all entries after start is withheld. settings applied at start.
+func (s EarlierState) checkSince(
+	ctx context.Context, start cell.EntryTime, settings *peerpb.CellSettings,
+	newest *cellindexv1.RetentionSettings, measureAge AgeFunc,
+) error {
+	if isPausedThroughout(settings.Retention, newest) {
 		return nil
 	}
 	if s.HasUnprotectedEntries {
-		settings.GarbageGracePeriod = 0
+		settings = &peerpb.CellSettings{Retention: settings.Retention}
 	}
 	delay, hasBackup := getMinGarbageDelay(settings, newest)
-	if now.Before(lastEntry.Wall.Add(delay)) {
+	switch age := measureAge(start.Wall); {
+	case age >= -maxEntryLead && max(age, 0) < delay:
 		return nil
+	case hasBackup:
+		return s.checkMarks(ctx, settings.Retention.BackupUrl, start)
+	case age < -maxEntryLead:
+		return errors.New("every known clock is earlier, so the time since then is unknown")
+	default:
+		return fmt.Errorf("the garbage of later entries is known to be withheld only for %v", delay)
 	}
-	if hasBackup {
-		return s.checkMarks(ctx, settings.Retention.BackupUrl, lastEntry)
-	}
-	return fmt.Errorf("its last entry is from %s, and the garbage of later entries is known to be withheld only for %v",
-		formatTime(lastEntry.Wall), delay)
 }
 
 func isPausedThroughout(earlier, newest *cellindexv1.RetentionSettings) bool {
@@ -119,8 +157,7 @@ func (s EarlierState) checkMarks(ctx context.Context, url string, lastEntry cell
 		// The cell times of two incarnations are not comparable.
 		if (m.incarnation == s.Incarnation && m.releasedCellTime > lastEntry.Cell) ||
 			(m.incarnation > s.Incarnation && m.releasedTime > newWallTime(lastEntry.Wall)) {
-			return fmt.Errorf("its last entry is from %s, and %v has released its garbage until %s",
-				formatTime(lastEntry.Wall), s.Cell, formatTime(m.releasedTime.toTime()))
+			return fmt.Errorf("%v has released its garbage until %s", s.Cell, formatTime(m.releasedTime.toTime()))
 		}
 	}
 	return nil

@@ -102,7 +102,7 @@ func TestUpdateThroughAnEarlierReleaseCountsForEverySetting(t *testing.T) {
 func TestInitialStateReferencesNoLocation(t *testing.T) {
 	initial, err := cell.InitialEffects(1, time.Second)
 	require.NoError(t, err)
-	require.NoError(t, EarlierState{Writes: initial}.CheckLocations(t.Context(), nil, time.Now()))
+	require.NoError(t, EarlierState{Writes: initial}.CheckLocations(t.Context(), nil, time.Since))
 }
 
 func TestGracePeriodDoesNotProtectUncommittedEntriesOfProtocolV3(t *testing.T) {
@@ -111,7 +111,8 @@ func TestGracePeriodDoesNotProtectUncommittedEntriesOfProtocolV3(t *testing.T) {
 	require.NoError(t, err)
 	writes.Set([]byte{headKeyspace}, binary.BigEndian.AppendUint64(make([]byte, 16), uint64(time.Now().UnixNano())))
 	state := EarlierState{Writes: writes}
-	require.NoError(t, state.CheckLocations(t.Context(), nil, time.Now().Add(time.Minute)))
+	measureAge := time.Now().Add(time.Minute).Sub
+	require.NoError(t, state.CheckLocations(t.Context(), nil, measureAge))
 	state.HasUnprotectedEntries = true
-	require.ErrorContains(t, state.CheckLocations(t.Context(), nil, time.Now().Add(time.Minute)), "only for 0s")
+	require.ErrorContains(t, state.CheckLocations(t.Context(), nil, measureAge), "only for 0s")
 }

@@ -53,6 +53,7 @@ func (s *State) Revoke(move Move, receipt Receipt, competitors ...Dispute) (*Sta
 		record.Epoch = move.Epoch + 1
 		next.setRecord(record)
 	}
+	next = next.adoptDeliveryLosses(clipDisputes(competitors, move.Span))
 	return next.Cancel(move.ID, fmt.Sprintf("%v was recovered without the activation", move.Destination))
 }
 
@@ -79,7 +80,7 @@ func (s *State) revokeIncoming(move Move, receipt Receipt, competitors []Dispute
 			}
 		}
 	}
-	return next, nil
+	return next.adoptDeliveryLosses(clipDisputes(competitors, move.Span)), nil
 }
 
 // Resolve decides dispute. peer is a state that dispute.Peer had after the recovery.

@@ -52,6 +52,16 @@ func (r *Recovery) MarkLostSpans(wallTime time.Time) error {
 	return nil
 }
 
+// adoptDeliveryLosses keeps the marks of a recovered cell in a copy that replaces its lost state.
+func (s *State) adoptDeliveryLosses(disputes []Dispute) *State {
+	for _, dispute := range disputes {
+		if dispute.DeliveryLossTimeMs != 0 {
+			s = s.MarkSpanDeliveryLoss(dispute.Span, time.UnixMilli(dispute.DeliveryLossTimeMs))
+		}
+	}
+	return s
+}
+
 func (s *State) updateRecoveryTimes(span routing.Span, update func(*RecoveryTimes)) *State {
 	next := s.clone()
 	next.Records = slices.Clone(s.Records)

@@ -55,7 +55,7 @@ func (r Region) archiveCell(ctx context.Context, recovery plan, request *cellind
 	}
 	s := recovery.inventory
 	s.mayBeServing = true
-	if err := r.fenceCell(ctx, s, recovery.descriptor.Incarnation, recovery.effects); err != nil {
+	if err := r.fenceCell(ctx, s, recovery.descriptor.Incarnation, recovery.effects, recovery.fork); err != nil {
 		return err
 	}
 	// A replica that misses this call is archived when it learns of the new incarnation.

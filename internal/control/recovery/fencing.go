@@ -21,12 +21,14 @@ var ErrRoutesChanged = grpcstatus.Error(codes.Aborted,
 
 // FenceRestart is like fenceCell, for the cell of restart.
 func (r Region) FenceRestart(ctx context.Context, restart Restart, incarnation uint64) error {
-	return r.fenceCell(ctx, restart.inventory, incarnation, restart.Effects)
+	return r.fenceCell(ctx, restart.inventory, incarnation, restart.Effects, restart.fork)
 }
 
 // fenceCell stores incarnation as the cell's fence on most nodes. The incarnation may start with
 // effects only if it succeeds, which shows that the fence has stopped no state that s lacks.
-func (r Region) fenceCell(ctx context.Context, s cellInventory, incarnation uint64, effects kv.Batch) error {
+func (r Region) fenceCell(
+	ctx context.Context, s cellInventory, incarnation uint64, effects kv.Batch, fork *peerpb.Fork,
+) error {
 	state, err := cell.ParseRecoveredOwnership(effects)
 	if err != nil {
 		return err
@@ -41,7 +43,10 @@ func (r Region) fenceCell(ctx context.Context, s cellInventory, incarnation uint
 			"repeat the command, unless another recovery has succeeded", id, actual, s.fence.GetIncarnation())
 	}
 	claims := state.ListUnroutedClaims(r.Map.Routes(), r.Fences.GetKnownClaims(id))
-	proposed := &peerpb.Fence{CellId: uint32(id), Incarnation: incarnation, PreviousNodes: s.mappedNodes}
+	proposed := &peerpb.Fence{
+		CellId: uint32(id), Incarnation: incarnation,
+		PreviousNodes: s.mappedNodes, Forks: s.appendFork(incarnation, fork),
+	}
 	mapVersions := r.Fences.Raise(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), proposed, claims...)
 	if 2*len(mapVersions) <= r.Map.NodeCount() {
 		return grpcstatus.Errorf(codes.Aborted,

@@ -33,6 +33,8 @@ type cellInventory struct {
 	copies []replicaCopy
 	// fence is the latest that a recovery had proposed before the inspection, or nil. copies can lack its incarnation.
 	fence *peerpb.Fence
+	// clockPeriods describe the clocks of the cell's nodes.
+	clockPeriods []*peerpb.ClockPeriod
 	// mayBeServing is set if the replicas are to be archived and inspected again, so their logs may grow.
 	mayBeServing bool
 	// backupEnd is set if the cell is to be restored from its backup.
@@ -43,8 +45,16 @@ func (s cellInventory) isFenced(c replicaCopy) bool {
 	return c.Manifest.Cell.GetIncarnation() < s.fence.GetIncarnation()
 }
 
-// wasMember reports whether the routing map listed the node of c for as long as its incarnation served.
+// wasMember reports whether the routing map listed the node of c for as long as its incarnation served,
+// and no copy shows that c was rebuilt on that node.
 func (s cellInventory) wasMember(c replicaCopy) bool {
+	if slices.ContainsFunc(s.copies, func(other replicaCopy) bool {
+		descriptor := other.Manifest.Cell
+		return descriptor.GetIncarnation() == c.Manifest.Cell.GetIncarnation() &&
+			descriptor.IsNewerThan(c.Manifest.Cell) && descriptor.FindMember(c.Manifest.ReplicaId) == nil
+	}) {
+		return false
+	}
 	if !s.isFenced(c) {
 		return slices.Contains(s.mappedNodes, c.node.Name)
 	}
@@ -139,6 +149,7 @@ func (r Region) inspectDirectories(
 		}
 		if response != nil {
 			result.reachableNodes[node.Name] = node
+			result.clockPeriods = append(result.clockPeriods, response.ClockPeriods...)
 			for _, inspection := range response.Replicas {
 				result.copies = append(result.copies, replicaCopy{inspection, node, usedStarts})
 			}

@@ -51,6 +51,9 @@ func (r Region) correctOwnership(
 		return nil, err
 	}
 	summary.Spans = recovery.Spans
+	if summary.FreedLocationRisk, err = r.markUndatedCopies(survivor, evidence, &recovery); err != nil {
+		return nil, err
+	}
 	if err := r.addMovedBuckets(ctx, summary, evidence.Serving); err != nil {
 		return nil, err
 	}

@@ -74,6 +74,7 @@ type plan struct {
 	// effects correct the ownership of source.
 	effects   kv.Batch
 	inventory cellInventory
+	fork      *peerpb.Fork
 }
 
 // chooseSource chooses among the copies on node, or among all if node is empty.

@@ -11,6 +11,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/protobuf/types/known/timestamppb"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -60,7 +62,7 @@ func (r Region) RecoverCell(
 	if err := checkDiscardedNodes(recovery.summary, request.DiscardedNodes); err != nil {
 		return nil, err
 	}
-	if err := r.fenceCell(ctx, s, recovery.descriptor.Incarnation, recovery.effects); err != nil {
+	if err := r.fenceCell(ctx, s, recovery.descriptor.Incarnation, recovery.effects, recovery.fork); err != nil {
 		return nil, err
 	}
 	return r.startIncarnation(ctx, recovery)
@@ -114,6 +116,7 @@ type Restart struct {
 	// Effects correct the ownership of the initial state.
 	Effects   kv.Batch
 	inventory cellInventory
+	fork      *peerpb.Fork
 }
 
 // PlanRecreation checks request. The initial state is the result of cell.InitialEffects.
@@ -127,10 +130,17 @@ func (r Region) PlanRecreation(
 		return Restart{}, err
 	}
 	restart.Effects, err = r.correctOwnership(ctx, newEmptyState(id), restart.Summary)
-	if err == nil && !request.DryRun {
-		err = checkDiscardedNodes(restart.Summary, request.DiscardedNodes)
+	if err != nil || request.DryRun {
+		return restart, err
 	}
-	return restart, err
+	if err := CheckAcceptance(restart.Summary, request.AcceptFreedLocations); err != nil {
+		return Restart{}, err
+	}
+	// An empty cell has no garbage record of an earlier time.
+	restart.fork = &peerpb.Fork{
+		Time: timestamppb.New(r.WallClock()), Retention: r.findNewestRetention(restart.inventory),
+	}
+	return restart, checkDiscardedNodes(restart.Summary, request.DiscardedNodes)
 }
 
 // planWithoutReplicas refuses unless the cell has lost its majority, and every replica that reaches backupEnd.

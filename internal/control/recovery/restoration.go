@@ -24,6 +24,8 @@ func (r Region) PlanRestoration(ctx context.Context, source *backup.PastState) (
 	}
 	survivor := source.Ownership
 	survivor.IsFenced = source.Point.GetIncarnation() < restart.inventory.fence.GetIncarnation()
+	restart.fork = restart.inventory.newFork(
+		source.Point.GetIncarnation(), source.Time, r.findNewestRetention(restart.inventory))
 	restart.Effects, err = r.correctOwnership(ctx, survivor, restart.Summary)
 	return restart, err
 }

@@ -2,7 +2,9 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -26,23 +28,65 @@ func (r Region) protectLocations(
 			return err
 		}
 	}
+	incarnation := recovery.source.Manifest.Cell.Incarnation
 	source := backup.EarlierState{
 		RegionID:    r.Map.RegionID(),
 		Cell:        inventory.cell,
-		Incarnation: recovery.source.Manifest.Cell.Incarnation,
+		Incarnation: incarnation,
 		Writes:      recovery.source.getCommittedState(),
+		Forks:       inventory.listLaterForks(incarnation),
 	}
 	source.HasUnprotectedEntries = recovery.source.hasUncommittedWrites() && !r.isAwaited(inventory, recovery.source)
-	risk := source.CheckLocations(ctx, newest, r.WallClock())
-	if risk == nil {
-		return nil
+	recovery.fork = inventory.newFork(incarnation, r.findCommitTime(recovery.source), newest)
+	risk := source.CheckLocations(ctx, newest, func(wallTime time.Time) time.Duration {
+		return measureAge(wallTime, r.WallClock(), inventory.clockPeriods)
+	})
+	switch isAccepted := request.DryRun || request.AcceptFreedLocations; {
+	case risk != nil && !isAccepted:
+		return newRefusal("the replica on %s can reference freed locations: %v. Use 'cellindex cell restore' "+
+			"if the cell has a later backup, or pass --accept-freed-locations", recovery.source.node.Name, risk)
+	case risk == nil:
+		return CheckAcceptance(recovery.summary, isAccepted)
 	}
 	recovery.summary.FreedLocationRisk = risk.Error()
-	if request.DryRun || request.AcceptFreedLocations {
-		return cell.MarkDeliveryLoss(&recovery.effects, r.WallClock())
+	return cell.MarkDeliveryLoss(&recovery.effects, r.WallClock())
+}
+
+// findCommitTime returns the time of the last committed entry of source, or zero if it is unknown.
+func (r Region) findCommitTime(source replicaCopy) time.Time {
+	lastEntry, _ := cell.ParseLastEntryTime(source.getCommittedState()) // An error leaves it zero.
+	if lastEntry.IsInitial() {
+		return r.WallClock()
 	}
-	return newRefusal("the replica on %s can reference freed locations: %v. Use 'cellindex cell restore' "+
-		"if the cell has a later backup, or pass --accept-freed-locations", recovery.source.node.Name, risk)
+	return lastEntry.Wall
+}
+
+// markUndatedCopies marks the delivery loss of the copies that the time of survivor does not date,
+// and returns their FreedLocationRisk.
+func (r Region) markUndatedCopies(
+	survivor ownership.ReplicaState, evidence ownership.Evidence, recovery *ownership.Recovery,
+) (string, error) {
+	spans, err := recovery.ListOutdatedCopies(survivor.State)
+	if survivor.Sequence == 0 {
+		spans = spans.Union(evidence.ListReplacingCopies(survivor.Cell))
+	}
+	if err != nil || len(spans) == 0 {
+		return "", err
+	}
+	for _, span := range spans {
+		recovery.State = recovery.State.MarkSpanDeliveryLoss(span, r.WallClock())
+	}
+	return fmt.Sprintf("span %v can be served from the copy of a move, "+
+		"and its last owner can since have delivered garbage", spans[0]), nil
+}
+
+// CheckAcceptance refuses a summary with a FreedLocationRisk, unless isAccepted.
+func CheckAcceptance(summary *cellindexv1.CellRecoveryPlan, isAccepted bool) error {
+	if summary.FreedLocationRisk == "" || isAccepted {
+		return nil
+	}
+	return newRefusal("the result can reference freed locations: %s. Pass --accept-freed-locations",
+		summary.FreedLocationRisk)
 }
 
 func (c replicaCopy) hasUncommittedWrites() bool {

@@ -63,6 +63,7 @@ type Config struct {
 	// Peers and ResumeClock receive what the Agent learns.
 	Peers       *PeerTable
 	ResumeClock *resumeclock.Clock
+	WallClock   func() time.Time
 	// SeedAddresses are called while the node is not at its address in the routing map.
 	SeedAddresses []string
 }
@@ -77,6 +78,7 @@ type Agent struct {
 	newerMapAnnounced chan struct{}
 
 	rejections rejectionTable
+	clocks     clockTable
 	startTime  time.Time
 	// startedAsMovedCopy is true if the process started on copied files at a new address.
 	startedAsMovedCopy bool
@@ -283,9 +285,11 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 		ProtocolVersion: peerpb.CurrentProtocol,
 		FenceDigest:     a.config.Fences.GetDigest(),
 		ResumeTime:      int64(a.config.ResumeClock.ReadTime()),
+		WallTime:        a.config.WallClock().UnixNano(),
 
 		HasCopiedReplicas: a.config.Host.HasCopiedReplicas(),
 	}
+	a.clocks.recordTime(state.Node, state.WallTime)
 	if routingMap := a.config.Maps.Current(); routingMap != nil {
 		state.RoutingMapVersion = routingMap.Version().Proto()
 	}
@@ -294,6 +298,7 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 
 func (a *Agent) observeState(state *peerpb.GossipState) {
 	a.config.Peers.recordState(state)
+	a.clocks.recordTime(state.GetNode(), state.GetWallTime())
 	a.config.ResumeClock.Raise(time.Duration(state.GetResumeTime()))
 	if a.isNewerMap(routing.ParseVersion(state.GetRoutingMapVersion())) {
 		select {

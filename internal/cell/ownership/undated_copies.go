@@ -1,0 +1,58 @@
+package ownership
+
+import (
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// A copy that its cell does not serve has no time: that cell logs further entries while the owner
+// deletes objects and delivers their garbage. Such a copy becomes the owner only after a command has
+// discarded the owner's state, so that command decides for every later dispute and repair.
+
+// ListOutdatedCopies returns the spans that survivor can come to serve from a copy that it did not own. The
+// time of survivor dates every other copy that can succeed it, because the cell has served only later states.
+func (r Recovery) ListOutdatedCopies(survivor *State) (routing.SpanSet, error) {
+	var outdated []routing.Span
+	for _, described := range r.Spans {
+		span, err := routing.ParseSpan(described.Span)
+		if err != nil {
+			return nil, err
+		}
+		if described.Outcome == cellindexv1.SpanRecovery_OUTDATED {
+			outdated = append(outdated, span)
+		}
+	}
+	return routing.NewSpanSet(outdated...).Subtract(collectOwnedSpans(survivor)), nil
+}
+
+// ListReplacingCopies returns the spans that lost can have served, and of which another cell can have a copy.
+// It applies if lost has no surviving state.
+func (e Evidence) ListReplacingCopies(lost routing.CellID) routing.SpanSet {
+	var copies []routing.Span
+	for _, move := range e.listMoves(NewState(lost)) {
+		peer := findState(e.Serving, move.getPeer(lost))
+		if peer == nil || slices.Contains(peer.ListMoves(), move) {
+			copies = append(copies, move.Span)
+		}
+	}
+	for _, state := range e.listStates() {
+		for _, dispute := range state.Disputes {
+			if dispute.HasData {
+				copies = append(copies, dispute.Span)
+			}
+		}
+	}
+	return routing.NewSpanSet(copies...).Subtract(collectOwnedSpans(e.Serving...))
+}
+
+func collectOwnedSpans(states ...*State) routing.SpanSet {
+	var spans []routing.Span
+	for _, state := range states {
+		for _, record := range state.ListOwned() {
+			spans = append(spans, record.Span)
+		}
+	}
+	return routing.NewSpanSet(spans...)
+}

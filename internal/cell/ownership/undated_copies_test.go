@@ -1,0 +1,32 @@
+package ownership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+func TestOnlyACopyThatNoCellServesReplacesALostCell(t *testing.T) {
+	source, idleDestination := NewState(1, routing.FullSpan), NewState(2)
+	handedOff, accepted := handOff(source, firstMove, 0), mustCommit(idleDestination.Accept(firstMove))
+	listCopies := func(lost routing.CellID, serving ...*State) routing.SpanSet {
+		return Evidence{Serving: serving}.ListReplacingCopies(lost)
+	}
+	require.Equal(t, routing.SpanSet{firstMove.Span}, listCopies(2, handedOff))
+	require.Equal(t, routing.SpanSet{firstMove.Span}, listCopies(1, accepted))
+	require.Empty(t, listCopies(2, source))
+	require.Empty(t, listCopies(3, handedOff, accepted))
+}
+
+func TestCopyThatReplacesALostStateKeepsItsDeliveryLoss(t *testing.T) {
+	lost := Dispute{Record: Record{Span: firstMove.Span, Cell: 1, Epoch: 1}}
+	lost.DeliveryLossTimeMs = 7
+	source := mustCommit(handOff(NewState(1, routing.FullSpan), firstMove, 0).Revoke(firstMove, Receipt{}, lost))
+	require.EqualValues(t, 7, source.FindOwned(firstMove.Span.First).DeliveryLossTimeMs)
+
+	receipt := Receipt{Progress: completeCopy, Times: &CopyTimes{Records: []Record{{Span: firstMove.Span}}}}
+	destination := mustCommit(mustCommit(NewState(2).Accept(firstMove)).Revoke(firstMove, receipt, lost))
+	require.EqualValues(t, 7, destination.Disputes[0].DeliveryLossTimeMs)
+}
