@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -281,5 +282,20 @@ func TestClientImportsMoreSmallVersionsThanOneBatchHolds(t *testing.T) {
 		addedCount, err := r.importBucket(count, continueImport)
 		require.NoError(t, err)
 		require.EqualValues(t, count, addedCount)
+	})
+}
+
+func TestExportIsASnapshotAndOutlivesTheLeadership(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		// The versions exceed what gRPC buffers, so the node is still reading after the first page.
+		const count = 250_000
+		r.client.BatchSize = maxBatchSize / 2
+		_, err := r.importBucket(count, continueImport)
+		require.NoError(t, err)
+		r.requireVersions(bucket, count, sync.OnceFunc(func() {
+			deletion := &cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: formatKey(count - 1)}
+			require.Nil(t, r.callCell(deletion).Error)
+			require.NoError(t, r.WaitForLeader().Replica().TransferLeadership(t.Context(), 0))
+		}))
 	})
 }
