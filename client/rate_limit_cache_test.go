@@ -121,3 +121,25 @@ func TestClient_ChargesCallsToASilentLeaderToUnusedAllowance(t *testing.T) {
 		require.Equal(t, []bool{false, true, false}, flags)
 	})
 }
+
+func TestClient_DoesNotReportAReadThatItHasHedgedToTheLeader(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		const readCount = 20
+		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
+		nodes := region.cells[1].nodes
+		region.updateState(func() { nodes[1].replyDelay, nodes[2].replyDelay = time.Second, time.Second })
+		for range readCount {
+			requireGet(t, c, account, 1)
+			time.Sleep(loadSampleLifetime + time.Millisecond)
+		}
+		require.NotZero(t, c.Stats().Hedges)
+		requirePut(t, c, account, 2)
+		var bucketCharge, accountCharge uint32
+		for _, attempt := range region.takeAttempts() {
+			bucketCharge += 1 + attempt.BucketFollowerReadCount
+			accountCharge += 1 + attempt.AccountFollowerReadCount
+		}
+		require.EqualValues(t, readCount+1, bucketCharge)
+		require.EqualValues(t, readCount+1, accountCharge)
+	})
+}

@@ -150,6 +150,9 @@ func (s *session) recordReadLocked(c *call, answerIndex int) {
 	}
 	if !c.deliveries[0].isLeader {
 		s.reads.unreportedCount = min(s.reads.unreportedCount+1, callpb.MaxFollowerReadCount)
+	}
+	// A leader has charged any read that it has received, also as a hedge.
+	if !c.isCharged {
 		s.limits.addFollowerRead(c, s.now)
 	}
 }

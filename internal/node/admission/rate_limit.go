@@ -33,7 +33,14 @@ type rateLimit struct {
 	refusal        *cellindexv1.Error
 
 	mutex    sync.Mutex
-	limiters map[routing.CellID]*allowance
+	limiters map[allowanceKey]*allowance
+}
+
+// allowanceKey separates the reads that a replica answers as a follower. Clients report those to
+// the leader, which the same replica may have become by then.
+type allowanceKey struct {
+	cell           routing.CellID
+	isFollowerRead bool
 }
 
 // AdmitCall charges call to its bucket and then to its account, so that the excess of a
@@ -87,7 +94,7 @@ func newRateLimit(setting *cellindexv1.RateLimit) *rateLimit {
 		callsPerSecond: setting.CallsPerSecond,
 		refusal: cellindexv1.Errorf(cellindexv1.Error_RATE_LIMITED,
 			"an operator has limited %s to %d calls/s", subject, setting.CallsPerSecond),
-		limiters: make(map[routing.CellID]*allowance),
+		limiters: make(map[allowanceKey]*allowance),
 	}
 }
 
@@ -102,7 +109,8 @@ func (l *rateLimit) chargeCall(call *callpb.Call) *cellindexv1.Error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.getAllowanceLocked(routing.CellID(call.Cell)).chargeCall(call, float64(l.callsPerSecond), time.Now()) {
+	key := allowanceKey{routing.CellID(call.Cell), call.AllowFollower && call.Request.IsObjectRead()}
+	if !l.getAllowanceLocked(key).chargeCall(call, float64(l.callsPerSecond), time.Now()) {
 		return l.refusal
 	}
 	return nil
@@ -116,12 +124,13 @@ func (l *rateLimit) chargeFollowerReads(cell, count, ageMilliseconds uint32) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	age := time.Duration(ageMilliseconds) * time.Millisecond
-	l.getAllowanceLocked(routing.CellID(cell)).chargeFollowerReads(count, age, float64(l.callsPerSecond), time.Now())
+	key := allowanceKey{cell: routing.CellID(cell)}
+	l.getAllowanceLocked(key).chargeFollowerReads(count, age, float64(l.callsPerSecond), time.Now())
 }
 
-func (l *rateLimit) getAllowanceLocked(cell routing.CellID) *allowance {
-	if l.limiters[cell] == nil {
-		l.limiters[cell] = new(allowance)
+func (l *rateLimit) getAllowanceLocked(key allowanceKey) *allowance {
+	if l.limiters[key] == nil {
+		l.limiters[key] = new(allowance)
 	}
-	return l.limiters[cell]
+	return l.limiters[key]
 }
