@@ -47,7 +47,8 @@ func (s *session) startRouteLookupLocked(finished *call) {
 func buildLookupRequest(c *call) *cellindexv1.Request {
 	switch _, spanScoped := c.request.StartKey(); {
 	case !spanScoped:
-		return (&cellindexv1.GetBucketRequest{Account: c.account, Bucket: c.request.Bucket()}).Envelope()
+		request := &cellindexv1.GetBucketRequest{Account: c.account, Bucket: c.request.Bucket(), OmitSpanTime: true}
+		return request.Envelope()
 	case c.isMutation, c.request.GetFetchGarbage() != nil:
 		return nil
 	}

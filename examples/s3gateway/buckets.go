@@ -33,7 +33,9 @@ func (g *gateway) DeleteBucket(ctx context.Context, bucket string) error {
 }
 
 func (g *gateway) getBucket(ctx context.Context, bucket string) (*cellindexv1.Bucket, error) {
-	response, err := g.index.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: g.getAccount(ctx), Bucket: bucket})
+	response, err := g.index.GetBucket(ctx, &cellindexv1.GetBucketRequest{
+		Account: g.getAccount(ctx), Bucket: bucket, OmitSpanTime: true,
+	})
 	return response.GetBucket(), convertError(err)
 }
 

@@ -49,6 +49,19 @@ func TestTimeOfGetBucketIsCurrentAndNeverGoesBack(t *testing.T) {
 	})
 }
 
+func TestGetBucketWithoutSpanTimeCommitsNoEntry(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		time.Sleep(1500 * time.Millisecond)
+		request := &cellindexv1.GetBucketRequest{Account: account, Bucket: bucket, OmitSpanTime: true}
+		leader := f.WaitForLeader().Replica()
+		previousCount := leader.Status().Counters.EntriesProposed
+		response := f.requireSuccess(f.newCall(bucketKey, request.Envelope())).GetGetBucket()
+		require.Equal(t, previousCount, leader.Status().Counters.EntriesProposed)
+		require.Equal(t, bucket, response.Bucket.Name)
+		require.Zero(t, response.SpanTime)
+	})
+}
+
 func TestRepetitionRetainsTheResultForItsOwnDeadline(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		first := f.repeatWithDeadline(f.newPut(bucketKey, "a"), time.Second)

@@ -107,6 +107,10 @@ func (l *Leader) evaluateReads(
 			}
 			scope.Time = record.GetEarlierTime(loggedTime, delay)
 		case *cellindexv1.Request_GetBucket:
+			if call.Request.GetGetBucket().GetOmitSpanTime() {
+				scope.Time = 0
+				break
+			}
 			scope.Time = loggedTime + record.TimeOffset
 			if isRefreshed := call.leader == l; !isRefreshed && now-loggedTime > maxReportedTimeLag {
 				call.result.Error = errNeedsLoggedTime

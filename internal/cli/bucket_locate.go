@@ -59,7 +59,9 @@ func locateBucket(ctx context.Context, region *client.Client, address dataAddres
 	ctx, cancel := context.WithTimeout(ctx, locateTimeout)
 	defer cancel()
 	// The call makes the client follow a move that the map does not show yet.
-	_, err := region.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: address.account, Bucket: address.bucket})
+	_, err := region.GetBucket(ctx, &cellindexv1.GetBucketRequest{
+		Account: address.account, Bucket: address.bucket, OmitSpanTime: true,
+	})
 	failure := cellindexv1.AsError(err)
 	confirmed := err == nil || failure.Reason == cellindexv1.Error_NO_SUCH_BUCKET
 	if !confirmed && failure.Outcome == cellindexv1.Error_REJECTED {

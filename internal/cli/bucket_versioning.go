@@ -22,8 +22,7 @@ func newBucketVersioningCommand(env *environment) *cobra.Command {
 			}
 		}
 		response, err := region.GetBucket(ctx, &cellindexv1.GetBucketRequest{
-			Account: address.account,
-			Bucket:  address.bucket,
+			Account: address.account, Bucket: address.bucket, OmitSpanTime: true,
 		})
 		if err != nil {
 			return err

@@ -375,9 +375,11 @@ func (*DeleteBucketResponse) Descriptor() ([]byte, []int) {
 }
 
 type GetBucketRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Bucket        string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Leaves span_time of the response 0. The cell then never has to commit a log entry first.
+	OmitSpanTime  bool `protobuf:"varint,3,opt,name=omit_span_time,json=omitSpanTime,proto3" json:"omit_span_time,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -424,6 +426,13 @@ func (x *GetBucketRequest) GetBucket() string {
 		return x.Bucket
 	}
 	return ""
+}
+
+func (x *GetBucketRequest) GetOmitSpanTime() bool {
+	if x != nil {
+		return x.OmitSpanTime
+	}
+	return false
 }
 
 type GetBucketResponse struct {
@@ -976,10 +985,11 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
 	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\"\x16\n" +
-	"\x14DeleteBucketResponse\"D\n" +
+	"\x14DeleteBucketResponse\"j\n" +
 	"\x10GetBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
-	"\x06bucket\x18\x02 \x01(\tR\x06bucket\"^\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12$\n" +
+	"\x0eomit_span_time\x18\x03 \x01(\bR\fomitSpanTime\"^\n" +
 	"\x11GetBucketResponse\x12,\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x14.cellindex.v1.BucketR\x06bucket\x12\x1b\n" +
 	"\tspan_time\x18\x02 \x01(\x03R\bspanTime\"\xcd\x01\n" +

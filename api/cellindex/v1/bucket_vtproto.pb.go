@@ -121,6 +121,7 @@ func (m *GetBucketRequest) CloneVT() *GetBucketRequest {
 	r := new(GetBucketRequest)
 	r.Account = m.Account
 	r.Bucket = m.Bucket
+	r.OmitSpanTime = m.OmitSpanTime
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -416,6 +417,9 @@ func (this *GetBucketRequest) EqualVT(that *GetBucketRequest) bool {
 		return false
 	}
 	if this.Bucket != that.Bucket {
+		return false
+	}
+	if this.OmitSpanTime != that.OmitSpanTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -938,6 +942,16 @@ func (m *GetBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.OmitSpanTime {
+		i--
+		if m.OmitSpanTime {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if len(m.Bucket) > 0 {
 		i -= len(m.Bucket)
@@ -1520,6 +1534,9 @@ func (m *GetBucketRequest) SizeVT() (n int) {
 	l = len(m.Bucket)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.OmitSpanTime {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2481,6 +2498,26 @@ func (m *GetBucketRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Bucket = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field OmitSpanTime", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.OmitSpanTime = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
