@@ -15,6 +15,8 @@ type callTable struct {
 	entries []callEntry
 	// earliestDueTime is at most the dueTime of every entry.
 	earliestDueTime time.Duration
+	// publishedLength is the part of Client.callCount that stands for entries. It is 0 without Config.MaxCalls.
+	publishedLength int
 }
 
 type callEntry struct {

@@ -30,6 +30,8 @@ type Client struct {
 	counters  counters
 	latency   recentLatency
 	hedges    hedgePolicy
+	// callCount is the sum of callTable.publishedLength over the sessions.
+	callCount atomic.Int64
 
 	closed               atomic.Bool
 	stopBackground       context.CancelFunc

@@ -43,6 +43,9 @@ type Config struct {
 	// MaxCallsPerCell limits the incomplete calls to one cell. An account with
 	// queued calls may fill seven eighths of it. Further calls fail at once.
 	MaxCallsPerCell int
+	// MaxCalls, if set, is the number of calls that a server can wait for, such as its limit of connections.
+	// A cell is then also limited to as many calls as remain free, so that lost cells leave a part to the others.
+	MaxCalls int
 
 	// FollowerReads spreads object reads and listings over all replicas at all times. By default
 	// that happens only while the leader reports that it is hot, because it fills every replica's
@@ -67,9 +70,10 @@ func (c Config) validate() error {
 	if len(c.Endpoints) == 0 && c.MapCacheFile == "" {
 		return errors.New("client configuration has neither Endpoints nor MapCacheFile")
 	}
-	if c.CallTimeout < 0 || c.MaxCallsPerCell < 0 {
-		return fmt.Errorf("client configuration has CallTimeout %v and MaxCallsPerCell %d, expected no negative value",
-			c.CallTimeout, c.MaxCallsPerCell)
+	if c.CallTimeout < 0 || c.MaxCallsPerCell < 0 || c.MaxCalls < 0 {
+		return fmt.Errorf(
+			"client configuration has CallTimeout %v, MaxCallsPerCell %d and MaxCalls %d, expected no negative value",
+			c.CallTimeout, c.MaxCallsPerCell, c.MaxCalls)
 	}
 	return nil
 }

@@ -63,10 +63,17 @@ func (s *session) acceptSubmissionsLocked() {
 	}
 }
 
+// updateSubmissionModeLocked must follow each change of s.calls.
 func (s *session) updateSubmissionModeLocked() {
+	// With Config.MaxCalls, the other sessions can lower the limit at any time, so the stack stays disabled.
+	if s.client.config.MaxCalls > 0 {
+		s.client.callCount.Add(int64(s.calls.len() - s.calls.publishedLength))
+		s.calls.publishedLength = s.calls.len()
+		return
+	}
 	// A backlog causes refusals only while the cell serves.
 	mayRefuse := s.queued.Len() > 0 && s.isServingLocked() ||
-		s.calls.len()+submissionHeadroom >= s.client.config.getBacklogCallLimit()
+		s.calls.len()+submissionHeadroom >= getBacklogCallLimit(s.client.config.MaxCallsPerCell)
 	enabled := !mayRefuse && !s.client.closed.Load()
 	if s.submissions.enabled.Load() != enabled {
 		s.submissions.enabled.Store(enabled)

@@ -55,11 +55,11 @@ type accountWindow struct {
 
 // checkLimitsLocked returns the error with which to refuse a call that enters the session, or nil.
 func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
-	callLimit := s.client.config.MaxCallsPerCell
+	callLimit := s.getCallLimitLocked()
 	oldest, queuedCount := s.queued.Peek(c.account)
 	hasBacklog := queuedCount > 0
 	if hasBacklog {
-		callLimit = s.client.config.getBacklogCallLimit()
+		callLimit = getBacklogCallLimit(callLimit)
 	}
 	switch {
 	case s.calls.len() > callLimit && !s.isServingLocked():
@@ -86,8 +86,18 @@ func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 	return s.limits.findRefusal(c, s.now)
 }
 
-// getBacklogCallLimit reserves an eighth of Config.MaxCallsPerCell for accounts without queued calls.
-func (c *Config) getBacklogCallLimit() int { return c.MaxCallsPerCell - c.MaxCallsPerCell/8 }
+// getCallLimitLocked returns the limit of s.calls.len().
+func (s *session) getCallLimitLocked() int {
+	config := &s.client.config
+	if config.MaxCalls == 0 {
+		return config.MaxCallsPerCell
+	}
+	otherCallCount := int(s.client.callCount.Load()) - s.calls.publishedLength
+	return min(config.MaxCallsPerCell, (config.MaxCalls-otherCallCount+1)/2)
+}
+
+// getBacklogCallLimit reserves an eighth of callLimit for accounts without queued calls.
+func getBacklogCallLimit(callLimit int) int { return callLimit - callLimit/8 }
 
 // hasQueueTimedOut reports whether a call of a throttled account has spent most of
 // its timeout in the queue. The cell would execute it after its caller has left.

@@ -40,13 +40,15 @@ type harness struct {
 			PID  int
 		}
 	}
-	gatewayURL string
-	s3         *s3.Client
+	connectionLimit int
+	gatewayURL      string
+	s3              *s3.Client
 }
 
 // newHarness starts no process.
 func newHarness(t *testing.T) *harness {
 	h := &harness{t: t, binary: os.Getenv("DEVTEST_BINARY"), directory: t.TempDir()}
+	h.connectionLimit = maxConnectionCount
 	if h.binary == "" {
 		h.binary = h.getPath("cellindex")
 		runCommand(t, exec.Command("go", "build", "-C", "../..", "-o", h.binary, "./cmd/cellindex"))
@@ -121,6 +123,7 @@ func (h *harness) startGateway() {
 		dataDirectory:   h.getPath("objects"),
 		credentialsFile: h.getPath("credentials"),
 		collectInterval: 200 * time.Millisecond,
+		connectionLimit: h.connectionLimit,
 	}
 	require.NoError(h.t, os.WriteFile(
 		selected.credentialsFile,

@@ -25,10 +25,11 @@ type options struct {
 	listenAddress, endpoints                       string
 	dataDirectory, credentialsFile, certsDirectory string
 	collectInterval                                time.Duration
+	connectionLimit                                int
 }
 
 func main() {
-	var selected options
+	selected := options{connectionLimit: maxConnectionCount}
 	flag.StringVar(&selected.listenAddress, "listen", "127.0.0.1:9000", "`HOST:PORT` to serve S3 on, without TLS")
 	flag.StringVar(
 		&selected.endpoints,
@@ -86,6 +87,7 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 		Endpoints:        strings.Split(selected.endpoints, ","),
 		GetTLS:           getTLS,
 		CallTimeout:      callTimeout,
+		MaxCalls:         selected.connectionLimit, // Each waiting call holds a connection.
 	})
 	if err != nil {
 		return err
@@ -94,7 +96,7 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error {
-		return serveS3(ctx, selected.listenAddress, &gateway{index: index, blobs: blobs, keys: keys}, reportAddress)
+		return serveS3(ctx, selected, &gateway{index: index, blobs: blobs, keys: keys}, reportAddress)
 	})
 	collector{index, blobs}.run(ctx, selected.collectInterval)
 	return group.Wait()

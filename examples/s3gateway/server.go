@@ -33,7 +33,7 @@ type gateway struct {
 	keys  accessKeys
 }
 
-func serveS3(ctx context.Context, address string, g *gateway, reportAddress func(net.Addr)) error {
+func serveS3(ctx context.Context, selected options, g *gateway, reportAddress func(net.Addr)) error {
 	// versitygw requires a root user. Nobody can sign as this one.
 	root := middlewares.RootUserConfig{Access: rand.Text(), Secret: rand.Text()}
 	listening := make(chan net.Addr, 1)
@@ -41,13 +41,13 @@ func serveS3(ctx context.Context, address string, g *gateway, reportAddress func
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithDisableACL(), s3api.WithAllowAnyRegion(),
 		s3api.WithMiddleware("/", correctResponse),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(checkRequest, nil, nil)),
-		s3api.WithConcurrencyLimiter(maxConnectionCount, maxConnectionCount),
+		s3api.WithConcurrencyLimiter(selected.connectionLimit, selected.connectionLimit),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) { listening <- addresses[0] }))
 	if err != nil {
 		return err
 	}
 	stopped := make(chan error, 1)
-	go func() { stopped <- server.ServeMultiPort([]string{address}) }()
+	go func() { stopped <- server.ServeMultiPort([]string{selected.listenAddress}) }()
 	for done := (<-chan struct{})(nil); ; done = ctx.Done() { // ShutDown has no effect before the server listens.
 		select {
 		case bound := <-listening:
