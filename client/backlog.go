@@ -33,22 +33,19 @@ func (s *session) checkBacklogLocked(sent delivery, reply *callpb.Reply) {
 		len(s.inFlight) < minBacklogCallCount {
 		return
 	}
-	if s.queued.Len() > 0 {
-		route.fullWindowEndTime = s.now + forwardTimeout
-	}
 	switch {
-	case sent.sendTime < route.fullWindowEndTime:
-		// With a full window, the replies can wait for the client itself. Another route
-		// would only repeat the calls in flight, and leave their outcomes unknown.
-		route.awaitsBacklogProbe = false
 	case route.isBacklogged(s.now):
 		s.search.probeMembers(s.now, s.now-route.backlogProbeTime)
 	case !route.awaitsBacklogProbe && s.now >= route.backlogProbeTime+forwardTimeout:
 		route.backlogProbeTime, route.awaitsBacklogProbe = s.now, true
+		route.backlogProbeIdleDuration = sent.stream.GetReaderIdleDuration()
 		s.search.sendProbe(route.member, &callpb.Call{})
 	}
 }
 
+// isBacklogged counts a probe's delay only while the stream's reader waits for bytes. Otherwise the answer may wait
+// for the client itself, and another route would only repeat the calls in flight and leave their outcomes unknown.
 func (r *leaderRoute) isBacklogged(now time.Duration) bool {
-	return r != nil && r.awaitsBacklogProbe && now-r.backlogProbeTime >= forwardTimeout
+	return r != nil && r.awaitsBacklogProbe && now-r.backlogProbeTime >= forwardTimeout &&
+		r.member.stream.GetReaderIdleDuration()-r.backlogProbeIdleDuration >= forwardTimeout
 }

@@ -49,7 +49,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		return nil, err
 	}
 	config = config.withDefaults()
-	dialer := transport.Dialer{Network: config.Network, TLS: config.GetTLS}
+	dialer := transport.Dialer{Network: config.Network, TLS: config.GetTLS, DialTimeout: transport.MaxRoundTrip}
 	c := &Client{
 		config:    config,
 		startTime: time.Now(),

@@ -59,8 +59,8 @@ type leaderRoute struct {
 	// backlogProbeTime is the time of the last probe of checkBacklogLocked.
 	backlogProbeTime   time.Duration
 	awaitsBacklogProbe bool
-	// The delay of a call that was sent before fullWindowEndTime is no sign of a backlog.
-	fullWindowEndTime time.Duration
+	// backlogProbeIdleDuration is the stream's GetReaderIdleDuration at backlogProbeTime.
+	backlogProbeIdleDuration time.Duration
 	// A direct route that has replaced a backlogged one is kept until nextBacklogCheckTime or a fast reply.
 	// That bounds the route changes of a client whose own link is the bottleneck.
 	nextBacklogCheckTime time.Duration

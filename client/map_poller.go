@@ -24,7 +24,7 @@ const (
 	// minMapPollInterval while a route does not work.
 	mapPollInterval    = 5 * time.Second
 	minMapPollInterval = 250 * time.Millisecond
-	mapPollTimeout     = 2 * time.Second
+	mapPollTimeout     = transport.MaxRoundTrip
 	// sourceLifetime amortizes the connections, also in an outage with frequent polls, yet
 	// leaves a node whose own map is stale.
 	sourceLifetime = 40 * time.Second

@@ -39,6 +39,7 @@ waited for the client itself, so a probe on an idle connection overtook them. Th
 
 Calls that were sent while the client's window was full now count as no sign of a backlog. **Cost:** a client with 2,048 calls of one account in flight
 does not leave a slow link. `TestClient_RepeatsNoCallWhileItsOwnReadingIsTheBacklog` repeated 1,582 or more of 6,144 calls before.
+[A later fix](busy-client-slow-link.md) replaced this rule and removed its cost.
 
 ## A client stayed on a follower without bandwidth
 

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -18,6 +19,8 @@ const (
 	// dialTimeout covers one retransmission of the TCP SYN. Later ones back off
 	// exponentially, so a new attempt finds a healed network sooner.
 	dialTimeout = 2 * time.Second
+	// MaxRoundTrip is the longest silence that an established stream tolerates.
+	MaxRoundTrip = maxSilentIntervals * livenessInterval
 	// handshakeTimeout allows for a node whose cores are saturated by the
 	// handshakes of all its clients.
 	handshakeTimeout = 5 * time.Second
@@ -32,6 +35,8 @@ type Dialer struct {
 	// TLS is called for each connection, so that authorities can rotate. It is nil,
 	// or returns nil, for plaintext. An empty ServerName defaults to the dialed host.
 	TLS func() *tls.Config
+	// DialTimeout limits one attempt to connect, and so the round trip. It defaults to dialTimeout.
+	DialTimeout time.Duration
 	// Loop, unless it is nil, reads and writes the streams. It must outlast them.
 	Loop *scheduling.Loop
 	// GRPCOptions apply to the connections of a Pool.
@@ -62,7 +67,7 @@ func (d Dialer) startStream(stream *Stream, handshake hello, receiver Receiver) 
 }
 
 func (d Dialer) dial(ctx context.Context, address string) (net.Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+	ctx, cancel := context.WithTimeout(ctx, cmp.Or(d.DialTimeout, dialTimeout))
 	defer cancel()
 	if d.Network == nil {
 		d.Network = TCP{}

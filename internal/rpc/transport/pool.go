@@ -73,7 +73,7 @@ func NewPool(dialer Dialer) *Pool {
 func WithSlowRedial() grpc.DialOption {
 	return grpc.WithConnectParams(grpc.ConnectParams{
 		Backoff:           backoff.Config{BaseDelay: handshakeTimeout, Multiplier: 1, MaxDelay: handshakeTimeout},
-		MinConnectTimeout: handshakeTimeout,
+		MinConnectTimeout: 3 * MaxRoundTrip, // TCP, TLS and HTTP/2 each take a round trip.
 	})
 }
 

@@ -3,6 +3,7 @@ package transport
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
 )
@@ -89,6 +90,7 @@ func (s *Stream) beginReceive() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.receiving = true
+	s.idleDuration += time.Since(s.idleStartTime)
 	s.window.recordAnswer()
 	s.liveness.recordAnswer()
 }
@@ -96,8 +98,19 @@ func (s *Stream) beginReceive() {
 func (s *Stream) endReceive() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.receiving = false
+	s.receiving, s.idleStartTime = false, time.Now()
 	s.flushLocked()
+}
+
+// GetReaderIdleDuration returns the total time for which the stream's reader has waited for input.
+// It hardly grows while the input waits for the Receiver.
+func (s *Stream) GetReaderIdleDuration() time.Duration {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.receiving {
+		return s.idleDuration
+	}
+	return s.idleDuration + time.Since(s.idleStartTime)
 }
 
 // parseRecords appends the buffered messages to messages and handles all other records.

@@ -74,10 +74,14 @@ type Stream struct {
 	writing bool
 	// receiving is true during Receive. The reader flushes afterwards.
 	receiving bool
-	liveness  liveness
-	window    frameWindow
-	pacer     framePacer
-	replies   replyCounter
+	// idleDuration is the reader's time outside Receive before idleStartTime, when the latest Receive ended.
+	idleDuration  time.Duration
+	idleStartTime time.Time
+
+	liveness liveness
+	window   frameWindow
+	pacer    framePacer
+	replies  replyCounter
 	// hasAsyncMessage is true while queue holds a message of SendAsync.
 	hasAsyncMessage bool
 }
@@ -95,6 +99,7 @@ func newStream(peerAddress string, loop *scheduling.Loop) *Stream {
 		writing:     true,
 	}
 	s.flushTask, s.liveness.origin = s.runPostedFlush, time.Now()
+	s.idleStartTime = s.liveness.origin
 	return s
 }
 
