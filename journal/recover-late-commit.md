@@ -72,4 +72,4 @@ source skips the 2 minutes.
 **A recreated cell** has no state to date. `cell recreate` now chooses only nodes of version 4, so the cell makes the full jump. It is refused
 until enough data nodes are upgraded, and those cannot return (`TestStateOfThisReleaseIsRestoredOnlyOnUpgradedNodes`).
 
-[A later fix](recovery-during-upgrade.md) covers slow clocks and leaders of the previous release.
+[An attempt](recovery-during-upgrade.md) to cover slow clocks and leaders of the previous release has failed.

@@ -1,42 +1,43 @@
-# Span time went back in a recovery during an upgrade
+# Span time goes back in a recovery during an upgrade
+
+This bug is open. A fix was built, caused three regressions, and was undone.
 
 **Found by** the developers, who had listed it as [a limit](recover-late-commit.md#cells-before-protocol-version-4).
 
 **Symptom.** A cell of protocol version 3 lost 5 minutes, and was recovered with a clock that was an hour slow. Its span time went back by 3 minutes, so expired
-writes could commit. With a correct clock, it made no jump at all if either the command or the source ran on the previous release.
+writes could commit. With a correct clock, it makes no jump at all if either the command or the source runs on the previous release.
 
-**Cause.** Only an upgraded first leader made the jump, only if an upgraded command had asked for it, and it measured the lost time by its wall clock.
+**Cause.** Only an upgraded first leader makes the jump, only if an upgraded command has asked for it, and it measures the lost time by its wall clock.
 
-**Fix.**
+## The failed attempt
 
-| Case | Now |
+The command wrote the jump into the first state, and an upgraded source added it for a command of the previous release. The jump was the age of the surviving state plus
+30 days. With a backup it was the age, at least to the backup's end, plus 2 minutes.
+
+An independent tester of the fix found these on real processes, with correct clocks. The code before the fix passed all three.
+
+| Regression | Cause |
 |---|---|
-| The source, or a node of a restored cell, runs the previous release | The command writes the jump into the first state. An upgraded leader adds only what its own clock shows beyond that |
-| The command runs on the previous release | An upgraded source marks the recovery itself, and its leader jumps |
-| A slow clock, without a backup | The jump has 30 further days for each incarnation since the source's, so a return to an older state also exceeds the later ones |
-| A slow clock, with a backup | The lost time reaches at least to the backup's last mark, which the lost leader has dated |
+| A lost write was `UNREFERENCED` after 33 s of a restore window of 150 s. `bucket restore` then referenced the freed location | A leader of version 3 counts the jump towards the window. The jump exceeded the lost span time by 2 minutes and by every outage |
+| A completion that was repeated after seconds got `NO_SUCH_UPLOAD` | An upgraded leader stores the expiry without the jump, and a leader of version 3 compares it with the time after the jump |
+| A second recovery, from an archive, took span time back by 27 s, and an expired PUT committed | The first jump included an outage, in which the archive's time had stopped |
 
-The earlier argument against a long jump holds only with a backup: a leader of version 3 counts the jump towards the restore window before it answers
-`UNREFERENCED`. Without a backup there is no window.
+A leader of version 3 misreads every jump, and the fix gave it one in every recovery. The first regression loses data in a permitted restore and needs no late request, so it is
+worse than the bug.
 
 | Option | Decision |
 |---|---|
-| Start every recovered cell at version 4 | Rejected: it would [run on one disk](recovery-raises-protocol.md) until more nodes are upgraded, and a restore would wait for three upgraded racks |
+| A rule for each regression | Rejected: the lost span time is unknown. A shorter jump lets an expired write commit, and a longer one shortens the window |
+| Start every recovered cell at version 4, which excludes the previous release | Rejected: it would [run on one disk](recovery-raises-protocol.md) until more nodes are upgraded, and a restore would wait for three upgraded racks |
+| Make no jump before version 4 | Rejected: an expired write could then commit after every such recovery, also under an upgraded leader |
 | Measure the lost time by the monotonic clocks of upgraded nodes | Rejected: the survivor lags because its rack was down, and that can be the only upgraded one |
-| Let upgraded nodes mark a restore that the previous release has ordered | Rejected: the replicas of a mixed cell would start from different states |
 
-**What cannot be fixed** (`recovery-during-upgrade`).
+## What remains
 
-- A command of the previous release needs only a majority of nodes and the new replicas, and all of those can run that release. No code of this release then runs, so
-  it can neither jump nor refuse. `TestSpanTimeJumpsIfAnyUpgradedNodeTakesPartInARecovery` shows it. A restore of a region also takes its jump from an upgraded leader only.
-- With a slow clock and a backup that ended long before the cell, the survivor, the backup and the clock are the same after a loss of one minute and, with a slower clock, of
-  a day. A skip below a day lets an expired write commit in the second case. A day makes a leader of version 3 report lost writes as `UNREFERENCED` within the restore window in the
-  first. Only the rejected start at version 4 avoids both. `TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock` shows it.
-- A mark has a wall time, so it is too early if the lost leader's clock was slower than that of the survivor's last entry. A span that returns to a source which was
-  down for over 2 minutes is not covered either, for the reason above.
+- `recovery-during-upgrade`: the symptom above. A command of the previous release can also run without any code of this release, which then can neither jump nor refuse.
+  The third regression remains if the first recovery has an upgraded source, as it did before the attempt. A span that returns to a source which was down for over
+  2 minutes is not covered either.
+- `upgrade-shortens-window`: the first regression remains if the source is upgraded and the previous release leads later, as it did before the attempt. By the code, that
+  leader also shortens the 24 hours of a completion by the jump, which is the survivor's age plus 2 minutes.
 
-**Cost.** In a cell without a backup that is recovered during an upgrade, the garbage that a leader of the previous release writes afterwards is delivered 30 days
-later, and so is the later garbage of its bucket. Such a leader also forgets the uploads that were completed before the recovery, so it refuses a repeated completion.
-
-**Tests.** `TestRecoveryBeforeProtocolV4NeedsNoCorrectClock`, `TestRecoveryBeforeProtocolV4TakesTheLostTimeFromTheBackup`,
-`TestSpanTimeJumpsIfAnyUpgradedNodeTakesPartInARecovery`, `TestSpanTimeJumpsInARestoreOntoThePreviousRelease`.
+**Tests.** `TestRecoveryDuringUpgrade` has the three regressions and an expected failure for each name. `TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock` shows the slow clock.

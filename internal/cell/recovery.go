@@ -50,14 +50,9 @@ func RecoveryEffects(recovery ownership.Recovery) (kv.Batch, error) {
 		effects.DeleteRange(kv.PrefixRange([]byte{keyspace}))
 	}
 	deleteSpans(&effects, recovery.PartialCopies...)
+	effects.Set(recoveryKey, nil)
 	err := writeMessage(&effects, ownershipKey, recovery.State.Proto())
-	return MarkRecovery(effects), err
-}
-
-// MarkRecovery returns effects after which the first leader resumes all spans. It keeps a mark that effects set.
-func MarkRecovery(effects kv.Batch) (marked kv.Batch) {
-	marked.Set(recoveryKey, nil)
-	return append(marked, effects...)
+	return effects, err
 }
 
 // ParseRecoveredOwnership returns the state that effects set. They include a result of RecoveryEffects.

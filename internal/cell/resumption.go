@@ -1,8 +1,6 @@
 package cell
 
 import (
-	"encoding/binary"
-	"errors"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -36,45 +34,15 @@ func (l *Leader) finishRecovery() error {
 		return nil
 	}
 	err := l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
-		skippedTime, err := readSkippedTime(transaction)
-		if err != nil {
-			return err
-		}
 		transaction.Delete(recoveryKey)
-		if e.supportsProtocolV4 {
-			return e.setState(transaction, e.resumeSpans(ownership.NewState(e.state.Cell), e.state))
+		recovered := e.state
+		if !e.supportsProtocolV4 && !l.startWallTime.IsZero() {
+			recovered = recovered.SkipLostTime(e.time, e.wallTime.Sub(l.startWallTime)).MarkV3Recovery(e.wallTime)
 		}
-		lostTime := ownership.EstimateLostTime(l.startWallTime, e.wallTime) + ownership.MaxDeadlineRetention
-		recovered := e.state.SkipTime(e.time, max(lostTime-skippedTime, 0))
-		if !l.startWallTime.IsZero() {
-			recovered = recovered.MarkV3Recovery(e.wallTime)
-		}
-		return e.setState(transaction, recovered)
+		return e.setState(transaction, e.resumeSpans(ownership.NewState(recovered.Cell), recovered))
 	}).Wait(l.term)
 	l.isRecovering.Store(err != nil)
 	return err
-}
-
-// SkipLostTime appends a jump of span time to effects, which include a result of RecoveryEffects. It is margin
-// plus the age of survivor at now. survivor reproduces the OwnershipKeyspaces before effects.
-func SkipLostTime(effects *kv.Batch, survivor kv.Batch, now time.Time, margin time.Duration) error {
-	state, stateErr := ParseRecoveredOwnership(*effects)
-	lastEntry, timeErr := ParseLastEntryTime(survivor)
-	if err := errors.Join(stateErr, timeErr); err != nil {
-		return err
-	}
-	skippedTime := ownership.EstimateLostTime(lastEntry.Wall, now) + margin
-	effects.Set(recoveryKey, binary.BigEndian.AppendUint64(nil, uint64(skippedTime)))
-	return writeMessage(effects, ownershipKey, state.SkipTime(lastEntry.Cell, skippedTime).Proto())
-}
-
-// readSkippedTime returns the jump of SkipLostTime, or 0.
-func readSkippedTime(reader valueReader) (time.Duration, error) {
-	value, _, err := reader.Get(recoveryKey)
-	if err != nil || len(value) != 8 {
-		return 0, err
-	}
-	return time.Duration(binary.BigEndian.Uint64(value)), nil
 }
 
 // resumedIdentifierBase puts the IDs of a resumed span above those of every wall clock before the year 2070.

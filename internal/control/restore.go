@@ -214,13 +214,6 @@ func (c *cellRestoration) startCell(ctx context.Context, l *leader) (*cellindexv
 	if err := cell.WriteRecoveredRetention(&effects, l.findRetention(), c.wallClock()); err != nil {
 		return nil, err
 	}
-	state, err := kv.ReadKeyspaces(c.source, cell.OwnershipKeyspaces)
-	if err == nil {
-		err = recovery.SkipTimeAfterBackup(&effects, state, c.wallClock())
-	}
-	if err != nil {
-		return nil, err
-	}
 	if c.risksFreedLocations {
 		if err := cell.MarkDeliveryLoss(&effects, c.wallClock()); err != nil {
 			return nil, err

@@ -10,7 +10,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/node/replicahost"
 )
@@ -38,14 +37,6 @@ func (s hostService) InspectReplicas(
 	slices.Sort(nodes)
 	response.ClockPeriods = s.node.gossip.ListClockPeriods(slices.Compact(nodes))
 	return response, nil
-}
-
-// RecoverReplica makes span time jump even if a node of the previous release has planned the recovery.
-func (s hostService) RecoverReplica(
-	ctx context.Context, request *peerpb.RecoverReplicaRequest,
-) (*peerpb.RecoverReplicaResponse, error) {
-	request.Effects = cell.MarkRecovery(request.Effects)
-	return s.Host.RecoverReplica(ctx, request)
 }
 
 // RaiseResumeClock includes the node's wall clock, by which a leader on it would resume a span.

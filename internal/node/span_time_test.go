@@ -7,11 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
@@ -48,49 +45,6 @@ func (r *testRegion) recoverFromStoppedC() {
 		Cell: testCell.String(), DiscardedNodes: []string{"a", "b"}, AcceptFreedLocations: true,
 	})
 	require.NoError(r.t, err)
-}
-
-// measureV3RecoveryJump returns how far span time moves in a recovery that loses 5 minutes, with a clock that is an
-// hour slow. The cell keeps protocol version 3, because it lacks two of its five voters.
-func measureV3RecoveryJump(t *testing.T, backupURL string) (jump time.Duration) {
-	synctest.Test(t, func(t *testing.T) {
-		r := newTestRegion(t)
-		retention, err := backup.UpdateSettings(
-			&cellindexv1.RetentionSettings{GarbageGracePeriod: durationpb.New(time.Hour)},
-			&cellindexv1.UpdateRetentionRequest{BackupUrl: &backupURL}, time.Now())
-		require.NoError(t, err)
-		r.initialSettings = &peerpb.ControlState{ReplicaCount: 5, Retention: retention}
-		stepClock := r.startWithSharedWallClock()
-		if backupURL != "" {
-			stored, err := backup.OpenRegion(backupURL, r.id)
-			require.NoError(t, err)
-			defer stored.Close()
-			require.NoError(t, stored.Initialize(t.Context(), r.routingMap, time.Now()))
-		}
-		time.Sleep(5 * time.Second)
-		r.c.powerOff()
-		time.Sleep(5 * time.Minute)
-		reported := r.readSpanTime()
-		r.a.powerOff()
-		r.b.powerOff()
-		stepClock(-time.Hour)
-		r.recoverFromStoppedC()
-		jump = r.readSpanTime() - reported
-		require.False(t, r.findLeader(testCell).Descriptor().SupportsProtocol(peerpb.ProtocolV4))
-	})
-	return jump
-}
-
-func TestRecoveryBeforeProtocolV4NeedsNoCorrectClock(t *testing.T) {
-	t.Parallel()
-	require.Positive(t, measureV3RecoveryJump(t, ""))
-}
-
-// A longer skip would shorten the restore window under a leader of version 3.
-func TestRecoveryBeforeProtocolV4TakesTheLostTimeFromTheBackup(t *testing.T) {
-	t.Parallel()
-	jump := measureV3RecoveryJump(t, "file://"+t.TempDir())
-	require.InDelta(t, ownership.MaxDeadlineRetention.Seconds(), jump.Seconds(), 15)
 }
 
 // The recovery loses 5 minutes in which the cell has reached no other node, and follows a power loss of all nodes.

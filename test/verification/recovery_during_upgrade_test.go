@@ -2,10 +2,16 @@ package verification
 
 import (
 	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/rpc/transport"
@@ -14,72 +20,191 @@ import (
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
-func readSpanTime(t *testing.T, region *devtest.Region) int64 {
-	ctx, cancel := context.WithTimeout(t.Context(), devtest.Timeout)
-	defer cancel()
-	response, err := region.NewClient().GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: "acme", Bucket: "photos"})
-	require.NoError(t, err)
-	return response.SpanTime
+// mixedCell has three voters, and keeps protocol version 3 because one of them runs the previous release.
+type mixedCell struct {
+	*devtest.Region
+	t *testing.T
+	// planner runs the recovery commands.
+	planner *devcluster.Process
 }
 
-// measureRecoveryJump returns how far span time moves when a node with plannerBinary recovers a cell from a
-// node with sourceBinary. The other data nodes run the previous release.
-func measureRecoveryJump(t *testing.T, plannerBinary, sourceBinary string) time.Duration {
-	previous := getPreviousBinary(t)
+func startMixedCell(t *testing.T, previous, current string) *mixedCell {
 	config := devcluster.Config{Binary: previous, Layout: devcluster.Layout{NodeCount: 3, CellCount: 1}}
 	region := devtest.Start(t, config)
-	source, planner := region.Nodes[0], region.Nodes[3]
 	region.RequireCLI("bucket", "create", "acme/photos")
-	restartNodes(t, sourceBinary, source)
-	restartNodes(t, plannerBinary, planner)
-	region.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
+	c := &mixedCell{region, t, region.Nodes[3]}
+	c.restartNode(current, c.planner)
+	return c
+}
+
+func (c *mixedCell) restartNode(binary string, node *devcluster.Process) {
+	restartNodes(c.t, binary, node)
+	c.waitForVoters()
+}
+
+func (c *mixedCell) waitForVoters() {
+	c.WaitUntil(func(status *cellindexv1.RegionStatus) bool {
 		return len(status.Cells) > 0 && status.Cells[0].HealthyVoterCount == 3
 	})
-	reportedTime := readSpanTime(t, region)
-	restartEmptyNodes(t, previous, region.Nodes[1:3]...)
-
-	pool := transport.NewPool(transport.Dialer{})
-	defer pool.Close()
-	connection, err := pool.Get(planner.Address)
-	require.NoError(t, err)
-	request := &cellindexv1.RecoverCellRequest{
-		Cell: "cell-001", DiscardedNodes: []string{region.Nodes[1].Name, region.Nodes[2].Name},
-		AcceptFreedLocations: true,
-	}
-	require.Eventually(t, func() bool {
-		_, err := cellindexv1.NewRecoveryServiceClient(connection).RecoverCell(t.Context(), request)
-		return err == nil
-	}, devtest.Timeout, 100*time.Millisecond)
-	return time.Duration(readSpanTime(t, region) - reportedTime)
 }
 
-func TestSpanTimeJumpsIfAnyUpgradedNodeTakesPartInARecovery(t *testing.T) {
+func (c *mixedCell) newContext() context.Context {
+	ctx, cancel := context.WithTimeout(c.t.Context(), devtest.Timeout)
+	c.t.Cleanup(cancel)
+	return ctx
+}
+
+func (c *mixedCell) connect(node *devcluster.Process) *grpc.ClientConn {
+	pool := transport.NewPool(transport.Dialer{})
+	c.t.Cleanup(func() { pool.Close() })
+	connection, err := pool.Get(node.Address)
+	require.NoError(c.t, err)
+	return connection
+}
+
+func (c *mixedCell) getBucket() *cellindexv1.GetBucketResponse {
+	request := &cellindexv1.GetBucketRequest{Account: "acme", Bucket: "photos"}
+	response, err := c.NewClient().GetBucket(c.newContext(), request)
+	require.NoError(c.t, err)
+	return response
+}
+
+// recoverCell completes request with the discarded nodes of its plan.
+func (c *mixedCell) recoverCell(request *cellindexv1.RecoverCellRequest) {
+	service := cellindexv1.NewRecoveryServiceClient(c.connect(c.planner))
+	request.Cell, request.AcceptFreedLocations = "cell-001", true
+	require.EventuallyWithT(c.t, func(t *assert.CollectT) {
+		request.DryRun = true
+		plan, err := service.RecoverCell(c.t.Context(), request)
+		require.NoError(t, err)
+		request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
+		_, err = service.RecoverCell(c.t.Context(), request)
+		require.NoError(t, err)
+	}, devtest.Timeout, 100*time.Millisecond)
+}
+
+// recoverFromFirstNode replaces the other two voters by empty nodes with binary.
+func (c *mixedCell) recoverFromFirstNode(binary string) {
+	restartEmptyNodes(c.t, binary, c.Nodes[1:3]...)
+	c.recoverCell(&cellindexv1.RecoverCellRequest{})
+}
+
+// resolveUnwrittenLocation waits until the backup has passed writeDeadline, by far less than the restore window.
+func (c *mixedCell) resolveUnwrittenLocation(writeDeadline int64) cellindexv1.ResolveLocationResponse_State {
+	bucketID, servingTime := c.getBucket().Bucket.BucketId, time.Now()
+	service := cellindexv1.NewBackupServiceClient(c.connect(c.planner))
+	require.Eventually(c.t, func() bool {
+		status, err := service.GetBackupStatus(c.t.Context(), &cellindexv1.GetBackupStatusRequest{})
+		return err == nil && slices.ContainsFunc(status.Cells, func(cell *cellindexv1.CellBackupStatus) bool {
+			return cell.RestorableUntil.AsTime().After(servingTime)
+		})
+	}, devtest.Timeout, 100*time.Millisecond)
+	response, err := c.NewClient().ResolveLocation(c.newContext(), &cellindexv1.ResolveLocationRequest{
+		Account: "acme", Bucket: "photos", BucketId: bucketID, Key: "key", Location: []byte("lost"),
+		WriteDeadline: writeDeadline,
+	})
+	require.NoError(c.t, err)
+	return response.State
+}
+
+func TestRecoveryDuringUpgrade(t *testing.T) {
 	t.Parallel()
 	previous, current := getPreviousBinary(t), devtest.GetBinary(t)
-	t.Run("upgraded planner", func(t *testing.T) {
-		t.Parallel()
-		require.Greater(t, measureRecoveryJump(t, current, previous), 29*24*time.Hour)
-	})
-	t.Run("upgraded source", func(t *testing.T) {
-		t.Parallel()
-		require.Greater(t, measureRecoveryJump(t, previous, current), 2*time.Minute)
-	})
-	t.Run("previous release only", func(t *testing.T) {
-		t.Parallel()
-		knownissue.ExpectFailure(t, "recovery-during-upgrade", measureRecoveryJump(t, previous, previous) < time.Minute)
-	})
+	for name, test := range map[string]func(t *testing.T, previous, current string){
+		"previous source keeps the restore window":   testPreviousSourceKeepsRestoreWindow,
+		"previous leader repeats a completion":       testPreviousLeaderRepeatsCompletion,
+		"archive keeps span time":                    testArchiveKeepsSpanTime,
+		"known issue: previous source makes no jump": testPreviousSourceMakesNoJump,
+		"known issue: jump shortens restore window":  testJumpShortensRestoreWindow,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, previous, current)
+		})
+	}
 }
 
-func TestSpanTimeJumpsInARestoreOntoThePreviousRelease(t *testing.T) {
-	t.Parallel()
-	previous := getPreviousBinary(t)
-	config := devcluster.Config{Binary: previous, Layout: devcluster.Layout{NodeCount: 3, CellCount: 1}}
-	region := devtest.Start(t, config)
-	region.RequireCLI("bucket", "create", "acme/photos")
-	region.RequireCLI("backup", "enable", "file://"+t.TempDir())
-	reportedTime := readSpanTime(t, region)
-	restartNodes(t, devtest.GetBinary(t), region.Nodes[3:]...)
-	restartEmptyNodes(t, previous, region.Nodes[:3]...)
-	waitUntilAccepted(t, region, "cell", "restore", "cell-001", "--confirm")
-	require.Greater(t, time.Duration(readSpanTime(t, region)-reportedTime), 90*time.Second)
+func testPreviousSourceKeepsRestoreWindow(t *testing.T, previous, current string) {
+	c := startMixedCell(t, previous, current)
+	c.RequireCLI("backup", "enable", "file://"+t.TempDir(), "--restore-window", "110s")
+	writeDeadline := c.getBucket().SpanTime
+	c.recoverFromFirstNode(previous)
+	require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, c.resolveUnwrittenLocation(writeDeadline))
+}
+
+func testJumpShortensRestoreWindow(t *testing.T, previous, current string) {
+	c := startMixedCell(t, previous, current)
+	c.RequireCLI("backup", "enable", "file://"+t.TempDir(), "--restore-window", "110s")
+	c.restartNode(current, c.Nodes[0])
+	writeDeadline := c.getBucket().SpanTime
+	c.recoverFromFirstNode(previous)
+	c.waitForVoters()
+	devcluster.KillAll(c.Nodes[0])
+	knownissue.ExpectFailure(t, "upgrade-shortens-window",
+		c.resolveUnwrittenLocation(writeDeadline) == cellindexv1.ResolveLocationResponse_UNREFERENCED)
+}
+
+func testPreviousLeaderRepeatsCompletion(t *testing.T, previous, current string) {
+	c := startMixedCell(t, previous, current)
+	c.restartNode(current, c.Nodes[0])
+	c.recoverFromFirstNode(previous)
+	c.waitForVoters()
+	client, ctx := c.NewClient(), c.newContext()
+	upload, err := client.CreateMultipartUpload(ctx,
+		&cellindexv1.CreateMultipartUploadRequest{Account: "acme", Bucket: "photos", Key: "key"})
+	require.NoError(t, err)
+	etag := strings.Repeat("0", 32)
+	_, err = client.UploadPart(ctx, &cellindexv1.UploadPartRequest{
+		Account: "acme", Bucket: "photos", Key: "key", UploadId: upload.UploadId,
+		PartNumber: 1, Size: 1, Etag: etag, Location: []byte("part"),
+	})
+	require.NoError(t, err)
+	completion := &cellindexv1.CompleteMultipartUploadRequest{
+		Account: "acme", Bucket: "photos", Key: "key", UploadId: upload.UploadId,
+		Parts: []*cellindexv1.CompletedPart{{PartNumber: 1, Etag: etag}},
+	}
+	expected, err := client.CompleteMultipartUpload(ctx, completion.CloneVT())
+	require.NoError(t, err)
+	devcluster.KillAll(c.Nodes[0])
+	actual, err := client.CompleteMultipartUpload(ctx, completion)
+	require.NoError(t, err)
+	require.True(t, expected.EqualVT(actual), "the result is %v, expected %v", actual, expected)
+}
+
+// measureArchiveJump recovers the cell from its first node, and returns how far span time moves in a further recovery
+// from the archive of its second node. The voters run the binaries of the same index.
+func (c *mixedCell) measureArchiveJump(binaries ...string) time.Duration {
+	t := c.t
+	c.RequireCLI("backup", "enable", "file://"+t.TempDir())
+	for i, binary := range binaries {
+		c.restartNode(binary, c.Nodes[i])
+	}
+	// The cell's time stops in this outage, which only the wall clock age of the first node's replica includes.
+	devcluster.KillAll(c.Nodes[:2]...)
+	time.Sleep(5 * time.Second)
+	require.NoError(t, devcluster.StartAll(c.Nodes[1]))
+	c.getBucket()
+	devcluster.KillAll(c.Nodes[1:3]...)
+	require.NoError(t, devcluster.StartAll(c.Nodes[0]))
+	c.recoverCell(&cellindexv1.RecoverCellRequest{})
+	require.NoError(t, devcluster.StartAll(c.Nodes[1:3]...))
+	require.Eventually(t, func() bool {
+		archives, _ := os.ReadDir(filepath.Join(c.Nodes[1].DataDirectory, "archive"))
+		return len(archives) > 0
+	}, devtest.Timeout, 100*time.Millisecond)
+	reportedTime := c.getBucket().SpanTime
+	c.recoverCell(&cellindexv1.RecoverCellRequest{Archive: "newest", SourceNode: c.Nodes[1].Name})
+	return time.Duration(c.getBucket().SpanTime - reportedTime)
+}
+
+func testArchiveKeepsSpanTime(t *testing.T, previous, current string) {
+	require.Positive(t, startMixedCell(t, previous, current).measureArchiveJump(previous, current, current))
+}
+
+func testPreviousSourceMakesNoJump(t *testing.T, previous, current string) {
+	c := startMixedCell(t, previous, current)
+	reportedTime := c.getBucket().SpanTime
+	c.recoverFromFirstNode(previous)
+	knownissue.ExpectFailure(t, "recovery-during-upgrade",
+		time.Duration(c.getBucket().SpanTime-reportedTime) < time.Minute)
 }

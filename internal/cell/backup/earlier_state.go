@@ -121,37 +121,22 @@ func getMinGarbageDelay(
 	return delay, hasBackup
 }
 
-// listLaterMarks returns the marks of the incarnation of s and the later ones. It fails if there is none.
-func (s EarlierState) listLaterMarks(ctx context.Context, url string) ([]mark, error) {
+// checkMarks fails unless the marks of the backup show that no garbage after lastEntry was released.
+func (s EarlierState) checkMarks(ctx context.Context, url string, lastEntry cell.EntryTime) error {
 	stored, err := OpenRegion(url, s.RegionID)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer stored.Close()
 	ctx, cancel := context.WithTimeout(ctx, markListingTimeout)
 	defer cancel()
 	marks, err := stored.openCell(s.Cell).listMarks(ctx)
 	if err != nil {
-		return nil, fmt.Errorf("the backup, which records the released garbage, is unreadable: %w", err)
+		return fmt.Errorf("the backup, which records the released garbage, is unreadable: %w", err)
 	}
 	marks = slices.DeleteFunc(marks, func(m mark) bool { return m.incarnation < s.Incarnation })
 	if len(marks) == 0 {
-		return nil, errors.New("the backup has no record of the released garbage")
-	}
-	return marks, nil
-}
-
-// FindBackupEnd returns the wall time of the last entry that the backup has marked, by its leader's clock.
-func (s EarlierState) FindBackupEnd(ctx context.Context, url string) (time.Time, error) {
-	marks, err := s.listLaterMarks(ctx, url)
-	return mergeMarks(marks).time.toTime(), err
-}
-
-// checkMarks fails unless the marks of the backup show that no garbage after lastEntry was released.
-func (s EarlierState) checkMarks(ctx context.Context, url string, lastEntry cell.EntryTime) error {
-	marks, err := s.listLaterMarks(ctx, url)
-	if err != nil {
-		return err
+		return errors.New("the backup has no record of the released garbage")
 	}
 	for _, m := range marks {
 		// The cell times of two incarnations are not comparable.

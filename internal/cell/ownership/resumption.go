@@ -12,8 +12,8 @@ const (
 	MinResumeTime = 50 * year
 	// maxWallClockAge keeps a resume time far from overflowing.
 	maxWallClockAge = 90 * year
-	// MaxLostTime is taken to exceed the time that a recovery has lost, if the wall clock gives no bound.
-	MaxLostTime = 30 * 24 * time.Hour
+	// fallbackJump is taken to exceed the time that a recovery has lost, if the wall clock gives no bound.
+	fallbackJump = 30 * 24 * time.Hour
 )
 
 var wallClockOrigin = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
@@ -30,10 +30,10 @@ func ComputeResumeTime(wallTime time.Time) time.Duration {
 // It tolerates any error of that bound if less time was lost than has survived since previousTime.
 func chooseResumeTime(knownTime, previousTime, resumeTime time.Duration) time.Duration {
 	if resumeTime <= knownTime {
-		return knownTime + MaxLostTime
+		return knownTime + fallbackJump
 	}
 	// A correct clock gives at least the second time, so the next resumption need not know of it.
-	return max(resumeTime, knownTime+min(knownTime-previousTime, MaxLostTime))
+	return max(resumeTime, knownTime+min(knownTime-previousTime, fallbackJump))
 }
 
 // ResumeSpans makes the time of each owned span jump, unless previous owns it or receives it by a move. Any other
@@ -52,19 +52,12 @@ func (s *State) ResumeSpansByMargin(previous *State, now time.Duration) *State {
 	return s.advanceSpans(previous, now, func(Record) time.Duration { return MaxDeadlineRetention })
 }
 
-// EstimateLostTime returns the age of a surviving state that has the wall time stateTime, which can be zero.
-func EstimateLostTime(stateTime, now time.Time) time.Duration {
-	if stateTime.IsZero() {
-		return 0
-	}
-	return min(max(now.Sub(stateTime), 0), MaxLostTime)
-}
-
-// SkipTime replaces ResumeSpans in a recovery before protocol version 4. It includes the disputed spans.
-func (s *State) SkipTime(now, skippedTime time.Duration) *State {
-	next := s.advanceSpans(NewState(s.Cell), now, func(Record) time.Duration { return skippedTime }).clone()
+// SkipLostTime precedes ResumeSpansByMargin in a recovery. lostTime is the age of the surviving state.
+func (s *State) SkipLostTime(now, lostTime time.Duration) *State {
+	lostTime = min(max(lostTime, 0), fallbackJump)
+	next := s.advanceSpans(NewState(s.Cell), now, func(Record) time.Duration { return lostTime }).clone()
 	for i := range next.Disputes {
-		next.Disputes[i].skipTime(now, skippedTime)
+		next.Disputes[i].skipTime(now, lostTime)
 	}
 	return next
 }

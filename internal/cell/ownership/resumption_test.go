@@ -46,10 +46,9 @@ func TestLostTimeIsSkippedInDisputedSpans(t *testing.T) {
 	const now = time.Hour
 	state := NewState(1)
 	state.addDispute(Dispute{Record: Record{Span: routing.FullSpan, Cell: 1}, Peer: 2})
-	expectedSkips := map[time.Duration]time.Duration{-year: 0, time.Hour: time.Hour, year: MaxLostTime}
+	expectedSkips := map[time.Duration]time.Duration{-year: 0, time.Hour: time.Hour, year: fallbackJump}
 	for lostTime, expected := range expectedSkips {
-		estimate := EstimateLostTime(wallClockOrigin, wallClockOrigin.Add(lostTime))
-		dispute := state.SkipTime(now, estimate).Disputes[0]
+		dispute := state.SkipLostTime(now, lostTime).Disputes[0]
 		require.Equal(t, expected, dispute.TimeOffset)
 		require.Zero(t, dispute.GetElapsedTimeOffset())
 	}

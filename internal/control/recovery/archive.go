@@ -101,9 +101,6 @@ func (r Region) planArchiveRecovery(
 		recovery.effects, err = revertOwnership(current.State, archived.State)
 	}
 	if err == nil {
-		err = r.skipLostTime(ctx, &recovery)
-	}
-	if err == nil {
 		err = r.protectLocations(ctx, s, &recovery, request)
 	}
 	return recovery, err

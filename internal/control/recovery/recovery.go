@@ -80,9 +80,6 @@ func (r Region) addEffects(ctx context.Context, recovery *plan, request *cellind
 	if err != nil {
 		return err
 	}
-	if err := r.skipLostTime(ctx, recovery); err != nil {
-		return err
-	}
 	return r.protectLocations(ctx, s, recovery, request)
 }
 
