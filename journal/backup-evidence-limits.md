@@ -60,3 +60,6 @@ replica during an outage. Test: `TestLongStoreOutageLeavesNoGapWhileTheLogIsSmal
   *Failed attempt:* let the destination confirm after its timeout without a backup. In the simulator, with only the
   destination's uploads refused, the move succeeded in 1.5 s. After a restore of the region, the bucket did
   not exist, although it had been backed up before the move. With the wait, the same run restored it.
+  `TestSourceKeepsAMovedBucketUntilTheDestinationHasBackedItUp` passed with that bound, because it destroyed the
+  destination before the first timeout. It now waits until the source reports the wait, and a mutant checks that.
+  `TestRegionRestoreKeepsABucketWhoseDestinationCouldNotUploadForLong` is the simulated run, with a wait of 11 minutes.

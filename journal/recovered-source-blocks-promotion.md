@@ -12,7 +12,10 @@ incarnations' marks, and so keeps it after those expire. That requires a recorde
 
 Recording no release at all was rejected: the earlier marks expire, and a copy from before the pause would then pass.
 
-**Cost.** None. The flag is still needed if that mark is missing, or if the leader fails between the incarnation's first segment and its
-first mark. The store then looks as if marks had been deleted.
+That mark first followed the first segment, as every other mark does. A leader that failed between the two left a store that looked as if
+marks had been deleted, and the flag was needed again. The inherited mark, with index 0, now precedes the segment.
 
-**Tests.** `TestRecoveryOfAPausedSourceDoesNotOutdateItsCopy`, `TestOnlyANewIncarnationInheritsARecordedRelease`.
+**Cost.** One more upload per recovery of a paused cell. The flag is still needed if the earlier mark is missing.
+
+**Tests.** `TestRecoveryOfAPausedSourceDoesNotOutdateItsCopy`, `TestOnlyANewIncarnationInheritsARecordedRelease`,
+`TestLeaderThatFailsAfterTheFirstSegmentOfARecoveryDoesNotOutdateACopy`.

@@ -25,9 +25,7 @@ store. Its restore must succeed, and the store is the same as in the runs below 
 | One side is destroyed, and there was no earlier backup, or a command has abandoned it | No message and no store has carried the URL to it. It would have to refuse every change, or withhold all garbage, until each node has answered. Destroyed nodes never do |
 | The previous release runs the later command | That program reads no retirement, and its leaders take the later settings whole and then release garbage |
 
-Until that `backup enable`, the surviving side can free locations of the other backup. The recovered spans deliver nothing for one restore
-window, so the report must have been ignored for that long. Retiring the other backup automatically was rejected: if both sides survive, the
-later URL prevails, and the region would be left without a usable backup.
+A third case, in which the destroyed side ran the later command, [is fixed](missed-backup-replacement.md).
 
 *Failed attempt* for leaders of this release in the second case: list every backup that such an update replaces. Its settings are the same
 whether it has retired that backup or missed it, so a cell that had only missed a `backup disable` withheld all garbage for a deleted store.

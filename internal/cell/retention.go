@@ -68,6 +68,8 @@ type BackupProgress struct {
 	// LagStart is the wall time of the last restorable entry, or the leader's estimate of it.
 	LagStart time.Time
 	Status   *cellindexv1.CellBackupStatus
+	// Incarnation and MarkedIndex are those of the last mark of the leader, or 0.
+	Incarnation, MarkedIndex uint64
 }
 
 var noBackupProgress = &BackupProgress{Status: &cellindexv1.CellBackupStatus{}}
@@ -154,6 +156,12 @@ func (r *Retention) addToReport(report *peerpb.CellReport, now time.Time) {
 	}
 	progress := r.getBackupProgress()
 	report.Backup = progress.Status.CloneVT()
+	if progress.MarkedIndex != 0 {
+		report.BackupEnd = &peerpb.BackupEnd{
+			EnableTime:  progress.Activation.enableTime.UnixNano(),
+			Incarnation: progress.Incarnation, Index: progress.MarkedIndex,
+		}
+	}
 	lagStart := cmp.Or(progress.LagStart, now.Add(-time.Since(*r.settingsTime.Load())))
 	report.Backup.Lag = durationpb.New(max(now.Sub(lagStart), 0))
 }

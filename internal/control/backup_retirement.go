@@ -10,9 +10,11 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/redact"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
@@ -108,7 +110,13 @@ func (r *region) retireBackup(
 	}
 	for urls, index := []string{url}, 0; index < len(urls); index++ {
 		var successors []string
-		err := updateStore(ctx, urls[index], regionID, recordRetirement)
+		var err error
+		if regionID == r.routingMap.RegionID() && urls[index] != r.findRetention().GetBackupUrl() {
+			err = updateStore(ctx, urls[index], regionID, r.checkNotSuperseded)
+		}
+		if err == nil {
+			err = updateStore(ctx, urls[index], regionID, recordRetirement)
+		}
 		if err == nil {
 			successors, err = r.listSuccessorURLs(ctx, urls[index], regionID, settings)
 		}
@@ -132,6 +140,18 @@ func (r *region) listSuccessorURLs(
 	return slices.DeleteFunc(successors, func(successor string) bool {
 		return regionID == r.routingMap.RegionID() && blob.IsSameURL(successor, redact.URL(settings.BackupUrl))
 	}), err
+}
+
+// checkNotSuperseded fails if stored shows that a recovery has discarded the leader of a cell. That leader would
+// fill a new backup with locations that its successor can already have freed.
+func (r *region) checkNotSuperseded(ctx context.Context, stored *backup.Region) error {
+	checkCell := func(ctx context.Context, _ int, observed *status.CellView) error {
+		if observed.Leader == nil {
+			return nil
+		}
+		return stored.CheckNotSuperseded(ctx, observed.ID, observed.Leader.Incarnation)
+	}
+	return concurrent.ForEach(ctx, maxConcurrentCellCalls, r.cells, checkCell)
 }
 
 // updateStore gives update at most storeCheckTimeout.

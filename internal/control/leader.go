@@ -40,6 +40,8 @@ type leader struct {
 	resizer      *resizer
 	leaders      *leaderBalancer
 	buckets      *bucketBalancer
+	// backupEndsRecordTime is when recordBackupEnds has last stored them.
+	backupEndsRecordTime time.Time
 
 	commands      chan submission
 	registrations chan registration
@@ -85,6 +87,7 @@ func (l *leader) runRound(ctx context.Context) error {
 		l.repairSpansAutomatically,
 		l.recordCellSettings,
 		l.spreadRetention,
+		l.recordBackupEnds,
 		l.fenceCells,
 		l.guard.reconcilePermits,
 		l.recordMemberships,

@@ -35,9 +35,11 @@ type cellRestoration struct {
 	wallClock func() time.Time
 	source    *backup.PastState
 	// point is that of source, or nil if reading it has failed.
-	point    *peerpb.RestorePoint
-	voters   []string
-	isStaged bool
+	point *peerpb.RestorePoint
+	// reportedEnd is nil unless the control cell has recorded one.
+	reportedEnd *peerpb.BackupEnd
+	voters      []string
+	isStaged    bool
 	// risksFreedLocations is set if the plan needs AcceptFreedLocations.
 	risksFreedLocations bool
 }
@@ -83,6 +85,7 @@ func (s BackupService) restoreCellFrom(
 	}
 	defer restoration.source.Close()
 	restoration.point = restoration.source.Point
+	restoration.source.AddRollbackLoss(restoration.reportedEnd)
 	fork, err := stored.FindForkLoss(ctx)
 	if err != nil {
 		return nil, grpcstatus.Error(codes.Unknown, err.Error())
@@ -129,12 +132,15 @@ func reconnectToCell(ctx context.Context, config Config, id routing.CellID) {
 		})
 }
 
-func (c *cellRestoration) openBackup(_ context.Context, l *leader) (*backup.Region, error) {
+func (c *cellRestoration) openBackup(ctx context.Context, l *leader) (*backup.Region, error) {
 	lost, err := l.findDataCell(c.request.Cell)
 	if err != nil {
 		return nil, err
 	}
 	c.id, c.settings = lost.ID, l.findRetention()
+	if c.reportedEnd, err = l.readBackupEnd(ctx, c.id, c.settings); err != nil {
+		return nil, err
+	}
 	switch {
 	case lost.Status.Serving:
 		return nil, newRefusal(fmt.Sprintf("%v is serving", c.id), nil)

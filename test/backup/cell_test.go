@@ -157,6 +157,12 @@ func TestSourceKeepsAMovedBucketUntilTheDestinationHasBackedItUp(t *testing.T) {
 	})
 	require.Equal(t, []string{"old"}, f.listKeys(bucket))
 	f.putObject(bucket, "lost", "lost")
+	// The source reports the wait only after several of the destination's timeouts.
+	f.waitUntil(func() bool {
+		moves := f.listRunningMoves()
+		require.Len(t, moves, 1, "the move has finished without a backup")
+		return strings.Contains(moves[0].WaitReason, "has no copy of the span yet")
+	})
 
 	f.destroyDisks(f.WaitForCell(lostCell).Voters...)
 	store.restart()

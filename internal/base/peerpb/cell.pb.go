@@ -907,8 +907,10 @@ type CellReport struct {
 	OwnershipBackupPending bool `protobuf:"varint,22,opt,name=ownership_backup_pending,json=ownershipBackupPending,proto3" json:"ownership_backup_pending,omitempty"`
 	// The bucket restores that have begun, and neither run nor have finished.
 	StoppedRestores []*v1.RestoreBucketRequest `protobuf:"bytes,23,rep,name=stopped_restores,json=stoppedRestores,proto3" json:"stopped_restores,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Absent until the leader has uploaded a segment.
+	BackupEnd     *BackupEnd `protobuf:"bytes,24,opt,name=backup_end,json=backupEnd,proto3" json:"backup_end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CellReport) Reset() {
@@ -1053,6 +1055,75 @@ func (x *CellReport) GetStoppedRestores() []*v1.RestoreBucketRequest {
 	return nil
 }
 
+func (x *CellReport) GetBackupEnd() *BackupEnd {
+	if x != nil {
+		return x.BackupEnd
+	}
+	return nil
+}
+
+// BackupEnd is the last entry that a high-water mark in the backup store has covered.
+type BackupEnd struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The Unix time at which that backup was enabled.
+	EnableTime    int64  `protobuf:"varint,1,opt,name=enable_time,json=enableTime,proto3" json:"enable_time,omitempty"`
+	Incarnation   uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupEnd) Reset() {
+	*x = BackupEnd{}
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupEnd) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupEnd) ProtoMessage() {}
+
+func (x *BackupEnd) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupEnd.ProtoReflect.Descriptor instead.
+func (*BackupEnd) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *BackupEnd) GetEnableTime() int64 {
+	if x != nil {
+		return x.EnableTime
+	}
+	return 0
+}
+
+func (x *BackupEnd) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *BackupEnd) GetIndex() uint64 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
 // CellCounters count from the start of the replica.
 type CellCounters struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -1068,7 +1139,7 @@ type CellCounters struct {
 
 func (x *CellCounters) Reset() {
 	*x = CellCounters{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1080,7 +1151,7 @@ func (x *CellCounters) String() string {
 func (*CellCounters) ProtoMessage() {}
 
 func (x *CellCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1093,7 +1164,7 @@ func (x *CellCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellCounters.ProtoReflect.Descriptor instead.
 func (*CellCounters) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CellCounters) GetReads() uint64 {
@@ -1150,7 +1221,7 @@ type CellLoad struct {
 
 func (x *CellLoad) Reset() {
 	*x = CellLoad{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1162,7 +1233,7 @@ func (x *CellLoad) String() string {
 func (*CellLoad) ProtoMessage() {}
 
 func (x *CellLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1175,7 +1246,7 @@ func (x *CellLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLoad.ProtoReflect.Descriptor instead.
 func (*CellLoad) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *CellLoad) GetReadsPerSecond() float64 {
@@ -1232,7 +1303,7 @@ type BucketLoad struct {
 
 func (x *BucketLoad) Reset() {
 	*x = BucketLoad{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1244,7 +1315,7 @@ func (x *BucketLoad) String() string {
 func (*BucketLoad) ProtoMessage() {}
 
 func (x *BucketLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1257,7 +1328,7 @@ func (x *BucketLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketLoad.ProtoReflect.Descriptor instead.
 func (*BucketLoad) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BucketLoad) GetBucket() *BucketSize {
@@ -1308,7 +1379,7 @@ type CellContents struct {
 
 func (x *CellContents) Reset() {
 	*x = CellContents{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1320,7 +1391,7 @@ func (x *CellContents) String() string {
 func (*CellContents) ProtoMessage() {}
 
 func (x *CellContents) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1333,7 +1404,7 @@ func (x *CellContents) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellContents.ProtoReflect.Descriptor instead.
 func (*CellContents) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *CellContents) GetBucketCount() int64 {
@@ -1405,7 +1476,7 @@ type BucketSize struct {
 
 func (x *BucketSize) Reset() {
 	*x = BucketSize{}
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1417,7 +1488,7 @@ func (x *BucketSize) String() string {
 func (*BucketSize) ProtoMessage() {}
 
 func (x *BucketSize) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_cell_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_cell_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1430,7 +1501,7 @@ func (x *BucketSize) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketSize.ProtoReflect.Descriptor instead.
 func (*BucketSize) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_peerpb_cell_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BucketSize) GetRoutingKey() []byte {
@@ -1544,7 +1615,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
 	"sourceTime\x127\n" +
-	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\x95\a\n" +
+	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xd2\a\n" +
 	"\n" +
 	"CellReport\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x121\n" +
@@ -1563,7 +1634,14 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\tretention\x18\x14 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x126\n" +
 	"\x06backup\x18\x15 \x01(\v2\x1e.cellindex.v1.CellBackupStatusR\x06backup\x128\n" +
 	"\x18ownership_backup_pending\x18\x16 \x01(\bR\x16ownershipBackupPending\x12M\n" +
-	"\x10stopped_restores\x18\x17 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x0fstoppedRestores\"\xa8\x01\n" +
+	"\x10stopped_restores\x18\x17 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x0fstoppedRestores\x12;\n" +
+	"\n" +
+	"backup_end\x18\x18 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\tbackupEnd\"d\n" +
+	"\tBackupEnd\x12\x1f\n" +
+	"\venable_time\x18\x01 \x01(\x03R\n" +
+	"enableTime\x12 \n" +
+	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa8\x01\n" +
 	"\fCellCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x1e\n" +
@@ -1618,7 +1696,7 @@ func file_internal_base_peerpb_cell_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_cell_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
+var file_internal_base_peerpb_cell_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_base_peerpb_cell_proto_goTypes = []any{
 	(OutgoingMove_Phase)(0),         // 0: cellindex.peer.v1.OutgoingMove.Phase
 	(*CellSettings)(nil),            // 1: cellindex.peer.v1.CellSettings
@@ -1633,19 +1711,20 @@ var file_internal_base_peerpb_cell_proto_goTypes = []any{
 	(*MoveReceipt)(nil),             // 10: cellindex.peer.v1.MoveReceipt
 	(*Handoff)(nil),                 // 11: cellindex.peer.v1.Handoff
 	(*CellReport)(nil),              // 12: cellindex.peer.v1.CellReport
-	(*CellCounters)(nil),            // 13: cellindex.peer.v1.CellCounters
-	(*CellLoad)(nil),                // 14: cellindex.peer.v1.CellLoad
-	(*BucketLoad)(nil),              // 15: cellindex.peer.v1.BucketLoad
-	(*CellContents)(nil),            // 16: cellindex.peer.v1.CellContents
-	(*BucketSize)(nil),              // 17: cellindex.peer.v1.BucketSize
-	(*v1.RetentionSettings)(nil),    // 18: cellindex.v1.RetentionSettings
-	(*v1.Span)(nil),                 // 19: cellindex.v1.Span
-	(*v1.Route)(nil),                // 20: cellindex.v1.Route
-	(*v1.CellBackupStatus)(nil),     // 21: cellindex.v1.CellBackupStatus
-	(*v1.RestoreBucketRequest)(nil), // 22: cellindex.v1.RestoreBucketRequest
+	(*BackupEnd)(nil),               // 13: cellindex.peer.v1.BackupEnd
+	(*CellCounters)(nil),            // 14: cellindex.peer.v1.CellCounters
+	(*CellLoad)(nil),                // 15: cellindex.peer.v1.CellLoad
+	(*BucketLoad)(nil),              // 16: cellindex.peer.v1.BucketLoad
+	(*CellContents)(nil),            // 17: cellindex.peer.v1.CellContents
+	(*BucketSize)(nil),              // 18: cellindex.peer.v1.BucketSize
+	(*v1.RetentionSettings)(nil),    // 19: cellindex.v1.RetentionSettings
+	(*v1.Span)(nil),                 // 20: cellindex.v1.Span
+	(*v1.Route)(nil),                // 21: cellindex.v1.Route
+	(*v1.CellBackupStatus)(nil),     // 22: cellindex.v1.CellBackupStatus
+	(*v1.RestoreBucketRequest)(nil), // 23: cellindex.v1.RestoreBucketRequest
 }
 var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
-	18, // 0: cellindex.peer.v1.CellSettings.retention:type_name -> cellindex.v1.RetentionSettings
+	19, // 0: cellindex.peer.v1.CellSettings.retention:type_name -> cellindex.v1.RetentionSettings
 	5,  // 1: cellindex.peer.v1.Ownership.records:type_name -> cellindex.peer.v1.SpanRecord
 	7,  // 2: cellindex.peer.v1.Ownership.outgoing:type_name -> cellindex.peer.v1.OutgoingMove
 	6,  // 3: cellindex.peer.v1.Ownership.incoming:type_name -> cellindex.peer.v1.Move
@@ -1653,34 +1732,35 @@ var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
 	3,  // 5: cellindex.peer.v1.Ownership.disputes:type_name -> cellindex.peer.v1.Dispute
 	5,  // 6: cellindex.peer.v1.Dispute.record:type_name -> cellindex.peer.v1.SpanRecord
 	4,  // 7: cellindex.peer.v1.Dispute.version:type_name -> cellindex.peer.v1.CopyVersion
-	19, // 8: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
-	19, // 9: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
+	20, // 8: cellindex.peer.v1.SpanRecord.span:type_name -> cellindex.v1.Span
+	20, // 9: cellindex.peer.v1.Move.span:type_name -> cellindex.v1.Span
 	6,  // 10: cellindex.peer.v1.OutgoingMove.move:type_name -> cellindex.peer.v1.Move
 	0,  // 11: cellindex.peer.v1.OutgoingMove.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
 	9,  // 12: cellindex.peer.v1.MoveReceipt.progress:type_name -> cellindex.peer.v1.MoveProgress
 	5,  // 13: cellindex.peer.v1.MoveReceipt.records:type_name -> cellindex.peer.v1.SpanRecord
 	5,  // 14: cellindex.peer.v1.Handoff.records:type_name -> cellindex.peer.v1.SpanRecord
-	20, // 15: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
-	20, // 16: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
+	21, // 15: cellindex.peer.v1.CellReport.routes:type_name -> cellindex.v1.Route
+	21, // 16: cellindex.peer.v1.CellReport.redirects:type_name -> cellindex.v1.Route
 	7,  // 17: cellindex.peer.v1.CellReport.outgoing_moves:type_name -> cellindex.peer.v1.OutgoingMove
 	6,  // 18: cellindex.peer.v1.CellReport.incoming_moves:type_name -> cellindex.peer.v1.Move
-	13, // 19: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
-	14, // 20: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
-	16, // 21: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
+	14, // 19: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
+	15, // 20: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
+	17, // 21: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
 	8,  // 22: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
 	3,  // 23: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
-	18, // 24: cellindex.peer.v1.CellReport.retention:type_name -> cellindex.v1.RetentionSettings
-	21, // 25: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
-	22, // 26: cellindex.peer.v1.CellReport.stopped_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	15, // 27: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
-	17, // 28: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
-	17, // 29: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	20, // 30: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
-	31, // [31:31] is the sub-list for method output_type
-	31, // [31:31] is the sub-list for method input_type
-	31, // [31:31] is the sub-list for extension type_name
-	31, // [31:31] is the sub-list for extension extendee
-	0,  // [0:31] is the sub-list for field type_name
+	19, // 24: cellindex.peer.v1.CellReport.retention:type_name -> cellindex.v1.RetentionSettings
+	22, // 25: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
+	23, // 26: cellindex.peer.v1.CellReport.stopped_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	13, // 27: cellindex.peer.v1.CellReport.backup_end:type_name -> cellindex.peer.v1.BackupEnd
+	16, // 28: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
+	18, // 29: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
+	18, // 30: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
+	21, // 31: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_cell_proto_init() }
@@ -1694,7 +1774,7 @@ func file_internal_base_peerpb_cell_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_cell_proto_rawDesc), len(file_internal_base_peerpb_cell_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   17,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

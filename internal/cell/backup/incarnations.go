@@ -125,3 +125,13 @@ func (r *Region) deleteForeignStarts(ctx context.Context) error {
 		return err
 	})
 }
+
+// CheckNotSuperseded fails if the backup records a successor of an incarnation of the cell id.
+func (r *Region) CheckNotSuperseded(ctx context.Context, id routing.CellID, incarnation uint64) error {
+	starts, err := r.openCell(id).listIncarnationStarts(ctx)
+	if findDiscardTime(starts, incarnation) != endOfTime {
+		return fmt.Errorf("a recovery has replaced incarnation %d of %v, whose locations its successor can have freed",
+			incarnation, id)
+	}
+	return err
+}

@@ -9,6 +9,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 )
@@ -70,6 +71,23 @@ func (e *End) AddSpanLoss(id routing.CellID, span routing.Span) {
 		}
 	}
 	e.Loss.isLastSegment = false
+}
+
+// AddRollbackLoss records a loss if the store has had a later mark than it has now. reported can be nil.
+// The lost marks can have released any garbage, so the state counts as one without a mark.
+func (e *End) AddRollbackLoss(reported *peerpb.BackupEnd) {
+	expected := position{reported.GetIncarnation(), reported.GetIndex()}
+	if !expected.isAfter(e.mark.position) || !expected.isAfter(position{e.Point.Incarnation, e.Point.LastIndex}) {
+		return
+	}
+	if id := routing.CellID(e.Point.CellId); e.Loss == nil || e.Loss.isLastSegment {
+		e.Loss = &Loss{
+			Name: formatLossName(id, e.Point.LastIndex),
+			Description: fmt.Sprintf("%v loses its writes after %s: the store has lost its log and marks up to "+
+				"entry %d of incarnation %d", id, formatTime(e.Time), expected.index, expected.incarnation),
+		}
+	}
+	e.Loss.unmarkedDuration = max(e.Loss.unmarkedDuration, time.Since(e.Time))
 }
 
 // CheckGarbage fails if the cell may have delivered a location that the restored state references.

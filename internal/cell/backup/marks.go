@@ -18,7 +18,7 @@ import (
 // Invariant: a leader delivers no garbage that is newer than the releasedCellTime or the releasedTime of a stored
 // mark, and never lowers the former. So a restored state from then on references no freed location, whatever is lost.
 type mark struct {
-	// position and time are those of an uploaded entry.
+	// position and time are those of an uploaded entry. The index is 0 before the first one of the incarnation.
 	position
 	time wallTime
 	// releasedTime is a wall time, so it also bounds the garbage that a span has brought from another cell.
@@ -105,11 +105,25 @@ func (s *shipper) loadMarks(ctx context.Context, newest chain) error {
 		return err
 	}
 	if s.marks.last == (mark{}) && s.leader.Retention.Settings().GarbagePaused {
-		s.marks.last.releasedTime = findInheritedRelease(stored, newest, s.leadership.incarnation)
+		if stored, err = s.inheritRelease(ctx, stored, newest); err != nil {
+			return err
+		}
 	}
 	s.marks.stored = slices.DeleteFunc(stored, func(m mark) bool { return m.incarnation != s.leadership.incarnation })
 	s.marks.last = mergeMarks(append([]mark{s.marks.last}, s.marks.stored...))
 	return nil
+}
+
+// inheritRelease returns stored with the mark of a new incarnation, if it inherits a release. That mark precedes
+// the first segment, after which an absent mark would look like a deleted one.
+func (s *shipper) inheritRelease(ctx context.Context, stored []mark, newest chain) ([]mark, error) {
+	own, last := s.leadership.incarnation, mergeMarks(stored)
+	first := mark{position: position{incarnation: own}, time: last.time}
+	first.releasedTime = findInheritedRelease(stored, newest, own)
+	if first.releasedTime == 0 || last.incarnation >= own {
+		return stored, nil
+	}
+	return append(stored, first), s.target.marks.writeEmptyBlob(ctx, first.String())
 }
 
 // findInheritedRelease returns the releasedTime of the incarnations before incarnation, if that has uploaded nothing
@@ -132,7 +146,7 @@ func (s *shipper) writeMark(ctx context.Context, uploaded *segment) error {
 	next, endTime := w.last, cmp.Or(uploaded.lastTime, state.lastTime)
 	next.position, next.time = uploaded.name.position, newWallTime(endTime.Wall)
 	var releasedCellTime *time.Duration
-	if state.snapshot != nil {
+	if state.snapshot != nil && (settings.GarbagePaused || s.isUnreplaced(ctx, endTime.Cell, settings)) {
 		releasedCellTime = next.releaseGarbage(endTime, settings)
 	}
 	if time.Since(w.sampleTime) >= maxShippingDelay {
@@ -144,7 +158,9 @@ func (s *shipper) writeMark(ctx context.Context, uploaded *segment) error {
 	}
 	replaced := slices.DeleteFunc(w.stored, func(m mark) bool { return m == next })
 	w.last, w.stored, w.isPaused = next, []mark{next}, settings.GarbagePaused
-	s.progress.updateState(func(state *progressState) { state.releasedCellTime = releasedCellTime })
+	s.progress.updateState(func(state *progressState) {
+		state.releasedCellTime, state.marked = releasedCellTime, next.position
+	})
 	for _, earlier := range replaced {
 		// A store that refuses deletions must not stop the log. The expiry reports it.
 		_ = s.target.marks.deleteBlob(ctx, earlier.String())

@@ -29,6 +29,8 @@ type progressState struct {
 	maxTime wallTime
 	// releasedCellTime is the cell.BackupProgress.ReleasedTime that the last mark in the store covers.
 	releasedCellTime *time.Duration
+	// marked is the position of that mark.
+	marked position
 	// lagStart stands in for the end of the backup until that is known.
 	lagStart time.Time
 
@@ -86,6 +88,8 @@ func (p *progress) updateState(change func(*progressState)) {
 		ReleasedTime: p.state.releasedCellTime,
 		LagStart:     cmp.Or(p.lastRestorable.Wall, p.state.lagStart),
 		Status:       status,
+		Incarnation:  p.state.marked.incarnation,
+		MarkedIndex:  p.state.marked.index,
 	})
 }
 

@@ -46,6 +46,7 @@ func (s *Service) runShippers(t *term) {
 			service:    s,
 			replica:    running,
 			leadership: position{running.Descriptor().Incarnation, t.start.Term},
+			region:     region,
 			target:     region.openCell(t.cell),
 			progress:   tracker,
 		}
@@ -63,6 +64,7 @@ type shipper struct {
 	replica *replica.Replica
 	// leadership has the Raft term in place of an index.
 	leadership position
+	region     *Region
 	target     cellBackup
 	progress   *progress
 	// These belong to the expiry, whose calls never overlap.
@@ -76,6 +78,7 @@ type shipper struct {
 	volumeSegmentCount int
 	noAnswerCount      int
 	marks              markWriter
+	replacementCheck   replacementCheck
 	hasRecordedFork    bool
 }
 

@@ -2,7 +2,9 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -44,6 +46,60 @@ func TestKnownIssueRestoreFromARolledBackStoreReferencesDeliveredGarbage(t *test
 		)
 		require.NoError(t, err)
 		knownissue.ExpectFailure(t, "store-rollback", p.fetchLocation() == "freed")
+	})
+}
+
+func TestCellRestoreFromARolledBackStoreNamesTheLossAndTheFreedLocations(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p, earlierStore := startRestoreProbe(region, restoreWindow), t.TempDir()
+		p.putETag("freed")
+		p.waitForBackup()
+		synctest.Wait()
+		require.NoError(t, os.CopyFS(earlierStore, os.DirFS(p.store.directory)))
+		p.putETag("current")
+		region.WaitUntil("the garbage is delivered", func(*cellindexv1.RegionStatus) bool {
+			return p.countGarbage() == 1
+		})
+		for _, machine := range slices.Concat(p.WaitForVoters(p.source), region.ControlMachines()) {
+			if machine.Kill(); slices.Contains(region.DataMachines(), machine) {
+				machine.WipeDisk()
+			}
+		}
+		synctest.Wait()
+		require.NoError(t, errors.Join(os.RemoveAll(p.store.directory), os.Rename(earlierStore, p.store.directory)))
+		region.StartAll()
+		region.pool = region.newPool(region.newEndpoint("operator")) // Its connections have gone silent.
+
+		request := &cellindexv1.RestoreCellRequest{Cell: p.source.String()}
+		waitForResult := func(expected string) (message string) {
+			region.WaitUntil("the restore answers "+expected, func(*cellindexv1.RegionStatus) bool {
+				_, err := p.connectToBackups().RestoreCell(t.Context(), request)
+				message = fmt.Sprint(err)
+				return err == nil || strings.Contains(message, expected)
+			})
+			require.Contains(t, message, expected)
+			return message
+		}
+		_, lossName, _ := strings.Cut(waitForResult("--accept-loss "), "--accept-loss ")
+		request.AcceptedLosses = []string{lossName}
+		waitForResult("--accept-freed-locations")
+		request.AcceptFreedLocations = true
+		waitForResult("<nil>")
+	})
+}
+
+func TestRegionRestoreKeepsABucketWhoseDestinationCouldNotUploadForLong(t *testing.T) {
+	Run(t, separateCells, func(_ *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		p.putETag("moved")
+		acceptUploads := p.applyToVoters(p.destination, (*Machine).RefuseUploads)
+		p.startMove()
+		time.Sleep(11 * time.Minute) // This exceeds every timeout of a move.
+		p.wipeRegion()
+		acceptUploads()
+		p.restoreRegion()
+		p.WaitUntilHealthy()
+		p.requireETag("moved")
 	})
 }
 

@@ -76,3 +76,44 @@ func TestRecoveryOfAPausedSourceDoesNotOutdateItsCopy(t *testing.T) {
 		require.NoError(t, err)
 	})
 }
+
+func TestLeaderThatFailsAfterTheFirstSegmentOfARecoveryDoesNotOutdateACopy(t *testing.T) {
+	const window = 3 * time.Second
+	Run(t, separateCells, func(t *testing.T, source *Region) {
+		p := startRestoreProbe(source, window)
+		time.Sleep(2 * window)
+		require.NoError(t, p.updateRetention(&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(true)}))
+		drill := p.startDrill()
+		time.Sleep(3 * window)
+		for _, voter := range p.WaitForVoters(p.source)[:2] {
+			voter.WipeDisk()
+		}
+		source.StartAll()
+		refuseUploads := func(isRefused bool) {
+			for _, machine := range source.DataMachines() {
+				machine.isStoreFull.Store(isRefused)
+			}
+		}
+		refuseUploads(true)
+		p.recoverCell(p.source)
+		p.WaitUntil("the cell has three voters", func(status *cellindexv1.RegionStatus) bool {
+			return len(status.Cells[p.source-1].Voters) == 3
+		})
+		refuseUploads(false)
+		pattern, deadline := fmt.Sprintf("%020d-*", 2), time.Now().Add(time.Minute)
+		for len(p.listBlobs(p.source.String(), "segments", "*", pattern)) == 0 {
+			require.True(t, time.Now().Before(deadline), "the new incarnation has uploaded no segment")
+			time.Sleep(time.Millisecond)
+		}
+		refuseUploads(true)
+		for _, machine := range source.DataMachines() {
+			machine.Kill()
+		}
+		refuseUploads(false)
+		source.StartAll()
+		p.WaitUntilHealthy()
+		p.waitForBackup()
+		time.Sleep(3 * window)
+		require.NoError(t, drill.promoteCopy(false))
+	})
+}

@@ -24,10 +24,9 @@ func (p restoreProbe) enableBackupThrough(machine *Machine, store *backupStore) 
 	time.Sleep(15 * time.Second)
 }
 
-// restoreBackupOfLostSide enables one backup on two voters, which are then destroyed without a contact to the
-// other nodes. Those recover the cell, enable survivingStore, and deliver a location that the first references.
-// It returns the result of restoring the region from the first.
-func (p restoreProbe) restoreBackupOfLostSide(survivingStore *backupStore) error {
+// destroySideWithBackup enables lostStore on two voters, which are then destroyed without a contact to the
+// other nodes. Those recover the cell.
+func (p restoreProbe) destroySideWithBackup() (lostStore *backupStore, survivor *Machine) {
 	p.putETag("freed")
 	time.Sleep(time.Second)
 	voters, lostStore := p.WaitForVoters(p.source), newBackupStore(p.t)
@@ -45,7 +44,14 @@ func (p restoreProbe) restoreBackupOfLostSide(survivingStore *backupStore) error
 	p.acceptsFreedLocations = true
 	p.recoverCell(p.source)
 	p.WaitUntilHealthy()
-	p.enableBackupThrough(voters[2], survivingStore)
+	return lostStore, voters[2]
+}
+
+// restoreBackupOfLostSide calls destroySideWithBackup. The other side then enables survivingStore, and delivers a
+// location that the lost side's backup references. It returns the result of restoring the region from that backup.
+func (p restoreProbe) restoreBackupOfLostSide(survivingStore *backupStore) error {
+	lostStore, survivor := p.destroySideWithBackup()
+	p.enableBackupThrough(survivor, survivingStore)
 	p.reconnect()
 	p.putETag("current")
 	time.Sleep(15 * time.Second)
@@ -70,6 +76,44 @@ func TestUpdateRetiresTheBackupThatTheOtherSideOfAPartitionHasEnabled(t *testing
 			})
 		})
 	}
+}
+
+func TestCellWithholdsGarbageWhileACommandThatItHasMissedHasReplacedItsBackup(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Second)
+		require.NoError(t, p.updateRetention(
+			&cellindexv1.UpdateRetentionRequest{GarbageGracePeriod: durationpb.New(0), Confirmed: true}))
+		_, survivor := p.destroySideWithBackup()
+		p.reconnect()
+		p.putETag("current")
+		time.Sleep(15 * time.Second)
+		require.Zero(t, p.countGarbage())
+
+		p.enableBackupThrough(survivor, p.store)
+		require.Equal(t, 1, p.countGarbage())
+	})
+}
+
+func TestDiscardedReplicasDoNotReplaceABackupThatTheirSuccessorWrites(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Second)
+		voters, control := p.WaitForVoters(p.source), p.ControlMachines()
+		p.Partition(ListHosts(voters[:2]...), append(ListHosts(control...), voters[2].Name))
+		time.Sleep(5 * time.Second)
+		// The first store, which the discarded replicas write, gets no record of the recovery.
+		acceptUploads := voters[2].RefuseUploads()
+		p.acceptsFreedLocations = true
+		p.recoverCell(p.source)
+		p.enableBackupThrough(control[0], newBackupStore(t))
+		acceptUploads()
+		time.Sleep(15 * time.Second)
+
+		for _, store := range []*backupStore{p.store, newBackupStore(t)} {
+			_, err := cellindexv1.NewBackupServiceClient(p.Connect(voters[0])).UpdateRetention(t.Context(),
+				&cellindexv1.UpdateRetentionRequest{BackupUrl: new(store.getURL()), Confirmed: true})
+			require.ErrorContains(t, err, "a recovery has replaced incarnation 1 of cell-001")
+		}
+	})
 }
 
 func TestKnownIssueFirstBackupOfALostSideIsNotRetired(t *testing.T) {

@@ -21,3 +21,10 @@ LogIsNotRetainedForTheBackup:
   original: func (r *Replica) RetainLog(firstIndex uint64) {
   replacement: func (r *Replica) RetainLog(firstIndex uint64) { firstIndex = 0
   tests: TestLeaderRetainsItsLogWhileAMemberIsTooFarBehind
+
+MoveStopsWaitingForTheBackup:
+  package: internal/cell/move
+  original: if err := t.leader.Retention.WaitForOwnershipBackup(ctx); err != nil {
+  replacement: if err := t.leader.Retention.WaitForOwnershipBackup(ctx); err != nil && ctx.Err() == nil {
+  tests: TestSourceKeepsAMovedBucketUntilTheDestinationHasBackedItUp
+  test_package: test/backup

@@ -1,0 +1,61 @@
+package control
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// A store that is rolled back as a whole looks intact, so the control cell records how far each backup has reached.
+// The records have their own keys, because each change of the state would also change the routing map.
+var backupEndKeyPrefix = []byte{0x02, 'e'}
+
+const (
+	maxBackupEndInterval = time.Minute
+	// backupEndsPerWindow keeps a record after every state whose garbage the cell can have released.
+	backupEndsPerWindow = 4
+)
+
+func encodeBackupEndKey(id routing.CellID) []byte {
+	return binary.BigEndian.AppendUint32(slices.Clone(backupEndKeyPrefix), uint32(id))
+}
+
+// recordBackupEnds stores what the cells report, if that is due.
+func (l *leader) recordBackupEnds(ctx context.Context) error {
+	settings := l.state.Retention
+	interval := min(settings.GetRestoreWindow().AsDuration()/backupEndsPerWindow, maxBackupEndInterval)
+	if settings.GetBackupUrl() == "" || time.Since(l.backupEndsRecordTime) < interval {
+		return nil
+	}
+	l.backupEndsRecordTime = time.Now()
+	return l.commit(ctx, func(writer kv.Writer) (err error) {
+		for _, observed := range l.cells {
+			if end := observed.Leader.GetCell().GetBackupEnd(); end != nil {
+				err = errors.Join(err, writeRecord(writer, encodeBackupEndKey(observed.ID), end))
+			}
+		}
+		return err
+	})
+}
+
+// readBackupEnd returns nil unless the cell id has reported an end of the backup that settings have enabled.
+func (s *store) readBackupEnd(
+	ctx context.Context, id routing.CellID, settings *cellindexv1.RetentionSettings,
+) (*peerpb.BackupEnd, error) {
+	end := &peerpb.BackupEnd{}
+	err := s.log.Execute(ctx, func(transaction kv.Transaction) error {
+		value, _, err := transaction.Get(encodeBackupEndKey(id))
+		return errors.Join(err, end.UnmarshalVT(value))
+	})
+	if err != nil || end.EnableTime != settings.GetBackupEnableTime().AsTime().UnixNano() {
+		return nil, err
+	}
+	return end, nil
+}
