@@ -132,71 +132,116 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [absent-log-marks](absent-log-marks.md) | A replica without a log mark was trusted |
 | [announced-move-epoch](announced-move-epoch.md) | A recovery underestimated the epoch of an announced move |
 | [anonymous-release](anonymous-release.md) | `maintenance end` released another operator's reservation |
-| [audit-log](audit-log.md) | The audit log recorded too much and too little |
+| [archive-partial-export](archive-partial-export.md) | `cell export-archive` exported the unfinished copy of a move |
+| [audit-fills-disk](audit-fills-disk.md) | Refused calls filled the disk with audit records |
+| [audit-log-on-full-disk](audit-log-on-full-disk.md) | Commands took effect without an audit record on a full disk |
+| [audit-omits-request](audit-omits-request.md) | An unknown field hid a request from the audit log |
 | [backup-evidence-limits](backup-evidence-limits.md) | Losses that left no evidence in the store |
 | [bucket-restore-no-fallback](bucket-restore-no-fallback.md) | A bucket restore did not avoid a damaged snapshot |
-| [budgets-by-caller](budgets-by-caller.md) | Many connections or one lost cell still exhausted a server's memory budgets |
+| [busy-client-slow-link](busy-client-slow-link.md) | A busy client never left a link without bandwidth |
+| [cancel-import-listing](cancel-import-listing.md) | `ListBuckets` omitted a bucket after a canceled import |
 | [capacity-limits](capacity-limits.md) | Failures and delays that come from a lack of capacity |
 | [cell-remove-drops-backup-tail](cell-remove-drops-backup-tail.md) | A removal deleted a log that the backup lacked |
-| [certificate-limits](certificate-limits.md) | Certificates granted more than their issuer meant |
+| [certificate-parameter](certificate-parameter.md) | An unknown parameter of a certificate granted every account |
 | [changes-without-a-map-quorum](changes-without-a-map-quorum.md) | Recoveries missed changes from the small side of a partition |
+| [cli-metadata-quote](cli-metadata-quote.md) | `object put` dropped a final quotation mark |
+| [client-long-round-trip](client-long-round-trip.md) | A client could not connect over a round trip of 2.2 s |
 | [client-shares-span-clock](client-shares-span-clock.md) | A client used one clock for two spans |
 | [clone-of-stopped-region](clone-of-stopped-region.md) | A clone of a stopped region made its original suspect |
+| [completion-checksum](completion-checksum.md) | The import refused an object with a completion's checksum |
 | [concurrent-recoveries](concurrent-recoveries.md) | A restore discarded the result of a concurrent recovery |
+| [congested-follower-election](congested-follower-election.md) | A follower's congested link caused an election |
 | [control-on-data-nodes-restart](control-on-data-nodes-restart.md) | Two of six data nodes do not restart a cell |
 | [control-recovery-counted-a-learner](control-recovery-counted-a-learner.md) | A control recovery that counted a learner as a voter |
 | [copied-files](copied-files.md) | A copy from the last second lost acknowledged writes |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost on the request path |
 | [delayed-leader-fails-calls](delayed-leader-fails-calls.md) | A round trip of 850 ms to the leader's node failed PUTs |
+| [discarded-incarnation-answers](discarded-incarnation-answers.md) | A discarded incarnation answered other cells |
+| [discarded-majority-looks-recent](discarded-majority-looks-recent.md) | The archive of a discarded majority brought back freed locations |
 | [discarded-state-garbage](discarded-state-garbage.md) | A restore to a discarded state referenced freed locations |
-| [drained-nodes](drained-nodes.md) | Drains whose result did not hold |
+| [drain-limit-bypassed](drain-limit-bypassed.md) | A stopped control-only node raised the limit of a drain |
+| [drain-never-ends](drain-never-ends.md) | A drain never ended after its removed node joined again |
+| [drain-with-full-store](drain-with-full-store.md) | A drain with a full backup store, on pinned cores |
+| [drained-node-readmitted](drained-node-readmitted.md) | Canceling a later drain undid a drain that had succeeded |
 | [drill-backups](drill-backups.md) | The backup of a drill restored freed locations |
-| [dropped-request-input](dropped-request-input.md) | Parts of a request were dropped without an error |
+| [empty-accounts](empty-accounts.md) | An empty `--accounts` granted every account |
+| [endpoint-secret](endpoint-secret.md) | The audit log recorded an endpoint's secret |
 | [excluded-recovery-states](excluded-recovery-states.md) | States that the recovery model excluded |
 | [export-interrupted-by-removal](export-interrupted-by-removal.md) | `cell remove` or a drain failed a running export |
+| [export-line-too-long](export-line-too-long.md) | The import refused a long exported line |
+| [export-slots-two-accounts](export-slots-two-accounts.md) | Two accounts held every export slot |
 | [export-slots](export-slots.md) | One account held every export slot |
 | [export-stalled-disk](export-stalled-disk.md) | An export waited for a disk that had stalled |
+| [export-symlink](export-symlink.md) | A failed export to a symbolic link emptied the earlier export |
+| [failed-disk-status](failed-disk-status.md) | The status omitted the failed disk of a node without replicas |
 | [failed-reads-as-damage](failed-reads-as-damage.md) | A failed read passed for damage |
 | [fenced-majority-earlier-archive](fenced-majority-earlier-archive.md) | The recovery of a fenced majority could start from an earlier archive |
 | [fenced-majority](fenced-majority.md) | An interrupted recovery could not be completed during an upgrade |
+| [flood-below-capacity](flood-below-capacity.md) | A flood on pinned cores |
 | [follower-truncates-unshipped-log](follower-truncates-unshipped-log.md) | A follower dropped entries that the backup lacked |
 | [foreign-node-registers](foreign-node-registers.md) | Nodes of a lost region registered with the restored one |
+| [foreign-rate-limit](foreign-rate-limit.md) | One account's rate limit failed another's calls |
 | [forged-overload-report](forged-overload-report.md) | A client could report another account as overloading |
+| [form-without-final-line-end](form-without-final-line-end.md) | A POST upload without a final CRLF got 400 |
 | [full-budget-closes-stream](full-budget-closes-stream.md) | A request beyond the budget closed a shared stream |
 | [full-digest-timeout](full-digest-timeout.md) | A move that repeated its last digest |
 | [full-store](full-store.md) | A full store could not be emptied |
 | [garbage-starvation](garbage-starvation.md) | Writes that kept a garbage page from its delivery |
 | [gateway-certificate-rotation](gateway-certificate-rotation.md) | A change of authority stopped the gateway |
 | [gateway-collector-stall](gateway-collector-stall.md) | One lost cell stalled the gateway's collector |
+| [gateway-condition-on-delete-marker](gateway-condition-on-delete-marker.md) | A conditional DELETE of a delete marker deleted nothing |
+| [gateway-connections](gateway-connections.md) | A lost cell held all connections of the gateway |
 | [gateway-empty-directory](gateway-empty-directory.md) | A gateway on an empty directory leaked the pending garbage |
+| [gateway-get-log-write](gateway-get-log-write.md) | The gateway's GET needed a log write |
+| [gateway-long-foreign-location](gateway-long-foreign-location.md) | A long foreign location stopped the gateway's collector |
+| [gateway-part-number-overflow](gateway-part-number-overflow.md) | A part number above 32 bits replaced another part |
+| [gateway-quoted-etag](gateway-quoted-etag.md) | An imported ETag failed its own conditions |
+| [gateway-self-copy](gateway-self-copy.md) | A key's copy onto itself undid a concurrent write |
+| [gateway-unchecked-documents](gateway-unchecked-documents.md) | The gateway skipped misspelled XML elements |
 | [gateway-unknown-requests](gateway-unknown-requests.md) | The gateway took unknown requests for a plain PUT or DELETE |
-| [gateway-wrong-results](gateway-wrong-results.md) | Wrong results of supported gateway requests |
 | [grace-period-overflow](grace-period-overflow.md) | A pause released garbage under a very long grace period |
 | [guard-connectivity](guard-connectivity.md) | The guard let a leader stop whose followers were partitioned |
 | [guard-counts-damaged-replica](guard-counts-damaged-replica.md) | The guard counted a replica with known damage as available |
 | [half-restored-bucket](half-restored-bucket.md) | An interrupted restore could not finish |
+| [handshake-collapse](handshake-collapse.md) | Clients that started together stopped small nodes |
+| [held-probes](held-probes.md) | Large probes exhausted followers |
+| [hot-bucket-below-capacity](hot-bucket-below-capacity.md) | A hot bucket on pinned cores |
 | [hung-store-threads](hung-store-threads.md) | Threads blocked in a hung backup directory |
 | [idle-clone-shares-backup](idle-clone-shares-backup.md) | An isolated clone did not notice its new directories |
+| [import-after-lost-bucket](import-after-lost-bucket.md) | An import accepted the freed locations of a lost bucket |
+| [import-after-outdated-promotion](import-after-outdated-promotion.md) | An import accepted a freed location after the promotion of an outdated copy |
 | [import-batch-memory](import-batch-memory.md) | An import batch of millions of small versions |
 | [import-freed-after-recovery](import-freed-after-recovery.md) | An import accepted freed locations after a recovery |
 | [import-race](import-race.md) | Mutations evaluated without an ingested table |
 | [import-refused-after-recovery](import-refused-after-recovery.md) | An import refused new versions after a recovery |
 | [import-retry](import-retry.md) | A retried import undid acknowledged deletions |
 | [import-stalled-leader](import-stalled-leader.md) | An import waited for a leader whose disk had stalled |
+| [incomplete-requests-by-certificate](incomplete-requests-by-certificate.md) | One certificate's incomplete requests held a budget |
+| [inexact-sizes](inexact-sizes.md) | `--size` was rounded down |
 | [init-existing-region](init-existing-region.md) | A refused `init` made empty nodes join an existing region |
 | [init-picks-other-region](init-picks-other-region.md) | A failed listing hid a region |
 | [intermittent-tests](intermittent-tests.md) | Tests that failed now and then |
 | [interrupted-drill-never-resumes](interrupted-drill-never-resumes.md) | An interrupted restore of a running region could not be repeated |
+| [interrupted-init-hides-losses](interrupted-init-hides-losses.md) | A repeated `init` did not report the losses of the interrupted one |
 | [invalid-error-texts](invalid-error-texts.md) | An error page of the backup store made nodes look dead |
+| [json-content-type-without-detail](json-content-type-without-detail.md) | A JSON call with another charset got an empty 415 |
+| [json-error-without-detail](json-error-without-detail.md) | A JSON error without a reason or an outcome |
 | [keyless-deliveries](keyless-deliveries.md) | A delivered location of format 1 was accepted again |
 | [large-entries](large-entries.md) | A large log entry caused elections |
+| [large-write-ids](large-write-ids.md) | An export with large write IDs could not be imported |
 | [late-commit-after-outage](late-commit-after-outage.md) | A generated deadline that outlasted its call |
+| [late-timeouts](late-timeouts.md) | Calls ended after their timeout |
 | [later-deadline](later-deadline.md) | A repetition whose deadline outlived the result |
 | [learner-id-reuse](learner-id-reuse.md) | One learner ID was created in two data directories |
-| [limited-callers](limited-callers.md) | A viewer or one account could stop other callers |
 | [location-evidence](location-evidence.md) | Locations that break the API's conditions |
+| [long-inbound-queue](long-inbound-queue.md) | A leader behind a queue of 2 s failed calls |
 | [lost-cell-fills-router](lost-cell-fills-router.md) | The calls of a lost cell filled a router's budget |
+| [lost-cell-latency](lost-cell-latency.md) | The loss of a cell, on pinned cores |
+| [lost-cell-lowers-shares](lost-cell-lowers-shares.md) | A lost cell lowered a healthy cell's share of a router |
 | [map-cache](map-cache.md) | The map cache could stop a router |
+| [map-clone-per-fetch](map-clone-per-fetch.md) | Each front end's fetch cloned the routing map |
+| [map-reveals-settings](map-reveals-settings.md) | The routing map revealed the region's settings to front ends |
+| [mark-listing-race](mark-listing-race.md) | A listing missed the mark of a running cell |
 | [missed-cell-removal](missed-cell-removal.md) | A node that missed `cell remove` was never ready again |
 | [missing-last-segment](missing-last-segment.md) | A missing last log segment went undetected |
 | [missing-segment-before-restore](missing-segment-before-restore.md) | No check covered the log before a recovery or a gap |
@@ -212,28 +257,44 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [move-retention](move-retention.md) | Results that a move dropped after an outage of its source |
 | [moved-control-leader](moved-control-leader.md) | A control leader could not publish its own new address |
 | [name-takeover](name-takeover.md) | A duplicate took the name of a restarting node |
+| [nested-unknown-field](nested-unknown-field.md) | An unknown field of a nested message was dropped |
+| [newest-map-loop](newest-map-loop.md) | A changing map kept recoveries from starting |
 | [nodes-file-headers](nodes-file-headers.md) | `--nodes-file` omitted listed nodes |
 | [orphaned-move](orphaned-move.md) | A destination kept a canceled move for good |
 | [outdated-copy-time](outdated-copy-time.md) | An outdated copy without the time of its span |
+| [ownerless-spans](ownerless-spans.md) | A span without a copy had no owner |
 | [partitioned-majority-serves](partitioned-majority-serves.md) | A discarded majority serves behind a partition |
+| [partly-canceled-drain](partly-canceled-drain.md) | A partly canceled drain exited 0 |
 | [power-loss-after-repair](power-loss-after-repair.md) | A power loss returned a repaired cell to its joint configuration |
 | [ranged-get-replies](ranged-get-replies.md) | Ranged GETs exhausted nodes and closed streams |
-| [rate-limit-accounting](rate-limit-accounting.md) | Rate limits refused calls within the limit |
+| [rate-limit-after-failover](rate-limit-after-failover.md) | A failover made a rate limit refuse calls within the limit |
+| [rate-limit-cached-refusal](rate-limit-cached-refusal.md) | A bucket's cached refusal failed `ListBuckets` |
+| [rate-limit-charges-attempts](rate-limit-charges-attempts.md) | A rate limit charged one request several times |
+| [rate-limit-charges-neighbor](rate-limit-charges-neighbor.md) | A neighbor's follower reads were charged to an account |
+| [rate-limit-follower-reads](rate-limit-follower-reads.md) | Follower reads exceeded a rate limit |
+| [reads-charged-twice](reads-charged-twice.md) | A rate limit charged some reads twice |
 | [recover-commits-unreferenced](recover-commits-unreferenced.md) | `cell recover` committed a write whose location was freed |
 | [recover-late-commit](recover-late-commit.md) | Span time and IDs after a recovery |
+| [recovered-source-blocks-promotion](recovered-source-blocks-promotion.md) | The recovery of a paused source blocked the promotion of its copy |
 | [recovered-source-drops-copy](recovered-source-drops-copy.md) | A recovered source deleted the only copy in any backup |
 | [recovery-and-node-addresses](recovery-and-node-addresses.md) | `cell recover` took an address for a node |
+| [recovery-commits-discarded-write](recovery-commits-discarded-write.md) | `cell recover` committed a write that a later leader had discarded |
+| [recovery-during-upgrade](recovery-during-upgrade.md) | Span time goes back in a recovery during an upgrade |
 | [recovery-freed-locations](recovery-freed-locations.md) | `cell recover` brought back freed locations |
 | [recovery-loss-time](recovery-loss-time.md) | A recovery's plan dated the loss too late |
 | [recovery-raises-protocol](recovery-raises-protocol.md) | A cell recovered during an upgrade stayed on one replica |
 | [recovery-retention](recovery-retention.md) | A recovered cell started with its survivor's retention settings |
+| [recreate-returns-freed](recreate-returns-freed.md) | `cell recreate` returned a span to a copy with freed locations |
 | [reenabled-backups](reenabled-backups.md) | An intact backup stalled, or was refused |
 | [refused-enable](refused-enable.md) | A refused `backup enable` reactivated a retired backup |
-| [refused-imports](refused-imports.md) | Refused and canceled imports had lasting effects |
+| [refused-import-cancels-other](refused-import-cancels-other.md) | A refused import canceled another |
+| [refused-import-hides-bucket](refused-import-hides-bucket.md) | A refused first batch left an existing bucket hidden |
+| [refused-import-not-canceled](refused-import-not-canceled.md) | An import that older nodes refused was not canceled |
 | [region-restore-freed-after-handoff](region-restore-freed-after-handoff.md) | A destination freed what only its source's backup referenced |
 | [region-restore-without-a-span](region-restore-without-a-span.md) | One span without a copy blocked the restore of a region |
 | [rejected-after-commit](rejected-after-commit.md) | `REJECTED` for a committed write |
 | [rejected-bucket-deletion](rejected-bucket-deletion.md) | A rejected DeleteBucket deleted completion records and aliases |
+| [released-node-removed](released-node-removed.md) | `control recover` returned a released node to its removal |
 | [relocation-livelock](relocation-livelock.md) | A change of only the storage class never ended for a late part |
 | [repeated-voter-creation](repeated-voter-creation.md) | A repeated creation gave one voter ID to two data directories |
 | [restore-across-clock-jump](restore-across-clock-jump.md) | A short clock jump ended a replay early |
@@ -244,20 +305,28 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [restore-onto-previous-release](restore-onto-previous-release.md) | A restore put an upgraded cell on nodes of the previous release |
 | [restore-placement](restore-placement.md) | A restored cell started on reserved nodes |
 | [result-quota](result-quota.md) | Retained results that stopped other accounts |
+| [resume-clock](resume-clock.md) | A second recovery with a wrong clock made span time go back |
 | [resumed-init](resumed-init.md) | An interrupted init did not resume correctly |
+| [resumed-restore-delivery-loss](resumed-restore-delivery-loss.md) | An import accepted freed locations after a resumed restore |
 | [retention-merge](retention-merge.md) | A retention command reverted the settings that it had missed |
+| [reused-id-with-collected-location](reused-id-with-collected-location.md) | A reused request ID got `LOCATION_COLLECTED` |
 | [reused-request-id](reused-request-id.md) | The rejection of a reused request ID |
 | [rollback-after-upgrade](rollback-after-upgrade.md) | An earlier release ran a replica of a later protocol |
 | [route-lookups](route-lookups.md) | A client with short timeouts never corrected its route |
+| [router-healthz](router-healthz.md) | A router's `/healthz` needed a certificate |
+| [router-keeps-cached-region](router-keeps-cached-region.md) | A router kept the cached region through a restore |
+| [s3cmd-empty-listings](s3cmd-empty-listings.md) | s3cmd saw every bucket as empty |
 | [scans-in-evaluation](scans-in-evaluation.md) | Mutations that scanned inside their log entry |
 | [scrub-majority](scrub-majority.md) | A scrub stopped a cell that had an intact replica |
 | [scrub-stalled-disk](scrub-stalled-disk.md) | `cell scrub` hung on a stalled disk |
+| [second-copy-hides-restore](second-copy-hides-restore.md) | A copy of a copy hid a half-restored bucket |
+| [self-copy-of-null-version](self-copy-of-null-version.md) | A copy of a noncurrent `null` version undid a PUT |
+| [server-role-unchecked](server-role-unchecked.md) | A router's certificate passed as a node's |
 | [shared-setting-names](shared-setting-names.md) | `backup verify` read the cell count of `init` as a list of cells |
 | [short-timeout-delay-limit](short-timeout-delay-limit.md) | One short timeout lowered every account's delay limit |
 | [slow-leader-link](slow-leader-link.md) | A leader with too little bandwidth kept leading |
 | [slow-network](slow-network.md) | Long round trips prevented elections |
 | [slow-task-election-loop](slow-task-election-loop.md) | A slow task that every leader repeated |
-| [small-client-bugs](small-client-bugs.md) | Bugs of the router, the gateway and the command line |
 | [span-time-goes-back](span-time-goes-back.md) | Span time that went back at a failover |
 | [stale-map-source](stale-map-source.md) | A client kept polling a partitioned node |
 | [stale-result](stale-result.md) | An expired result that answered a new request |
@@ -266,13 +335,21 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [stalled-request-bodies](stalled-request-bodies.md) | Stalled requests held a server's budget |
 | [start-recursion](start-recursion.md) | A callback that repeated a refused call |
 | [status-window-too-short](status-window-too-short.md) | A backup status that omitted the start of the restore window |
+| [storage-crash-loop](storage-crash-loop.md) | A malformed table ended every start of its node |
 | [stuck-learners](stuck-learners.md) | A failed disk on a running node blocked drains and repairs |
+| [successor-with-backlog](successor-with-backlog.md) | The leadership went to a follower with its own backlog |
+| [survivor-age-wrong-clock](survivor-age-wrong-clock.md) | A wrong clock made an old survivor look recent |
 | [unfenced-control-cell](unfenced-control-cell.md) | `control recover` did not fence the old control cell |
 | [unfenced-incarnations](unfenced-incarnations.md) | Discarded incarnations served again |
+| [unknown-backup](unknown-backup.md) | A backup that only a destroyed side of a partition knew |
+| [unmarked-release-of-young-cell](unmarked-release-of-young-cell.md) | A young cell delivered garbage that no mark recorded |
 | [unreachable-leader-delay](unreachable-leader-delay.md) | Forwarding began after 1.2 s instead of 600 ms |
+| [unread-replies-over-connections](unread-replies-over-connections.md) | Unread replies on many connections exhausted a server |
 | [unread-replies](unread-replies.md) | Unread gRPC replies were buffered without a bound |
 | [unreadable-files](unreadable-files.md) | One unreadable file kept a node from starting |
-| [unusable-exports](unusable-exports.md) | Exports that destroyed a file or could not be imported |
+| [unreadable-table-retries](unreadable-table-retries.md) | A table that could not be opened was retried without a pause |
+| [unreported-half-restored-bucket](unreported-half-restored-bucket.md) | The status did not show a half-restored bucket |
 | [upgrade-rack-loss](upgrade-rack-loss.md) | An upgraded replica was taken for a copy |
+| [viewer-holds-budget](viewer-holds-budget.md) | A viewer's unfinished calls held a server's budget |
 | [waiting-calls-block-cell](waiting-calls-block-cell.md) | Calls that waited for a long scan blocked every account of the cell |
 | [witness-roles](witness-roles.md) | The witness quorum confused node roles |

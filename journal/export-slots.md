@@ -7,4 +7,4 @@ An independent tester of limits left four exports unread. Another account's expo
 **Fix.** An account gets at most three, which is also the cost. Two stalled accounts can still hold all four. A shorter
 idle timeout would fail exports into a slow pipe.
 
-**Test.** `TestFewAccountsCannotHoldEveryExportSlot`, which also covers [the later fix for two accounts](small-client-bugs.md).
+**Test.** `TestFewAccountsCannotHoldEveryExportSlot`, which also covers [the later fix for two accounts](export-slots-two-accounts.md).

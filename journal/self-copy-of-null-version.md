@@ -1,6 +1,6 @@
 # A copy of a noncurrent `null` version undid a PUT
 
-**Found by** an independent tester of clients (`self-copy-of-null-loses-put`), as a gap in [an earlier fix](gateway-wrong-results.md).
+**Found by** an independent tester of clients (`self-copy-of-null-loses-put`), as a gap in [an earlier fix](gateway-self-copy.md).
 
 **Symptom.** In a suspended bucket, a copy of a key's noncurrent `null` version onto that key replaced an acknowledged concurrent PUT.
 Either serial order keeps the PUT's content.

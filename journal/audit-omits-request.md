@@ -1,0 +1,11 @@
+# An unknown field hid a request from the audit log
+
+**Found by** an independent tester of guards.
+
+**Symptom.** An executed request with 33 KiB of unknown fields was recorded only by its size.
+
+**Cause.** The size limit against refused callers also applied to operators.
+
+**Fix.** An authorized request is always recorded.
+
+**Test.** `TestUnknownFieldDoesNotHideARequestFromTheAuditLog`.

@@ -1,21 +1,0 @@
-# Refused and canceled imports had lasting effects
-
-Independent testers of imports and of bulk tools found these.
-
-| Symptom | Cause | Fix |
-|---|---|---|
-| After a refusal, an existing empty bucket stayed hidden if the command was 4b33124 | The cell hid the bucket before it checked the first batch | It checks first |
-| The same, if the nodes were 4b33124 | The command sent no cancellation after `NOT_IMPLEMENTED` | It sends one |
-| A refused import canceled a valid one that had started meanwhile | `CancelImport` named only the bucket | It takes an `import_id` |
-| `ListBuckets` omitted a bucket after `bucket cancel-import` | The cancellation did not invalidate the leader's `BucketCache` | It does |
-
-The bucket was hidden first so that no garbage is delivered during the checks. `PrepareImport` now compares the bucket
-record with the one that the checks have read. After a change it hides the bucket and has the batch repeated, so a busy
-collector cannot starve an import. A rollback after the refusal would have been lost in a failover, and could not have
-brought back the aliases that the preparation deletes.
-
-**Cost.** A first batch is sent twice if its bucket changes meanwhile. The refusal of that second attempt, or of a later
-batch, still needs the caller's cancellation.
-
-**Tests.** `TestRefusedFirstBatchDoesNotHideTheBucket`, `TestImportRechecksGarbageThatWasDeliveredDuringItsFirstBatch`,
-`TestCancellationSelectsAnImportByItsID`, `TestBucketIsListedAfterACanceledImport` and `TestEveryRefusalCancelsTheImport`.
