@@ -130,17 +130,25 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | Entry | Subject |
 |---|---|
 | [absent-log-marks](absent-log-marks.md) | A replica without a log mark was trusted |
+| [activation-skip-too-short](activation-skip-too-short.md) | The skip of span time at an activation was one second short |
 | [announced-move-epoch](announced-move-epoch.md) | A recovery underestimated the epoch of an announced move |
 | [anonymous-release](anonymous-release.md) | `maintenance end` released another operator's reservation |
 | [archive-partial-export](archive-partial-export.md) | `cell export-archive` exported the unfinished copy of a move |
 | [audit-fills-disk](audit-fills-disk.md) | Refused calls filled the disk with audit records |
 | [audit-log-on-full-disk](audit-log-on-full-disk.md) | Commands took effect without an audit record on a full disk |
 | [audit-omits-request](audit-omits-request.md) | An unknown field hid a request from the audit log |
+| [audit-omits-undecoded-call](audit-omits-undecoded-call.md) | A call that was refused before its decoding had no audit record |
+| [backup-ends-within-restore](backup-ends-within-restore.md) | A backup that ends within a bucket restore |
 | [backup-evidence-limits](backup-evidence-limits.md) | Losses that left no evidence in the store |
+| [backup-problem-after-outage](backup-problem-after-outage.md) | A backup problem outlasted the outage of its store |
+| [backup-replaced-in-partition](backup-replaced-in-partition.md) | A backup that the other side of a partition replaced was not retired |
+| [backup-stalls-on-released-table](backup-stalls-on-released-table.md) | A backup that was enabled again stalled on a released table |
 | [bucket-restore-no-fallback](bucket-restore-no-fallback.md) | A bucket restore did not avoid a damaged snapshot |
 | [busy-client-slow-link](busy-client-slow-link.md) | A busy client never left a link without bandwidth |
 | [cancel-import-listing](cancel-import-listing.md) | `ListBuckets` omitted a bucket after a canceled import |
+| [canceled-cell-breaks-backup](canceled-cell-breaks-backup.md) | A canceled `cell add` failed every `backup verify` |
 | [capacity-limits](capacity-limits.md) | Failures and delays that come from a lack of capacity |
+| [cell-remove-blocked](cell-remove-blocked.md) | `cell remove` waited for a destination under maintenance |
 | [cell-remove-drops-backup-tail](cell-remove-drops-backup-tail.md) | A removal deleted a log that the backup lacked |
 | [certificate-parameter](certificate-parameter.md) | An unknown parameter of a certificate granted every account |
 | [changes-without-a-map-quorum](changes-without-a-map-quorum.md) | Recoveries missed changes from the small side of a partition |
@@ -149,16 +157,21 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [client-shares-span-clock](client-shares-span-clock.md) | A client used one clock for two spans |
 | [clone-of-stopped-region](clone-of-stopped-region.md) | A clone of a stopped region made its original suspect |
 | [completion-checksum](completion-checksum.md) | The import refused an object with a completion's checksum |
+| [concurrent-control-recover](concurrent-control-recover.md) | Two control cells got the same epoch |
 | [concurrent-recoveries](concurrent-recoveries.md) | A restore discarded the result of a concurrent recovery |
 | [congested-follower-election](congested-follower-election.md) | A follower's congested link caused an election |
 | [control-on-data-nodes-restart](control-on-data-nodes-restart.md) | Two of six data nodes do not restart a cell |
+| [control-recover-intact](control-recover-intact.md) | `control recover` replaced an intact control cell |
 | [control-recovery-counted-a-learner](control-recovery-counted-a-learner.md) | A control recovery that counted a learner as a voter |
 | [copied-files](copied-files.md) | A copy from the last second lost acknowledged writes |
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost on the request path |
+| [damage-spreads-to-reads](damage-spreads-to-reads.md) | The damage of one file spread to concurrent downloads |
 | [delayed-leader-fails-calls](delayed-leader-fails-calls.md) | A round trip of 850 ms to the leader's node failed PUTs |
 | [discarded-incarnation-answers](discarded-incarnation-answers.md) | A discarded incarnation answered other cells |
 | [discarded-majority-looks-recent](discarded-majority-looks-recent.md) | The archive of a discarded majority brought back freed locations |
 | [discarded-state-garbage](discarded-state-garbage.md) | A restore to a discarded state referenced freed locations |
+| [dispute-ignores-third-cell](dispute-ignores-third-cell.md) | A dispute ignored the copy of a third cell |
+| [dispute-misses-stopped-copy](dispute-misses-stopped-copy.md) | A dispute missed the copy in a stopped cell's replica |
 | [drain-limit-bypassed](drain-limit-bypassed.md) | A stopped control-only node raised the limit of a drain |
 | [drain-never-ends](drain-never-ends.md) | A drain never ended after its removed node joined again |
 | [drain-with-full-store](drain-with-full-store.md) | A drain with a full backup store, on pinned cores |
@@ -175,6 +188,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [export-symlink](export-symlink.md) | A failed export to a symbolic link emptied the earlier export |
 | [failed-disk-status](failed-disk-status.md) | The status omitted the failed disk of a node without replicas |
 | [failed-reads-as-damage](failed-reads-as-damage.md) | A failed read passed for damage |
+| [false-record-second-owner](false-record-second-owner.md) | A false record in a dispute's peer gave two owners |
 | [fenced-majority-earlier-archive](fenced-majority-earlier-archive.md) | The recovery of a fenced majority could start from an earlier archive |
 | [fenced-majority](fenced-majority.md) | An interrupted recovery could not be completed during an upgrade |
 | [flood-below-capacity](flood-below-capacity.md) | A flood on pinned cores |
@@ -182,6 +196,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [foreign-node-registers](foreign-node-registers.md) | Nodes of a lost region registered with the restored one |
 | [foreign-rate-limit](foreign-rate-limit.md) | One account's rate limit failed another's calls |
 | [forged-overload-report](forged-overload-report.md) | A client could report another account as overloading |
+| [forgotten-activation](forgotten-activation.md) | A span needed `cell repair-spans` after a forgotten activation |
 | [form-without-final-line-end](form-without-final-line-end.md) | A POST upload without a final CRLF got 400 |
 | [full-budget-closes-stream](full-budget-closes-stream.md) | A request beyond the budget closed a shared stream |
 | [full-digest-timeout](full-digest-timeout.md) | A move that repeated its last digest |
@@ -216,6 +231,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [import-refused-after-recovery](import-refused-after-recovery.md) | An import refused new versions after a recovery |
 | [import-retry](import-retry.md) | A retried import undid acknowledged deletions |
 | [import-stalled-leader](import-stalled-leader.md) | An import waited for a leader whose disk had stalled |
+| [import-without-write-id](import-without-write-id.md) | An import accepted a freed location without `writeId` |
 | [incomplete-requests-by-certificate](incomplete-requests-by-certificate.md) | One certificate's incomplete requests held a budget |
 | [inexact-sizes](inexact-sizes.md) | `--size` was rounded down |
 | [init-existing-region](init-existing-region.md) | A refused `init` made empty nodes join an existing region |
@@ -223,6 +239,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [intermittent-tests](intermittent-tests.md) | Tests that failed now and then |
 | [interrupted-drill-never-resumes](interrupted-drill-never-resumes.md) | An interrupted restore of a running region could not be repeated |
 | [interrupted-init-hides-losses](interrupted-init-hides-losses.md) | A repeated `init` did not report the losses of the interrupted one |
+| [interrupted-init](interrupted-init.md) | An interrupted `init` left cells without replicas |
 | [invalid-error-texts](invalid-error-texts.md) | An error page of the backup store made nodes look dead |
 | [json-content-type-without-detail](json-content-type-without-detail.md) | A JSON call with another charset got an empty 415 |
 | [json-error-without-detail](json-error-without-detail.md) | A JSON error without a reason or an outcome |
@@ -238,7 +255,8 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [lost-cell-fills-router](lost-cell-fills-router.md) | The calls of a lost cell filled a router's budget |
 | [lost-cell-latency](lost-cell-latency.md) | The loss of a cell, on pinned cores |
 | [lost-cell-lowers-shares](lost-cell-lowers-shares.md) | A lost cell lowered a healthy cell's share of a router |
-| [map-cache](map-cache.md) | The map cache could stop a router |
+| [map-cache-after-restore](map-cache-after-restore.md) | A cached map kept a router from a restored region |
+| [map-cache-stalled-disk](map-cache-stalled-disk.md) | A stalled cache file blocked the updates of the routing map |
 | [map-clone-per-fetch](map-clone-per-fetch.md) | Each front end's fetch cloned the routing map |
 | [map-reveals-settings](map-reveals-settings.md) | The routing map revealed the region's settings to front ends |
 | [mark-listing-race](mark-listing-race.md) | A listing missed the mark of a running cell |
@@ -248,13 +266,13 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [move-backlog-memory](move-backlog-memory.md) | Large entries in the journal of a move |
 | [move-before-first-snapshot](move-before-first-snapshot.md) | A move into a cell whose backup had no snapshot |
 | [move-buffer-growth](move-buffer-growth.md) | Scan buffers of a move that grew exponentially |
-| [move-destination-voters](move-destination-voters.md) | Moves ignored a destination's missing voters |
 | [move-escapes-garbage-pause](move-escapes-garbage-pause.md) | A move took a bucket out of `garbage pause` |
 | [move-from-discarded-source](move-from-discarded-source.md) | A discarded majority completed a move |
 | [move-journal-from-effects](move-journal-from-effects.md) | A write that the journal of a move lacked |
 | [move-rate-limit](move-rate-limit.md) | A move with a rate limit never ended |
 | [move-repeated-fences](move-repeated-fences.md) | A move whose fences all timed out was never canceled |
 | [move-retention](move-retention.md) | Results that a move dropped after an outage of its source |
+| [move-to-single-voter](move-to-single-voter.md) | A bucket moved to a cell with one voter |
 | [moved-control-leader](moved-control-leader.md) | A control leader could not publish its own new address |
 | [name-takeover](name-takeover.md) | A duplicate took the name of a restarting node |
 | [nested-unknown-field](nested-unknown-field.md) | An unknown field of a nested message was dropped |
@@ -274,28 +292,31 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [rate-limit-follower-reads](rate-limit-follower-reads.md) | Follower reads exceeded a rate limit |
 | [reads-charged-twice](reads-charged-twice.md) | A rate limit charged some reads twice |
 | [recover-commits-unreferenced](recover-commits-unreferenced.md) | `cell recover` committed a write whose location was freed |
+| [recover-ignores-moved-nodes](recover-ignores-moved-nodes.md) | `cell recover` discarded a majority at new addresses |
 | [recover-late-commit](recover-late-commit.md) | Span time and IDs after a recovery |
 | [recovered-source-blocks-promotion](recovered-source-blocks-promotion.md) | The recovery of a paused source blocked the promotion of its copy |
 | [recovered-source-drops-copy](recovered-source-drops-copy.md) | A recovered source deleted the only copy in any backup |
-| [recovery-and-node-addresses](recovery-and-node-addresses.md) | `cell recover` took an address for a node |
 | [recovery-commits-discarded-write](recovery-commits-discarded-write.md) | `cell recover` committed a write that a later leader had discarded |
 | [recovery-during-upgrade](recovery-during-upgrade.md) | Span time goes back in a recovery during an upgrade |
 | [recovery-freed-locations](recovery-freed-locations.md) | `cell recover` brought back freed locations |
+| [recovery-from-fenced-replica](recovery-from-fenced-replica.md) | A recovery trusted the claims of an earlier incarnation |
 | [recovery-loss-time](recovery-loss-time.md) | A recovery's plan dated the loss too late |
 | [recovery-raises-protocol](recovery-raises-protocol.md) | A cell recovered during an upgrade stayed on one replica |
 | [recovery-retention](recovery-retention.md) | A recovered cell started with its survivor's retention settings |
 | [recreate-returns-freed](recreate-returns-freed.md) | `cell recreate` returned a span to a copy with freed locations |
-| [reenabled-backups](reenabled-backups.md) | An intact backup stalled, or was refused |
+| [reenabled-backup-stale-map](reenabled-backup-stale-map.md) | A bucket restore followed the map of an earlier activation |
 | [refused-enable](refused-enable.md) | A refused `backup enable` reactivated a retired backup |
 | [refused-import-cancels-other](refused-import-cancels-other.md) | A refused import canceled another |
 | [refused-import-hides-bucket](refused-import-hides-bucket.md) | A refused first batch left an existing bucket hidden |
 | [refused-import-not-canceled](refused-import-not-canceled.md) | An import that older nodes refused was not canceled |
+| [region-restore-disputed-copy](region-restore-disputed-copy.md) | A restored region never served a disputed copy |
 | [region-restore-freed-after-handoff](region-restore-freed-after-handoff.md) | A destination freed what only its source's backup referenced |
 | [region-restore-without-a-span](region-restore-without-a-span.md) | One span without a copy blocked the restore of a region |
 | [rejected-after-commit](rejected-after-commit.md) | `REJECTED` for a committed write |
 | [rejected-bucket-deletion](rejected-bucket-deletion.md) | A rejected DeleteBucket deleted completion records and aliases |
 | [released-node-removed](released-node-removed.md) | `control recover` returned a released node to its removal |
 | [relocation-livelock](relocation-livelock.md) | A change of only the storage class never ended for a late part |
+| [repeated-empty-import](repeated-empty-import.md) | The repeated import of an empty export succeeded on a bucket with objects |
 | [repeated-voter-creation](repeated-voter-creation.md) | A repeated creation gave one voter ID to two data directories |
 | [restore-across-clock-jump](restore-across-clock-jump.md) | A short clock jump ended a replay early |
 | [restore-after-handoff](restore-after-handoff.md) | A restore returned the state at a handoff |
@@ -304,19 +325,24 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [restore-on-failed-disk](restore-on-failed-disk.md) | New cells were placed on a running node with a failed disk |
 | [restore-onto-previous-release](restore-onto-previous-release.md) | A restore put an upgraded cell on nodes of the previous release |
 | [restore-placement](restore-placement.md) | A restored cell started on reserved nodes |
-| [result-quota](result-quota.md) | Retained results that stopped other accounts |
+| [result-quota-bytes](result-quota-bytes.md) | The quota of retained results ignored their size |
+| [result-quota-one-move](result-quota-one-move.md) | The results of one move stopped every account's writes |
+| [result-quota-round-trip](result-quota-round-trip.md) | A span that returned counted its results again |
 | [resume-clock](resume-clock.md) | A second recovery with a wrong clock made span time go back |
-| [resumed-init](resumed-init.md) | An interrupted init did not resume correctly |
+| [resumed-init-other-placement](resumed-init-other-placement.md) | A resumed `init` gave one replica ID to two nodes |
 | [resumed-restore-delivery-loss](resumed-restore-delivery-loss.md) | An import accepted freed locations after a resumed restore |
 | [retention-merge](retention-merge.md) | A retention command reverted the settings that it had missed |
+| [reused-address-blocks-recover](reused-address-blocks-recover.md) | A new node at a destroyed node's address blocked `cell recover` |
 | [reused-id-with-collected-location](reused-id-with-collected-location.md) | A reused request ID got `LOCATION_COLLECTED` |
 | [reused-request-id](reused-request-id.md) | The rejection of a reused request ID |
+| [revocation-from-lost-cell](revocation-from-lost-cell.md) | A revocation from a lost cell ended a move |
 | [rollback-after-upgrade](rollback-after-upgrade.md) | An earlier release ran a replica of a later protocol |
 | [route-lookups](route-lookups.md) | A client with short timeouts never corrected its route |
 | [router-healthz](router-healthz.md) | A router's `/healthz` needed a certificate |
 | [router-keeps-cached-region](router-keeps-cached-region.md) | A router kept the cached region through a restore |
 | [s3cmd-empty-listings](s3cmd-empty-listings.md) | s3cmd saw every bucket as empty |
 | [scans-in-evaluation](scans-in-evaluation.md) | Mutations that scanned inside their log entry |
+| [scrub-ignores-unreadable-file](scrub-ignores-unreadable-file.md) | The scrub took only `EIO` for damage |
 | [scrub-majority](scrub-majority.md) | A scrub stopped a cell that had an intact replica |
 | [scrub-stalled-disk](scrub-stalled-disk.md) | `cell scrub` hung on a stalled disk |
 | [second-copy-hides-restore](second-copy-hides-restore.md) | A copy of a copy hid a half-restored bucket |

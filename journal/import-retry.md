@@ -13,9 +13,6 @@ version count and changes nothing.
 A separate, empty last batch would have needed no new row. But its retry would fail although the import had succeeded,
 and it would not protect the import of an empty bucket.
 
-The same tester found that the repeated import of an empty export succeeded on a bucket with objects. The command took
-"no version was added" for a repetition, except with an empty file. It now reads `completed_by_request`.
-
 **Cost.** One row of under 100 bytes per finished import, which is never deleted. A leader of 2a452cb ignores the ID.
 
 **Tests.** `TestRetryAfterALostResponseDoesNotUndoDeletions`, and `import_export.txtar` in `test/interfaces`.

@@ -1,8 +1,9 @@
 # Tests that failed now and then
 
+One such failure was [a bug of the product](backup-problem-after-outage.md), and has its own entry.
+
 | Test | Symptom | Cause | Change |
 |---|---|---|---|
-| `TestGapIsReportedAndClosedByASnapshot` | The store was reported as absent after the backup had resumed | The product: a check or scrub that failed during the outage stayed a problem until its next run | The first upload after an interruption clears both. The check restarts with that upload, and the scrub retries within 3 s. `TestFailuresOfAnOutageEndWhenTheLogResumes` covers it |
 | `TestStatusAndPrometheusNameTheCauseOfAnIncident` | One timeout while waiting for Prometheus | A guess, never reproduced: the test required two log lines of separate goroutines in one order | It accepts either order |
 
 At a load average near 100 on 32 cores, `TestLeaderRepairsEachKindOfBlob` timed out in 3 of 18 cases, while it waited for the upload of a damaged

@@ -1,18 +1,17 @@
 # Locations that break the API's conditions
 
 Earlier checks left these cases open ([imports](import-completeness.md), [reuse](location-reuse.md)), and an independent
-tester of histories reproduced the shared location. In these, evidence existed.
+tester of histories reproduced the shared location. In these, and in [an import without
+`writeId`](import-without-write-id.md), evidence existed.
 
 | Input | Cause | Fix | Test |
 |---|---|---|---|
-| An import of a freed location without `writeId` | Only a write ID was compared with the bucket's last delivery | `lastModifiedMs` replaces it, and a version with neither counts as old | `TestImportRefusesAFreedLocationWithoutAWriteID` |
 | A write of a location that another key's delivered record has | The leader's cache of deliveries was indexed by key and location | It is also indexed by location | `TestDeliveredLocationIsRefusedUnderAnotherKey` |
 | The same, while the deliveries exceed that cache | The fallback searched by key | Each delivered record has a storage key by location until its acknowledgement, from protocol version 4 | `TestDeliveredLocationIsRefusedUnderAnotherKeyBeyondTheCache` |
 
 A scan of the delivered records instead of that key was rejected: behind a collector that cannot acknowledge, writes would each read millions.
 
-**Cost.** A delivery writes one more key, and its acknowledgement deletes it. Under a name that has delivered garbage, another system's older versions need `--confirm-bytes-exist`. A data
-plane that counts references can get `LOCATION_COLLECTED` until it acknowledges the other key's record. The cache has a
+**Cost.** A delivery writes one more key, and its acknowledgement deletes it. A data plane that counts references can get `LOCATION_COLLECTED` until it acknowledges the other key's record. The cache has a
 second map.
 
 ## What no cell can detect

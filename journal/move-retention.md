@@ -10,7 +10,6 @@ stands still during an outage, so that offset shortened every later retention by
 
 **Fix.** Each batch converts its results with its own offset. The highest offset still decides how far span time skips at the activation.
 
-That skip was limited to 2 minutes, one second less than the longest retention of a deadline, so a committed write could get
-`DEADLINE_PASSED` with `NOT_APPLIED`. The limit now includes that second. Neither change has a cost.
+The change has no cost. [That skip was too short](activation-skip-too-short.md).
 
-**Tests.** `TestSourceOutageDoesNotShortenTheRetention`, `TestExpiredResultOfTheLongestDeadlineIsUnknownAfterLateActivation`.
+**Test.** `TestSourceOutageDoesNotShortenTheRetention`.

@@ -11,11 +11,9 @@ no backup ended with the bucket. The loss of the destination then lost objects f
 Moves and disputes share that wait. The destination serves the bucket meanwhile. Relying on the source's archive was no
 option: it is on disks that the loss of a region takes too.
 
-**A second bug** showed in the rerun: the restored region had the copy, but never served it. The source disputed the span
-with a destination whose backup ended before the move. A region restore now recovers the peer of every dispute too.
+[A second bug](region-restore-disputed-copy.md) showed in the rerun.
 
 **Cost.** The dispute stays open while the peer's backup is stalled, and neither cell starts a move until then. A peer
 of an earlier release answers without waiting.
 
-**Tests.** `TestRecoveredSourceKeepsItsCopyUntilTheBackupOfTheDestinationHasOne`,
-`TestRegionIsRestoredFromTheDisputedCopyOfARecoveredSource`.
+**Test.** `TestRecoveredSourceKeepsItsCopyUntilTheBackupOfTheDestinationHasOne`.

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester of the operator's tools (`second-copy-hides-restore`).
 
-**Symptom.** A region had [inherited an unfinished bucket restore](half-restored-bucket.md), enabled its backup and was lost. The restore
+**Symptom.** A region had [inherited an unfinished bucket restore](backup-ends-within-restore.md), enabled its backup and was lost. The restore
 of that backup exited 0 with 164,864 of 400,000 objects, and the `bucket restore` that should finish it was refused.
 
 **Cause.** The staging omitted every restore to a time before the backup was enabled, and an inherited restore read only the last source.

@@ -10,11 +10,7 @@ handler, without a timeout.
 before any effect. Commands for the control cell already follow such a refusal, and the others now try the remaining endpoints.
 Running the call with a queued record was rejected: a crash could then hide it.
 
-An independent tester of clients and access also found that a call which was refused before its decoding, as for its size, had no
-record. The interceptors now see it without a request.
-
-**Tests.** `TestCommandLeavesANodeWhoseAuditLogIsStalled`, `TestAuditLogResumesAfterAStall`,
-`TestCallThatIsRefusedBeforeItsDecodingIsAudited`.
+**Tests.** `TestCommandLeavesANodeWhoseAuditLogIsStalled`, `TestAuditLogResumesAfterAStall`.
 
 **A regression.** An independent tester of this fix found that it dropped every line during a stall: 1 of 8 remained. Such lines now wait in
 memory, and `TestAuditLogResumesAfterAStall` counts them.

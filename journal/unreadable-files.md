@@ -28,8 +28,3 @@ A tester of that fix found that `identity.0`, `identity.1` and `LOCK` still stop
 
 **Cost:** one more empty file. **Tests:** the same one, `TestIdentityChangesBesideADamagedInodeAreKept` and
 `TestDirectoryWithADamagedLockFileAdmitsOneProcess`.
-
-## Two definitions of an unreadable file
-
-A reviewer noticed that the scrub and the senders of snapshots took only `EIO` for damage. A replica whose scrub failed with `EUCLEAN` or `EBADMSG`
-was restarted and never rebuilt. All now use `atomicfile.IsUnreadable`. **Test:** `TestScrubRebuildsAReplicaWithAnUnreadableSector`.

@@ -1,6 +1,6 @@
 # The status did not show a half-restored bucket
 
-**Found by** the developers, as a limit of [an earlier fix](half-restored-bucket.md).
+**Found by** the developers, as a limit of [an earlier fix](backup-ends-within-restore.md).
 
 **Symptom.** If a backup ended within a bucket restore, only the output of `init --from-backup` named the bucket. After `cell restore`, the
 status named it only once its time would have expired, by default after a day.
