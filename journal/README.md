@@ -4,6 +4,9 @@ Each entry records one design decision: the problem, every option with its numbe
 those of the code at that time. [The docs](../README.md#documentation) describe today's product, and
 [Performance](../docs/performance.md) has the current figures.
 
+Each [bug](#bugs) has an entry too. Its cases are the names under which testers reported it, or its number, such as J1,
+in the list of the bugs that were known at 2a452cb.
+
 ## Request path
 
 | Entry | Subject | Superseded |
@@ -143,6 +146,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [backup-problem-after-outage](backup-problem-after-outage.md) | A backup problem outlasted the outage of its store |
 | [backup-replaced-in-partition](backup-replaced-in-partition.md) | A backup that the other side of a partition replaced was not retired |
 | [backup-stalls-on-released-table](backup-stalls-on-released-table.md) | A backup that was enabled again stalled on a released table |
+| [blob-repair-test-leader](blob-repair-test-leader.md) | A test of backup repairs assumed one leader |
 | [bucket-restore-no-fallback](bucket-restore-no-fallback.md) | A bucket restore did not avoid a damaged snapshot |
 | [busy-client-slow-link](busy-client-slow-link.md) | A busy client never left a link without bandwidth |
 | [cancel-import-listing](cancel-import-listing.md) | `ListBuckets` omitted a bucket after a canceled import |
@@ -150,6 +154,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [capacity-limits](capacity-limits.md) | Failures and delays that come from a lack of capacity |
 | [cell-remove-blocked](cell-remove-blocked.md) | `cell remove` waited for a destination under maintenance |
 | [cell-remove-drops-backup-tail](cell-remove-drops-backup-tail.md) | A removal deleted a log that the backup lacked |
+| [cell-restore-rolled-back-store](cell-restore-rolled-back-store.md) | `cell restore` from a rolled-back store referenced freed locations |
 | [certificate-parameter](certificate-parameter.md) | An unknown parameter of a certificate granted every account |
 | [changes-without-a-map-quorum](changes-without-a-map-quorum.md) | Recoveries missed changes from the small side of a partition |
 | [cli-metadata-quote](cli-metadata-quote.md) | `object put` dropped a final quotation mark |
@@ -160,6 +165,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [concurrent-control-recover](concurrent-control-recover.md) | Two control cells got the same epoch |
 | [concurrent-recoveries](concurrent-recoveries.md) | A restore discarded the result of a concurrent recovery |
 | [congested-follower-election](congested-follower-election.md) | A follower's congested link caused an election |
+| [control-leader-cold-start](control-leader-cold-start.md) | A control leader lost its leadership at a cold start |
 | [control-on-data-nodes-restart](control-on-data-nodes-restart.md) | Two of six data nodes do not restart a cell |
 | [control-recover-intact](control-recover-intact.md) | `control recover` replaced an intact control cell |
 | [control-recovery-counted-a-learner](control-recovery-counted-a-learner.md) | A control recovery that counted a learner as a voter |
@@ -167,6 +173,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost on the request path |
 | [damage-spreads-to-reads](damage-spreads-to-reads.md) | The damage of one file spread to concurrent downloads |
 | [delayed-leader-fails-calls](delayed-leader-fails-calls.md) | A round trip of 850 ms to the leader's node failed PUTs |
+| [dev-test-readiness](dev-test-readiness.md) | A test required `/readyz` of every node as soon as `dev` was ready |
 | [discarded-incarnation-answers](discarded-incarnation-answers.md) | A discarded incarnation answered other cells |
 | [discarded-majority-looks-recent](discarded-majority-looks-recent.md) | The archive of a discarded majority brought back freed locations |
 | [discarded-state-garbage](discarded-state-garbage.md) | A restore to a discarded state referenced freed locations |
@@ -260,6 +267,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [map-clone-per-fetch](map-clone-per-fetch.md) | Each front end's fetch cloned the routing map |
 | [map-reveals-settings](map-reveals-settings.md) | The routing map revealed the region's settings to front ends |
 | [mark-listing-race](mark-listing-race.md) | A listing missed the mark of a running cell |
+| [missed-backup-replacement](missed-backup-replacement.md) | A cell freed the locations of a backup that had replaced its own |
 | [missed-cell-removal](missed-cell-removal.md) | A node that missed `cell remove` was never ready again |
 | [missing-last-segment](missing-last-segment.md) | A missing last log segment went undetected |
 | [missing-segment-before-restore](missing-segment-before-restore.md) | No check covered the log before a recovery or a gap |
@@ -284,6 +292,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [partitioned-majority-serves](partitioned-majority-serves.md) | A discarded majority serves behind a partition |
 | [partly-canceled-drain](partly-canceled-drain.md) | A partly canceled drain exited 0 |
 | [power-loss-after-repair](power-loss-after-repair.md) | A power loss returned a repaired cell to its joint configuration |
+| [prometheus-test-timeout](prometheus-test-timeout.md) | A test timed out while it waited for Prometheus |
 | [ranged-get-replies](ranged-get-replies.md) | Ranged GETs exhausted nodes and closed streams |
 | [rate-limit-after-failover](rate-limit-after-failover.md) | A failover made a rate limit refuse calls within the limit |
 | [rate-limit-cached-refusal](rate-limit-cached-refusal.md) | A bucket's cached refusal failed `ListBuckets` |
@@ -353,6 +362,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [slow-leader-link](slow-leader-link.md) | A leader with too little bandwidth kept leading |
 | [slow-network](slow-network.md) | Long round trips prevented elections |
 | [slow-task-election-loop](slow-task-election-loop.md) | A slow task that every leader repeated |
+| [snapshot-test-gaps](snapshot-test-gaps.md) | Two changed snapshot tests left faults uncovered |
 | [span-time-goes-back](span-time-goes-back.md) | Span time that went back at a failover |
 | [stale-map-source](stale-map-source.md) | A client kept polling a partitioned node |
 | [stale-result](stale-result.md) | An expired result that answered a new request |
@@ -365,6 +375,7 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [stuck-learners](stuck-learners.md) | A failed disk on a running node blocked drains and repairs |
 | [successor-with-backlog](successor-with-backlog.md) | The leadership went to a follower with its own backlog |
 | [survivor-age-wrong-clock](survivor-age-wrong-clock.md) | A wrong clock made an old survivor look recent |
+| [undeletable-old-replica](undeletable-old-replica.md) | A leftover directory kept a node from starting |
 | [unfenced-control-cell](unfenced-control-cell.md) | `control recover` did not fence the old control cell |
 | [unfenced-incarnations](unfenced-incarnations.md) | Discarded incarnations served again |
 | [unknown-backup](unknown-backup.md) | A backup that only a destroyed side of a partition knew |
@@ -373,6 +384,8 @@ those of the code at that time. [The docs](../README.md#documentation) describe 
 | [unread-replies-over-connections](unread-replies-over-connections.md) | Unread replies on many connections exhausted a server |
 | [unread-replies](unread-replies.md) | Unread gRPC replies were buffered without a bound |
 | [unreadable-files](unreadable-files.md) | One unreadable file kept a node from starting |
+| [unreadable-generation-copy](unreadable-generation-copy.md) | An unreadable copy of the generation kept a node from starting |
+| [unreadable-manifest](unreadable-manifest.md) | An unreadable manifest kept a node from starting |
 | [unreadable-table-retries](unreadable-table-retries.md) | A table that could not be opened was retried without a pause |
 | [unreported-half-restored-bucket](unreported-half-restored-bucket.md) | The status did not show a half-restored bucket |
 | [upgrade-rack-loss](upgrade-rack-loss.md) | An upgraded replica was taken for a copy |

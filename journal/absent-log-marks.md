@@ -1,5 +1,7 @@
 # A replica without a log mark was trusted
 
+**Case:** `restored-suspect-replica`.
+
 An independent tester of disks damaged a replica, started its node once, and then restored an old copy of that replica's directory.
 The copy and a lagging replica elected a leader, and 5 of 5 acknowledged objects were lost.
 

@@ -1,6 +1,6 @@
 # The skip of span time at an activation was one second short
 
-**Found by** the work on [the retention after a move](move-retention.md).
+Who found it is not recorded. It was fixed together with [the retention after a move](move-retention.md).
 
 **Symptom.** A committed write could get `DEADLINE_PASSED` with `NOT_APPLIED`.
 

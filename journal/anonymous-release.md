@@ -1,5 +1,7 @@
 # `maintenance end` released another operator's reservation
 
+**Cases:** `foreign-maintenance-end`, J17.
+
 An independent tester of the operator's tools reproduced this known bug. One operator repeated `maintenance end node-1` after a
 second had reserved the node. The guard then accepted node-2, and the cell lost its majority.
 

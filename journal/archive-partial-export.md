@@ -1,5 +1,7 @@
 # `cell export-archive` exported the unfinished copy of a move
 
+**Case:** `archive-partial-export`.
+
 **Found by** independent testers of imports and of bulk tools.
 
 **Symptom.** `cell export-archive` exited 0, and 25,091 of 30,000 objects lacked parts.

@@ -1,5 +1,7 @@
 # Refused calls filled the disk with audit records
 
+**Case:** `audit-fills-disk`.
+
 **Found by** an independent tester of guards.
 
 **Symptom.** Refused calls of a front end added 220 KB each, until every cell had `DISK_FULL`.

@@ -1,5 +1,7 @@
 # An unknown field hid a request from the audit log
 
+**Case:** `audit-omits-request`.
+
 **Found by** an independent tester of guards.
 
 **Symptom.** An executed request with 33 KiB of unknown fields was recorded only by its size.

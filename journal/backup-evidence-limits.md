@@ -1,5 +1,7 @@
 # Losses that left no evidence in the store
 
+**Cases:** J6, J7, J8, J10, J22, J37.
+
 **Found by** the developers, who had listed them as limits to save requests.
 
 ## Deleted last segments

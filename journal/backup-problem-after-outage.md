@@ -1,5 +1,7 @@
 # A backup problem outlasted the outage of its store
 
+**Case:** J42.
+
 **Found by** `TestGapIsReportedAndClosedByASnapshot`, which failed now and then.
 
 **Symptom.** The store was reported as absent after the backup had resumed.

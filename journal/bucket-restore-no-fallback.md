@@ -1,5 +1,7 @@
 # A bucket restore did not avoid a damaged snapshot
 
+**Case:** `bucket-restore-no-fallback`.
+
 **Found by** an independent tester of backups.
 
 **Symptom.** One flipped bit in a snapshot's file failed `bucket restore`, although an earlier snapshot could serve.

@@ -1,5 +1,7 @@
 # `ListBuckets` omitted a bucket after a canceled import
 
+**Case:** `cancel-import-listing`.
+
 **Found by** independent testers of imports and of bulk tools.
 
 **Symptom.** `ListBuckets` omitted a bucket after `bucket cancel-import`.

@@ -1,5 +1,7 @@
 # Failures and delays that come from a lack of capacity
 
+**Cases:** J27, J28.
+
 Runs on real machines showed these ([real-machine-runs](real-machine-runs.md), [cell-isolation](cell-isolation.md),
 [event-loops](event-loops.md), [proxies](proxies.md)). They are not fixed. Three tests show their mechanisms on the simulated clock, with
 a cell that executes one call at a time; none repeats a real run.

@@ -1,5 +1,7 @@
 # `cell remove` waited for a destination under maintenance
 
+**Case:** `cell-remove-blocked`.
+
 **Found by** independent testers of the control plane and of the operator's tools.
 
 **Symptom.** `cell remove` waited for a cell under maintenance, although two others were healthy.

@@ -1,5 +1,7 @@
 # A removal deleted a log that the backup lacked
 
+**Case:** `cell-remove-drops-backup-tail`.
+
 **Found by** an independent tester of backups.
 
 **Symptom.** `cell remove` during 6 s of failed uploads left a permanent gap, which nothing reported.

@@ -1,5 +1,7 @@
 # An unknown parameter of a certificate granted every account
 
+**Case:** `certificate-parameter`.
+
 **Found by** independent testers of certificates and of guards.
 
 **Symptom.** `?accounts=a` or `?Account=a` from another authority gave access to every account.

@@ -1,5 +1,7 @@
 # Recoveries missed changes from the small side of a partition
 
+**Cases:** `control-recover-forgets-cell`, `cell-id-reused`, `two-owners`, `empty-against-plan`, J3, J4.
+
 Found by independent testers of the control plane and of the operator's tools, on real processes.
 
 | On the small side | Then on the large side | Result |

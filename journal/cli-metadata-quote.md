@@ -1,5 +1,7 @@
 # `object put` dropped a final quotation mark
 
+**Case:** `cli-metadata-quote`.
+
 **Found by** an independent tester of clients.
 
 **Symptom.** `object put --metadata 'title=say "hi"'` stored `say "hi`.

@@ -1,5 +1,7 @@
 # A clone of a stopped region made its original suspect
 
+**Case:** `clone-of-stopped-region`.
+
 An independent tester of node identity stopped a region, started copies of its directories at other addresses, and then started the original nodes
 1.5 s apart. Seven of nine originals marked their replicas suspect, and most cells stayed down after the copies had stopped.
 

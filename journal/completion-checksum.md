@@ -1,5 +1,7 @@
 # The import refused an object with a completion's checksum
 
+**Case:** `completion-checksum`.
+
 **Found by** independent testers of imports and of bulk tools.
 
 **Symptom.** The import refused an object with 2,074 bytes of system metadata.

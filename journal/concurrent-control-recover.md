@@ -1,5 +1,7 @@
 # Two control cells got the same epoch
 
+**Case:** `concurrent-control-recover`.
+
 **Found by** independent testers of the control plane and of the operator's tools, on real processes.
 
 **Symptom.** Two simultaneous `control recover` commands both created epoch 2.

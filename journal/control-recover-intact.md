@@ -1,5 +1,7 @@
 # `control recover` replaced an intact control cell
 
+**Case:** `control-recover-intact`.
+
 **Found by** independent testers of the control plane and of the operator's tools, on real processes.
 
 **Symptom.** An endpoint that alone could not reach the control nodes replaced the intact cell.

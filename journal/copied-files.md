@@ -1,5 +1,7 @@
 # A copy from the last second lost acknowledged writes
 
+**Cases:** `known-j1-old-disk`, J1, J2.
+
 An independent check of the promises found this, and [old-disks.md](old-disks.md) accepted it. An independent tester of histories then
 reproduced it: copy a follower's directory, acknowledge a PUT that the third replica lacks, kill all three, and start the third
 replica and the copy. The PUT was lost.

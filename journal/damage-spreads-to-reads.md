@@ -1,5 +1,7 @@
 # The damage of one file spread to concurrent downloads
 
+**Cases:** `damage-spreads-to-snapshots`, `damage-spreads-to-segments`, `damage-spreads-in-region-restore`.
+
 **Found by** an independent tester of object stores and access.
 
 **Symptom.** One flipped bit in an S3 backup made `cell restore` and `init --from-backup` discard intact files, and

@@ -1,6 +1,6 @@
 # A dispute missed the copy in a stopped cell's replica
 
-**Found by** the recovery model, among
+**Found by** an independent review of this journal, among
 [the states that remained](excluded-recovery-states.md#three-states-that-remained).
 
 **Symptom.** A span was served empty, and a stopped third cell's replica had a copy.

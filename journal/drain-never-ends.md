@@ -1,5 +1,7 @@
 # A drain never ended after its removed node joined again
 
+**Case:** `drain-never-ends`.
+
 **Found by** independent testers of the control plane and of the operator's tools.
 
 **Symptom.** A drain never ended after one of its nodes was removed and joined again.

@@ -1,5 +1,7 @@
 # A drain with a full backup store, on pinned cores
 
+**Case:** J30.
+
 **Found by** a run of `dense`, where a drain of 30% of the saturated nodes failed 873 calls ([real-machine-runs](real-machine-runs.md)).
 
 **Method.** The region of [hot-bucket-below-capacity](hot-bucket-below-capacity.md) had the standard workload at 8,000 calls/s, and a backup on a tmpfs of its own. That was

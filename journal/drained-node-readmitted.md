@@ -1,5 +1,7 @@
 # Canceling a later drain undid a drain that had succeeded
 
+**Case:** `drained-node-readmitted`.
+
 **Found by** independent testers of the control plane and of the operator's tools.
 
 **Symptom.** Canceling a second drain let the balancer fill nodes whose first drain had succeeded. Stopping them stopped

@@ -1,5 +1,7 @@
 # An empty `--accounts` granted every account
 
+**Case:** `empty-accounts`.
+
 **Found by** independent testers of certificates and of guards.
 
 **Symptom.** `cert issue --accounts ""` gave access to every account.

@@ -1,5 +1,7 @@
 # The audit log recorded an endpoint's secret
 
+**Case:** `endpoint-secret`.
+
 **Found by** an independent tester of guards.
 
 **Symptom.** `?endpoint=KEY:SECRET@HOST` was recorded.

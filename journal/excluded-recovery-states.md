@@ -1,5 +1,7 @@
 # States that the recovery model excluded
 
+**Cases:** J3, J4.
+
 Found by an independent review of this journal. `recovery_model_test.go` passed because it exempted or never generated
 these states. None was shown on real processes.
 

@@ -1,5 +1,7 @@
 # The import refused a long exported line
 
+**Case:** `export-line-too-long`.
+
 **Found by** independent testers of imports and of bulk tools.
 
 **Symptom.** The import refused a line of 37.8 MB.

@@ -1,5 +1,7 @@
 # One account held every export slot
 
+**Case:** `export-slots`.
+
 An independent tester of limits left four exports unread. Another account's export of one object had not ended after 90 s.
 
 **Cause.** A node's four slots had no limit per account, and an idle export keeps its slot for 10 minutes.

@@ -1,5 +1,7 @@
 # A failed export to a symbolic link emptied the earlier export
 
+**Case:** `export-symlink`.
+
 **Found by** independent testers of imports and of bulk tools.
 
 **Symptom.** A failed export to a symbolic link emptied the earlier export.

@@ -1,5 +1,7 @@
 # A failed read passed for damage
 
+**Cases:** `restore-404-last-segment`, `scrub-404-outage`.
+
 **Found by** an independent tester of object stores and access.
 
 **Symptom.** A proxy's 404 page made `cell restore --confirm` drop an intact last segment and exit 0, earlier than its

@@ -1,6 +1,6 @@
 # A false record in a dispute's peer gave two owners
 
-**Found by** the recovery model, among
+**Found by** an independent review of this journal, among
 [the states that remained](excluded-recovery-states.md#three-states-that-remained).
 
 **Symptom.** A false record in a dispute's peer gave two owners.

@@ -1,5 +1,7 @@
 # A flood on pinned cores
 
+**Case:** J33.
+
 **Found by** `BenchmarkFloodedNeighbor`: a flood raises the p99 of other cells on its nodes fivefold ([event-loops](event-loops.md)).
 
 **Method.** See [capacity-limits](capacity-limits.md#attempts-on-pinned-cores). Three nodes hosted two cells. One account flooded a cell for 10 s with 75% GETs and 25% PUTs of 1,000

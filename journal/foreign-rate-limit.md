@@ -1,5 +1,7 @@
 # One account's rate limit failed another's calls
 
+**Case:** `foreign-rate-limit`.
+
 **Found by** an independent tester of guards.
 
 **Symptom.** One account's limit failed another's calls through a router.

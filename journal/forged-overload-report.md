@@ -1,5 +1,7 @@
 # A client could report another account as overloading
 
+**Case:** `forged-overload-report`.
+
 An independent tester of limits made `status` show `account_overloading` for an idle account, with one call of another.
 
 **Cause.** The node authorized the account of a request, but not the one in its report.

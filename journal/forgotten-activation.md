@@ -1,6 +1,8 @@
 # A span needed `cell repair-spans` after a forgotten activation
 
-**Found by** the recovery model, among
+**Case:** J19.
+
+**Found by** an independent review of this journal, among
 [the states that remained](excluded-recovery-states.md#three-states-that-remained).
 
 **Symptom.** A span needed `cell repair-spans`.

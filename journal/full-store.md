@@ -1,5 +1,7 @@
 # A full store could not be emptied
 
+**Case:** `full-store`.
+
 **Found by** an independent tester of recoveries.
 
 **Symptom.** The operator shortened the window to make room. Nothing was deleted, so the backup stayed stalled.

@@ -1,5 +1,7 @@
 # A change of authority stopped the gateway
 
+**Case:** `gateway-certificate-rotation`.
+
 An independent tester of connectors followed the documented rotation. After the nodes' restart every PUT returned 503.
 
 **Cause.** The gateway read `--certs-dir` once, and set the client's `TLS`.

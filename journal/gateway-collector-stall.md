@@ -1,5 +1,7 @@
 # One lost cell stalled the gateway's collector
 
+**Case:** `gateway-collector-stall`.
+
 An independent tester of clients stopped a cell during uploads. With 19 labels of that cell and an interval of 1 s,
 garbage of a healthy cell remained after 90 s.
 

@@ -1,5 +1,7 @@
 # A gateway on an empty directory leaked the pending garbage
 
+**Case:** `gateway-empty-directory`.
+
 An independent tester of connectors started the gateway once on an empty `--data-dir`, as after a failed mount. The 20
 files of deleted objects then stayed in the real directory for good.
 

@@ -1,5 +1,9 @@
 # The gateway took unknown requests for a plain PUT or DELETE
 
+**Cases:** `gateway-presigned-copy`, `gateway-post-filename`, `gateway-delete-condition`, `gateway-if-range`,
+`gateway-encryption-overwrite`, `gateway-append-overwrite`, `gateway-condition-ignored`, `gateway-checksum-ignored`,
+`gateway-configuration-deletes-bucket`.
+
 ## Problem
 
 Two independent testers, of clients and of connectors, found requests that succeeded with another meaning.

@@ -1,5 +1,7 @@
 # A pause released garbage under a very long grace period
 
+**Case:** `grace-period-overflow`.
+
 An independent tester of limits ran `init --garbage-grace-period 2000000h`. After `garbage pause`, a record was delivered
 at once.
 

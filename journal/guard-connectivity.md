@@ -1,5 +1,7 @@
 # The guard let a leader stop whose followers were partitioned
 
+**Case:** `guard-partial-partition`.
+
 An independent tester of the operator's tools cut the link between two followers, and removed the leader's node. The command
 exited 0, and the cell had no leader until the partition ended.
 

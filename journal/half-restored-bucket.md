@@ -1,5 +1,7 @@
 # An interrupted restore could not finish
 
+**Cases:** `half-restored-bucket`, J13.
+
 **Found by** the developers, and reproduced by an independent tester of recoveries.
 
 **Symptom.** A cell restarted during a restore whose time then left the window. Under 3,000 of 200,000 objects were

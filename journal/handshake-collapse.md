@@ -1,5 +1,7 @@
 # Clients that started together stopped small nodes
 
+**Case:** J34.
+
 **Found by** runs on real machines, where 2,000 clients overloaded 12 nodes for several seconds ([request-path](request-path.md)).
 
 **Method.** See [capacity-limits](capacity-limits.md#attempts-on-pinned-cores). 2,000 clients on six cores started together against three nodes with two cells, and

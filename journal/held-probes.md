@@ -1,5 +1,7 @@
 # Large probes exhausted followers
 
+**Case:** `held-probes`.
+
 **Found by** an independent tester of guards.
 
 **Symptom.** Probes of 4 MiB exhausted followers.

@@ -1,5 +1,7 @@
 # A hot bucket on pinned cores
 
+**Cases:** J25, J28.
+
 **Found by** runs on real 1-core machines, which failed calls with a hot bucket or cold caches ([real-machine-runs](real-machine-runs.md)).
 
 **Method.** See [capacity-limits](capacity-limits.md#attempts-on-pinned-cores). Six 1-core nodes with caches of 64 MiB had 8 cells and 3 million objects. `bench` sent `skewed.yaml`

@@ -1,5 +1,7 @@
 # Threads blocked in a hung backup directory
 
+**Case:** `hung-store-threads`.
+
 **Found by** an independent tester of large requests and states.
 
 **Symptom.** While the file system of a `file://` store did not answer, a node gained about one thread per second. Go ends a process at 10,000.

@@ -1,5 +1,7 @@
 # An isolated clone did not notice its new directories
 
+**Case:** `idle-clone-shares-backup`.
+
 **Found by** an independent check of the promises.
 
 **Symptom.** A clone with new inode numbers, started beside its original, recorded a fork or took a cell's backup.

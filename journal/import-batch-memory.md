@@ -1,5 +1,7 @@
 # An import batch of millions of small versions
 
+**Case:** `import-batch-memory`.
+
 **Found by** an independent tester of limits and memory.
 
 **Symptom.** One `ImportBatch` of 63 MB with 5 million versions took the leader past 1 GiB, and its retry the next leader.

@@ -1,5 +1,7 @@
 # Mutations evaluated without an ingested table
 
+**Case:** `import-race`.
+
 **Found by** an independent tester of the request path, without any fault.
 
 **Symptom.** Writers repeated a mutation for as long as it failed with `NO_SUCH_BUCKET`, while the bucket was imported. In 22 of 32

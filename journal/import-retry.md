@@ -1,5 +1,7 @@
 # A retried import undid acknowledged deletions
 
+**Case:** `import-retry`.
+
 An independent tester of imports dropped the response to an import's only batch, and deleted the object and the bucket.
 The command's retry brought both back.
 

@@ -1,5 +1,7 @@
 # An import accepted a freed location without `writeId`
 
+**Case:** J11.
+
 **Found by** [earlier checks of imports](import-completeness.md), which left it open.
 
 **Symptom.** An import of a freed location without `writeId`.

@@ -1,5 +1,7 @@
 # A failed listing hid a region
 
+**Case:** `init-picks-other-region`.
+
 **Found by** an independent tester of backups.
 
 **Symptom.** With two regions at one URL and a 503 for one listing, `init --from-backup URL` restored the other region

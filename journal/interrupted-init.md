@@ -1,5 +1,7 @@
 # An interrupted `init` left cells without replicas
 
+**Case:** `interrupted-init`.
+
 **Found by** an independent tester of node identity.
 
 **Symptom.** The interruption comes after the control cell has started. About 30 of 32 cells never served.

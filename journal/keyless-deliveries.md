@@ -1,5 +1,7 @@
 # A delivered location of format 1 was accepted again
 
+**Case:** `format-1-delivery`.
+
 An independent tester of upgrades fetched 5,000 garbage records that 556257d had written, restarted the nodes, and put
 one of the locations back. The PUT succeeded, while a collector could be freeing the bytes.
 

@@ -1,5 +1,7 @@
 # A large log entry caused elections
 
+**Case:** `large-deletion`.
+
 **Found by** an independent tester of roles and limits.
 
 **Symptom.** One `DeleteObjects` of 1,000 of the largest versions made each leader in turn lose its leadership on an overloaded machine.

@@ -1,5 +1,7 @@
 # A generated deadline that outlasted its call
 
+**Case:** `late-commit-after-outage`.
+
 **Found by** an independent tester of the clients.
 
 **Symptom.** After a cell's outage of 45 s, a DELETE with a timeout of 1 s was delayed by the network. It committed 34 s after its call

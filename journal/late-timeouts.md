@@ -1,5 +1,7 @@
 # Calls ended after their timeout
 
+**Case:** J35.
+
 **Found by** an independent checker of histories, whose flooding client had 269 calls end up to 0.53 s late ([history-checking](history-checking.md)).
 That run cannot be repeated, so which of the two causes below it had is unknown.
 

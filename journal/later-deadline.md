@@ -1,5 +1,7 @@
 # A repetition whose deadline outlived the result
 
+**Case:** `later-deadline`.
+
 **Found by** an independent tester of garbage and retries.
 
 **Symptom.** A PUT with a deadline 3 s ahead was repeated with one 60 s ahead, and got the first result. A retry of that second call, 5 s

@@ -1,5 +1,7 @@
 # One learner ID was created in two data directories
 
+**Case:** `learner-id-reused`.
+
 An independent tester of node identity started a node on two empty disks in turn, with a power loss during the first rebuild. Both
 got replica 4. When the first disk returned, it voted as that replica, and 5 acknowledged objects were lost.
 

@@ -1,5 +1,7 @@
 # Locations that break the API's conditions
 
+**Cases:** J11, J12.
+
 Earlier checks left these cases open ([imports](import-completeness.md), [reuse](location-reuse.md)), and an independent
 tester of histories reproduced the shared location. In these, and in [an import without
 `writeId`](import-without-write-id.md), evidence existed.

@@ -1,5 +1,7 @@
 # The calls of a lost cell filled a router's budget
 
+**Cases:** `lost-cell-fills-router-for-gets`, `router-budget-couples-cells`.
+
 Independent testers of histories and of clients sent `DeleteObjects` with a timeout of 30 s to a lost cell. After 19 s
 the router refused other cells' calls with `OVERLOADED`: batches first, and GETs too if the lost cell's requests were small.
 

@@ -1,5 +1,7 @@
 # The loss of a cell, on pinned cores
 
+**Case:** J26.
+
 **Found by** runs on real machines and on one shared machine, where other cells' p99 rose in most losses ([cell-isolation](cell-isolation.md)).
 
 **Method.** See [capacity-limits](capacity-limits.md#attempts-on-pinned-cores). Two cells had three nodes each. The healthy cell's nodes had a core each, and its client or router

@@ -1,5 +1,7 @@
 # A cached map kept a router from a restored region
 
+**Case:** `map-cache-after-restore`.
+
 **Found by** independent testers of clients.
 
 **Symptom.** After a restore on the same addresses, a restarted router failed every call until its `--map-cache` file

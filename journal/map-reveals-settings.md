@@ -1,5 +1,7 @@
 # The routing map revealed the region's settings to front ends
 
+**Case:** `map-reveals-settings`.
+
 **Found by** an independent tester of guards.
 
 **Symptom.** A front end read the backup URL, rate limits and operations.

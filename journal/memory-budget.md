@@ -48,7 +48,7 @@ the difference, which is 16 MiB of a budget of 2 GiB.
 | 256 MiB, 5,000 calls/s of `standard`, before | 285, 295, 285; 148 calls failed |
 | The same, after | 225, 227, 227, constant for the last four minutes |
 
-The run with 640 MiB was repeated after that change: three nodes with one processor, 21 replicas and 1.3 to 1.5 GB each, at 6,000 calls/s with uniform keys
+The run with 640 MiB (J23) was repeated after that change: three nodes with one processor, 21 replicas and 1.3 to 1.5 GB each, at 6,000 calls/s with uniform keys
 for 13 minutes. Two nodes reached 612 and 623 MiB after four minutes, and never exceeded 624. The third stayed near 624 MiB until the ninth minute. Its Go heap then
 grew by 30 MiB within 90 s, and it stayed at 653 MiB, 2% above the budget. Its C heap had the same size after 5, 10 and 13 minutes. So nothing grew
 steadily. The machine's load average reached 120 on 32 cores, and 0.1% of the calls timed out. The limit's headroom has since

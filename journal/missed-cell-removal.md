@@ -1,5 +1,7 @@
 # A node that missed `cell remove` was never ready again
 
+**Case:** `removed-cell-blocks-readiness`.
+
 An independent tester of the control plane removed a cell while one of its nodes was under maintenance. That node's `/readyz`
 then failed for good, because its replica knew no leader.
 

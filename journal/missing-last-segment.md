@@ -1,5 +1,7 @@
 # A missing last log segment went undetected
 
+**Case:** `missing-last-segment`.
+
 An independent tester of disks deleted the newest segment of a stopped replica, 0.15 s after the log had started it. That replica and a
 lagging one elected a leader. In a rerun, 174 answers lacked an acknowledged write.
 

@@ -1,5 +1,7 @@
 # No check covered the log before a recovery or a gap
 
+**Case:** `missing-segment-before-restore`.
+
 **Found by** an independent tester of backups.
 
 **Symptom.** After `cell restore`, a deleted segment of the earlier incarnation made times unrestorable, while

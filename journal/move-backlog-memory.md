@@ -1,5 +1,7 @@
 # Large entries in the journal of a move
 
+**Case:** `move-backlog-memory`.
+
 **Found by** an independent tester of large requests and states.
 
 **Symptom.** While a move waited, 50 `DeleteObjects` with 28 MB of effects each took the source's nodes to 1,285 to 1,903 MiB, with a budget

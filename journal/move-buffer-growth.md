@@ -1,5 +1,7 @@
 # Scan buffers of a move that grew exponentially
 
+**Cases:** `move-buffer-growth`, `move-buffer-growth-garbage`.
+
 **Found by** an independent tester of large requests and states, without any fault.
 
 **Symptom.** The move of a 35 MB bucket took a node with a budget of 1 GiB past 2 GiB, and up to 9 GiB.

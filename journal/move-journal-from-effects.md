@@ -1,5 +1,7 @@
 # A write that the journal of a move lacked
 
+**Case:** J5.
+
 **Found by** the design of [moves as tables](move-tables.md), which accepted it. No write of a release is known to have been lost this way.
 
 **Symptom.** A write that the journal omitted never reached the destination. Only a copy of up to 262,144 keys ended with a digest of the

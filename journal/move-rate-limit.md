@@ -1,5 +1,7 @@
 # A move with a rate limit never ended
 
+**Case:** `limited-move-never-ends`.
+
 An independent tester of the control plane moved 10 objects at 16 KiB/s while another bucket of the cell took a few hundred
 writes per second. The move copied nothing for as long as the load lasted.
 

@@ -1,5 +1,7 @@
 # Results that a move dropped after an outage of its source
 
+**Cases:** `move-retention`, `move-drops-retry-results`.
+
 **Found by** two independent testers, of the request path and of the control plane.
 
 **Symptom.** The source of a running move was down for over 10 minutes. A PUT with a request ID alone then committed, and its repetition

@@ -1,5 +1,7 @@
 # A bucket moved to a cell with one voter
 
+**Case:** `move-to-single-voter`.
+
 **Found by** independent testers of the control plane and of the operator's tools.
 
 **Symptom.** A bucket moved to a recovered cell with one voter, and the source deleted its three copies.

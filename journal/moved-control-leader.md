@@ -1,5 +1,7 @@
 # A control leader could not publish its own new address
 
+**Cases:** `all-addresses-change`, `control-leader-address-changes`.
+
 An independent tester of disks and addresses restarted all nodes at new addresses. Every cell elected a leader, but after 120 s the routing
 map was unchanged and a new client read 0 of 4 objects. One moved control node that won the election stopped the control cell in the same way.
 

@@ -34,6 +34,8 @@ and reported no lost write, so that mutant names a unit test of the descriptor's
 
 ## Rules without a mutant
 
+**Case:** J40.
+
 `Leader.evaluateReads` checks the term and the ownership again after it has opened its view. Removing the first check changes no answer, because the
 read's confirmation then fails. The second matters only if a handoff and the deletion of its span both commit between two adjacent statements, and no test can stop
 a goroutine there. The function now takes the ownership as a parameter, so a test runs the move in between, and the mutant

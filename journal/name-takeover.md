@@ -1,5 +1,7 @@
 # A duplicate took the name of a restarting node
 
+**Cases:** `replaced-machine-returns`, `empty-duplicates-power-loss`, `empty-duplicate-pause`.
+
 An independent tester of node identity found three failures with one cause.
 
 | Trigger | Result |

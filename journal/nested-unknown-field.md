@@ -1,5 +1,7 @@
 # An unknown field of a nested message was dropped
 
+**Case:** `nested-unknown-field`.
+
 **Found by** an independent tester of clients.
 
 **Symptom.** A mutation with an undefined field in `system_metadata` or a tag succeeded.

@@ -131,6 +131,8 @@ two of which had a send lag of over 350 ms. It may cost something there, because
 
 ## 128 cells with full logs on throttled disks
 
+**Case:** J29.
+
 A reader of the code suspected that a restart exceeds 90 s, because opening a log verifies all of it and a log retains up to 1 GiB. `raftlog.Trim` runs first,
 and keeps 16 flushed segments of 4 MiB. That was checked on one busy machine:
 

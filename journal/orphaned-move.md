@@ -1,5 +1,7 @@
 # A destination kept a canceled move for good
 
+**Case:** `orphaned-incoming-move`.
+
 An independent tester of the control plane stopped a destination, canceled its move and removed the source. The destination
 then blocked its own removal and every move of that bucket.
 

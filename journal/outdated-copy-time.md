@@ -1,5 +1,7 @@
 # An outdated copy without the time of its span
 
+**Case:** J15.
+
 **Found by** [the design of recovery](cell-recovery.md), which accepted it.
 
 **Symptom.** A recovery made the copy of an incoming move the owner. If the bucket had moved before, its garbage was delivered too early or

@@ -1,5 +1,7 @@
 # A discarded majority serves behind a partition
 
+**Cases:** `old-replicas-serve`, J16.
+
 Shown by an independent tester of the operator's tools: a cell's three nodes and a router were cut off, the operator confirmed
 `cell restore`, and that router read a stale version. Its acknowledged PUT was missing after the partition. **This is not fixed.**
 

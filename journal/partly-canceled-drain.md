@@ -1,5 +1,7 @@
 # A partly canceled drain exited 0
 
+**Case:** `partly-canceled-drain`.
+
 **Found by** independent testers of the control plane and of the operator's tools.
 
 **Symptom.** `node drain A B C` exited 0 after another operator had canceled A and B.

@@ -1,5 +1,7 @@
 # Ranged GETs exhausted nodes and closed streams
 
+**Cases:** `ranged-get-memory`, `reply-overflow`.
+
 Independent testers of limits and reads kept hundreds of ranged GETs in flight on an object of 1,000 parts. All three
 replicas passed 900 MiB. On a link of 1 Gbit/s the node closed the shared stream, which failed another account's PUTs.
 

@@ -1,5 +1,7 @@
 # A failover made a rate limit refuse calls within the limit
 
+**Case:** `failover-trips-rate-limit`.
+
 **Found by** independent testers of histories, limits and clients.
 
 **Symptom.** A failover failed 9 to 73 calls of an account at 66 to 85% of its limit.

@@ -1,5 +1,7 @@
 # A rate limit charged one request several times
 
+**Case:** `minimum-rate-limit`.
+
 **Found by** independent testers of histories, limits and clients.
 
 **Symptom.** With a limit of 1, every `object put` and `bucket list` failed.

@@ -1,5 +1,7 @@
 # A neighbor's follower reads were charged to an account
 
+**Case:** `follower-read-debt`.
+
 **Found by** independent testers of histories, limits and clients.
 
 **Symptom.** An account at a tenth of its limit was refused beside a busy neighbor.

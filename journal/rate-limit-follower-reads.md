@@ -1,5 +1,7 @@
 # Follower reads exceeded a rate limit
 
+**Cases:** `known-j36-follower-reads`, J36.
+
 **Found by** the developers, who had listed it. Independent testers confirmed it.
 
 **Symptom.** Follower reads exceeded a limit by 6 to 30%.
@@ -12,7 +14,7 @@
 two new fields of a call, and a map update per follower read. Between a client of 2a452cb and a new node, only each
 follower's own limit counts its reads.
 
-**Test.** `TestClient_ChargesFollowerReadsToTheirOwnBucket`.
+**Tests.** Those of the next section cover both rules.
 
 ## Two faults of that fix
 

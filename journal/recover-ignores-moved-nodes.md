@@ -1,5 +1,7 @@
 # `cell recover` discarded a majority at new addresses
 
+**Case:** `recover-ignores-moved-nodes`.
+
 **Found by** an independent tester of node identity, on real processes.
 
 **Symptom.** The command discarded a serving majority whose new addresses were not in the map. About 450 acknowledged

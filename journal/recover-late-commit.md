@@ -1,5 +1,7 @@
 # Span time and IDs after a recovery
 
+**Cases:** `recover-late-commit`, J14.
+
 **Found by** an independent tester of garbage and retries. [The design of recovery](cell-recovery.md) had accepted the reuse of IDs.
 
 **Symptoms.**

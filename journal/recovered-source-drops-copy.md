@@ -1,5 +1,7 @@
 # A recovered source deleted the only copy in any backup
 
+**Cases:** `recovered-source-drops-copy`, `source-restore-drops-only-copy`.
+
 **Found by** independent testers of backups and of recoveries.
 
 **Symptom.** A move waited for its destination's failing backup. After `cell restore` or `cell recover` of the source,

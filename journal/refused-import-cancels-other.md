@@ -1,5 +1,7 @@
 # A refused import canceled another
 
+**Case:** `refused-import-cancels-other`.
+
 **Found by** independent testers of imports and of bulk tools.
 
 **Symptom.** A refused import canceled a valid one that had started meanwhile.

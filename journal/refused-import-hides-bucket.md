@@ -1,5 +1,7 @@
 # A refused first batch left an existing bucket hidden
 
+**Case:** `import-old-command`.
+
 **Found by** independent testers of imports and of bulk tools.
 
 **Symptom.** After a refusal, an existing empty bucket stayed hidden if the command was 4b33124.

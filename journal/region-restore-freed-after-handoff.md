@@ -1,5 +1,7 @@
 # A destination freed what only its source's backup referenced
 
+**Case:** `region-restore-freed-after-handoff`.
+
 **Found by** an independent tester of backups.
 
 **Symptom.** A bucket moved from a cell with a long-stalled backup to one whose uploads then stopped. The destination

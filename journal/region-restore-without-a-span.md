@@ -1,5 +1,7 @@
 # One span without a copy blocked the restore of a region
 
+**Cases:** `region-restore-blocked-by-move`, `live-restore-refused`.
+
 **Found by** independent testers of backups and of recoveries.
 
 **Symptoms.** `init --from-backup` exited 3 with "no cell has a complete copy of span", whatever was accepted, after the

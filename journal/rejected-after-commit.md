@@ -1,5 +1,7 @@
 # `REJECTED` for a committed write
 
+**Case:** `rejected-after-commit`.
+
 **Found by** an independent tester of garbage and retries.
 
 **Symptom.** A PUT committed and its connection broke. The retry used a reissued certificate without the account, and the call ended with

@@ -1,5 +1,7 @@
 # A rejected DeleteBucket deleted completion records and aliases
 
+**Case:** `rejected-delete-bucket`.
+
 An independent tester of the data model gave a bucket 16,400 open uploads with long keys. `DeleteBucket` returned
 `BUCKET_NOT_EMPTY`. Afterwards a completion could not be repeated, and an imported version ID was no valid marker.
 

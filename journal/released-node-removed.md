@@ -1,5 +1,7 @@
 # `control recover` returned a released node to its removal
 
+**Case:** `released-node-removed`.
+
 **Found by** independent testers of the control plane and of the operator's tools.
 
 **Symptom.** `control recover` returned a released node to its removal, which then never ended.

@@ -1,5 +1,7 @@
 # The repeated import of an empty export succeeded on a bucket with objects
 
+**Case:** `repeated-empty-import`.
+
 **Found by** the independent tester of imports who found [the retried import](import-retry.md).
 
 **Symptom.** The repeated import of an empty export succeeded on a bucket with objects.

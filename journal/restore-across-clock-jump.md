@@ -1,5 +1,7 @@
 # A short clock jump ended a replay early
 
+**Case:** J9.
+
 **Found by** the developers, who had listed it as a limit.
 
 **Symptom.** If a leader's clock jumped ahead and was corrected before a snapshot followed, a restore to any time that

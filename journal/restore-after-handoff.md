@@ -1,5 +1,7 @@
 # A restore returned the state at a handoff
 
+**Cases:** `restore-after-handoff`, `restore-after-handoff-gap`.
+
 **Found by** an independent tester of backups.
 
 **Symptom.** With a slow store, or a gap in the destination's backup, `bucket restore` to a time after a move exited 0

@@ -1,5 +1,7 @@
 # A restore read the log of discarded replicas
 
+**Case:** `restore-from-discarded-side`.
+
 **Found by** an independent tester of recoveries under partitions.
 
 **Symptom.** Two partitioned voters still reached the store after `cell recover`. A later `bucket restore` to a time in

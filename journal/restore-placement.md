@@ -1,5 +1,7 @@
 # A restored cell started on reserved nodes
 
+**Case:** `restore-on-reserved-nodes`.
+
 An independent tester of the operator's tools reserved two nodes while they read the backup for `cell restore`. Both commands
 exited 0, and stopping the nodes stopped the cell.
 

@@ -1,5 +1,7 @@
 # The quota of retained results ignored their size
 
+**Cases:** `retained-results-stop-cell`, `election-loop`.
+
 **Found by** independent testers of garbage and retries, of histories and of the request path.
 
 **Symptom.** 8,000 `DeleteObjects` retained 8 GB, which [no new leader could load](slow-task-election-loop.md).

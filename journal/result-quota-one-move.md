@@ -1,5 +1,7 @@
 # The results of one move stopped every account's writes
 
+**Case:** `result-quota-one-move`.
+
 **Found by** independent testers of garbage and retries, of histories and of the request path.
 
 **Symptom.** After one move, the destination refused every account's writes for up to 10 minutes.

@@ -1,5 +1,7 @@
 # A span that returned counted its results again
 
+**Case:** `result-quota-round-trip`.
+
 **Found by** independent testers of garbage and retries, of histories and of the request path.
 
 **Symptom.** After two moves there and back, the destination refused every account's writes, as

@@ -1,5 +1,7 @@
 # A resumed `init` gave one replica ID to two nodes
 
+**Case:** `resumed-init-other-placement`.
+
 **Found by** an independent tester of node identity.
 
 **Symptom.** A node gets more cores between the two attempts of an interrupted `init`. Two nodes acted as one replica,

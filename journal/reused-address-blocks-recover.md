@@ -1,5 +1,7 @@
 # A new node at a destroyed node's address blocked `cell recover`
 
+**Case:** `reused-address-blocks-recover`.
+
 **Found by** an independent tester of node identity, on real processes.
 
 **Symptom.** With TLS, a new node at a destroyed node's address blocked the command.

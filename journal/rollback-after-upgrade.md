@@ -1,5 +1,7 @@
 # An earlier release ran a replica of a later protocol
 
+**Case:** `rollback-after-upgrade`.
+
 **Found by** an independent tester of upgrades.
 
 **Symptom.** A node that was rolled back after its cell had raised its protocol version led that cell, and wrote an

@@ -1,5 +1,8 @@
 # A client with short timeouts never corrected its route
 
+**Cases:** `short-timeout-removed-cell`, `short-timeout-lost-cell`, `follower-reads-stale-route`,
+`short-timeout-unreachable-leader`.
+
 An independent tester of clients found three cases in which a client kept failing calls to a healthy cell:
 
 - With a timeout of 240 ms, every call went to a moved bucket's old cell once that was lost or removed.

@@ -1,5 +1,7 @@
 # A router's `/healthz` needed a certificate
 
+**Case:** `router-healthz`.
+
 **Found by** independent testers of certificates and of guards.
 
 **Symptom.** A router's `/healthz` needed a certificate.

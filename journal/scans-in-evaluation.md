@@ -1,5 +1,8 @@
 # Mutations that scanned inside their log entry
 
+**Cases:** `upload-garbage-scan`, `upload-garbage-scan-after-move`, `relocation-scan`, `offer-scan`,
+`delete-bucket-scan`.
+
 **Found by** three independent testers: of garbage collection, of large requests, and of the core.
 
 **Symptom.** One account's legal calls made other accounts' PUTs fail, and the leadership moved "because the disk is stalled".

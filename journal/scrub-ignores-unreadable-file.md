@@ -1,6 +1,6 @@
 # The scrub took only `EIO` for damage
 
-**Found by** a reviewer, beside [the fix for the start of a node](unreadable-files.md).
+**Found by** a reviewer, beside [the fix for the start of a node](unreadable-manifest.md).
 
 **Symptom.** A replica whose scrub failed with `EUCLEAN` or `EBADMSG` was restarted and never rebuilt.
 

@@ -1,5 +1,7 @@
 # A scrub stopped a cell that had an intact replica
 
+**Case:** J20.
+
 This was a known cost of [verifying every file](scrub.md). Each replica that found damage became suspect at once, so two of
 them, or one beside a stopped node, left a serving cell without a majority.
 

@@ -1,5 +1,7 @@
 # `cell scrub` hung on a stalled disk
 
+**Case:** `stalled-disk-scrub`.
+
 An independent tester of disk faults froze a follower's file system. The scrub of an empty cell had no result after 120 s.
 
 **Cause.** The leader waited for every member that answered heartbeats, which need no disk.

@@ -1,5 +1,7 @@
 # A router's certificate passed as a node's
 
+**Case:** `server-role-unchecked`.
+
 **Found by** independent testers of certificates and of guards.
 
 **Symptom.** A tenant's router certificate passed as a node's.

@@ -1,5 +1,7 @@
 # One short timeout lowered every account's delay limit
 
+**Case:** J32.
+
 The [mutation tests](mutation-tests.md) showed that any refusal started a cell's overload period, in which the allowed
 wait falls from 3.5 s to 250 ms.
 

@@ -1,5 +1,7 @@
 # Long round trips prevented elections
 
+**Cases:** `known-j21-slow-network`, J21.
+
 **Found by** the simulations of [routing](routing.md), and reproduced by an independent tester of histories.
 
 **Symptom.** With round trips of 1.8 s between nodes, the leader was killed, and 10 of 10 PUTs failed after 20 s.

@@ -1,5 +1,7 @@
 # A slow task that every leader repeated
 
+**Cases:** `retained-results-stop-cell`, `election-loop`.
+
 **Found by** two independent testers, of the request path and of histories.
 
 **Symptom.** With 3 GB of retained results, no leader served after an orderly restart of one node. Each one transferred the leadership

@@ -1,5 +1,7 @@
 # Span time that went back at a failover
 
+**Cases:** `span-time-goes-back`, `late-commit`.
+
 **Found by** three independent testers: of histories, of the request path and of the clients.
 
 **Symptom.** `GetBucket` reported a time past a PUT's deadline, and a GET found no key. After a change of leader the time was up to 4 s

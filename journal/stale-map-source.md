@@ -1,5 +1,7 @@
 # A client kept polling a partitioned node
 
+**Case:** `stale-map-source`.
+
 An independent tester of clients cut a router's map source off from its peers, and added a cell. That cell's calls failed
 for 40 s or more.
 

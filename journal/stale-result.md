@@ -1,5 +1,7 @@
 # An expired result that answered a new request
 
+**Case:** `stale-result`.
+
 **Found by** an independent tester of garbage and retries.
 
 **Symptom.** A bucket moved away, its old cell was down for 35 s, and the bucket returned. A request ID had expired and been used again

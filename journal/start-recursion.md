@@ -1,5 +1,7 @@
 # A callback that repeated a refused call
 
+**Case:** `start-recursion`.
+
 **Found by** an independent tester of garbage collection and retries.
 
 **Symptom.** A process whose callbacks called `Start` again after each failure died with "stack overflow" 13 s after one cell stopped.

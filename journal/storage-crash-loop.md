@@ -1,5 +1,7 @@
 # A malformed table ended every start of its node
 
+**Case:** J18.
+
 **Found by** a developer who searched for the inputs that can end the process from within Pebble. [Earlier work](storage-cpu.md#panics-on-pebbles-goroutines)
 had only injected panics.
 

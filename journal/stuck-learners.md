@@ -1,5 +1,7 @@
 # A failed disk on a running node blocked drains and repairs
 
+**Cases:** `failed-disk-drain`, `failed-disk-destination`.
+
 An independent tester of disk faults made every I/O of one node fail. Its drain never ended, and repairs that chose it as
 their destination made no progress.
 

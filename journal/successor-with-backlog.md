@@ -1,5 +1,7 @@
 # The leadership went to a follower with its own backlog
 
+**Case:** J25.
+
 **Found by** a run of `skewed` on real machines, which failed 2,690 calls ([real-machine-runs](real-machine-runs.md)). It is
 reproduced only on the simulated clock, with injected queue delays. A slow leader, a shutdown and an election each chose the follower
 whose calls waited for 2 s, although the other had no queue.

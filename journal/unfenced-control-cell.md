@@ -1,5 +1,7 @@
 # `control recover` did not fence the old control cell
 
+**Case:** `old-control-deletes-cells`.
+
 **Found by** independent testers of the control plane and of the operator's tools, on real processes.
 
 **Symptom.** A paused control cell resumed after its replacement, and deleted the replicas of new cells.

@@ -1,5 +1,7 @@
 # Discarded incarnations served again
 
+**Cases:** `recover-twice`, `old-incarnation-republished`, `removed-cell-serves`.
+
 Found by an independent tester of the control plane, on real processes.
 
 | Case | How it showed |

@@ -1,5 +1,7 @@
 # Forwarding began after 1.2 s instead of 600 ms
 
+**Case:** `unreachable-leader-delay`.
+
 An independent tester of histories dropped the packets between a client and a leader. PUTs with a timeout of 1.1 s failed.
 
 **Cause.** With a known leader, the client waited for the stream's own ping, which can take a second, and then 200 ms.

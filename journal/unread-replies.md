@@ -1,5 +1,7 @@
 # Unread gRPC replies were buffered without a bound
 
+**Case:** `unread-replies`.
+
 An independent tester of limits made `ListObjects` calls on one connection and read no reply. The router, or any node,
 passed 1 GiB after about 660 calls.
 

@@ -1,5 +1,7 @@
 # A viewer's unfinished calls held a server's budget
 
+**Case:** `viewer-holds-budget`.
+
 **Found by** an independent tester of guards.
 
 **Symptom.** 3,500 unfinished calls of a viewer made every gRPC call fail.

@@ -1,5 +1,7 @@
 # The witness quorum confused node roles
 
+**Cases:** `control-on-data-nodes-quorum`, `drained-witnesses`, `dead-control-node-blocks-restart`.
+
 Independent testers of node identity and of the control cell found three failures with one cause.
 
 | Trigger | Result |
