@@ -142,7 +142,7 @@ in the list of the bugs that were known at 2a452cb.
 | [audit-omits-request](audit-omits-request.md) | An unknown field hid a request from the audit log |
 | [audit-omits-undecoded-call](audit-omits-undecoded-call.md) | A call that was refused before its decoding had no audit record |
 | [backup-ends-within-restore](backup-ends-within-restore.md) | A backup that ends within a bucket restore |
-| [backup-evidence-limits](backup-evidence-limits.md) | Losses that left no evidence in the store |
+| [backup-gap](backup-gap.md) | An outage of the store left a gap in the backup |
 | [backup-problem-after-outage](backup-problem-after-outage.md) | A backup problem outlasted the outage of its store |
 | [backup-replaced-in-partition](backup-replaced-in-partition.md) | A backup that the other side of a partition replaced was not retired |
 | [backup-stalls-on-released-table](backup-stalls-on-released-table.md) | A backup that was enabled again stalled on a released table |
@@ -173,6 +173,8 @@ in the list of the bugs that were known at 2a452cb.
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost on the request path |
 | [damage-spreads-to-reads](damage-spreads-to-reads.md) | The damage of one file spread to concurrent downloads |
 | [delayed-leader-fails-calls](delayed-leader-fails-calls.md) | A round trip of 850 ms to the leader's node failed PUTs |
+| [deleted-last-segments](deleted-last-segments.md) | A restore did not notice deleted last segments |
+| [deleted-retirement](deleted-retirement.md) | A restore did not notice a deleted retirement or fork |
 | [dev-test-readiness](dev-test-readiness.md) | A test required `/readyz` of every node as soon as `dev` was ready |
 | [discarded-incarnation-answers](discarded-incarnation-answers.md) | A discarded incarnation answered other cells |
 | [discarded-majority-looks-recent](discarded-majority-looks-recent.md) | The archive of a discarded majority brought back freed locations |
@@ -229,6 +231,7 @@ in the list of the bugs that were known at 2a452cb.
 | [held-probes](held-probes.md) | Large probes exhausted followers |
 | [hot-bucket-below-capacity](hot-bucket-below-capacity.md) | A hot bucket on pinned cores |
 | [hung-store-threads](hung-store-threads.md) | Threads blocked in a hung backup directory |
+| [identical-disk-copy](identical-disk-copy.md) | A copy of whole disks with the same identifiers, whose original stays stopped |
 | [idle-clone-shares-backup](idle-clone-shares-backup.md) | An isolated clone did not notice its new directories |
 | [import-after-lost-bucket](import-after-lost-bucket.md) | An import accepted the freed locations of a lost bucket |
 | [import-after-outdated-promotion](import-after-outdated-promotion.md) | An import accepted a freed location after the promotion of an outdated copy |
@@ -256,6 +259,7 @@ in the list of the bugs that were known at 2a452cb.
 | [late-commit-after-outage](late-commit-after-outage.md) | A generated deadline that outlasted its call |
 | [late-timeouts](late-timeouts.md) | Calls ended after their timeout |
 | [later-deadline](later-deadline.md) | A repetition whose deadline outlived the result |
+| [layout-1-segments](layout-1-segments.md) | A check did not cover the segments of backup layout 1 |
 | [learner-id-reuse](learner-id-reuse.md) | One learner ID was created in two data directories |
 | [location-evidence](location-evidence.md) | Locations that break the API's conditions |
 | [long-inbound-queue](long-inbound-queue.md) | A leader behind a queue of 2 s failed calls |
@@ -281,6 +285,7 @@ in the list of the bugs that were known at 2a452cb.
 | [move-repeated-fences](move-repeated-fences.md) | A move whose fences all timed out was never canceled |
 | [move-retention](move-retention.md) | Results that a move dropped after an outage of its source |
 | [move-to-single-voter](move-to-single-voter.md) | A bucket moved to a cell with one voter |
+| [move-waits-for-store](move-waits-for-store.md) | A move that waits for a stalled store |
 | [moved-control-leader](moved-control-leader.md) | A control leader could not publish its own new address |
 | [name-takeover](name-takeover.md) | A duplicate took the name of a restarting node |
 | [nested-unknown-field](nested-unknown-field.md) | An unknown field of a nested message was dropped |
@@ -288,6 +293,7 @@ in the list of the bugs that were known at 2a452cb.
 | [nodes-file-headers](nodes-file-headers.md) | `--nodes-file` omitted listed nodes |
 | [orphaned-move](orphaned-move.md) | A destination kept a canceled move for good |
 | [outdated-copy-time](outdated-copy-time.md) | An outdated copy without the time of its span |
+| [oversized-message-dropped](oversized-message-dropped.md) | A message above 64 MiB was dropped silently |
 | [ownerless-spans](ownerless-spans.md) | A span without a copy had no owner |
 | [partitioned-majority-serves](partitioned-majority-serves.md) | A discarded majority serves behind a partition |
 | [partly-canceled-drain](partly-canceled-drain.md) | A partly canceled drain exited 0 |
@@ -372,6 +378,7 @@ in the list of the bugs that were known at 2a452cb.
 | [start-recursion](start-recursion.md) | A callback that repeated a refused call |
 | [status-window-too-short](status-window-too-short.md) | A backup status that omitted the start of the restore window |
 | [storage-crash-loop](storage-crash-loop.md) | A malformed table ended every start of its node |
+| [store-rollback](store-rollback.md) | A backup store that is rolled back |
 | [stuck-learners](stuck-learners.md) | A failed disk on a running node blocked drains and repairs |
 | [successor-with-backlog](successor-with-backlog.md) | The leadership went to a follower with its own backlog |
 | [survivor-age-wrong-clock](survivor-age-wrong-clock.md) | A wrong clock made an old survivor look recent |

@@ -6,7 +6,7 @@
 a flag, and 10 keys referenced those locations.
 
 **Cause.** A rolled-back mark agrees with the rolled-back log, and the command read nothing but the store. The
-[proof that no fix exists](backup-evidence-limits.md) covers only a restore of the region, which has no other input.
+[proof that no fix exists](store-rollback.md) covers only a restore of the region, which has no other input.
 
 **Fix.** Each leader reports the position of its last mark. The control cell stores these each minute, or each quarter of the window, so a
 state whose garbage was released precedes the record. If the store's log and marks end before the record, the state is a named loss. The

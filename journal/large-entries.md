@@ -5,13 +5,11 @@
 **Found by** an independent tester of roles and limits.
 
 **Symptom.** One `DeleteObjects` of 1,000 of the largest versions made each leader in turn lose its leadership on an overloaded machine.
-During a move its entry has 62.6 MB, 7% below the size at which the transport refused the message. The node ignored that error, so the
-leader would have repeated the append without end.
+During a move its entry came near [the limit of a message](oversized-message-dropped.md).
 
 | Cause | Fix |
 |---|---|
 | The entry was one message on the stream that carries all heartbeats between two nodes. Any link that needs 0.7 s for it causes an election | From protocol version 4, an entry above 2 MiB travels in parts of 128 KiB, with 1 MiB in flight. The follower steps the append once it has all parts, so the log, the store and backups see the same entry as before |
-| A message above 64 MiB was dropped silently | Parts carry up to 256 MiB. Before protocol version 4, the leader discards such an entry, ends its term and fails the request with `INVALID_ARGUMENT`. The node logs any message that is too large |
 | The stall timeouts of the log (0.6 s) and the store (2 s) ignored the size | Each grows by 0.2 s per MiB of a large entry. An evaluation restarts its timer after each 2 MiB of effects |
 | The parts lengthen the leader's round trips, so it counted as slow | That comparison pauses while a large entry is uncommitted |
 | The log's copy of the entry ran on the event loop | Another goroutine continues the loop |
