@@ -101,7 +101,11 @@ func (i *Importer) checkImportable(state *ownership.State, key routing.Key) erro
 
 func (i *Importer) newScope(key routing.Key) index.Scope {
 	scope := index.Scope{Key: key}
-	if record := i.getOwnership().FindOwned(key); record != nil {
+	state := i.getOwnership()
+	if i.config.ListV3Recoveries != nil {
+		state = state.MergeRecoveryTimes(i.config.ListV3Recoveries())
+	}
+	if record := state.FindOwned(key); record != nil {
 		scope.Time = i.readClock() + record.TimeOffset
 		scope.SkippedTime = record.SkippedTime
 		scope.DeliveryLossTimeMs = max(record.DeliveryLossTimeMs, i.getSettings().GetDeliveryLossTimeMs())

@@ -117,6 +117,13 @@ func (t Transitions) MarkDeliveryLoss() *Proposal {
 	})
 }
 
+// MergeRecoveryTimes proposes ownership.State.MergeRecoveryTimes.
+func (t Transitions) MergeRecoveryTimes(recoveries []*peerpb.SpanRecord) *Proposal {
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) {
+		return e.state.MergeRecoveryTimes(recoveries), nil
+	})
+}
+
 // Assign proposes ownership.State.Assign. A span that the cell gains can lack its latest state, and so its deliveries.
 func (t Transitions) Assign(assignment ownership.Assignment) *Proposal {
 	return t.proposeTransition(func(e *entry) (*ownership.State, error) {

@@ -83,6 +83,7 @@ func (l *leader) startIncarnation(
 		return 0, errPlacementOutdated
 	}
 	incarnation = deriveIncarnation(l.routingMap.Version().Next(), l.Fences.GetIncarnation(cell.ID))
+	restart.Effects = effects
 	if err := l.newRecoveryRegion().FenceRestart(ctx, restart, incarnation); err != nil {
 		return 0, err
 	}

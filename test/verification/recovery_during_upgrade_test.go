@@ -3,6 +3,7 @@ package verification
 import (
 	"context"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -114,6 +115,7 @@ func TestRecoveryDuringUpgrade(t *testing.T) {
 		"previous source keeps the restore window":   testPreviousSourceKeepsRestoreWindow,
 		"previous leader repeats a completion":       testPreviousLeaderRepeatsCompletion,
 		"archive keeps span time":                    testArchiveKeepsSpanTime,
+		"loss time outlasts a previous leader":       testLossTimeOutlastsPreviousLeader,
 		"known issue: previous source makes no jump": testPreviousSourceMakesNoJump,
 		"known issue: jump shortens restore window":  testJumpShortensRestoreWindow,
 	} {
@@ -207,4 +209,32 @@ func testPreviousSourceMakesNoJump(t *testing.T, previous, current string) {
 	c.recoverFromFirstNode(previous)
 	knownissue.ExpectFailure(t, "recovery-during-upgrade",
 		time.Duration(c.getBucket().SpanTime-reportedTime) < time.Minute)
+}
+
+// A leader of the previous release encodes all span records again when it moves a span.
+func testLossTimeOutlastsPreviousLeader(t *testing.T, previous, current string) {
+	c := startMixedCell(t, previous, current)
+	_, err := c.NewClient().PutObject(c.newContext(), &cellindexv1.PutObjectRequest{
+		Account: "acme", Bucket: "photos", Key: "key", Size: 1, Etag: "e", Location: []byte("freed"),
+	})
+	require.NoError(t, err)
+	exportPath := filepath.Join(t.TempDir(), "export.jsonl")
+	runCurrentCLI := func(arguments ...string) (string, error) {
+		arguments = append(arguments, "--endpoints", c.planner.Address)
+		output, err := exec.CommandContext(c.newContext(), current, arguments...).CombinedOutput()
+		return string(output), err
+	}
+	output, err := runCurrentCLI("bucket", "export", "acme/photos", exportPath)
+	require.NoError(t, err, output)
+	c.recoverFromFirstNode(previous)
+	c.waitForVoters()
+	waitUntilAccepted(t, c.Region, "cell", "add")
+	restartNodes(t, current, c.Nodes...)
+	require.Eventually(t, func() bool {
+		output, err = runCurrentCLI("bucket", "import", "acme/copy", exportPath)
+		return err == nil || strings.Contains(output, "--confirm-bytes-exist")
+	}, devtest.Timeout, 100*time.Millisecond)
+	require.Contains(t, output, "can have lost its delivery")
+	output, err = runCurrentCLI("bucket", "import", "acme/copy", exportPath, "--confirm-bytes-exist")
+	require.NoError(t, err, output)
 }

@@ -482,6 +482,13 @@ func (m *Fence) CloneVT() *Fence {
 		}
 		r.Forks = tmpContainer
 	}
+	if rhs := m.V3Recoveries; rhs != nil {
+		tmpContainer := make([]*SpanRecord, len(rhs))
+		for k, v := range rhs {
+			tmpContainer[k] = v.CloneVT()
+		}
+		r.V3Recoveries = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1570,6 +1577,23 @@ func (this *Fence) EqualVT(that *Fence) bool {
 			}
 			if q == nil {
 				q = &Fork{}
+			}
+			if !p.EqualVT(q) {
+				return false
+			}
+		}
+	}
+	if len(this.V3Recoveries) != len(that.V3Recoveries) {
+		return false
+	}
+	for i, vx := range this.V3Recoveries {
+		vy := that.V3Recoveries[i]
+		if p, q := vx, vy; p != q {
+			if p == nil {
+				p = &SpanRecord{}
+			}
+			if q == nil {
+				q = &SpanRecord{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -3475,6 +3499,18 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.V3Recoveries) > 0 {
+		for iNdEx := len(m.V3Recoveries) - 1; iNdEx >= 0; iNdEx-- {
+			size, err := m.V3Recoveries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+			i--
+			dAtA[i] = 0x3a
+		}
+	}
 	if len(m.Forks) > 0 {
 		for iNdEx := len(m.Forks) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Forks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -4981,6 +5017,12 @@ func (m *Fence) SizeVT() (n int) {
 	}
 	if len(m.Forks) > 0 {
 		for _, e := range m.Forks {
+			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.V3Recoveries) > 0 {
+		for _, e := range m.V3Recoveries {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -8712,6 +8754,40 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Forks = append(m.Forks, &Fork{})
 			if err := m.Forks[len(m.Forks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field V3Recoveries", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.V3Recoveries = append(m.V3Recoveries, &SpanRecord{})
+			if err := m.V3Recoveries[len(m.V3Recoveries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -57,6 +58,37 @@ func (s *State) adoptDeliveryLosses(disputes []Dispute) *State {
 	for _, dispute := range disputes {
 		if dispute.DeliveryLossTimeMs != 0 {
 			s = s.MarkSpanDeliveryLoss(dispute.Span, time.UnixMilli(dispute.DeliveryLossTimeMs))
+		}
+	}
+	return s
+}
+
+// ListHeldRecords returns the records of the owned and the disputed spans.
+func (s *State) ListHeldRecords() []Record {
+	records := slices.Clone(s.ListOwned())
+	for _, dispute := range s.Disputes {
+		records = append(records, dispute.Record)
+	}
+	return records
+}
+
+// MergeRecoveryTimes raises the times of each held record to those of the recoveries that overlap it.
+// It returns s if none rises.
+func (s *State) MergeRecoveryTimes(recoveries []*peerpb.SpanRecord) *State {
+	for _, recovery := range recoveries {
+		record, err := parseRecord(recovery)
+		if err != nil {
+			record.Span = routing.FullSpan // An invalid span excludes no key.
+		}
+		hasChanged := false
+		next := s.updateRecoveryTimes(record.Span, func(t *RecoveryTimes) {
+			previous := *t
+			t.V3RecoveryTimeMs = max(t.V3RecoveryTimeMs, record.V3RecoveryTimeMs)
+			t.DeliveryLossTimeMs = max(t.DeliveryLossTimeMs, record.DeliveryLossTimeMs)
+			hasChanged = hasChanged || *t != previous
+		})
+		if hasChanged {
+			s = next
 		}
 	}
 	return s

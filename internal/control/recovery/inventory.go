@@ -2,6 +2,7 @@ package recovery
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -39,6 +40,10 @@ type cellInventory struct {
 	mayBeServing bool
 	// backupEnd is set if the cell is to be restored from its backup.
 	backupEnd *peerpb.RestorePoint
+	// isBackupV3 is set if the state at backupEnd precedes protocol version 4.
+	isBackupV3 bool
+	// termStarts are those of all reachable nodes.
+	termStarts []*peerpb.TermStart
 }
 
 func (s cellInventory) isFenced(c replicaCopy) bool {
@@ -141,6 +146,7 @@ func (r Region) inspectDirectories(
 	mapped, _ := r.Map.Cell(cell)
 	result := cellInventory{
 		cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}, fence: fence,
+		termStarts: termStarts,
 	}
 	for _, node := range nodes {
 		response, usedStarts := inspections[node.Name], []*peerpb.TermStart(nil)
@@ -160,15 +166,30 @@ func (r Region) inspectDirectories(
 
 // hasDiscardedEntries is false for a node of protocol version 3, which refuses a target with termStarts.
 func hasDiscardedEntries(response *peerpb.InspectReplicasResponse, termStarts []*peerpb.TermStart) bool {
-	for _, inspected := range response.GetReplicas() {
-		for _, start := range termStarts {
-			if inspected.CommittedStateSize > 0 && inspected.Manifest.GetCell().GetIncarnation() == start.Incarnation &&
-				inspected.LastTerm < start.Term && inspected.LastIndex >= start.FirstIndex {
-				return true
-			}
-		}
+	return slices.ContainsFunc(response.GetReplicas(), func(inspected *peerpb.ReplicaInspection) bool {
+		return !isInspectedByV3(inspected) && endsInDiscardedEntry(inspected, termStarts)
+	})
+}
+
+func isInspectedByV3(inspected *peerpb.ReplicaInspection) bool {
+	return inspected.CommittedStateSize == 0
+}
+
+func endsInDiscardedEntry(inspected *peerpb.ReplicaInspection, termStarts []*peerpb.TermStart) bool {
+	return slices.ContainsFunc(termStarts, func(start *peerpb.TermStart) bool {
+		return inspected.Manifest.GetCell().GetIncarnation() == start.Incarnation &&
+			inspected.LastTerm < start.Term && inspected.LastIndex >= start.FirstIndex
+	})
+}
+
+// checkDiscardedEntries fails if source would commit an entry that a later leader has discarded.
+func (s cellInventory) checkDiscardedEntries(source replicaCopy) error {
+	if !isInspectedByV3(source.ReplicaInspection) || !endsInDiscardedEntry(source.ReplicaInspection, s.termStarts) {
+		return nil
 	}
-	return false
+	return fmt.Errorf("a later leader of %s has discarded entry %d of the replica on %s, whose older build "+
+		"would commit it: restart %[3]s with this build, and repeat the command",
+		s.cell, source.LastIndex, source.node.Name)
 }
 
 // waitUntilStarted keeps a cell that was just recovered from counting as unreachable in the recovery

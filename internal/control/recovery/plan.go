@@ -101,7 +101,7 @@ func (s cellInventory) planRecovery(sourceNode string) (plan, error) {
 			len(current.ListVoters()),
 		)
 	}
-	return s.newPlan(source), nil
+	return s.newPlan(source), s.checkDiscardedEntries(source)
 }
 
 func (s cellInventory) newPlan(source replicaCopy) plan {

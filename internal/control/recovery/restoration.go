@@ -7,6 +7,7 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
@@ -17,6 +18,7 @@ func (r Region) PlanRestoration(ctx context.Context, source *backup.PastState) (
 	if err != nil {
 		return Restart{}, err
 	}
+	restart.inventory.isBackupV3 = source.ProtocolVersion < peerpb.ProtocolV4
 	restart.Summary.BackupTime, restart.Summary.AffectedBuckets = timestamppb.New(source.Time), source.Buckets
 	if source.Buckets != nil && restart.inventory.isSuperseded(source.Point.GetIncarnation()) {
 		restart.Summary.AffectedBuckets = source.Buckets.CloneVT()

@@ -82,6 +82,14 @@ func (s *Store) GetFence(cell routing.CellID) *peerpb.Fence {
 	return s.current.Load().byCell[uint32(cell)]
 }
 
+// ListV3Recoveries returns peerpb.Fence.V3Recoveries of all cells. The caller must not modify the records.
+func (s *Store) ListV3Recoveries() (recoveries []*peerpb.SpanRecord) {
+	for _, fence := range s.current.Load().byCell {
+		recoveries = append(recoveries, fence.V3Recoveries...)
+	}
+	return recoveries
+}
+
 // GetDigest returns a hash of the cells, incarnations and claims, which is 0 without fences.
 func (s *Store) GetDigest() uint64 { return s.current.Load().digest }
 
