@@ -30,6 +30,7 @@ import (
 	"github.com/vokara/cellindex/internal/node/gossip"
 	"github.com/vokara/cellindex/internal/node/replicahost"
 	"github.com/vokara/cellindex/internal/node/resources"
+	"github.com/vokara/cellindex/internal/node/witness"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/indexservice"
@@ -292,6 +293,9 @@ func (n *Node) openHost() (err error) {
 		HasOtherHotReplica: func(id routing.CellID) bool { return n.calls.HasOtherHotReplica(id) },
 		GetQueueDelay:      func(id routing.CellID) time.Duration { return n.calls.GetQueueDelay(id) },
 	}
+	witnessedMarks := witness.OpenMarkStore(n.config.FS, n.directory.Path(), n.config.Logger)
+	n.closeOnExit(witnessedMarks)
+	n.runInBackground(witnessedMarks.Run)
 	n.host, err = replicahost.Open(replicahost.Config{
 		Replicas:            shared,
 		Self:                n.self,
@@ -299,6 +303,7 @@ func (n *Node) openHost() (err error) {
 		Engine:              n.engine,
 		Maps:                n.maps,
 		Fences:              n.fences,
+		WitnessedMarks:      witnessedMarks,
 		Peers:               peers,
 		Dialer:              n.dialer,
 		Pool:                n.pool,

@@ -45,6 +45,9 @@ type Config struct {
 	ScrubLimiter *rate.Limiter
 	// FinishScrub, unless it is nil, is the last step of a scrub that has found no damage.
 	FinishScrub func()
+	// ReportMarks, unless it is nil, receives a leader's marks of the voters while one of them lags.
+	// It must not block or call the replica.
+	ReportMarks func([]*peerpb.LogMark)
 	// ReportDamage, unless it is nil, receives what a scrub has found, and the replica runs
 	// until its owner calls Fail. It must not block.
 	ReportDamage func(Damage)

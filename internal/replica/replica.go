@@ -47,6 +47,7 @@ type Replica struct {
 	truncator      logTruncator
 	writer         logWriter
 	history        historyChecker
+	marks          markReporter
 
 	// Membership.
 	descriptors descriptorChanger

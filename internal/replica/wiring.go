@@ -117,6 +117,14 @@ func (r *Replica) connectLog() {
 		deliverResponses: r.deliverResponsesLocked,
 		observeSync:      r.observeLogSyncLocked,
 	}
+	r.marks = markReporter{
+		executor: &r.executor,
+		local:    &r.local,
+		raft:     &r.raft,
+		log:      &r.log,
+		role:     &r.role,
+		report:   r.config.ReportMarks,
+	}
 	r.history = historyChecker{raft: &r.raft, role: &r.role, log: &r.log, writer: &r.writer}
 }
 

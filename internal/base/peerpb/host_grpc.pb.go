@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	HostService_ProbeReplica_FullMethodName     = "/cellindex.peer.v1.HostService/ProbeReplica"
+	HostService_ExchangeMarks_FullMethodName    = "/cellindex.peer.v1.HostService/ExchangeMarks"
 	HostService_CreateLearner_FullMethodName    = "/cellindex.peer.v1.HostService/CreateLearner"
 	HostService_SendSnapshot_FullMethodName     = "/cellindex.peer.v1.HostService/SendSnapshot"
 	HostService_DelegateSnapshot_FullMethodName = "/cellindex.peer.v1.HostService/DelegateSnapshot"
@@ -43,6 +44,9 @@ const (
 // HostService lets the nodes of a cell repair it without the control cell.
 type HostServiceClient interface {
 	ProbeReplica(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*ProbeReplicaResponse, error)
+	// ExchangeMarks stores the marks of the request, and returns all that the node has of the cell.
+	// A node of protocol version 3 does not implement it, and counts as silent.
+	ExchangeMarks(ctx context.Context, in *ExchangeMarksRequest, opts ...grpc.CallOption) (*ExchangeMarksResponse, error)
 	// CreateLearner creates an empty replica, which supersedes an older one of the same cell.
 	CreateLearner(ctx context.Context, in *CreateLearnerRequest, opts ...grpc.CallOption) (*CreateLearnerResponse, error)
 	// SendSnapshot offers a copy of a store in one message. The receiver fetches its files,
@@ -89,6 +93,16 @@ func (c *hostServiceClient) ProbeReplica(ctx context.Context, in *HostTarget, op
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ProbeReplicaResponse)
 	err := c.cc.Invoke(ctx, HostService_ProbeReplica_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *hostServiceClient) ExchangeMarks(ctx context.Context, in *ExchangeMarksRequest, opts ...grpc.CallOption) (*ExchangeMarksResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ExchangeMarksResponse)
+	err := c.cc.Invoke(ctx, HostService_ExchangeMarks_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -254,6 +268,9 @@ func (c *hostServiceClient) RecoverReplica(ctx context.Context, in *RecoverRepli
 // HostService lets the nodes of a cell repair it without the control cell.
 type HostServiceServer interface {
 	ProbeReplica(context.Context, *HostTarget) (*ProbeReplicaResponse, error)
+	// ExchangeMarks stores the marks of the request, and returns all that the node has of the cell.
+	// A node of protocol version 3 does not implement it, and counts as silent.
+	ExchangeMarks(context.Context, *ExchangeMarksRequest) (*ExchangeMarksResponse, error)
 	// CreateLearner creates an empty replica, which supersedes an older one of the same cell.
 	CreateLearner(context.Context, *CreateLearnerRequest) (*CreateLearnerResponse, error)
 	// SendSnapshot offers a copy of a store in one message. The receiver fetches its files,
@@ -298,6 +315,9 @@ type UnimplementedHostServiceServer struct{}
 
 func (UnimplementedHostServiceServer) ProbeReplica(context.Context, *HostTarget) (*ProbeReplicaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ProbeReplica not implemented")
+}
+func (UnimplementedHostServiceServer) ExchangeMarks(context.Context, *ExchangeMarksRequest) (*ExchangeMarksResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeMarks not implemented")
 }
 func (UnimplementedHostServiceServer) CreateLearner(context.Context, *CreateLearnerRequest) (*CreateLearnerResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateLearner not implemented")
@@ -376,6 +396,24 @@ func _HostService_ProbeReplica_Handler(srv interface{}, ctx context.Context, dec
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(HostServiceServer).ProbeReplica(ctx, req.(*HostTarget))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _HostService_ExchangeMarks_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExchangeMarksRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HostServiceServer).ExchangeMarks(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HostService_ExchangeMarks_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HostServiceServer).ExchangeMarks(ctx, req.(*ExchangeMarksRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -624,6 +662,10 @@ var HostService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ProbeReplica",
 			Handler:    _HostService_ProbeReplica_Handler,
+		},
+		{
+			MethodName: "ExchangeMarks",
+			Handler:    _HostService_ExchangeMarks_Handler,
 		},
 		{
 			MethodName: "CreateLearner",

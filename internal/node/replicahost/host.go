@@ -75,6 +75,7 @@ type Config struct {
 	Engine         *storage.Engine
 	Maps           *mapstore.Store
 	Fences         *fence.Store
+	WitnessedMarks *witness.MarkStore
 	Peers          *gossip.PeerTable
 	Dialer         transport.Dialer
 	Pool           *transport.Pool
@@ -106,6 +107,8 @@ type Host struct {
 	scrubs     *scrubLimits
 	ledger     *witness.Ledger
 	termStarts *termStartStore
+	// startMap is the routing map that Open found, or nil.
+	startMap *routing.Map
 
 	// ctx ends at Close, which then waits for goroutines.
 	ctx        context.Context
@@ -142,6 +145,7 @@ func Open(config Config) (*Host, error) {
 		snapshots:     newSnapshotLimits(config),
 		scrubs:        newScrubLimits(config),
 		termStarts:    openTermStartStore(config),
+		startMap:      config.Maps.Current(),
 		recovered:     make(chan struct{}),
 		voted:         make(chan struct{}, 1),
 		directorySlot: semaphore.NewWeighted(1),

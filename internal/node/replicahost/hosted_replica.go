@@ -64,9 +64,10 @@ type hostedReplica struct {
 	waitingTasks chan func(*replica.Replica)
 
 	// admitted ends when witnesses have accepted the replica's data directory.
-	admitted context.Context
-	admit    context.CancelFunc
-	gate     restartGate
+	admitted      context.Context
+	admit         context.CancelFunc
+	gate          restartGate
+	markWitnesses atomic.Pointer[markWitnesses]
 	// isUnverifiedCopy is true until a replica on copied files has caught up. See copied_files.go.
 	isUnverifiedCopy atomic.Bool
 	// fullDiskStatus is the latest status if a voter had a full disk then, and otherwise nil.
@@ -194,6 +195,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		ScrubLimiter: r.host.scrubs.readLimiter,
 		Node:         r.host.config.Replicas,
 		FinishScrub:  r.rewriteManifest,
+		ReportMarks:  r.reportMarks,
 		ReportDamage: damage.recordDamage,
 		Logger:       r.logger,
 

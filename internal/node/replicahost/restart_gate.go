@@ -169,6 +169,10 @@ func (i *instance) openGate() bool {
 		i.recordStorageID()
 	}
 	peers := i.waitForPeers()
+	if err := i.checkWitnessedMarks(len(peers)); err != nil {
+		i.replica.Fail(err)
+		return false
+	}
 	if i.ctx.Err() != nil {
 		return false
 	}

@@ -46,7 +46,7 @@ func (c ledgerContent) isPreferredTo(other *ledgerContent) bool {
 }
 
 // openLedgerFile returns the newest valid content, or nil if there is none.
-func openLedgerFile(fs vfs.FS, directory string) (_ *ledgerFile, newest *ledgerContent, err error) {
+func openLedgerFile(fs vfs.FS, directory, name string) (_ *ledgerFile, newest *ledgerContent, err error) {
 	file := &ledgerFile{}
 	defer func() {
 		if err != nil {
@@ -55,7 +55,7 @@ func openLedgerFile(fs vfs.FS, directory string) (_ *ledgerFile, newest *ledgerC
 	}()
 	var readErr error
 	for i := range file.slots {
-		path := fs.PathJoin(directory, fmt.Sprintf("generation.%d", i))
+		path := fs.PathJoin(directory, fmt.Sprintf("%s.%d", name, i))
 		content, err := file.openSlot(fs, i, path)
 		if atomicfile.IsUnreadable(err) {
 			readErr = err

@@ -114,7 +114,7 @@ type Ledger struct {
 // returns a new one and found is false; replicas that exist in such a directory
 // cannot be shown to be current.
 func Open(fs vfs.FS, directory string) (ledger *Ledger, found bool, err error) {
-	file, stored, err := openLedgerFile(fs, directory)
+	file, stored, err := openLedgerFile(fs, directory, "generation")
 	if err != nil {
 		return nil, false, fmt.Errorf("open generation ledger in %s: %w", directory, err)
 	}

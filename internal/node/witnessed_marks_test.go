@@ -1,0 +1,111 @@
+package node
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// markDelay covers the report of a mark and its sync on a witness.
+const markDelay = 35 * time.Millisecond
+
+// writeAfterSnapshot acknowledges a write that c lacks, and stops a and b after delay. It then
+// reverts the disk of reverted to just before that write, with the same generation.
+func (r *testRegion) writeAfterSnapshot(reverted *testMachine, delay time.Duration) {
+	snapshot := reverted.disk.copySyncedData()
+	require.NoError(r.t, r.putObject(testCell, "key"))
+	time.Sleep(delay)
+	r.a.powerOff()
+	r.b.powerOff()
+	reverted.disk = snapshot
+}
+
+// requireRefutedByMark checks that the cell waits for the other replica with the write, and keeps it.
+func (r *testRegion) requireRefutedByMark(reverted *testMachine) {
+	reverted.waitForState(testCell, peerpb.ReplicaReport_SUSPECT)
+	require.Regexp(r.t, `ends at index \d+, but \w+ has witnessed`, reverted.findReplica(testCell).String())
+	r.requireNoLeaderFor(20 * time.Second)
+	r.restartOnly("a", "b", "c", "w")
+	r.waitForRebuild(reverted, testCell)
+	r.requireKeys(testCell, "key")
+}
+
+func TestWitnessedMarkRevealsARollbackAfterAPowerLoss(t *testing.T) {
+	for _, name := range []string{"a", "b"} {
+		t.Run(name, func(t *testing.T) {
+			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				reconnect := r.c.isolate()
+				r.writeAfterSnapshot(r.findMachine(name), markDelay)
+				reconnect()
+				r.restartOnly(name, "c", "w")
+				r.requireRefutedByMark(r.findMachine(name))
+			})
+		})
+	}
+}
+
+func TestMarkIsSentWithTheAcknowledgementWhileAVoterIsDown(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.c.powerOff()
+		time.Sleep(2500 * time.Millisecond)
+		r.writeAfterSnapshot(r.b, time.Millisecond)
+		r.b.start()
+		r.c.start()
+		r.requireRefutedByMark(r.b)
+	})
+}
+
+func TestRestartAsksTheMarkWitnessesOfItsStoredMap(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		reconnect := r.c.isolate()
+		r.writeAfterSnapshot(r.b, markDelay)
+		reconnect()
+		// These nodes displace w as the witness of its rack. The restarted b fetches the map from c.
+		var added []routing.Node
+		for i := range 50 {
+			name := fmt.Sprint("w", i)
+			added = append(added, routing.Node{Name: name, Rack: r.w.describe().Rack, Address: name + ":1"})
+		}
+		var err error
+		r.routingMap, err = r.routingMap.Apply(routing.Change{SetNodes: added})
+		require.NoError(t, err)
+		r.pushMap(r.c, r.w)
+		r.b.start()
+		r.requireRefutedByMark(r.b)
+	})
+}
+
+func TestIntactMajorityReachesItsWitnessedMarks(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.c.powerOff()
+		require.NoError(t, r.putObject(testCell, "key"))
+		// Only a syncs this entry, and the next leader discards it.
+		r.b.powerOff()
+		require.Error(t, r.putObject(testCell, "discarded"))
+		r.restartOnly("b", "c", "w")
+		require.NoError(t, r.putObject(testCell, "later-key"))
+		r.a.start()
+		r.waitUntilHealthy()
+		r.requireKeys(testCell, "key", "later-key")
+		require.EqualValues(t, 4, r.a.findReplica(testCell).GetStatus().GetCell().GetNextReplicaId())
+	})
+}
+
+func TestWriteDoesNotWaitForASilentMarkWitness(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.c.powerOff()
+		time.Sleep(time.Second)
+		r.w.isolate()
+		for range 20 {
+			startTime := time.Now()
+			require.NoError(t, r.putObject(testCell, "key"))
+			require.Less(t, time.Since(startTime), time.Millisecond)
+			time.Sleep(3 * time.Millisecond)
+		}
+	})
+}

@@ -1,0 +1,76 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// markReportInterval is the minimum time between two reports, and how long an active voter may lag without one.
+const markReportInterval = 10 * time.Millisecond
+
+// markReporter reports which voters have synced a committed entry that another voter lacks.
+// Without that entry, one of them and the lagging voter could form a majority. Nothing waits for a report.
+type markReporter struct {
+	executor *executor
+	local    *localState
+	raft     *raftNode
+	log      *logView
+	role     *role
+	// report may be nil.
+	report func([]*peerpb.LogMark)
+
+	// reportedIndex is the commit index of the last report.
+	reportedIndex uint64
+	// isWaiting is true during markReportInterval.
+	isWaiting bool
+}
+
+// reportIfNeeded reports at once if a voter is inactive, and otherwise if one still lags after markReportInterval.
+func (m *markReporter) reportIfNeeded() {
+	index := m.raft.commitIndex()
+	if m.report == nil || m.isWaiting || !m.needsReport(index) {
+		return
+	}
+	peers := &m.role.leading.peers
+	if slices.ContainsFunc(peers.otherVoters, func(voter *peer) bool { return !peers.isActive(voter) }) {
+		m.reportMarks()
+	}
+	m.isWaiting = true
+	m.executor.startWorker(func() error {
+		concurrent.Sleep(m.executor.ctx, markReportInterval)
+		m.executor.runEvent(func() {
+			m.isWaiting = false
+			if m.needsReport(index) {
+				m.reportMarks()
+			}
+		})
+		return nil
+	})
+}
+
+// needsReport reports whether this replica leads, and a voter lacks the entry at index, which no report has covered.
+func (m *markReporter) needsReport(index uint64) bool {
+	lead := m.role.leading
+	if lead == nil || index <= m.reportedIndex {
+		return false
+	}
+	return m.log.lastIndex < index ||
+		slices.ContainsFunc(lead.peers.otherVoters, func(voter *peer) bool { return voter.matchIndex < index })
+}
+
+// reportMarks names only committed entries, because a later leader can discard any other.
+func (m *markReporter) reportMarks() {
+	m.reportedIndex = m.raft.commitIndex()
+	incarnation := m.local.descriptor.Load().Incarnation
+	newMark := func(replicaID, syncedIndex uint64) *peerpb.LogMark {
+		return &peerpb.LogMark{Incarnation: incarnation, ReplicaId: replicaID, Index: min(syncedIndex, m.reportedIndex)}
+	}
+	marks := []*peerpb.LogMark{newMark(m.local.id, m.log.lastIndex)}
+	for _, voter := range m.role.leading.peers.otherVoters {
+		marks = append(marks, newMark(voter.id, voter.matchIndex))
+	}
+	m.report(marks)
+}
