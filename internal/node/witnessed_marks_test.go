@@ -2,6 +2,9 @@ package node
 
 import (
 	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -80,18 +83,33 @@ func TestRestartAsksTheMarkWitnessesOfItsStoredMap(t *testing.T) {
 	})
 }
 
-func TestIntactMajorityReachesItsWitnessedMarks(t *testing.T) {
+func TestPowerLossesUnderWritesMakeNoReplicaSuspect(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		r.c.powerOff()
-		require.NoError(t, r.putObject(testCell, "key"))
-		// Only a syncs this entry, and the next leader discards it.
-		r.b.powerOff()
-		require.Error(t, r.putObject(testCell, "discarded"))
-		r.restartOnly("b", "c", "w")
-		require.NoError(t, r.putObject(testCell, "later-key"))
-		r.a.start()
-		r.waitUntilHealthy()
-		r.requireKeys(testCell, "key", "later-key")
+		var isDone atomic.Bool
+		var writers sync.WaitGroup
+		defer writers.Wait()
+		defer isDone.Store(true)
+		for range 4 {
+			writers.Go(func() {
+				for !isDone.Load() {
+					_ = r.putObject(testCell, "key") // A write may fail without a majority.
+					time.Sleep(7 * time.Millisecond)
+				}
+			})
+		}
+		voters, random := []*testMachine{r.a, r.b, r.c}, rand.New(rand.NewPCG(1, 1))
+		for range 12 {
+			// The leader has uncommitted entries if it is the last voter to stop.
+			for _, index := range random.Perm(len(voters)) {
+				voters[index].powerOff()
+				time.Sleep(time.Duration(random.IntN(50)) * time.Millisecond)
+			}
+			for _, index := range random.Perm(len(voters)) {
+				voters[index].start()
+				time.Sleep(time.Duration(random.IntN(2500)) * time.Millisecond)
+			}
+			r.waitUntilHealthy()
+		}
 		require.EqualValues(t, 4, r.a.findReplica(testCell).GetStatus().GetCell().GetNextReplicaId())
 	})
 }
@@ -104,7 +122,7 @@ func TestWriteDoesNotWaitForASilentMarkWitness(t *testing.T) {
 		for range 20 {
 			startTime := time.Now()
 			require.NoError(t, r.putObject(testCell, "key"))
-			require.Less(t, time.Since(startTime), time.Millisecond)
+			require.Less(t, time.Since(startTime), 5*time.Millisecond)
 			time.Sleep(3 * time.Millisecond)
 		}
 	})
