@@ -58,28 +58,7 @@ reads with C. Only a third node in every read could tell them apart. A reachable
 It needs a run in which no node outside the cell both learns of the write and answers at the restart. That holds if they are cut off during the
 write, or are down afterwards, as all of them may be in a region of three data nodes. If one of them runs at both times, the generation refutes any
 snapshot that is about 2 s older than B's stop. For a younger one there is no proof, because a witness could have recorded the write.
-
-### The attempt with a witness
-
-A prototype of about 200 lines closed that interval. A leader applied an entry only once every voter had it, or a node outside the cell had synced its
-commit index. It asked one such node per rack after 5 ms, or at once beside an unhealthy voter, and gave up after 100 ms, because the cell must not
-depend on them. A restarted replica read those indexes into its vote floor. Whole nodes on simulated time ran the second run above, with one witness:
-
-| The witness is | Without the prototype | With it | Latency of the PUT |
-|---|---|---|---|
-| Reachable at the write and at the restart | Lost | The cell waits for A, and keeps the write | 0.6 ms became 5.9 ms |
-| Down at the restart | Lost | Lost | 0.6 ms became 5.9 ms |
-| Cut off during the write, and reachable at the restart | Lost | Lost | 0.6 ms became 106 ms |
-
-So the design fixes the first case, and the known issue stays, with its test unchanged. The quick simulations passed with it. **It is not merged,** because it is
-incomplete in ways that would cause new bugs:
-
-- A follower's read can return the write before a witness has it.
-- If A never returns, the cell waits for good, and `cell recover` takes B and C for an intact majority. B would have to become suspect.
-- The witnesses change with the routing map, and their records would have to follow.
-- While a voter is down, each batch of its cell syncs on the disks of other cells, or takes 100 ms. That was not run under load.
-
-The first case therefore has a fix left to finish. The other two have none, by the proof above.
+[witnessed-marks](witnessed-marks.md) shortens that interval to about 30 ms, and shows why it cannot reach 0.
 
 ## Tests
 
