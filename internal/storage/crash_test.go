@@ -5,8 +5,10 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"syscall"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -19,7 +21,10 @@ import (
 
 const crashDirectoryVariable = "STORAGE_TEST_CRASH_DIRECTORY"
 
-var crashHeaderPattern = regexp.MustCompile("panic: injected panic|fatal error: fault")
+// allocationFailure has the runtime's messages without and with the race detector.
+const allocationFailure = "out of memory|too many address space collisions"
+
+var crashHeaderPattern = regexp.MustCompile("panic: injected panic|fatal error: (fault|" + allocationFailure + ")")
 
 func newEngineWithCrashLog(t *testing.T, directory string) *Engine {
 	crashes, err := crashlog.Open(filepath.Join(directory, "crash.log"))
@@ -88,7 +93,7 @@ func crashProcess(t *testing.T, crashCount int, crash func(*testing.T, *Engine, 
 		child.Env = append(os.Environ(), crashDirectoryVariable+"="+directory)
 		output, err := child.CombinedOutput()
 		require.Error(t, err)
-		require.Regexp(t, "injected panic|unexpected fault address", string(output))
+		require.Regexp(t, "injected panic|unexpected fault address|"+allocationFailure, string(output))
 		knownissue.ExpectFailure(t, "storage-panic",
 			child.ProcessState.ExitCode() == 2 && crashHeaderPattern.Match(output))
 	}
@@ -128,4 +133,29 @@ func TestPanicOutsidePebbleIsAttributedToNoStore(t *testing.T) {
 		panic("injected panic")
 	})
 	openStoreIn(t, newEngineWithCrashLog(t, directory), filepath.Join(directory, "crashing"))
+}
+
+func TestFailedAllocationIsAttributedToNoStore(t *testing.T) {
+	directory := crashProcess(t, 2, func(t *testing.T, engine *Engine, directory string) {
+		store := openStoreIn(t, engine, directory)
+		addressSpaceSize := 1 << 47
+		store.options.EventListener.FlushEnd = func(pebble.FlushInfo) {
+			runtime.KeepAlive(make([]byte, addressSpaceSize))
+		}
+		flushKey(t, store)
+	})
+	openStoreIn(t, newEngineWithCrashLog(t, directory), filepath.Join(directory, "crashing"))
+}
+
+func TestStoreThatEndedSeveralProcessesGetsAnotherAttempt(t *testing.T) {
+	directory := crashProcess(t, 2, crashInFlush)
+	synctest.Test(t, func(t *testing.T) {
+		crashes, err := crashlog.Open(filepath.Join(directory, "crash.log"))
+		require.NoError(t, err)
+		defer crashes.Close()
+		time.Sleep(time.Minute - time.Second)
+		require.True(t, crashes.TakeCrash(filepath.Join(directory, "crashing")))
+		time.Sleep(time.Second)
+		require.False(t, crashes.TakeCrash(filepath.Join(directory, "crashing")))
+	})
 }

@@ -22,10 +22,17 @@ import (
 	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 )
 
 // maxRecordCount bounds the file. A job that loses its record is found after its next crash.
 const maxRecordCount = 4096
+
+// A store with two crashes stays closed for minClosureDuration, which each further crash doubles.
+const (
+	minClosureDuration      = time.Minute
+	maxClosureDoublingCount = 4
+)
 
 const (
 	// directoryLabel has a hexadecimal value, which the report does not escape.
@@ -38,10 +45,12 @@ var (
 	// stackPattern finds the first stack of a report, which names its goroutine and that one's creator.
 	stackPattern = regexp.MustCompile(`(?ms)^goroutine [1-9]\d* .*?(?:\n\n|\z)`)
 	// dumpPattern matches a report that another process has requested, whose first stack is arbitrary.
-	dumpPattern   = regexp.MustCompile(`(?m)^SIG(QUIT|ABRT): `)
-	labelPattern  = regexp.MustCompile(directoryLabel + `\W+([0-9a-f]+)`)
-	recordPattern = regexp.MustCompile(`(?m)^job (\d+) (.*)$`)
-	crashPattern  = regexp.MustCompile(`(?m)^crash (.*)$`)
+	dumpPattern = regexp.MustCompile(`(?m)^SIG(QUIT|ABRT): `)
+	// allocationPattern matches the stack of a failed allocation, which any goroutine can have.
+	allocationPattern = regexp.MustCompile(`(?m)(^runtime\.(mallocgc|morestack)|/internal/manual\.New)\(`)
+	labelPattern      = regexp.MustCompile(directoryLabel + `\W+([0-9a-f]+)`)
+	recordPattern     = regexp.MustCompile(`(?m)^job (\d+) (.*)$`)
+	crashPattern      = regexp.MustCompile(`(?m)^crash (.*)$`)
 )
 
 // Log is the crash output of the process. It is safe for concurrent use. A nil Log records nothing.
@@ -51,6 +60,7 @@ type Log struct {
 	// crashes lists the stores that have ended the preceding processes, since one ended for another reason.
 	crashes    []string
 	isReported atomic.Bool
+	openTime   time.Time
 }
 
 // Open reads the file at path, which it creates if necessary, and removes all but the list of crashes.
@@ -60,7 +70,7 @@ func Open(path string) (*Log, error) {
 		return nil, err
 	}
 	content, err := io.ReadAll(file)
-	l := &Log{file: file, crashes: listCrashes(string(content))}
+	l := &Log{file: file, crashes: listCrashes(string(content)), openTime: time.Now()}
 	err = errors.Join(err, l.resetFile(), enableTracebackLabels(), debug.SetCrashOutput(file, debug.CrashOptions{}))
 	if err != nil {
 		return nil, errors.Join(err, file.Close())
@@ -95,7 +105,8 @@ func listCrashes(content string) (directories []string) {
 
 func findCrashedStore(content string) (directory string) {
 	stack := stackPattern.FindString(content)
-	if dumpPattern.MatchString(content) || !strings.Contains(stack, pebblePackage) {
+	hasOtherCause := dumpPattern.MatchString(content) || allocationPattern.MatchString(stack)
+	if hasOtherCause || !strings.Contains(stack, pebblePackage) {
 		return ""
 	}
 	if label := labelPattern.FindStringSubmatch(stack); label != nil {
@@ -142,7 +153,7 @@ func (l *Log) RecordJob(directory string) {
 }
 
 // TakeCrash reports, only once, whether the store in directory has ended the previous process.
-// It always reports a store with two crashes, since a third would stop the other stores again.
+// It reports a store with several crashes for some minutes, since another would stop the other stores again.
 func (l *Log) TakeCrash(directory string) bool {
 	if l == nil {
 		return false
@@ -151,7 +162,9 @@ func (l *Log) TakeCrash(directory string) bool {
 	if first == len(l.crashes)-1 && first >= 0 {
 		return !l.isReported.Swap(true)
 	}
-	return first >= 0 && slices.Contains(l.crashes[first+1:], directory)
+	isOtherStore := func(crashed string) bool { return crashed != directory }
+	crashCount := len(slices.DeleteFunc(slices.Clone(l.crashes), isOtherStore))
+	return crashCount > 1 && time.Since(l.openTime) < minClosureDuration<<min(crashCount-2, maxClosureDoublingCount)
 }
 
 // Close ends the recording.
