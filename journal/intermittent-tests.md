@@ -5,3 +5,6 @@ Four have their own entries: [a bug of the product](backup-problem-after-outage.
 [`dev`](dev-test-readiness.md).
 
 `TestRestoreIsExactAroundAShortClockJump` failed once, and its output is lost. It passed 120 further runs, and 20 minutes of runs under load.
+
+`TestBlastRadius` had calls above 5 s only at a load average of 220 on 32 cores (J42). Its limits are unchanged. The tests on real processes
+run after all others, so that those add no load.
