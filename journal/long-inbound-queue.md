@@ -18,7 +18,8 @@ with a queue of 2 s, under 100 PUTs/s of 2 KB. A quarter of the runs failed up t
 **Rejected.** Reporting every unrequested round trip makes a healthy follower seem slow whenever the third voter is. Named transfers to it are then refused.
 
 The earlier knowledge exposed an election while a restarted follower received a large entry, in `TestFollowerThatRestartsDuringATransferGetsTheEntryFromTheLog`.
-A leader was exempt only for entries that it was proposing. It now is while it sends parts to any voter.
+A leader was exempt only for entries that it was proposing. Exempting it while it sent parts to any voter was a
+[regression](lagging-voter-keeps-slow-leader.md).
 
 **Cost.** Five pings per second for each pair of followers on a node that leads no cell. An early order within 3 s of another voter's power loss can waste an
 election. The margin to a timeout of 5 s is small, and a longer queue is not measured.

@@ -3,6 +3,7 @@ package replica
 import (
 	"cmp"
 	"math"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3/quorum"
@@ -84,6 +85,10 @@ func (s *peerSet) isActive(peer *peer) bool { return !peer.isDisconnected && !s.
 // It ignores a short silence, which the leader's own congested link can cause.
 func (s *peerSet) hasConnectedMajorityOfOthers() bool {
 	return s.quorum.hasMajority(false, func(voter *respondent) bool { return !voter.isDisconnected })
+}
+
+func (s *peerSet) hasEntryTransfer() bool {
+	return slices.ContainsFunc(s.otherVoters, func(voter *peer) bool { return voter.transfer != nil })
 }
 
 func (s *peerSet) isHealthy(peer *peer) bool {

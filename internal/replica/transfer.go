@@ -174,8 +174,7 @@ func (t *transferrer) transferIfStalledLocked(lead *leadership) {
 
 func (t *transferrer) transferIfSlowLocked(lead *leadership) {
 	// The parts of a large entry lengthen the round trips of any leader.
-	isReceivingParts := func(voter *peer) bool { return voter.transfer != nil }
-	if lead.proposals.hasLargeEntry() || slices.ContainsFunc(lead.peers.otherVoters, isReceivingParts) {
+	if lead.proposals.hasLargeEntry() {
 		return
 	}
 	now := time.Now()
@@ -191,6 +190,12 @@ func (t *transferrer) transferIfSlowLocked(lead *leadership) {
 		successor = t.chooseSuccessorLocked(lead, raft.None)
 	}
 	isSlow := successor != raft.None && t.isMuchFasterLocked(lead.peers.byID[successor], delay, now)
+	// Parts for a lagging voter can lengthen the round trips but not the local delay, and can continue for
+	// minutes. If only the round trips make the leader slow, every second tick therefore counts.
+	if isSlow && t.local.tickCount%2 == 0 && lead.peers.hasEntryTransfer() &&
+		!t.isMuchFasterLocked(lead.peers.byID[successor], t.speed.getLocalDelay(), now) {
+		return
+	}
 	isPersistentlySlow := t.speed.recordTick(isSlow)
 	mustTransfer := isPersistentlySlow && (sharesNode || t.speed.congestion.AllowTransfer(now))
 	if mustTransfer {
