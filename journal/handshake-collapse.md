@@ -29,7 +29,7 @@ from a stalled disk. Handshakes that the server has answered come first, and the
 | The oldest first | Under lasting overload, each would start just before its timeout |
 
 **What remains** is a lack of capacity. On the single core, `New` timed out 1,031 to 1,243 times, and the last client was connected after 13 to 15 s. `New` also asks
-a further endpoint every 25 ms, which multiplies the handshakes of slow nodes; that is unchanged. A router's port has no such limit, and was not measured.
+a further endpoint every 25 ms, which multiplies the handshakes of slow nodes; that is unchanged. A router's port got the limit [later](router-handshake-collapse.md).
 
 **Cost.** A mutex and a timer for each read of a handshake. Under overload, an early client can wait for later ones.
 

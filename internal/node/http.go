@@ -1,13 +1,14 @@
 package node
 
 import (
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 const httpHeaderTimeout = 10 * time.Second
@@ -21,7 +22,7 @@ func (n *Node) serveHTTP() error {
 		return err
 	}
 	if tlsConfig := n.config.Credentials.HTTPServerConfig(); tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
+		listener = transport.NewTLSListener(listener, tlsConfig, httpHeaderTimeout)
 	}
 	server := &http.Server{
 		Handler:           n.newHTTPHandler(),

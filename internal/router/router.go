@@ -63,7 +63,7 @@ type router struct {
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	r := newRouter(listener.Addr(), config)
 	if config.Credentials != nil {
-		listener = tls.NewListener(listener, config.Credentials.HTTPServerConfig("h2"))
+		listener = transport.NewTLSListener(listener, config.Credentials.HTTPServerConfig("h2"), headerTimeout)
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return ignoreError(r.grpc.ServeAdopted(), grpc.ErrServerStopped) })

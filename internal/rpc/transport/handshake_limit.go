@@ -4,6 +4,7 @@ import (
 	"container/list"
 	"context"
 	"net"
+	"runtime"
 	"sync"
 	"time"
 
@@ -101,6 +102,9 @@ func (c *handshakeConn) Read(buffer []byte) (int, error) {
 			return 0, err
 		}
 		c.slotTimer = time.AfterFunc(maxSlotDuration, c.limiter.releaseSlot)
+		// With as many slots as processors, each handshake would run to its next Write and free its slot. None
+		// would then wait here, and all would precede the calls in the scheduler's queue.
+		runtime.Gosched()
 	}
 	return count, err
 }

@@ -3,6 +3,7 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,8 +19,8 @@ import (
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
-// startTLSServer returns a server on the simulated clock that calls observeHello in each handshake.
-func startTLSServer(t *testing.T, observeHello func()) (address string, _ Dialer) {
+// newObservedConfig returns a server's configuration that calls observeHello in each handshake.
+func newObservedConfig(t *testing.T, observeHello func()) (*tls.Config, Network, Dialer) {
 	credentials, network := newTestCredentials(t), transporttest.NewNetwork()
 	config := credentials.ServerConfig("h2")
 	getConfig := config.GetConfigForClient
@@ -27,6 +28,12 @@ func startTLSServer(t *testing.T, observeHello func()) (address string, _ Dialer
 		observeHello()
 		return getConfig(hello)
 	}
+	return config, network, Dialer{Network: network, TLS: credentials.ClientConfig}
+}
+
+// startTLSServer returns a server on the simulated clock that calls observeHello in each handshake.
+func startTLSServer(t *testing.T, observeHello func()) (address string, _ Dialer) {
+	config, network, dialer := newObservedConfig(t, observeHello)
 	server, err := Listen(ServerConfig{Network: network, Address: "127.0.0.1:1", TLS: config})
 	require.NoError(t, err)
 	t.Cleanup(server.Stop)
@@ -35,7 +42,7 @@ func startTLSServer(t *testing.T, observeHello func()) (address string, _ Dialer
 		return &testReceiver{causes: make(chan error, 1)}, stream.Send(textMessage("accepted"))
 	})
 	server.Serve()
-	return server.Address(), Dialer{Network: network, TLS: credentials.ClientConfig}
+	return server.Address(), dialer
 }
 
 // connectStream reports whether a new stream is accepted.
@@ -63,10 +70,13 @@ func connectGRPC(dialer Dialer, address string) bool {
 }
 
 // countUnconnectedClients starts clients together, whose handshakes need all cores for 9 s.
-func countUnconnectedClients(t *testing.T, connect func(Dialer, string) bool, maxAttemptCount int) int64 {
+func countUnconnectedClients(
+	t *testing.T, startServer func(*testing.T, func()) (string, Dialer), connect func(Dialer, string) bool,
+	maxAttemptCount int,
+) int64 {
 	const clientsPerCore, sliceCount, sliceDuration = 10, 9, 100 * time.Millisecond
 	cores := make(chan struct{}, scheduling.GetCoreCount())
-	address, dialer := startTLSServer(t, func() {
+	address, dialer := startServer(t, func() {
 		for range sliceCount {
 			cores <- struct{}{}
 			time.Sleep(sliceDuration)
@@ -93,14 +103,17 @@ func countUnconnectedClients(t *testing.T, connect func(Dialer, string) bool, ma
 func TestServer_CompletesABurstOfHandshakesThatExceedsTheirTimeout(t *testing.T) {
 	for name, connect := range map[string]func(Dialer, string) bool{"stream": connectStream, "gRPC": connectGRPC} {
 		t.Run(name, func(t *testing.T) {
-			synctest.Test(t, func(t *testing.T) { require.Zero(t, countUnconnectedClients(t, connect, 3)) })
+			synctest.Test(t, func(t *testing.T) {
+				require.Zero(t, countUnconnectedClients(t, startTLSServer, connect, 3))
+			})
 		})
 	}
 }
 
 func TestKnownIssueBurstOfClientsFailsFirstConnections(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		knownissue.ExpectFailure(t, "failures-near-capacity", countUnconnectedClients(t, connectGRPC, 1) > 0)
+		unconnectedCount := countUnconnectedClients(t, startTLSServer, connectGRPC, 1)
+		knownissue.ExpectFailure(t, "failures-near-capacity", unconnectedCount > 0)
 	})
 }
 
@@ -136,4 +149,28 @@ func TestServer_StalledHandshakesLoseTheirSlots(t *testing.T) {
 		synctest.Wait()
 		require.True(t, connectStream(dialer, address))
 	})
+}
+
+// A router on one core has one processor, so no handshake is interrupted while it holds the slot.
+func TestHandshakeLimiter_RunsOtherGoroutinesBeforeABurstOnOneProcessor(t *testing.T) {
+	const handshakeCount = 200
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	limiter := &handshakeLimiter{ctx: t.Context(), freeSlotCount: 1}
+	var handshakes sync.WaitGroup
+	var startedCount, computedCount, computedCountAtLastStart atomic.Int64
+	for range handshakeCount {
+		handshakes.Go(func() {
+			if startedCount.Add(1) == handshakeCount {
+				computedCountAtLastStart.Store(computedCount.Load())
+			}
+			conn, finish := limiter.limitConn(&prefixedConn{prefix: []byte{0}})
+			defer finish()
+			if _, err := conn.Read(make([]byte, 1)); err == nil {
+				computedCount.Add(1)
+			}
+		})
+	}
+	handshakes.Wait()
+	require.EqualValues(t, handshakeCount, computedCount.Load())
+	require.Less(t, computedCountAtLastStart.Load(), int64(handshakeCount/2))
 }

@@ -134,15 +134,24 @@ func (s *Server) startTask(task func()) bool {
 }
 
 func (s *Server) acceptConnections() {
-	for s.ctx.Err() == nil {
-		conn, err := s.listener.Accept()
+	acceptConnections(s.ctx, s.listener, func(conn net.Conn) {
+		if !s.startTask(func() { s.serveConnection(conn) }) {
+			conn.Close()
+		}
+	})
+}
+
+// acceptConnections passes each connection to handleConnection, until ctx is done or listener is closed.
+func acceptConnections(ctx context.Context, listener net.Listener, handleConnection func(net.Conn)) {
+	for ctx.Err() == nil {
+		conn, err := listener.Accept()
 		switch {
 		case errors.Is(err, net.ErrClosed):
 			return
 		case err != nil:
 			time.Sleep(acceptRetryDelay)
-		case !s.startTask(func() { s.serveConnection(conn) }):
-			conn.Close()
+		default:
+			handleConnection(conn)
 		}
 	}
 }
