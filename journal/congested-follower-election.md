@@ -4,7 +4,9 @@
 
 **Cause.** A ping behind forwarded calls waits alike whether the follower's link or the leader's is full.
 
-**Fix.** The follower asks for nothing. After a wait of 0.3 s it relays its calls through another follower, and only that one reports a backlog. A
+**Status: open**, as the known issue `congested-follower-election`. The fix below [failed calls](relay-through-congested-follower.md) and was undone.
+
+**Attempted fix.** The follower asks for nothing. After a wait of 0.3 s it relays its calls through another follower, and only that one reports a backlog. A
 follower's own link delivers the calls to the relay no faster than the leader takes them, so none arises there. This is the majority of reports that
 was rejected earlier, because one client uses only one follower. A relay that is silent, or that does not reach the leader, is avoided.
 
@@ -23,5 +25,4 @@ That client's calls fail in both builds, because its only route lacks the bandwi
 **Cost.** A leader that only such a backlog reveals stays up to 1 s longer. Relayed calls take one more hop, also after a delay that lack of CPU has
 caused. A relay of the previous release reports nothing. Congested links of two followers can still cause one election.
 
-**Tests.** `TestFollowerWithLittleBandwidthCausesNoElection` failed before. `TestUnusableRelayFailsNoCall` fails 167 calls if a relay is kept that is cut off
-from the leader.
+**Test.** `TestKnownIssueFollowerWithLittleBandwidthCausesAnElection` is an expected failure.

@@ -62,7 +62,7 @@ One follower cannot tell its link from the leader's, but a change of the leader 
 one, the reporter stops reporting until it has had no backlog for a minute. In a run of 75 s there was one transfer, between the healthy nodes, and the slowest
 PUT outside the rack took 21 ms. A run of 30 s had no transfer.
 
-**Cost.** A follower's congested link could still cause one election, until [relays](congested-follower-election.md). If two successive leaders lack bandwidth, or no other follower is healthy and accepts
+**Cost.** A follower's congested link can still cause one election; [relays](congested-follower-election.md) were tried and undone. If two successive leaders lack bandwidth, or no other follower is healthy and accepts
 the leadership, that follower's reports move nothing.
 
 | Rejected option | Reason |

@@ -35,8 +35,6 @@ type TermState struct {
 	Serving bool
 	// Voters lists the voters' replica IDs. It is nil in a joint configuration.
 	Voters []uint64
-	// Members lists all members. The caller must not modify them.
-	Members []*peerpb.Member
 	// Replaced is closed once the replica has published the next state.
 	Replaced chan struct{}
 }

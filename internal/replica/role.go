@@ -91,7 +91,6 @@ func (r *role) publishTermStateLocked() {
 		ReplicaID:   r.local.id,
 		Leader:      descriptor.FindMember(r.raft.leaderID()),
 		Serving:     r.leading != nil && r.leading.serving,
-		Members:     descriptor.GetMembers(),
 	}
 	if descriptor != nil && !membership.IsJoint(descriptor) {
 		state.Voters = membership.NewConfState(descriptor).Voters

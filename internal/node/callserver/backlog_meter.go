@@ -13,7 +13,7 @@ const (
 	// backlogPingID is the ID of no forwarded call.
 	backlogPingID       = math.MaxUint64
 	backlogPingInterval = 100 * time.Millisecond
-	// maxBacklogDelay is the age of an unanswered ping at which a relay asks for a leadership transfer.
+	// maxBacklogDelay is the age of an unanswered ping at which a follower asks for a leadership transfer.
 	maxBacklogDelay = replicaPingTimeout
 )
 

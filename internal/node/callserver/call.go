@@ -27,8 +27,6 @@ type call struct {
 	reply    callpb.Reply
 	// proxyCandidate is the connection of a call that arrived directly, and shared its frame with few others.
 	proxyCandidate *connection
-	// isRelayed is true if this node has forwarded the call to a relay.
-	isRelayed bool
 	// startTime is when the call left the admission queue.
 	startTime time.Time
 }

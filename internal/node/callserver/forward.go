@@ -5,7 +5,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 // This file decides to which nodes a client may have its calls forwarded.
@@ -26,20 +25,11 @@ func findLeaderAddress(c *call, hosted CellReplica) string {
 // this node cannot either, so no client can cause an election by itself.
 func (s *Server) forwardToLeader(c *call, hosted CellReplica, address string) {
 	stream, now := s.proxy.replicas.Stream(address), time.Now()
-	backlogDelay := s.proxy.backlogs.measureDelay(stream, now)
 	switch {
 	case stream.IsUnreachable(connectTimeout):
 		hosted.ReportLeaderUnreachable()
-	case c.message.Forwarded:
-		// This node is the relay, so two followers have a backlog.
-		if backlogDelay >= maxBacklogDelay {
-			hosted.ReportLeaderBacklogged()
-		}
-	case c.message.Kind == callpb.Call_EXECUTE:
-		if relay := s.proxy.chooseRelay(hosted.TermState(), backlogDelay, now); relay != nil {
-			stream.Flush() // measureDelay may have queued a ping.
-			stream, c.isRelayed = relay, true
-		}
+	case s.proxy.backlogs.measureDelay(stream, now) >= maxBacklogDelay:
+		hosted.ReportLeaderBacklogged()
 	}
 	s.proxy.forwardCall(c, stream, now)
 }

@@ -42,7 +42,6 @@ type proxy struct {
 	// maxRate is in calls per second.
 	maxRate  int
 	backlogs backlogMeter
-	relays   relayTable
 
 	mutex       sync.Mutex
 	lastID      uint64
@@ -71,7 +70,6 @@ func newProxy(dialer transport.Dialer, maxRate int) *proxy {
 	p := &proxy{maxRate: maxRate, pending: make(map[uint64]forwardedCall)}
 	p.replyTimes = make(map[*transport.Stream]time.Duration)
 	p.backlogs.pings = make(map[*transport.Stream]backlogPing)
-	p.relays.backlogTimes, p.relays.failureTimes = make(map[string]time.Time), make(map[string]time.Time)
 	p.unreachableAddresses = make(map[string]bool)
 	p.replicas = transport.NewMesh(transport.MeshConfig{Dialer: dialer, Protocol: callpb.Protocol, Receiver: p})
 	return p
@@ -106,7 +104,7 @@ func (p *proxy) forwardCall(c *call, replica *transport.Stream, now time.Time) {
 	// Another goroutine can end c as soon as it is pending.
 	forwarded := c.message.CloneVT()
 	// Send times of different clients must not meet on one connection.
-	forwarded.Forward, forwarded.ForwardAddress, forwarded.SendTime, forwarded.Forwarded = c.isRelayed, "", 0, true
+	forwarded.Forward, forwarded.ForwardAddress, forwarded.SendTime, forwarded.Forwarded = false, "", 0, true
 	size := forwarded.SizeVT() + forwardedCallOverhead
 	replyTime, isAccepted := p.addCall(forwardedCall{c, replica, size, now}, forwarded)
 	if !isAccepted {
@@ -185,9 +183,6 @@ func (p *proxy) Receive(stream *transport.Stream, messages [][]byte) error {
 		c := p.takeCall(id)
 		if c == nil {
 			continue
-		}
-		if c.isRelayed {
-			p.relays.checkReply(stream, fields)
 		}
 		// The client merges these fields with those of c.reply, so the proxy decodes no listing.
 		c.reply.ProtoReflect().SetUnknown(fields)
