@@ -31,10 +31,8 @@ down with a lagging replica. The recovered cell served at once. It now disputes 
 | Harsh; with fenced replicas; false claims with repairs; without an operator | 200,000 each | Not run again | 0 |
 | Four cells | 100,000 | Not run again | 0 |
 
-The 14 others also fail without the fix. In 8, a move's complete copy is deleted although it is the newest. In 4, a cell serves a span empty that
-its own plan did not show, and in 2 a move does not end. They need a planted epoch and further losses before its repair. No model without planted
-claims has reached them, and it is unknown whether real recoveries can. That model is not in the repository. Revoking every move
-of a recovered source, whatever its epoch, removed 4 of the 8. It was not checked with the other models, and not kept.
+The 14 others also failed without the fix, and have their own: [a false epoch hid a move](false-epoch-hides-move.md), and
+[a span was served empty by the wrong cell](empty-without-plan.md).
 
 **Cost.** A recovered cell disputes a span that it does not store for as long as the named owner is down, and its plan can show `empty` for it.
 

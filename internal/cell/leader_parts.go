@@ -28,7 +28,7 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 	contents := &ContentScanner{store: store, getOwnership: l.applied.Load, readClock: l.readClock}
 	return leaderParts{
 		Retention:   retention,
-		Transitions: Transitions{config: &l.cell.config, proposeEntry: l.proposeEntry},
+		Transitions: Transitions{config: &l.cell.config, proposeEntry: l.proposeEntry, getReplica: l.getReplica},
 		Restorer:    BucketRestorer{cell: l.cell, proposeEntry: l.proposeEntry, newWriteScope: l.newWriteScope},
 		Moves:       &MoveReader{store: store, proposeEntry: l.proposeEntry, getReplica: l.getReplica, startTask: l.Go},
 		Stager: &BatchStager{

@@ -7,12 +7,14 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/replica"
 )
 
 // Transitions proposes the changes of a cell's ownership during one term.
 type Transitions struct {
 	config       *Config
 	proposeEntry proposeFunc
+	getReplica   func() *replica.Replica
 }
 
 // StartMove proposes ownership.State.StartMove.
@@ -72,6 +74,9 @@ func (t Transitions) proposeWithReceipt(
 		receipt, err := readReceipt(transaction, move)
 		if err != nil {
 			return err
+		}
+		if move.Source == e.state.Cell {
+			receipt.SourceIncarnation = ownership.Incarnation(t.getReplica().Descriptor().Incarnation)
 		}
 		next, err := transition(e, receipt)
 		if err != nil {

@@ -230,6 +230,7 @@ type Dispute struct {
 	IsOffer       bool                   `protobuf:"varint,4,opt,name=is_offer,json=isOffer,proto3" json:"is_offer,omitempty"`
 	Version       *CopyVersion           `protobuf:"bytes,5,opt,name=version,proto3" json:"version,omitempty"`
 	NextPeer      uint32                 `protobuf:"varint,6,opt,name=next_peer,json=nextPeer,proto3" json:"next_peer,omitempty"`
+	RequiresCopy  bool                   `protobuf:"varint,7,opt,name=requires_copy,json=requiresCopy,proto3" json:"requires_copy,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -304,6 +305,13 @@ func (x *Dispute) GetNextPeer() uint32 {
 		return x.NextPeer
 	}
 	return 0
+}
+
+func (x *Dispute) GetRequiresCopy() bool {
+	if x != nil {
+		return x.RequiresCopy
+	}
+	return false
 }
 
 type CopyVersion struct {
@@ -1554,14 +1562,15 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\boutgoing\x18\x03 \x03(\v2\x1f.cellindex.peer.v1.OutgoingMoveR\boutgoing\x123\n" +
 	"\bincoming\x18\x04 \x03(\v2\x17.cellindex.peer.v1.MoveR\bincoming\x12;\n" +
 	"\bcanceled\x18\x05 \x03(\v2\x1f.cellindex.peer.v1.CanceledMoveR\bcanceled\x126\n" +
-	"\bdisputes\x18\x06 \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\"\xe1\x01\n" +
+	"\bdisputes\x18\x06 \x03(\v2\x1a.cellindex.peer.v1.DisputeR\bdisputes\"\x86\x02\n" +
 	"\aDispute\x125\n" +
 	"\x06record\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.SpanRecordR\x06record\x12\x12\n" +
 	"\x04peer\x18\x02 \x01(\rR\x04peer\x12\x19\n" +
 	"\bhas_data\x18\x03 \x01(\bR\ahasData\x12\x19\n" +
 	"\bis_offer\x18\x04 \x01(\bR\aisOffer\x128\n" +
 	"\aversion\x18\x05 \x01(\v2\x1e.cellindex.peer.v1.CopyVersionR\aversion\x12\x1b\n" +
-	"\tnext_peer\x18\x06 \x01(\rR\bnextPeer\"w\n" +
+	"\tnext_peer\x18\x06 \x01(\rR\bnextPeer\x12#\n" +
+	"\rrequires_copy\x18\a \x01(\bR\frequiresCopy\"w\n" +
 	"\vCopyVersion\x12\x14\n" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +

@@ -110,6 +110,7 @@ func (m *Dispute) CloneVT() *Dispute {
 	r.IsOffer = m.IsOffer
 	r.Version = m.Version.CloneVT()
 	r.NextPeer = m.NextPeer
+	r.RequiresCopy = m.RequiresCopy
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -731,6 +732,9 @@ func (this *Dispute) EqualVT(that *Dispute) bool {
 		return false
 	}
 	if this.NextPeer != that.NextPeer {
+		return false
+	}
+	if this.RequiresCopy != that.RequiresCopy {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1632,6 +1636,16 @@ func (m *Dispute) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RequiresCopy {
+		i--
+		if m.RequiresCopy {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.NextPeer != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextPeer))
@@ -2982,6 +2996,9 @@ func (m *Dispute) SizeVT() (n int) {
 	if m.NextPeer != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextPeer))
 	}
+	if m.RequiresCopy {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4041,6 +4058,26 @@ func (m *Dispute) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RequiresCopy", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RequiresCopy = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

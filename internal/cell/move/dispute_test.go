@@ -2,10 +2,12 @@ package move
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
@@ -54,4 +56,34 @@ func TestDestinationServesItsCompleteCopyIfTheSourceLosesWrites(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestSourceServesItsCopyIfTheDestinationDisputesAForgottenEpoch(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		w := r.startWriter(bucketKey)
+		w.stop()
+		resume := r.startUntil(bucketMove, "move is handed off")
+		crashNodes(r.cells[2].Nodes()...)
+
+		dispute := ownership.Dispute{
+			Record: ownership.Record{Span: bucketSpan, Cell: 2, Epoch: bucketMove.Epoch + 1},
+			Peer:   1,
+			Copy: ownership.Copy{
+				HasData: true,
+				Version: ownership.CopyVersion{Owner: 1, Epoch: 1, Incarnation: 1, Sequence: 1},
+			},
+		}
+		recovered := &ownership.State{Cell: 2, Disputes: []ownership.Dispute{dispute}}
+		effects, err := cell.RecoveryEffects(ownership.Recovery{State: recovered})
+		require.NoError(t, err)
+		r.nodes["node-1"].sourceProtocol.Store(peerpb.ProtocolV3)
+		r.cells[2] = celltest.Start(t, celltest.Options{ID: 2, ExtraEffects: effects, Lead: r.lead})
+		resume()
+		time.Sleep(10 * disputeRetryInterval)
+		require.Len(t, r.inspectSource().Outgoing, 1, "a source of version 3 must not receive the revocation")
+
+		r.nodes["node-1"].sourceProtocol.Store(peerpb.ProtocolV4)
+		time.Sleep(10 * disputeRetryInterval)
+		w.finish(1)
+	})
 }

@@ -33,10 +33,7 @@ func (s *source) checkDestinationFormats(ctx context.Context) error {
 		return errNoRoutingMap
 	}
 	nodes := routingMap.CellNodes(s.move.Destination)
-	sendRequest := func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
-		return peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{})
-	}
-	reports := peer.CallAll(ctx, s.config.Pool, nodes, callAttemptTimeout, sendRequest)
+	reports := fetchNodeReports(ctx, s.config, nodes)
 	for _, node := range nodes {
 		if err := CheckFormat(peerpb.CurrentProtocol, reports[node.Name]); err != nil {
 			return err
@@ -51,4 +48,25 @@ func (s *source) checkDestinationFormats(ctx context.Context) error {
 		)
 	}
 	return nil
+}
+
+// checkDisputesHandoffs fails until source has protocol version 4. An earlier leader takes back the span of
+// every revoked handoff, even if a later epoch shows that another cell can serve it.
+func (t *term) checkDisputesHandoffs(source routing.CellID) error {
+	for _, report := range fetchNodeReports(t.ctx, t.config, t.config.GetMap().CellNodes(source)) {
+		for _, replica := range report.Replicas {
+			descriptor := replica.GetStatus().GetCell()
+			if routing.CellID(replica.CellId) == source && descriptor.SupportsProtocol(peerpb.ProtocolV4) {
+				return nil
+			}
+		}
+	}
+	return fmt.Errorf("no replica of %v reports protocol version %d; finish the upgrade", source, peerpb.ProtocolV4)
+}
+
+func fetchNodeReports(ctx context.Context, config Config, nodes []routing.Node) map[string]*peerpb.NodeReport {
+	sendRequest := func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
+		return peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{})
+	}
+	return peer.CallAll(ctx, config.Pool, nodes, callAttemptTimeout, sendRequest)
 }

@@ -36,11 +36,7 @@ func (s *State) Assign(assignment Assignment) (*State, error) {
 		if assignment.Cell == s.Cell {
 			next.setRecord(assign(dispute.Record))
 		} else {
-			next.Disputes = append(next.Disputes, Dispute{
-				Record: assign(dispute.Record),
-				Peer:   assignment.Cell,
-				Copy:   dispute.Copy,
-			})
+			next.Disputes = append(next.Disputes, dispute.continueWith(assignment.Cell, assign(dispute.Record)))
 		}
 	}
 	return next, nil
@@ -53,8 +49,7 @@ func (s *State) checkAssignment(assignment Assignment) error {
 		return newRefusal("%v has the claims %v, expected %v", s.Cell, actual, assignment.ExpectedClaims)
 	}
 	isMoving := slices.ContainsFunc(s.ListMoves(), func(move Move) bool { return move.Span.Overlaps(span) })
-	isOwner := slices.ContainsFunc(s.ListOwned(), func(record Record) bool { return record.Span.Overlaps(span) })
-	if isMoving || (isOwner && assignment.Cell != s.Cell) {
+	if isMoving || (s.ownsAnyKey(span) && assignment.Cell != s.Cell) {
 		return newRefusal("%v has begun to serve or move span %v", s.Cell, span)
 	}
 	return nil

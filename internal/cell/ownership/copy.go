@@ -49,6 +49,11 @@ func (r Receipt) describeCopy(move Move) Copy {
 	return Copy{true, CopyVersion{move.Source, move.Epoch - 1, r.SourceIncarnation, r.Sequence}}
 }
 
+// describeCopy returns what the source stores after the handoff. incarnation is that of the source.
+func (o Outgoing) describeCopy(incarnation Incarnation) Copy {
+	return Copy{true, CopyVersion{o.Source, o.Epoch - 1, incarnation, o.FenceSequence}}
+}
+
 // spanCopy is a Copy that has data.
 type spanCopy struct {
 	span routing.Span
@@ -57,15 +62,13 @@ type spanCopy struct {
 
 // listCompleteCopies returns the spans that s stores, complete as of some past time.
 func (s ReplicaState) listCompleteCopies() (copies []spanCopy) {
-	addOwned := func(span routing.Span, epoch routing.Epoch, sequence Sequence) {
-		copies = append(copies, spanCopy{span, Copy{true, CopyVersion{s.Cell, epoch, s.Incarnation, sequence}}})
-	}
 	for _, record := range s.ListOwned() {
-		addOwned(record.Span, record.Epoch, s.Sequence)
+		version := CopyVersion{s.Cell, record.Epoch, s.Incarnation, s.Sequence}
+		copies = append(copies, spanCopy{record.Span, Copy{true, version}})
 	}
 	for _, outgoing := range s.Outgoing {
 		if outgoing.Phase == HandedOff {
-			addOwned(outgoing.Span, outgoing.Epoch-1, outgoing.FenceSequence)
+			copies = append(copies, spanCopy{outgoing.Span, outgoing.describeCopy(s.Incarnation)})
 		}
 	}
 	for _, move := range s.Incoming {

@@ -18,23 +18,25 @@ type Dispute struct {
 	Copy
 	// IsOffer means that the cell has passed the span to Peer, which has yet to record that.
 	IsOffer bool
+	// RequiresCopy means that the cell has no data, and that its plan has left the span to another cell.
+	// The operator has not confirmed that this cell serves the span empty.
+	RequiresCopy bool
 }
 
-// ListOpenMoves returns the moves between s and the recovered cell that can still
-// change the owner of its dispute.
+// ListOpenMoves returns the moves between s and the recovered cell that overlap its dispute. A later
+// epoch in dispute does not prove that a move has ended, because it can be of a forgotten activation.
 func (s *State) ListOpenMoves(recovered routing.CellID, dispute Dispute) []Move {
 	return slices.DeleteFunc(s.ListMoves(), func(move Move) bool { return !dispute.isOpenMove(recovered, move) })
 }
 
 func (d Dispute) isOpenMove(recovered routing.CellID, move Move) bool {
-	isOpen := move.Epoch > d.Epoch || (move.Epoch == d.Epoch && move.Destination == recovered)
-	return isOpen && move.involvesCell(recovered) && move.Span.Overlaps(d.Span)
+	return move.involvesCell(recovered) && move.Span.Overlaps(d.Span)
 }
 
 // Revoke ends an open move at the request of the recovered cell, which has forgotten the move and so
-// can never activate it. A source that has handed the span off takes it back. A destination compares
-// receipt with competitors, the disputes of the recovered cell. Revoke changes nothing if move is not
-// running.
+// can never activate it. A source that has handed the span off takes it back, or disputes it.
+// A destination compares receipt with competitors, the disputes of the recovered cell. For a source,
+// receipt has only its own incarnation. Revoke changes nothing if move is not running.
 func (s *State) Revoke(move Move, receipt Receipt, competitors ...Dispute) (*State, error) {
 	if s.CheckIncoming(move) == nil {
 		return s.revokeIncoming(move, receipt, competitors)
@@ -53,8 +55,33 @@ func (s *State) Revoke(move Move, receipt Receipt, competitors ...Dispute) (*Sta
 		record.Epoch = move.Epoch + 1
 		next.setRecord(record)
 	}
+	next.disputeSupersededHandoff(outgoing, receipt.SourceIncarnation, clipDisputes(competitors, move.Span))
 	next = next.adoptDeliveryLosses(clipDisputes(competitors, move.Span))
 	return next.Cancel(move.ID, fmt.Sprintf("%v was recovered without the activation", move.Destination))
+}
+
+// disputeSupersededHandoff replaces the records that the revocation of outgoing has taken back by disputes, where a
+// competitor has a later epoch. Only a dispute can tell whether that epoch has followed the activation or is
+// a forgotten one. If all competitors have one, the destination can also serve the keys that it does not dispute.
+func (s *State) disputeSupersededHandoff(outgoing Outgoing, incarnation Incarnation, competitors []Dispute) {
+	later := slices.DeleteFunc(slices.Clone(competitors), func(d Dispute) bool { return d.Epoch <= outgoing.Epoch })
+	if outgoing.Phase != HandedOff || len(later) == 0 {
+		return
+	}
+	var claims []Record
+	for _, competitor := range later {
+		claims = append(claims, competitor.Record)
+	}
+	if len(later) == len(competitors) {
+		claims = append(claims, Record{Span: outgoing.Span, Cell: outgoing.Destination, Epoch: outgoing.Epoch})
+	}
+	stored := outgoing.describeCopy(incarnation)
+	for _, claim := range claims {
+		for _, record := range s.clipRecords(claim.Span) {
+			record.Cell, record.Epoch = claim.Cell, claim.Epoch
+			s.addDispute(Dispute{Record: record, Peer: outgoing.Destination, Copy: stored})
+		}
+	}
 }
 
 // revokeIncoming disputes the keys of which the source has lost writes that the copy has.
@@ -65,7 +92,7 @@ func (s *State) revokeIncoming(move Move, receipt Receipt, competitors []Dispute
 	}
 	imported := receipt.describeCopy(move)
 	for _, competitor := range clipDisputes(competitors, move.Span) {
-		if competitor.Cell != move.Source || !imported.isNewerThan(competitor.Copy, competitor.Epoch) {
+		if !imported.isNewerThan(competitor.Copy, competitor.Epoch) {
 			continue
 		}
 		spans := []routing.Span{competitor.Span}
@@ -119,15 +146,22 @@ func (s *State) Resolve(
 		case record.Cell == peer.Cell:
 			return nil, nil, newRefusal("%v must first resolve its dispute of span %v", peer.Cell, competitor.Span)
 		case record.Cell == s.Cell && dispute.prefersCopy(competitor.Copy, record.Epoch):
-			next.addDispute(
-				Dispute{Record: record.passTo(peer.Cell), Peer: peer.Cell, Copy: dispute.Copy, IsOffer: true},
-			)
+			offer := dispute.continueWith(peer.Cell, record.passTo(peer.Cell))
+			offer.IsOffer = true
+			next.addDispute(offer)
 		default:
 			next.setRecord(record)
 		}
 	}
 	next.awaitThirdCells(dispute)
-	next.awaitNewestCopies(dispute, append([]*State{peer}, others...))
+	states := append([]*State{peer}, others...)
+	next.awaitNewestCopies(dispute, states)
+	if err := next.checkWonKeysNotMoving(dispute, states); err != nil {
+		return nil, nil, err
+	}
+	if dispute.RequiresCopy && next.ownsAnyKey(dispute.Span) {
+		return nil, nil, newRefusal("%v lacks span %v, and its plan did not show it empty", s.Cell, dispute.Span)
+	}
 	relinquished, err = next.listRelinquished(dispute, peer)
 	return next, relinquished, err
 }
@@ -161,8 +195,8 @@ func (s *State) listRelinquished(dispute Dispute, peer *State) (spans []routing.
 		if record.Cell == s.Cell {
 			continue
 		}
-		if record.Cell == peer.Cell &&
-			!peer.coversSpan(record.Span, func(known *Record) bool { return known.Epoch >= record.Epoch }) {
+		isConfirmation := func(known *Record) bool { return known.Cell == peer.Cell && known.Epoch >= record.Epoch }
+		if record.Cell == peer.Cell && !peer.coversSpan(record.Span, isConfirmation) {
 			return nil, newRefusal("%v does not confirm epoch %d of span %v", peer.Cell, record.Epoch, record.Span)
 		}
 		if dispute.HasData {

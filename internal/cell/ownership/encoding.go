@@ -35,7 +35,7 @@ func EncodeDisputes(disputes []Dispute) (messages []*peerpb.Dispute) {
 		version := dispute.Version
 		messages = append(messages, &peerpb.Dispute{
 			Record: encodeRecord(dispute.Record), Peer: uint32(dispute.Peer), NextPeer: uint32(dispute.NextPeer),
-			HasData: dispute.HasData, IsOffer: dispute.IsOffer,
+			HasData: dispute.HasData, IsOffer: dispute.IsOffer, RequiresCopy: dispute.RequiresCopy,
 			Version: &peerpb.CopyVersion{
 				Owner:       uint32(version.Owner),
 				Epoch:       uint64(version.Epoch),
@@ -139,7 +139,7 @@ func parseDispute(message *peerpb.Dispute) (Dispute, error) {
 		Sequence(stored.GetSequence()),
 	}
 	peer, nextPeer := routing.CellID(message.Peer), routing.CellID(message.NextPeer)
-	return Dispute{record, peer, nextPeer, Copy{message.HasData, version}, message.IsOffer}, err
+	return Dispute{record, peer, nextPeer, Copy{message.HasData, version}, message.IsOffer, message.RequiresCopy}, err
 }
 
 // ParseRecords converts the result of EncodeRecords.

@@ -17,14 +17,17 @@ type fragment struct {
 	survivorEpoch routing.Epoch
 	// mappedEpoch is that of the routing map, which follows only an owner's claim.
 	mappedEpoch routing.Epoch
-	// stoppedMappedCell is the owner in the routing map, if that is another cell and does not serve.
-	stoppedMappedCell routing.CellID
+	// otherMappedCell is the owner in the routing map, unless that is the recovered cell, or serves and
+	// records that it has passed the span to it.
+	otherMappedCell routing.CellID
 	// movePeer is the other cell of a move that could change the owner, to moveEpoch.
 	movePeer  routing.CellID
 	moveEpoch routing.Epoch
 	// copyHolder stores newestCopy without serving it, unless the recovered cell does.
 	copyHolder routing.CellID
 	newestCopy Copy
+	// isServed means that a serving cell owns the span.
+	isServed bool
 	// isStoredByServingCell means that a serving cell owns the span, or has not finished its move.
 	isStoredByServingCell bool
 	// isRelevant means that clients or other cells may ask the recovered cell about the span.
@@ -85,15 +88,15 @@ func (t *fragmentTable) addSurvivor(survivor ReplicaState, records []Record) {
 
 // addOwners records the latest activation of each key.
 func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
-	routes, isStopped := slices.Clone(evidence.Routes), map[routing.CellID]bool{}
-	for _, state := range evidence.Stopped {
-		isStopped[state.Cell] = true
+	routes, isOtherCell := slices.Clone(evidence.Routes), map[routing.CellID]bool{}
+	for _, state := range evidence.listStates() {
+		isOtherCell[state.Cell] = true
 	}
 	for _, route := range routes {
 		t.update(route.Span, func(f *fragment) {
 			f.mappedEpoch = route.Epoch
-			if isStopped[route.Cell] {
-				f.stoppedMappedCell = route.Cell
+			if isOtherCell[route.Cell] {
+				f.otherMappedCell = route.Cell
 			}
 		})
 	}
@@ -114,7 +117,15 @@ func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
 		}
 	}
 	for _, state := range evidence.Serving {
-		routes = append(routes, state.ListActivatedRoutes()...)
+		activated := state.ListActivatedRoutes()
+		routes = append(routes, activated...)
+		for _, route := range activated {
+			t.update(route.Span, func(f *fragment) {
+				if f.otherMappedCell == state.Cell && route.Cell == self && route.Epoch > f.mappedEpoch {
+					f.otherMappedCell = noCell
+				}
+			})
+		}
 	}
 	// A cell records another as the owner only after that one has committed its activation.
 	for _, state := range evidence.Stopped {
@@ -134,7 +145,10 @@ func (t *fragmentTable) addOwners(self routing.CellID, evidence Evidence) {
 	// incarnation that an earlier recovery has discarded.
 	for _, state := range evidence.Serving {
 		for _, record := range state.ListOwned() {
-			t.update(record.Span, func(f *fragment) { f.setOwner(record.Cell, record.Epoch) })
+			t.update(record.Span, func(f *fragment) {
+				f.setOwner(record.Cell, record.Epoch)
+				f.isServed = true
+			})
 		}
 	}
 }
@@ -190,6 +204,23 @@ func (t *fragmentTable) addUnconfirmedMoves(self routing.CellID, stopped []Repli
 				}
 			})
 		}
+	}
+}
+
+// addSupersededMoves records the running moves of self that only an unconfirmed epoch seems to have ended. That
+// epoch can be of a forgotten activation, and the other cell of the move can then have the newest copy.
+func (t *fragmentTable) addSupersededMoves(self routing.CellID, evidence Evidence) {
+	running := evidence.listAnnouncedMoves()
+	for _, state := range evidence.Serving {
+		running = append(running, state.ListMoves()...)
+	}
+	for _, move := range evidence.filterMoves(self, running) {
+		t.update(move.Span, func(f *fragment) {
+			isInDoubt := f.Epoch > f.survivorEpoch || f.Peer != noCell
+			if f.movePeer == noCell && !f.isServed && f.Epoch > f.mappedEpoch && isInDoubt {
+				f.movePeer, f.moveEpoch = move.getPeer(self), move.Epoch
+			}
+		})
 	}
 }
 

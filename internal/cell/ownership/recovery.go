@@ -97,6 +97,7 @@ func Recover(survivor ReplicaState, evidence Evidence) (Recovery, error) {
 	table.addRevocableMoves(survivor.Cell, evidence)
 	table.addAnnouncedMoves(survivor.Cell, evidence)
 	table.addUnconfirmedMoves(survivor.Cell, evidence.Stopped)
+	table.addSupersededMoves(survivor.Cell, evidence)
 	table.addOtherCopies(evidence)
 
 	fragments := table.listFragments()
@@ -129,8 +130,10 @@ func Recover(survivor ReplicaState, evidence Evidence) (Recovery, error) {
 
 func (r *Recovery) addFragment(f fragment) {
 	self := r.State.Cell
+	outcome := f.predictOutcome(self)
 	switch f.Peer = f.choosePeer(self); {
 	case f.Peer != noCell:
+		f.RequiresCopy = !f.HasData && outcome != cellindexv1.SpanRecovery_EMPTY
 		f.NextPeer = cmp.Or(f.copyHolder, f.NextPeer)
 		if f.NextPeer == f.Peer {
 			f.NextPeer = noCell
@@ -139,7 +142,6 @@ func (r *Recovery) addFragment(f fragment) {
 	case f.Cell == self || f.isRelevant:
 		r.State.Records = append(r.State.Records, f.Record)
 	}
-	outcome := f.predictOutcome(self)
 	if f.Peer != noCell || (f.Cell == self && outcome != cellindexv1.SpanRecovery_KEPT) {
 		span := &cellindexv1.SpanRecovery{Span: f.Span.Proto(), Outcome: outcome}
 		if f.Peer != noCell {
@@ -152,15 +154,15 @@ func (r *Recovery) addFragment(f fragment) {
 // choosePeer returns the cell whose state decides the owner of f, or noCell.
 func (f fragment) choosePeer(self routing.CellID) routing.CellID {
 	// Both cells of a move can have forgotten an activation that only a third cell shows.
-	isUnconfirmed := !f.isStoredByServingCell && f.Epoch > max(f.mappedEpoch, f.survivorEpoch)
+	isUnconfirmed := f.Epoch > max(f.mappedEpoch, f.survivorEpoch)
 	switch {
 	case f.Cell == self && isUnconfirmed:
-		return cmp.Or(f.movePeer, f.Peer, f.copyHolder, f.stoppedMappedCell)
+		return cmp.Or(f.movePeer, f.Peer, f.copyHolder, f.otherMappedCell)
 	case f.Cell == self:
 		return cmp.Or(f.movePeer, f.Peer, f.copyHolder)
 	case f.HasData:
-		return f.Cell
-	case f.isRelevant && isUnconfirmed:
+		return cmp.Or(f.movePeer, f.Cell)
+	case f.isRelevant && isUnconfirmed && !f.isStoredByServingCell:
 		return cmp.Or(f.movePeer, f.Peer, f.Cell)
 	default:
 		return cmp.Or(f.movePeer, f.Peer)

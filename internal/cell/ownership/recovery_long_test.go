@@ -40,3 +40,8 @@ func TestManyLossesAfterFalseClaimsNeedNoOperator(t *testing.T) {
 	t.Parallel()
 	runLossAfterFalseClaimModels(t, 50_000)
 }
+
+func TestEachKeyHasOneOwnerAfterManyFalseClaimsAndFrequentLosses(t *testing.T) {
+	t.Parallel()
+	runFrequentLossModels(t, 50_000)
+}

@@ -293,7 +293,13 @@ func (m *regionModel) advanceDisputes(c *recoverableCell) {
 		}
 		peerState, disputes, attemptNumber := peer.State, c.Disputes, c.attemptCount
 		for _, move := range peerState.ListOpenMoves(c.Cell, dispute) {
-			m.sendEnd(peer, func() (*State, error) { return peer.Revoke(move, peer.Receipts[move], disputes...) })
+			m.sendEnd(peer, func() (*State, error) {
+				receipt := peer.Receipts[move]
+				if move.Source == peer.Cell {
+					receipt.SourceIncarnation = peer.Incarnation
+				}
+				return peer.Revoke(move, receipt, disputes...)
+			})
 		}
 		others, err := c.ReadThirdCells(dispute, peerState, m)
 		if err != nil {

@@ -27,9 +27,9 @@ type regionClaims struct {
 	// copyHolder disputes the key with newestCopy.
 	copyHolder routing.CellID
 	newestCopy Copy
-	// disputingCell is any cell that disputes the key.
-	disputingCell routing.CellID
-	isMoving      bool
+	// disputingCell is any cell that disputes the key, and emptyCandidate one whose dispute requires no copy.
+	disputingCell, emptyCandidate routing.CellID
+	isMoving                      bool
 }
 
 // PlanRepairs finds the spans that no further transition would make available. They
@@ -78,15 +78,21 @@ func PlanLosslessRepairs(routes []routing.Route, states []*State) (repairs []Rep
 
 // PlanRepairsFromCopies returns the result of PlanRepairs for the disputed spans that have no owner. Like any
 // dispute, they serve the newest copy of a confirmed recovery, or are empty if it has lost every copy. So they need
-// no operator. An empty span that no cell disputes does, because no plan has shown its loss.
+// no operator. An empty span whose loss no plan has shown does: no cell disputes it, or each requires a copy.
 func PlanRepairsFromCopies(routes []routing.Route, states []*State) []Repair {
 	if !slices.ContainsFunc(states, func(state *State) bool { return len(state.Disputes) > 0 }) {
 		return nil
 	}
 	repairs, _ := PlanRepairs(routes, states) // A refusal leaves nothing to repair yet.
 	return slices.DeleteFunc(repairs, func(repair Repair) bool {
-		isDisputed := slices.ContainsFunc(states, func(state *State) bool { return state.IsDisputed(repair.Span) })
-		return repair.Outcome == cellindexv1.SpanRecovery_KEPT || !isDisputed
+		if repair.Outcome == cellindexv1.SpanRecovery_KEPT {
+			return true
+		}
+		owner := findState(states, repair.Cell)
+		return owner == nil || !slices.ContainsFunc(
+			clipDisputes(owner.Disputes, repair.Span),
+			func(dispute Dispute) bool { return !dispute.RequiresCopy },
+		)
 	})
 }
 
@@ -115,7 +121,7 @@ func (c regionClaims) chooseOwner() (routing.CellID, cellindexv1.SpanRecovery_Ou
 	case c.copyHolder != noCell:
 		return c.copyHolder, cellindexv1.SpanRecovery_OUTDATED
 	default:
-		return cmp.Or(c.disputingCell, c.mappedCell), cellindexv1.SpanRecovery_EMPTY
+		return cmp.Or(c.emptyCandidate, c.disputingCell, c.mappedCell), cellindexv1.SpanRecovery_EMPTY
 	}
 }
 
@@ -174,6 +180,9 @@ func tabulateClaims(routes []routing.Route, states []*State) []spanRow[regionCla
 			table.update(dispute.Span, func(c *regionClaims) {
 				// An announced move neither starts nor ends while its source disputes the span.
 				c.disputingCell, c.isMoving = state.Cell, c.isMoving && state.Cell != c.mappedCell
+				if !dispute.RequiresCopy {
+					c.emptyCandidate = state.Cell
+				}
 				if dispute.isNewerThan(c.newestCopy, c.competingEpoch) {
 					c.copyHolder, c.newestCopy = state.Cell, dispute.Copy
 				}

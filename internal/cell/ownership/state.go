@@ -101,6 +101,10 @@ func (s *State) ListOwned() []Record {
 	return slices.DeleteFunc(slices.Clone(s.Records), func(record Record) bool { return record.Cell != s.Cell })
 }
 
+func (s *State) ownsAnyKey(span routing.Span) bool {
+	return slices.ContainsFunc(s.clipRecords(span), func(record Record) bool { return record.Cell == s.Cell })
+}
+
 // IsFenced reports whether a move has stopped the writes to any key of span.
 func (s *State) IsFenced(span routing.Span) bool {
 	for i := range s.Outgoing {

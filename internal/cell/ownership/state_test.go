@@ -129,7 +129,7 @@ func TestStateSurvivesEncoding(t *testing.T) {
 	incoming.Span = routing.SingleKeySpan(routing.MaxKey)
 	expected := handOff(NewState(1, routing.SplitEvenly(2)[0]), firstMove, time.Hour)
 	expected = mustCommit(mustCommit(expected.Accept(incoming)).Cancel("other", "by operator"))
-	expected.Disputes = []Dispute{{Record{Cell: 2, Epoch: 9}, 2, 3, Copy{true, CopyVersion{4, 5, 6, 7}}, true}}
+	expected.Disputes = []Dispute{{Record{Cell: 2, Epoch: 9}, 2, 3, Copy{true, CopyVersion{4, 5, 6, 7}}, true, true}}
 
 	actual, err := ParseState(expected.Proto())
 	require.NoError(t, err)

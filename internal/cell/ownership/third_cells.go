@@ -70,8 +70,7 @@ func readCells(region RegionReader, span routing.Span, states []*State, pending 
 // listCompetitors returns the cells that serve or dispute a key of won, or are stopped with a newer copy than own.
 func (e Evidence) listCompetitors(won Record, own Copy) (cells []routing.CellID) {
 	for _, state := range e.Serving {
-		isOwned := func(record Record) bool { return record.Cell == state.Cell }
-		if state.IsDisputed(won.Span) || slices.ContainsFunc(state.clipRecords(won.Span), isOwned) {
+		if state.IsDisputed(won.Span) || state.ownsAnyKey(won.Span) {
 			cells = append(cells, state.Cell)
 		}
 	}
@@ -118,8 +117,23 @@ func (s *State) listWonRecords(resolved Dispute) []Record {
 	return won
 }
 
+// checkWonKeysNotMoving refuses to serve or offer a key that a move between other cells can still activate or
+// take back. Its epoch does not matter: a higher one in resolved can be of a forgotten activation.
+func (s *State) checkWonKeysNotMoving(resolved Dispute, states []*State) error {
+	for _, record := range s.listWonRecords(resolved) {
+		for _, state := range states {
+			for _, move := range state.ListMoves() {
+				if !move.involvesCell(s.Cell) && move.Span.Overlaps(record.Span) && !state.ownsAnyKey(record.Span) {
+					return newRefusal("%v must end first", move)
+				}
+			}
+		}
+	}
+	return nil
+}
+
 // awaitNewestCopies continues a resolved dispute where s would serve or offer
-// keys that a cell other than the peer serves, or of which it disputes the newest copy.
+// keys that a cell other than the peer serves, or disputes with the newest copy or with a later epoch of its own.
 func (s *State) awaitNewestCopies(resolved Dispute, states []*State) {
 	for _, record := range s.listWonRecords(resolved) {
 		var table fragmentTable
@@ -127,6 +141,13 @@ func (s *State) awaitNewestCopies(resolved Dispute, states []*State) {
 		for _, state := range states {
 			for _, dispute := range clipDisputes(state.Disputes, record.Span) {
 				table.addCopy(state.Cell, spanCopy{dispute.Span, dispute.Copy})
+			}
+		}
+		for _, state := range states {
+			for _, dispute := range clipDisputes(state.Disputes, record.Span) {
+				if dispute.Cell == state.Cell && dispute.Epoch > record.Epoch {
+					table.update(dispute.Span, func(f *fragment) { f.copyHolder = state.Cell })
+				}
 			}
 		}
 		for _, state := range states {
@@ -147,5 +168,5 @@ func (s *State) awaitNewestCopies(resolved Dispute, states []*State) {
 }
 
 func (d Dispute) continueWith(peer routing.CellID, record Record) Dispute {
-	return Dispute{Record: record, Peer: peer, Copy: d.Copy}
+	return Dispute{Record: record, Peer: peer, Copy: d.Copy, RequiresCopy: d.RequiresCopy}
 }
