@@ -8,3 +8,7 @@ Four have their own entries: [a bug of the product](backup-problem-after-outage.
 
 `TestBlastRadius` had calls above 5 s only at a load average of 220 on 32 cores (J42). Its limits are unchanged. The tests on real processes
 run after all others, so that those add no load.
+
+`TestImportRefusesALostWriteAfterARecoveryThatAcceptedFreedLocations` failed 5 of 24 runs. If the random hash put both shards of its account in the other
+cell, its last bucket moved into the recovered cell only after the recovery, so that span had lost nothing. The test now gives the cell that span
+beforehand. With the same assertions it passed 40 of 40 runs.

@@ -34,7 +34,9 @@ func TestImportRefusesALostWriteAfterARecoveryThatAcceptedFreedLocations(t *test
 	t.Parallel()
 	f := startSeparateCells(t)
 	bucket, path := f.createBucketIn(lostCell, "lost"), filepath.Join(t.TempDir(), "export")
-	name := account + "/" + bucket
+	// The recovered cell must own the span of newName, which may need a move.
+	name, newName := account+"/"+bucket, account+"/"+f.createBucketIn(lostCell, "new")
+	f.RequireCLI("bucket", "delete", newName)
 	survivor, lostVoters := f.killFollower()
 	f.putObject(bucket, "key", "freed")
 	f.RequireCLI("bucket", "export", name, path)
@@ -48,6 +50,6 @@ func TestImportRefusesALostWriteAfterARecoveryThatAcceptedFreedLocations(t *test
 	require.Contains(t, f.RunCLI("bucket", "import", name, path).Stderr, "can have lost its delivery")
 	require.Empty(t, f.listKeys(bucket))
 	f.RequireCLI("bucket", "import", name, path, "--confirm-bytes-exist")
-	newName := account + "/" + f.createBucketIn(lostCell, "new")
+	f.RequireCLI("bucket", "create", newName)
 	require.Contains(t, f.RunCLI("bucket", "import", newName, path).Stderr, "can have lost its delivery")
 }
