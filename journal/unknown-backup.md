@@ -24,8 +24,9 @@ store. Its restore must succeed, and the store is the same as in the runs below 
 |---|---|
 | One side is destroyed, and there was no earlier backup, or a command has abandoned it | No message and no store has carried the URL to it. It would have to refuse every change, or withhold all garbage, until each node has answered. Destroyed nodes never do |
 | The previous release runs the later command | That program reads no retirement, and its leaders take the later settings whole and then release garbage |
+| The surviving side runs `backup disable`, and the destroyed side later enables a URL | A region without a backup reads no store, and may have deleted it. The other side reads the same record as after a failed `backup disable` of its own, when its new backup must be restorable (`TestKnownIssueBackupIsNotRetiredByASideThatHasDisabledItsOwn`) |
 
-A third case, in which the destroyed side ran the later command, [is fixed](missed-backup-replacement.md).
+Another case, in which the destroyed side ran the later command, [is fixed](missed-backup-replacement.md).
 
 *Failed attempt* for leaders of this release in the second case: list every backup that such an update replaces. Its settings are the same
 whether it has retired that backup or missed it, so a cell that had only missed a `backup disable` withheld all garbage for a deleted store.

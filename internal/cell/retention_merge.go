@@ -40,6 +40,7 @@ func MergeRetention(first, second *cellindexv1.RetentionSettings) *cellindexv1.R
 	if missed.BackupUrl > revisions.BackupUrl {
 		winner, loser = older, newer
 		revisions.BackupUrl, merged.BackupUrl = missed.BackupUrl, older.BackupUrl
+		merged.DisabledBackupUrl, merged.InheritedRestores = older.DisabledBackupUrl, older.InheritedRestores
 		revisions.UnrecordedRevision = missed.UnrecordedRevision
 		merged.BackupEnableTime, merged.ConfirmedRevision = older.BackupEnableTime, older.ConfirmedRevision
 	}

@@ -1,13 +1,13 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"errors"
 	"slices"
 	"time"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -45,16 +45,24 @@ func (l *leader) recordBackupEnds(ctx context.Context) error {
 	})
 }
 
-// readBackupEnd returns nil unless the cell id has reported an end of the backup that settings have enabled.
-func (s *store) readBackupEnd(
-	ctx context.Context, id routing.CellID, settings *cellindexv1.RetentionSettings,
-) (*peerpb.BackupEnd, error) {
+// GetBackupEnd implements peerpb.ControlServiceServer. It does not wait for a round, which a lost node can delay.
+func (c *Controller) GetBackupEnd(ctx context.Context, request *peerpb.GetBackupEndRequest) (*peerpb.BackupEnd, error) {
+	current := c.leader.Load()
+	if current == nil {
+		return nil, newNotLeaderError()
+	}
+	end, err := current.readBackupEnd(ctx, routing.CellID(request.CellId), time.Unix(0, request.EnableTime))
+	return cmp.Or(end, &peerpb.BackupEnd{}), err
+}
+
+// readBackupEnd returns nil unless the cell id has reported an end of the backup that was enabled at enableTime.
+func (s *store) readBackupEnd(ctx context.Context, id routing.CellID, enableTime time.Time) (*peerpb.BackupEnd, error) {
 	end := &peerpb.BackupEnd{}
 	err := s.log.Execute(ctx, func(transaction kv.Transaction) error {
 		value, _, err := transaction.Get(encodeBackupEndKey(id))
 		return errors.Join(err, end.UnmarshalVT(value))
 	})
-	if err != nil || end.EnableTime != settings.GetBackupEnableTime().AsTime().UnixNano() {
+	if err != nil || end.EnableTime != enableTime.UnixNano() {
 		return nil, err
 	}
 	return end, nil

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,11 @@ func newConfirmationRefusal(current, proposed *cellindexv1.RetentionSettings, lo
 
 // retireBackups marks each backup whose garbage current withholds and proposed does not.
 func (r *region) retireBackups(ctx context.Context, current, proposed *cellindexv1.RetentionSettings) (err error) {
-	switch {
+	switch disabledURL := current.DisabledBackupUrl; {
+	case current.BackupUrl == "" && proposed.BackupUrl != "" && disabledURL != "":
+		if !blob.IsSameURL(disabledURL, proposed.BackupUrl) {
+			err = r.retireDisabledBackup(ctx, disabledURL, proposed)
+		}
 	case current.BackupUrl == "" || proposed.BackupUrl == current.BackupUrl:
 	case r.hasDivergedBackup():
 		err = errors.New("the backup cannot be marked as retired, because another copy of the region writes it")
@@ -102,44 +107,76 @@ func (r *region) checkPromotion(ctx context.Context, current, proposed *cellinde
 
 // retireBackup also retires each backup that has replaced the one at url, unless settings use it. Both sides of a
 // partition can replace one backup. Each writes before it reads, so at least one of them finds the other's.
+// It continues after an error, which --abandon-store ignores.
 func (r *region) retireBackup(
 	ctx context.Context, url, regionID string, settings *cellindexv1.RetentionSettings,
-) error {
-	recordRetirement := func(ctx context.Context, stored *backup.Region) error {
-		return stored.RecordRetirement(ctx, settings, r.routingMap.RegionID())
-	}
+) (joined error) {
 	for urls, index := []string{url}, 0; index < len(urls); index++ {
-		var successors []string
-		var err error
-		if regionID == r.routingMap.RegionID() && urls[index] != r.findRetention().GetBackupUrl() {
-			err = updateStore(ctx, urls[index], regionID, r.checkNotSuperseded)
+		if slices.Contains(urls[:index], urls[index]) {
+			continue
 		}
-		if err == nil {
-			err = updateStore(ctx, urls[index], regionID, recordRetirement)
-		}
-		if err == nil {
-			successors, err = r.listSuccessorURLs(ctx, urls[index], regionID, settings)
-		}
-		if err != nil {
-			return fmt.Errorf("the backup at %s cannot be marked as retired: %w", redact.URL(urls[index]), err)
-		}
-		isListed := func(successor string) bool { return slices.Contains(urls, successor) }
-		urls = append(urls, slices.DeleteFunc(successors, isListed)...)
+		successors, err := r.recordRetirement(ctx, urls[index], regionID, settings)
+		joined, urls = errors.Join(joined, err), append(urls, successors...)
 	}
-	return nil
+	return joined
 }
 
-// listSuccessorURLs is backup.Region.ListSuccessorURLs without the backup that settings use.
+// recordRetirement returns the listSuccessorURLs of the backup at url, even if its store refuses the record.
+func (r *region) recordRetirement(
+	ctx context.Context, url, regionID string, settings *cellindexv1.RetentionSettings,
+) (successors []string, err error) {
+	if regionID == r.routingMap.RegionID() && url != r.findRetention().GetBackupUrl() {
+		err = updateStore(ctx, url, regionID, r.checkNotSuperseded)
+	}
+	if err == nil {
+		err = updateStore(ctx, url, regionID, func(ctx context.Context, stored *backup.Region) error {
+			return stored.RecordRetirement(ctx, settings, r.routingMap.RegionID())
+		})
+	}
+	// A discarded leader must not retire the backups of its successor, and a second timeout would add nothing.
+	if !errors.Is(err, backup.ErrSuperseded) && !errors.Is(err, context.DeadlineExceeded) {
+		var listErr error
+		successors, listErr = r.listSuccessorURLs(ctx, url, regionID, settings)
+		err = cmp.Or(err, listErr)
+	}
+	if err != nil {
+		err = fmt.Errorf("the backup at %s cannot be marked as retired: %w", redact.URL(url), err)
+	}
+	return successors, err
+}
+
+// retireDisabledBackup names the new URL of settings in the backup at url, where another side of a partition
+// finds it. That backup is retired, and may have been deleted, so a failure of its store is not an error.
+func (r *region) retireDisabledBackup(
+	ctx context.Context, url string, settings *cellindexv1.RetentionSettings,
+) (joined error) {
+	successors, err := r.recordRetirement(ctx, url, r.routingMap.RegionID(), settings)
+	if errors.Is(err, backup.ErrSuperseded) {
+		return err
+	}
+	for _, successor := range successors {
+		joined = errors.Join(joined, r.retireBackup(ctx, successor, r.routingMap.RegionID(), settings))
+	}
+	return joined
+}
+
+// listSuccessorURLs is backup.Region.ListSuccessors without the backup that settings use, and those of other regions.
 func (r *region) listSuccessorURLs(
 	ctx context.Context, url, regionID string, settings *cellindexv1.RetentionSettings,
-) (successors []string, _ error) {
+) (urls []string, _ error) {
+	var successors []backup.Successor
 	err := updateStore(ctx, url, regionID, func(ctx context.Context, stored *backup.Region) (err error) {
-		successors, err = stored.ListSuccessorURLs(ctx)
+		successors, err = stored.ListSuccessors(ctx)
 		return err
 	})
-	return slices.DeleteFunc(successors, func(successor string) bool {
-		return regionID == r.routingMap.RegionID() && blob.IsSameURL(successor, redact.URL(settings.BackupUrl))
-	}), err
+	checkInitialized := func(ctx context.Context, stored *backup.Region) error { return stored.CheckInitialized(ctx) }
+	for _, next := range successors {
+		isUsed := regionID == r.routingMap.RegionID() && blob.IsSameURL(next.URL, redact.URL(settings.BackupUrl))
+		if !isUsed && (!next.IsAmbiguous || updateStore(ctx, next.URL, regionID, checkInitialized) == nil) {
+			urls = append(urls, next.URL)
+		}
+	}
+	return urls, err
 }
 
 // checkNotSuperseded fails if stored shows that a recovery has discarded the leader of a cell. That leader would

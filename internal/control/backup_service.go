@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -16,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 const (
@@ -135,7 +137,9 @@ func (s BackupService) attemptUpdate(
 	if err != nil {
 		return nil, newRefusal(err.Error(), nil)
 	}
-	if losses := backup.ListLosses(previous, settings, s.WallClock()); len(losses) > 0 && !request.Confirmed {
+	losses := backup.ListLosses(previous, settings, s.WallClock())
+	losses = append(losses, r.inheritRestores(ctx, previous, settings)...)
+	if len(losses) > 0 && !request.Confirmed {
 		return nil, newConfirmationRefusal(previous, settings, losses)
 	}
 	if risk := r.checkPromotion(ctx, previous, settings); risk != nil {
@@ -190,7 +194,8 @@ func (s BackupService) updateStores(
 	}
 	err := r.retireBackups(ctx, previous, settings)
 	// The activation would hide a retirement by a command that previous has missed, and the backup that it names.
-	if request.GetBackupUrl() != "" && settings.BackupUrl == previous.BackupUrl {
+	lastURL := cmp.Or(previous.BackupUrl, previous.DisabledBackupUrl)
+	if request.GetBackupUrl() != "" && blob.IsSameURL(settings.BackupUrl, lastURL) {
 		successors, listErr := r.listSuccessorURLs(ctx, settings.BackupUrl, r.routingMap.RegionID(), settings)
 		if listErr != nil && !request.AbandonStore {
 			return grpcstatus.Errorf(codes.Unknown, unwritableFormat, listErr)

@@ -138,7 +138,7 @@ func (c *cellRestoration) openBackup(ctx context.Context, l *leader) (*backup.Re
 		return nil, err
 	}
 	c.id, c.settings = lost.ID, l.findRetention()
-	if c.reportedEnd, err = l.readBackupEnd(ctx, c.id, c.settings); err != nil {
+	if c.reportedEnd, err = l.readBackupEnd(ctx, c.id, c.settings.GetBackupEnableTime().AsTime()); err != nil {
 		return nil, err
 	}
 	switch {

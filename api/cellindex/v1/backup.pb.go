@@ -54,12 +54,14 @@ type RetentionSettings struct {
 	RetiringRegionId string `protobuf:"bytes,62,opt,name=retiring_region_id,json=retiringRegionId,proto3" json:"retiring_region_id,omitempty"`
 	// The latest backups that backup_url has replaced, newest first.
 	ReplacedBackups []*ReplacedBackup `protobuf:"bytes,63,rep,name=replaced_backups,json=replacedBackups,proto3" json:"replaced_backups,omitempty"`
-	// The bucket restores that were unfinished when this region was restored.
+	// The bucket restores that were unfinished when this region was restored, or when backup_url changed.
 	InheritedRestores []*InheritedRestore `protobuf:"bytes,65,rep,name=inherited_restores,json=inheritedRestores,proto3" json:"inherited_restores,omitempty"`
 	// The Unix time of the last promotion that needed accept_freed_locations, or 0. It applies to every span.
 	DeliveryLossTimeMs int64 `protobuf:"varint,66,opt,name=delivery_loss_time_ms,json=deliveryLossTimeMs,proto3" json:"delivery_loss_time_ms,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The last backup_url, while backup is disabled. Empty if that store was abandoned.
+	DisabledBackupUrl string `protobuf:"bytes,67,opt,name=disabled_backup_url,json=disabledBackupUrl,proto3" json:"disabled_backup_url,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RetentionSettings) Reset() {
@@ -218,7 +220,14 @@ func (x *RetentionSettings) GetDeliveryLossTimeMs() int64 {
 	return 0
 }
 
-// InheritedRestore is a bucket restore that began in a source of the region.
+func (x *RetentionSettings) GetDisabledBackupUrl() string {
+	if x != nil {
+		return x.DisabledBackupUrl
+	}
+	return ""
+}
+
+// InheritedRestore is a bucket restore that began in a source of the region, or under an earlier backup_url.
 type InheritedRestore struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	RoutingKey []byte                 `protobuf:"bytes,1,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
@@ -1261,7 +1270,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xbe\b\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xee\b\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -1281,7 +1290,8 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x12retiring_region_id\x18> \x01(\tR\x10retiringRegionId\x12G\n" +
 	"\x10replaced_backups\x18? \x03(\v2\x1c.cellindex.v1.ReplacedBackupR\x0freplacedBackups\x12M\n" +
 	"\x12inherited_restores\x18A \x03(\v2\x1e.cellindex.v1.InheritedRestoreR\x11inheritedRestores\x121\n" +
-	"\x15delivery_loss_time_ms\x18B \x01(\x03R\x12deliveryLossTimeMsJ\x04\b@\x10A\"\x8d\x01\n" +
+	"\x15delivery_loss_time_ms\x18B \x01(\x03R\x12deliveryLossTimeMs\x12.\n" +
+	"\x13disabled_backup_url\x18C \x01(\tR\x11disabledBackupUrlJ\x04\b@\x10A\"\x8d\x01\n" +
 	"\x10InheritedRestore\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +
 	"routingKey\x12.\n" +

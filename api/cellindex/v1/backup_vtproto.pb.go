@@ -43,6 +43,7 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 	r.SettingRevisions = m.SettingRevisions.CloneVT()
 	r.RetiringRegionId = m.RetiringRegionId
 	r.DeliveryLossTimeMs = m.DeliveryLossTimeMs
+	r.DisabledBackupUrl = m.DisabledBackupUrl
 	if rhs := m.EarlierSources; rhs != nil {
 		tmpContainer := make([]*SourceBackup, len(rhs))
 		for k, v := range rhs {
@@ -501,6 +502,9 @@ func (this *RetentionSettings) EqualVT(that *RetentionSettings) bool {
 		}
 	}
 	if this.DeliveryLossTimeMs != that.DeliveryLossTimeMs {
+		return false
+	}
+	if this.DisabledBackupUrl != that.DisabledBackupUrl {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -988,6 +992,15 @@ func (m *RetentionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.DisabledBackupUrl) > 0 {
+		i -= len(m.DisabledBackupUrl)
+		copy(dAtA[i:], m.DisabledBackupUrl)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DisabledBackupUrl)))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x9a
 	}
 	if m.DeliveryLossTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryLossTimeMs))
@@ -2246,6 +2259,10 @@ func (m *RetentionSettings) SizeVT() (n int) {
 	if m.DeliveryLossTimeMs != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeliveryLossTimeMs))
 	}
+	l = len(m.DisabledBackupUrl)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3206,6 +3223,38 @@ func (m *RetentionSettings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 67:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DisabledBackupUrl", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.DisabledBackupUrl = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -20,6 +20,7 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	ControlService_RegisterNode_FullMethodName = "/cellindex.peer.v1.ControlService/RegisterNode"
+	ControlService_GetBackupEnd_FullMethodName = "/cellindex.peer.v1.ControlService/GetBackupEnd"
 )
 
 // ControlServiceClient is the client API for ControlService service.
@@ -30,6 +31,8 @@ const (
 type ControlServiceClient interface {
 	// RegisterNode adds a node to the routing map, or changes its address.
 	RegisterNode(ctx context.Context, in *RegisterNodeRequest, opts ...grpc.CallOption) (*RegisterNodeResponse, error)
+	// GetBackupEnd returns the end that a cell has last reported for its backup, or an empty message.
+	GetBackupEnd(ctx context.Context, in *GetBackupEndRequest, opts ...grpc.CallOption) (*BackupEnd, error)
 }
 
 type controlServiceClient struct {
@@ -50,6 +53,16 @@ func (c *controlServiceClient) RegisterNode(ctx context.Context, in *RegisterNod
 	return out, nil
 }
 
+func (c *controlServiceClient) GetBackupEnd(ctx context.Context, in *GetBackupEndRequest, opts ...grpc.CallOption) (*BackupEnd, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BackupEnd)
+	err := c.cc.Invoke(ctx, ControlService_GetBackupEnd_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServiceServer is the server API for ControlService service.
 // All implementations must embed UnimplementedControlServiceServer
 // for forward compatibility.
@@ -58,6 +71,8 @@ func (c *controlServiceClient) RegisterNode(ctx context.Context, in *RegisterNod
 type ControlServiceServer interface {
 	// RegisterNode adds a node to the routing map, or changes its address.
 	RegisterNode(context.Context, *RegisterNodeRequest) (*RegisterNodeResponse, error)
+	// GetBackupEnd returns the end that a cell has last reported for its backup, or an empty message.
+	GetBackupEnd(context.Context, *GetBackupEndRequest) (*BackupEnd, error)
 	mustEmbedUnimplementedControlServiceServer()
 }
 
@@ -70,6 +85,9 @@ type UnimplementedControlServiceServer struct{}
 
 func (UnimplementedControlServiceServer) RegisterNode(context.Context, *RegisterNodeRequest) (*RegisterNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterNode not implemented")
+}
+func (UnimplementedControlServiceServer) GetBackupEnd(context.Context, *GetBackupEndRequest) (*BackupEnd, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBackupEnd not implemented")
 }
 func (UnimplementedControlServiceServer) mustEmbedUnimplementedControlServiceServer() {}
 func (UnimplementedControlServiceServer) testEmbeddedByValue()                        {}
@@ -110,6 +128,24 @@ func _ControlService_RegisterNode_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControlService_GetBackupEnd_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetBackupEndRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServiceServer).GetBackupEnd(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControlService_GetBackupEnd_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServiceServer).GetBackupEnd(ctx, req.(*GetBackupEndRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ControlService_ServiceDesc is the grpc.ServiceDesc for ControlService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -120,6 +156,10 @@ var ControlService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RegisterNode",
 			Handler:    _ControlService_RegisterNode_Handler,
+		},
+		{
+			MethodName: "GetBackupEnd",
+			Handler:    _ControlService_GetBackupEnd_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

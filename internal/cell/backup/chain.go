@@ -38,8 +38,9 @@ type chain struct {
 	damagedSegments []segmentName
 
 	// Only findLastChain sets these.
-	mark      mark
-	lacksMark bool
+	mark        mark
+	listedMarks []mark
+	lacksMark   bool
 	// discardTime is 0 unless the chain continues after the start of a later incarnation.
 	discardTime wallTime
 }
@@ -158,7 +159,7 @@ func (b cellBackup) findMarkedChain(ctx context.Context) (chain, error) {
 	if discardTime := findDiscardTime(starts, found.snapshot.incarnation); discardTime <= found.lastTime {
 		found.discardTime = discardTime
 	}
-	found.mark = mergeMarks(marks)
+	found.mark, found.listedMarks = mergeMarks(marks), marks
 	expectsMark := found.snapshot.volume.writer != layout1Writer
 	found.lacksMark = expectsMark && found.mark.incarnation < found.snapshot.incarnation
 	if found.mark.isAfter(found.lastListed.position) {

@@ -34,6 +34,8 @@ type EarlierState struct {
 	HasUnprotectedEntries bool
 	// Forks describe the later incarnations, which can have started long before the last entry.
 	Forks []*peerpb.Fork
+	// FetchReportedEnd returns the control cell's record of the backup, or nil if that is unknown. It can be nil.
+	FetchReportedEnd func(context.Context) *peerpb.BackupEnd
 }
 
 // AgeFunc returns an upper bound of the time since a wall clock has shown wallTime.
@@ -128,6 +130,10 @@ func (s EarlierState) checkMarks(ctx context.Context, url string, lastEntry cell
 		return err
 	}
 	defer stored.Close()
+	var reported *peerpb.BackupEnd
+	if s.FetchReportedEnd != nil {
+		reported = s.FetchReportedEnd(ctx) // It precedes the listing, so that a new mark cannot look like a lost one.
+	}
 	ctx, cancel := context.WithTimeout(ctx, markListingTimeout)
 	defer cancel()
 	marks, err := stored.openCell(s.Cell).listMarks(ctx)
@@ -138,10 +144,13 @@ func (s EarlierState) checkMarks(ctx context.Context, url string, lastEntry cell
 	if len(marks) == 0 {
 		return errors.New("the backup has no record of the released garbage")
 	}
+	expected := position{reported.GetIncarnation(), reported.GetIndex()}
+	if expected.isAfter(mergeMarks(marks).position) {
+		return fmt.Errorf("the backup store has lost its record of the releases up to entry %d of incarnation %d",
+			expected.index, expected.incarnation)
+	}
 	for _, m := range marks {
-		// The cell times of two incarnations are not comparable.
-		if (m.incarnation == s.Incarnation && m.releasedCellTime > lastEntry.Cell) ||
-			(m.incarnation > s.Incarnation && m.releasedTime > newWallTime(lastEntry.Wall)) {
+		if m.hasReleasedAfter(s.Incarnation, lastEntry) {
 			return fmt.Errorf("%v has released its garbage until %s", s.Cell, formatTime(m.releasedTime.toTime()))
 		}
 	}

@@ -25,18 +25,21 @@ type End struct {
 	// Time is that of the last entry.
 	Time time.Time
 
-	mark mark
+	// mark merges those of marks that the last incarnation has written.
+	mark  mark
+	marks []mark
 }
 
 func (r *Region) describeEnd(c chain) End {
-	return End{Loss: c.findLoss(), Time: c.getCompleteTime(), mark: c.mark, Point: &peerpb.RestorePoint{
+	point := &peerpb.RestorePoint{
 		BackupUrl:   r.url,
 		RegionId:    r.id,
 		CellId:      uint32(c.cell),
 		Snapshot:    c.snapshot.String(),
 		LastIndex:   c.lastIndex,
 		Incarnation: c.snapshot.incarnation,
-	}}
+	}
+	return End{Point: point, Loss: c.findLoss(), Time: c.getCompleteTime(), mark: c.mark, marks: c.listedMarks}
 }
 
 // FindEnds returns the end of each of routingMap.DataCells. It relies on listings, so staging one can

@@ -42,6 +42,21 @@ func (b cellBackup) listHolds(ctx context.Context) ([]holdName, error) {
 	return listParsedNames(ctx, b.holds, "", parseHoldName)
 }
 
+// ReadHolds returns the restores that have a hold in the store. After an error, it returns those that it has read.
+func (r *Region) ReadHolds(ctx context.Context) (restores []*cellindexv1.RestoreBucketRequest, _ error) {
+	holds := r.root.openSubdirectory(holdsDirectory)
+	names, err := listParsedNames(ctx, holds, "", parseHoldName)
+	for _, name := range names {
+		restore := &cellindexv1.RestoreBucketRequest{}
+		if readErr := holds.readMessage(ctx, name.String(), restore); readErr != nil {
+			err = readErr
+		} else {
+			restores = append(restores, restore)
+		}
+	}
+	return restores, err
+}
+
 // recordHold precedes the first step. A full or read-only store prevents no restore from the cell's own backup:
 // the hold is then pending in the cell's state, and the cell expires nothing and hands no span off.
 func (a restoreAttempt) recordHold(

@@ -34,8 +34,9 @@ func listOwnAndInheritedRestores(
 ) ([]index.UnfinishedRestore, error) {
 	restores, err := index.ListUnfinishedRestores(reader, time.Time{})
 	return slices.DeleteFunc(restores, func(restore index.UnfinishedRestore) bool {
-		return restore.TargetTime.Before(settings.GetBackupEnableTime().AsTime()) &&
+		isUnlisted := restore.TargetTime.Before(settings.GetBackupEnableTime().AsTime()) &&
 			FindRestoreSource(settings, restore.Key, restore.TargetTime) == ""
+		return isUnlisted || isRestoreObsolete(restore, settings)
 	}), err
 }
 

@@ -101,11 +101,11 @@ func (e End) CheckGarbage(state kv.Batch, newest *cellindexv1.RetentionSettings)
 	if err := errors.Join(timeErr, settingsErr); err != nil {
 		return err
 	}
-	if e.mark.incarnation > e.Point.Incarnation {
-		restored.Cell = 0 // The cell times of two incarnations are not comparable.
-	}
+	// A later incarnation that has released garbage can have started from a state before the restored one.
+	isReleased := (e.mark.incarnation > e.Point.Incarnation && e.mark.releasedCellTime > 0) ||
+		slices.ContainsFunc(e.marks, func(m mark) bool { return m.hasReleasedAfter(e.Point.Incarnation, restored) })
 	window := min(settings.Retention.GetRestoreWindow().AsDuration(), newest.GetRestoreWindow().AsDuration())
-	if e.mark.releasedCellTime > restored.Cell || e.Loss.unmarkedDuration > window {
+	if isReleased || e.Loss.unmarkedDuration > window {
 		return fmt.Errorf("the state at %s may precede the restore window of %v, and %w",
 			e.Loss.Name, window, ErrRetired)
 	}

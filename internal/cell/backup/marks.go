@@ -54,6 +54,13 @@ func mergeMarks(marks []mark) (merged mark) {
 	return merged
 }
 
+// hasReleasedAfter reports whether m has released garbage that the state of incarnation at entryTime can reference.
+func (m mark) hasReleasedAfter(incarnation uint64, entryTime cell.EntryTime) bool {
+	// The cell times of two incarnations are not comparable.
+	return (m.incarnation == incarnation && m.releasedCellTime > entryTime.Cell) ||
+		(m.incarnation > incarnation && m.releasedTime > newWallTime(entryTime.Wall))
+}
+
 func getLaterVersion(a, b routing.Version) routing.Version {
 	return slices.MaxFunc([]routing.Version{a, b}, routing.Version.Compare)
 }

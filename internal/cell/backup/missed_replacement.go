@@ -33,9 +33,9 @@ func (s *shipper) isUnreplaced(
 		interval = settings.RestoreWindow.AsDuration()
 	}
 	if check.cellTime == 0 || endTime-check.cellTime > interval {
-		urls, err := s.region.ListSuccessorURLs(ctx)
-		isOther := func(url string) bool { return !blob.IsSameURL(url, redact.URL(settings.BackupUrl)) }
-		*check = replacementCheck{endTime, err == nil && !slices.ContainsFunc(urls, isOther)}
+		successors, err := s.region.ListSuccessors(ctx)
+		isOther := func(next Successor) bool { return !blob.IsSameURL(next.URL, redact.URL(settings.BackupUrl)) }
+		*check = replacementCheck{endTime, err == nil && !slices.ContainsFunc(successors, isOther)}
 	}
 	return check.isUnreplaced
 }

@@ -105,6 +105,15 @@ func (r *Region) Initialize(ctx context.Context, routingMap *routing.Map, now ti
 	return r.WriteMap(ctx, routingMap, now)
 }
 
+// CheckInitialized fails unless the store has a routing map of the region.
+func (r *Region) CheckInitialized(ctx context.Context) error {
+	names, err := r.listMaps(ctx)
+	if err == nil && len(names) == 0 {
+		return fmt.Errorf("the store has no routing map of region %s", r.id)
+	}
+	return err
+}
+
 // DescribeLeaderlessCell reads from the store what a leader would report.
 func (r *Region) DescribeLeaderlessCell(
 	ctx context.Context, id routing.CellID, settings *cellindexv1.RetentionSettings, now time.Time,

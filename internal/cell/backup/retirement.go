@@ -79,9 +79,16 @@ func (r *Region) RecordRetirement(
 	return r.writeRevision(ctx, retirementsDirectory, settings, retiringRegionID)
 }
 
-// ListSuccessorURLs returns the URLs that the updates of r's region have named when they retired r, since its last
+// Successor is a backup that a retirement names.
+type Successor struct {
+	URL string
+	// IsAmbiguous means that URL can be that of a promoted copy, because the retirement does not name its region.
+	IsAmbiguous bool
+}
+
+// ListSuccessors returns the backups that the updates of r's region have named when they retired r, since its last
 // activation. Cells can have written those backups, although the caller's settings have missed the updates.
-func (r *Region) ListSuccessorURLs(ctx context.Context) (urls []string, _ error) {
+func (r *Region) ListSuccessors(ctx context.Context) (successors []Successor, _ error) {
 	records := r.root.openSubdirectory(retirementsDirectory)
 	retirements, retirementsErr := listMirroredNames(ctx, records, parseRevisionName)
 	activation, err := r.findNewestRevision(ctx, activationsDirectory)
@@ -98,10 +105,12 @@ func (r *Region) ListSuccessorURLs(ctx context.Context) (urls []string, _ error)
 		}
 		// An earlier release does not name the retiring region.
 		if record.BackupUrl != "" && cmp.Or(record.RetiringRegionId, r.id) == r.id {
-			urls = append(urls, record.BackupUrl)
+			// A change of the URL has its time as revision, unless an earlier update had a later clock.
+			isURLChange := record.Revision == uint64(record.BackupEnableTime.AsTime().UnixMicro())
+			successors = append(successors, Successor{record.BackupUrl, record.RetiringRegionId == "" && !isURLChange})
 		}
 	}
-	return urls, nil
+	return successors, nil
 }
 
 // writeRevision raises settings.Revision above any higher one in the store. A failed update or

@@ -58,6 +58,10 @@ func UpdateSettings(
 	}
 	if next.BackupUrl != previous.BackupUrl {
 		cell.AddReplacedBackups(next, listRetiredBackups(previous)...)
+		next.DisabledBackupUrl = ""
+		if next.BackupUrl == "" && !request.AbandonStore {
+			next.DisabledBackupUrl = previous.BackupUrl
+		}
 	}
 	if request.AbandonStore {
 		cell.MarkBackupsRetired(next)
@@ -147,6 +151,7 @@ func ListLosses(current, proposed *cellindexv1.RetentionSettings, now time.Time)
 func RedactSettings(settings *cellindexv1.RetentionSettings) *cellindexv1.RetentionSettings {
 	redacted := settings.CloneVT()
 	redacted.BackupUrl = redact.URL(settings.BackupUrl)
+	redacted.DisabledBackupUrl = redact.URL(settings.DisabledBackupUrl)
 	for _, replaced := range redacted.ReplacedBackups {
 		replaced.UnretiredUrl = redact.URL(replaced.UnretiredUrl)
 	}

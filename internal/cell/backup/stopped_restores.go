@@ -77,9 +77,15 @@ func (t *term) reportStoppedRestores(holds []holdName) {
 		if err != nil {
 			return
 		}
-		if restore != nil {
+		if restore != nil && !isRestoreObsolete(*restore, settings) {
 			stopped = append(stopped, describeRestore(*restore))
 		}
 	}
 	t.leader.Retention.SetStoppedRestores(stopped)
+}
+
+// isRestoreObsolete reports whether restore has left no mix, and withholds no garbage in a cell with settings.
+func isRestoreObsolete(restore index.UnfinishedRestore, settings *cellindexv1.RetentionSettings) bool {
+	return restore.IsBucketDeleted &&
+		(settings.GetBackupUrl() == "" || restore.TargetTime.Before(settings.GetBackupEnableTime().AsTime()))
 }

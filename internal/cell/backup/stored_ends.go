@@ -24,7 +24,7 @@ func (e End) Encode() *peerpb.InitialRestore_Cell {
 // ParseEnd returns the end that an interrupted restore has stored, with the evidence of latest, the current
 // end of that cell: its mark, and any larger loss after the same point.
 func ParseEnd(stored *peerpb.InitialRestore_Cell, latest End) End {
-	end := End{Point: stored.Point, mark: latest.mark}
+	end := End{Point: stored.Point, mark: latest.mark, marks: latest.marks}
 	if loss := stored.Loss; loss != nil {
 		end.Loss = &Loss{loss.Name, loss.Description, loss.IsLastSegment, time.Duration(loss.UnmarkedNanoseconds)}
 	}

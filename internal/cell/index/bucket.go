@@ -51,7 +51,8 @@ func (b *bucketWriter) deleteBucket() (*cellindexv1.Response, error) {
 	if err := b.abortAllUploads(); err != nil {
 		return nil, err
 	}
-	err := cmp.Or(b.clearKeyspace(completionKeyspace, b.usage.completionCount), b.forgetImport())
+	err := cmp.Or(b.clearKeyspace(completionKeyspace, b.usage.completionCount), b.forgetImport(),
+		b.markRestoreHoldDeleted())
 	if err != nil {
 		return nil, err
 	}

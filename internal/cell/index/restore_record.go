@@ -2,6 +2,7 @@ package index
 
 import (
 	"bytes"
+	"errors"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -50,11 +51,25 @@ func hasRestoreHold(reader kv.Reader, routingKey routing.Key, backupStartTime ti
 	return record.Result == nil && !record.targetTime.Before(backupStartTime), err
 }
 
+// deletedBucketValue is the value of a hold whose bucket was deleted after the last step. Otherwise it is empty.
+const deletedBucketValue = "d"
+
+// markRestoreHoldDeleted keeps the hold, because a repetition of the restore creates the bucket again.
+func (b *bucketWriter) markRestoreHoldDeleted() error {
+	_, found, err := b.reader.Get(encodeRestoreHoldKey(b.routingKey))
+	if found {
+		b.writer.Set(encodeRestoreHoldKey(b.routingKey), []byte(deletedBucketValue))
+	}
+	return err
+}
+
 // UnfinishedRestore names a bucket that withholds its garbage.
 type UnfinishedRestore struct {
 	Key             routing.Key
 	Account, Bucket string
 	TargetTime      time.Time
+	// IsBucketDeleted means that no version of the mix remains, even if the bucket was created again.
+	IsBucketDeleted bool
 }
 
 // ListUnfinishedRestores reads every bucket record. It omits the restores to a time before backupStartTime.
@@ -88,8 +103,12 @@ func (b *bucketReader) readUnfinishedRestore(reader kv.Reader, backupStartTime t
 	if isHeld, err := hasRestoreHold(reader, b.routingKey, backupStartTime); !isHeld || err != nil {
 		return nil, err
 	}
-	record, err := readRestoreRecord(reader, b.routingKey)
-	return &UnfinishedRestore{b.routingKey, string(b.account), string(b.name), record.targetTime}, err
+	record, recordErr := readRestoreRecord(reader, b.routingKey)
+	hold, _, holdErr := reader.Get(encodeRestoreHoldKey(b.routingKey))
+	return &UnfinishedRestore{
+		Key: b.routingKey, Account: string(b.account), Bucket: string(b.name), TargetTime: record.targetTime,
+		IsBucketDeleted: !b.exists || string(hold) == deletedBucketValue,
+	}, errors.Join(recordErr, holdErr)
 }
 
 // IsRestoreUnfinished reports whether the last restore of a bucket has targetTime, and lacks its last step.

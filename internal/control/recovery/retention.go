@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"google.golang.org/grpc"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -15,7 +17,11 @@ import (
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/rpc/peer"
 )
+
+// backupEndTimeout outlasts an election of the control cell.
+const backupEndTimeout = 5 * time.Second
 
 // protectLocations gives the new incarnation the newest retention settings. Unless request is a dry
 // run or accepts it, it refuses a source whose locations the cell may since have delivered as garbage.
@@ -35,6 +41,9 @@ func (r Region) protectLocations(
 		Incarnation: incarnation,
 		Writes:      recovery.source.getCommittedState(),
 		Forks:       inventory.listLaterForks(incarnation),
+		FetchReportedEnd: func(ctx context.Context) *peerpb.BackupEnd {
+			return r.fetchBackupEnd(ctx, inventory.cell, newest)
+		},
 	}
 	source.HasUnprotectedEntries = recovery.source.hasUncommittedWrites() && !r.isAwaited(inventory, recovery.source)
 	recovery.fork = inventory.newFork(incarnation, r.findCommitTime(recovery.source), newest)
@@ -50,6 +59,22 @@ func (r Region) protectLocations(
 	}
 	recovery.summary.FreedLocationRisk = risk.Error()
 	return cell.MarkDeliveryLoss(&recovery.effects, r.WallClock())
+}
+
+// fetchBackupEnd returns nil if the control cell does not answer, because a recovery must work without it.
+func (r Region) fetchBackupEnd(
+	ctx context.Context, id routing.CellID, settings *cellindexv1.RetentionSettings,
+) *peerpb.BackupEnd {
+	ctx, cancel := context.WithTimeout(ctx, backupEndTimeout)
+	defer cancel()
+	request := &peerpb.GetBackupEndRequest{
+		CellId: uint32(id), EnableTime: settings.GetBackupEnableTime().AsTime().UnixNano(),
+	}
+	call := func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.BackupEnd, error) {
+		return peerpb.NewControlServiceClient(connection).GetBackupEnd(ctx, request)
+	}
+	end, _ := peer.CallLeader(ctx, peer.NewCaller(r.Pool), peer.TargetIn(r.Map, routing.ControlCell), call)
+	return end
 }
 
 // findCommitTime returns the time of the last committed entry of source, or zero if it is unknown.

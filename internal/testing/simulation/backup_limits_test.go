@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
@@ -85,6 +86,85 @@ func TestCellRestoreFromARolledBackStoreNamesTheLossAndTheFreedLocations(t *test
 		waitForResult("--accept-freed-locations")
 		request.AcceptFreedLocations = true
 		waitForResult("<nil>")
+	})
+}
+
+// freeLocationAndRollBack delivers the location "freed", and calls destroyCell. It then returns the store to the state
+// in which the key had that location. beforeOverwrite runs when that state is backed up.
+func (p restoreProbe) freeLocationAndRollBack(beforeOverwrite, destroyCell func()) {
+	earlierStore := p.t.TempDir()
+	require.NoError(p.t, p.updateRetention(
+		&cellindexv1.UpdateRetentionRequest{GarbageGracePeriod: durationpb.New(0), Confirmed: true}))
+	p.putETag("freed")
+	p.waitForBackup()
+	beforeOverwrite()
+	time.Sleep(5 * time.Second)
+	synctest.Wait()
+	require.NoError(p.t, os.CopyFS(earlierStore, os.DirFS(p.store.directory)))
+	p.reconnect()
+	p.putETag("current")
+	time.Sleep(2 * restoreWindow)
+	require.Equal(p.t, 1, p.countGarbage())
+	destroyCell()
+	synctest.Wait()
+	require.NoError(p.t, errors.Join(os.RemoveAll(p.store.directory), os.Rename(earlierStore, p.store.directory)))
+	p.StartAll()
+	p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
+}
+
+// rollBackWithLaggingSurvivor is freeLocationAndRollBack with a surviving voter that has missed the overwrite.
+func (p restoreProbe) rollBackWithLaggingSurvivor(stoppedMachines ...*Machine) {
+	voters := p.WaitForVoters(p.source)
+	// A repair would replace the lagging voter.
+	_, err := cellindexv1.NewAdminServiceClient(p.ConnectToControl()).UpdateAutomation(p.t.Context(),
+		&cellindexv1.Automation{Paused: new(true)})
+	require.NoError(p.t, err)
+	p.freeLocationAndRollBack(func() { PowerOff(append(stoppedMachines, voters[2])...) }, func() {
+		voters[0].WipeDisk()
+		voters[1].WipeDisk()
+	})
+}
+
+func TestRecoveryDoesNotTrustTheMarksOfARolledBackStore(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		p.rollBackWithLaggingSurvivor()
+		var plan *cellindexv1.CellRecoveryPlan
+		region.WaitUntil("the recovery has a plan", func(*cellindexv1.RegionStatus) bool {
+			var err error
+			plan, err = cellindexv1.NewRecoveryServiceClient(p.ConnectToControl()).RecoverCell(t.Context(),
+				&cellindexv1.RecoverCellRequest{Cell: p.source.String(), DryRun: true})
+			return err == nil
+		})
+		require.Contains(t, plan.FreedLocationRisk, "the backup store has lost its record")
+	})
+}
+
+func TestKnownIssueRecoveryMissesARollbackWithoutARecordOfTheControlCell(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		p.rollBackWithLaggingSurvivor(region.ControlMachines()...)
+		p.recoverCell(p.source)
+		knownissue.ExpectFailure(t, "store-rollback", p.fetchLocation() == "freed")
+	})
+}
+
+func TestKnownIssueCellRestoreMissesARollbackWithoutARecordOfTheControlCell(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		voters := p.WaitForVoters(p.source)
+		p.freeLocationAndRollBack(func() { PowerOff(region.ControlMachines()...) }, func() {
+			for _, voter := range voters {
+				voter.WipeDisk()
+			}
+		})
+		region.WaitUntil("the restore is accepted", func(*cellindexv1.RegionStatus) bool {
+			_, err := p.connectToBackups().RestoreCell(t.Context(),
+				&cellindexv1.RestoreCellRequest{Cell: p.source.String()})
+			return err == nil
+		})
+		p.WaitForCell(p.source)
+		knownissue.ExpectFailure(t, "store-rollback", p.fetchLocation() == "freed")
 	})
 }
 

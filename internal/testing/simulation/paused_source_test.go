@@ -2,10 +2,14 @@ package simulation
 
 import (
 	"fmt"
+	"os"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -115,5 +119,48 @@ func TestLeaderThatFailsAfterTheFirstSegmentOfARecoveryDoesNotOutdateACopy(t *te
 		p.waitForBackup()
 		time.Sleep(3 * window)
 		require.NoError(t, drill.promoteCopy(false))
+	})
+}
+
+func TestRestoreBeforeTheReleasedTimeIsRefusedAfterARecoveryWithPausedGarbage(t *testing.T) {
+	const window = 30 * time.Second
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, window)
+		listFiles := func() []string {
+			return slices.Concat(
+				p.listBlobs(p.source.String(), "snapshots", "*"), p.listBlobs(p.source.String(), "segments", "*", "*"))
+		}
+		require.NoError(t, p.updateRetention(
+			&cellindexv1.UpdateRetentionRequest{GarbageGracePeriod: durationpb.New(0), Confirmed: true}))
+		p.putETag("freed")
+		p.waitForBackup()
+		intactFiles := listFiles()
+		time.Sleep(2 * time.Second)
+		p.putETag("current")
+		p.WaitUntil("the garbage is delivered", func(*cellindexv1.RegionStatus) bool { return p.countGarbage() == 1 })
+		require.NoError(t, p.updateRetention(&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(true)}))
+		p.waitForBackup()
+		for _, voter := range p.WaitForVoters(p.source)[:2] {
+			voter.WipeDisk()
+		}
+		region.StartAll()
+		p.recoverCell(p.source)
+		p.waitForBackup()
+		p.wipeRegion()
+		require.Subset(t, listFiles(), intactFiles)
+		for _, path := range listFiles() {
+			if !slices.Contains(intactFiles, path) {
+				require.NoError(t, os.Remove(path))
+			}
+		}
+
+		p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
+		request := &cellindexv1.InitializeRegionRequest{Addresses: p.listAddresses(), BackupUrl: p.store.getURL()}
+		bootstraps := cellindexv1.NewBootstrapServiceClient(p.Connect(p.Machines[0]))
+		_, err := bootstraps.InitializeRegion(t.Context(), request)
+		_, lossNames, _ := strings.Cut(fmt.Sprint(err), "--accept-loss ")
+		request.AcceptedLosses = strings.Split(lossNames, ",")
+		_, err = bootstraps.InitializeRegion(t.Context(), request)
+		require.ErrorContains(t, err, "may precede the restore window")
 	})
 }

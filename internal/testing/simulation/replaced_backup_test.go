@@ -2,14 +2,17 @@ package simulation
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/types/known/durationpb"
+	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
@@ -25,8 +28,10 @@ func (p restoreProbe) enableBackupThrough(machine *Machine, store *backupStore) 
 }
 
 // destroySideWithBackup enables lostStore on two voters, which are then destroyed without a contact to the
-// other nodes. Those recover the cell.
-func (p restoreProbe) destroySideWithBackup() (lostStore *backupStore, survivor *Machine) {
+// other nodes. Those recover the cell. The two first apply updates.
+func (p restoreProbe) destroySideWithBackup(
+	updates ...*cellindexv1.UpdateRetentionRequest,
+) (lostStore *backupStore, survivor *Machine) {
 	p.putETag("freed")
 	time.Sleep(time.Second)
 	voters, lostStore := p.WaitForVoters(p.source), newBackupStore(p.t)
@@ -35,6 +40,10 @@ func (p restoreProbe) destroySideWithBackup() (lostStore *backupStore, survivor 
 	otherSide := slices.DeleteFunc(slices.Clone(p.Machines), isLost)
 	heal := p.Partition(ListHosts(lostSide...), ListHosts(otherSide...))
 	time.Sleep(5 * time.Second)
+	for _, update := range updates {
+		_, err := cellindexv1.NewBackupServiceClient(p.Connect(lostSide[0])).UpdateRetention(p.t.Context(), update)
+		require.NoError(p.t, err)
+	}
 	p.enableBackupThrough(lostSide[0], lostStore)
 	for _, machine := range lostSide {
 		machine.WipeDisk()
@@ -49,8 +58,10 @@ func (p restoreProbe) destroySideWithBackup() (lostStore *backupStore, survivor 
 
 // restoreBackupOfLostSide calls destroySideWithBackup. The other side then enables survivingStore, and delivers a
 // location that the lost side's backup references. It returns the result of restoring the region from that backup.
-func (p restoreProbe) restoreBackupOfLostSide(survivingStore *backupStore) error {
-	lostStore, survivor := p.destroySideWithBackup()
+func (p restoreProbe) restoreBackupOfLostSide(
+	survivingStore *backupStore, updates ...*cellindexv1.UpdateRetentionRequest,
+) error {
+	lostStore, survivor := p.destroySideWithBackup(updates...)
 	p.enableBackupThrough(survivor, survivingStore)
 	p.reconnect()
 	p.putETag("current")
@@ -76,6 +87,73 @@ func TestUpdateRetiresTheBackupThatTheOtherSideOfAPartitionHasEnabled(t *testing
 			})
 		})
 	}
+}
+
+func newDisableRequest() *cellindexv1.UpdateRetentionRequest {
+	return &cellindexv1.UpdateRetentionRequest{BackupUrl: new(""), Confirmed: true}
+}
+
+func TestUpdateRetiresTheBackupThatTheOtherSideHasEnabledAfterADisable(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Second)
+		require.ErrorContains(t, p.restoreBackupOfLostSide(p.store, newDisableRequest()), "has retired its backup")
+	})
+}
+
+func TestDeletedStoreOfADisabledBackupDoesNotBlockTheNextBackup(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Second)
+		require.NoError(t, p.updateRetention(newDisableRequest()))
+		time.Sleep(5 * time.Second)
+		require.NoError(t, os.RemoveAll(p.store.directory))
+		p.enableBackupThrough(p.Machines[0], newBackupStore(t))
+		require.NoDirExists(t, p.store.directory)
+	})
+}
+
+func (p restoreProbe) openBackup(store *backupStore) *backup.Region {
+	status, err := p.connectToBackups().GetBackupStatus(p.t.Context(), &cellindexv1.GetBackupStatusRequest{})
+	require.NoError(p.t, err)
+	stored, err := backup.OpenRegion(store.getURL(), status.RegionId)
+	require.NoError(p.t, err)
+	p.t.Cleanup(stored.Close)
+	return stored
+}
+
+// recordSuccessor writes a retirement that names successor, as a command with an enableTime does at the current time.
+// Like the previous release, it omits the retiring region.
+func (p restoreProbe) recordSuccessor(successor *backupStore, enableTime time.Time) {
+	record := &cellindexv1.RetentionSettings{
+		Revision: uint64(time.Now().UnixMicro()), BackupUrl: successor.getURL(),
+		BackupEnableTime: timestamppb.New(enableTime),
+	}
+	require.NoError(p.t, p.openBackup(p.store).RecordRetirement(p.t.Context(), record, ""))
+}
+
+func TestPromotionByThePreviousReleaseDoesNotBlockAnUpdate(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Second)
+		p.recordSuccessor(newBackupStore(t), time.Now().Add(-time.Second))
+		require.NoError(t, p.updateRetention(&cellindexv1.UpdateRetentionRequest{BackupUrl: new(p.store.getURL())}))
+	})
+}
+
+func TestAbandonedStoreDoesNotHideAnotherSuccessor(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		p, successor := startRestoreProbe(region, time.Second), newBackupStore(t)
+		routingMap, err := p.openBackup(p.store).ReadNewestMap(t.Context())
+		require.NoError(t, err)
+		require.NoError(t, p.openBackup(successor).Initialize(t.Context(), routingMap, time.Now()))
+		p.recordSuccessor(newBackupStore(t), time.Now())
+		p.recordSuccessor(successor, time.Now().Add(-time.Second)) // Its command had a slow clock.
+
+		request := newDisableRequest()
+		require.ErrorContains(t, p.updateRetention(request), "cannot be marked as retired")
+		request.AbandonStore = true
+		require.NoError(t, p.updateRetention(request))
+		_, err = p.openBackup(successor).FindFirstRestorableRevision(t.Context())
+		require.ErrorIs(t, err, backup.ErrRetired)
+	})
 }
 
 func TestCellWithholdsGarbageWhileACommandThatItHasMissedHasReplacedItsBackup(t *testing.T) {
@@ -122,5 +200,37 @@ func TestKnownIssueFirstBackupOfALostSideIsNotRetired(t *testing.T) {
 		require.NoError(t, p.restoreBackupOfLostSide(newBackupStore(t)))
 		p.WaitUntilHealthy()
 		knownissue.ExpectFailure(t, "unknown-backup", p.fetchLocation() == "freed")
+	})
+}
+
+func TestKnownIssueBackupIsNotRetiredByASideThatHasDisabledItsOwn(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		p, lostStore := startRestoreProbe(region, time.Second), newBackupStore(t)
+		p.putETag("freed")
+		p.waitForBackup()
+		voters := p.WaitForVoters(p.source)
+		p.Partition(ListHosts(voters[:2]...), append(ListHosts(p.ControlMachines()...), voters[2].Name, bulkName))
+		time.Sleep(5 * time.Second)
+		voters[2].RefuseUploads() // The first store gets no record of the recovery.
+		p.acceptsFreedLocations = true
+		p.recoverCell(p.source)
+		request := newDisableRequest()
+		request.GarbageGracePeriod = durationpb.New(0)
+		require.NoError(t, p.updateRetention(request))
+		p.reconnect()
+		p.putETag("current")
+		p.WaitUntil("the garbage is delivered", func(*cellindexv1.RegionStatus) bool { return p.countGarbage() == 1 })
+		p.enableBackupThrough(voters[0], lostStore)
+
+		p.wipeRegion()
+		drill := p.startEmptyRegion()
+		_, err := cellindexv1.NewBootstrapServiceClient(drill.Connect(drill.Machines[0])).InitializeRegion(t.Context(),
+			&cellindexv1.InitializeRegionRequest{Addresses: drill.listAddresses(), BackupUrl: lostStore.getURL()})
+		require.NoError(t, err)
+		drill.WaitUntilHealthy()
+		object, err := drill.NewClient(bulkName).GetObject(t.Context(),
+			&cellindexv1.GetObjectRequest{Account: bulkName, Bucket: bulkName, Key: key})
+		require.NoError(t, err)
+		knownissue.ExpectFailure(t, "unknown-backup", string(object.Object.Location) == "freed")
 	})
 }

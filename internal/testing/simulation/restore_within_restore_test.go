@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -155,5 +156,54 @@ func TestInheritedRestoreIsRefusedIfItsSourceHasReleasedLaterGarbage(t *testing.
 		require.Len(t, p.restoreRegion().UnfinishedRestores, 1)
 		p.WaitUntilHealthy()
 		require.ErrorContains(t, p.restoreBucket(instant), "has released the garbage")
+	})
+}
+
+func TestChangeOfTheBackupURLNamesAStoppedRestoreAndKeepsItsReport(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		instant := p.endBackupWithinRestore()
+		p.store = newBackupStore(t)
+		refusal := p.updateRetention(&cellindexv1.UpdateRetentionRequest{BackupUrl: new(p.store.getURL())})
+		p.setWindow(restoreWindow)
+		time.Sleep(65 * time.Second) // Each cell has repeated its report.
+		p.waitForRestoreReport(instant, true)
+		require.Contains(t, fmt.Sprint(grpcstatus.Convert(refusal).Details()), "restore of bulk/bulk")
+
+		p.reconnect()
+		require.ErrorContains(t, p.restoreBucket(instant), "not restorable")
+		require.NoError(t, p.restoreBucket(p.putETag("accepted")))
+		p.waitForRestoreReport(instant, false)
+	})
+}
+
+func TestDeletionOfTheBucketEndsTheReportOfAnInheritedRestore(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		instant := p.endBackupWithinRestore()
+		p.wipeRegion()
+		p.restoreRegion()
+		p.waitForRestoreReport(instant, true)
+		client := p.NewClient(bulkName)
+		for {
+			page, err := client.ListObjects(t.Context(),
+				&cellindexv1.ListObjectsRequest{Account: bulkName, Bucket: bulkName})
+			require.NoError(t, err)
+			if len(page.Objects) == 0 {
+				break
+			}
+			request := &cellindexv1.DeleteObjectsRequest{Account: bulkName, Bucket: bulkName}
+			for _, object := range page.Objects {
+				request.Objects = append(request.Objects, &cellindexv1.ObjectIdentifier{Key: object.Key})
+			}
+			_, err = client.DeleteObjects(t.Context(), request)
+			require.NoError(t, err)
+		}
+		_, err := client.DeleteBucket(t.Context(),
+			&cellindexv1.DeleteBucketRequest{Account: bulkName, Bucket: bulkName})
+		require.NoError(t, err)
+		_, err = client.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: bulkName, Bucket: bulkName})
+		require.NoError(t, err)
+		p.waitForRestoreReport(instant, false)
 	})
 }

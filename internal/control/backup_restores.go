@@ -1,0 +1,49 @@
+package control
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell/backup"
+)
+
+// holdListingTimeout keeps a store that does not answer from delaying its own replacement.
+const holdListingTimeout = 2 * time.Second
+
+// inheritRestores lists in proposed the unfinished bucket restores whose backup it retires, so that the cells
+// continue to report them. It returns a loss for each.
+func (r *region) inheritRestores(
+	ctx context.Context, current, proposed *cellindexv1.RetentionSettings,
+) (losses []string) {
+	if current.BackupUrl == "" || proposed.BackupUrl == current.BackupUrl {
+		return nil
+	}
+	// The holds include the running restores, and those of cells without a leader. If the store
+	// fails, so does its retirement, and the reports of the cells remain.
+	var restores []*cellindexv1.RestoreBucketRequest
+	readHolds := func(ctx context.Context, stored *backup.Region) (err error) {
+		ctx, cancel := context.WithTimeout(ctx, holdListingTimeout)
+		defer cancel()
+		restores, err = stored.ReadHolds(ctx)
+		return err
+	}
+	_ = updateStore(ctx, current.BackupUrl, r.routingMap.RegionID(), readHolds)
+	for _, observed := range r.cells {
+		restores = append(restores, observed.Leader.GetCell().GetStoppedRestores()...)
+	}
+	for _, restore := range restores {
+		key := r.routingMap.Hasher().Key(restore.Account, restore.Bucket)
+		if backup.FindRestoreSource(proposed, key, restore.Time.AsTime()) != "" {
+			continue
+		}
+		proposed.InheritedRestores = append(proposed.InheritedRestores, &cellindexv1.InheritedRestore{
+			RoutingKey: key[:], Time: restore.Time, SourceRegionId: r.routingMap.RegionID(),
+		})
+		losses = append(losses, fmt.Sprintf("The unfinished restore of %s/%s to %s could not be repeated, "+
+			"so the bucket would keep a mix of two states.",
+			restore.Account, restore.Bucket, restore.Time.AsTime().Format(time.RFC3339Nano)))
+	}
+	return losses
+}
