@@ -25,6 +25,8 @@ type Call struct {
 	GeneratedID, GeneratedDeadline bool
 	// AttemptDeadline limits when a mutation is executed, in addition to its commit deadline.
 	AttemptDeadline AttemptDeadline
+	// ExpiryTime, unless it is zero, is when the caller's timeout ends. No mutation starts to execute after it.
+	ExpiryTime time.Time
 	// HandoffProof comes from the redirect that led to this cell. It may be nil.
 	HandoffProof []byte
 	// EarliestLeaseStart, unless it is zero, lets a lease that began after it confirm a read.

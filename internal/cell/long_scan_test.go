@@ -95,6 +95,13 @@ func TestRelocationSearchesOutsideItsEntryDuringAMove(t *testing.T) {
 		recorder := f.submitRecorded(f.newCall(bucketKey, update.Envelope()))
 		require.Nil(t, <-recorder.errors)
 		require.EqualValues(t, 1, recorder.suspensionCount.Load())
+
+		call := f.newCall(bucketKey, update.Envelope())
+		expirer := &expiringCompleter{suspensionRecorder{errors: make(chan *cellindexv1.Error, 1)}, &call}
+		call.Completer = expirer
+		f.FindLeader().Submit(&call)
+		require.Nil(t, <-expirer.errors, "a timeout during the scan must not discard its work")
+		require.NotZero(t, call.ExpiryTime)
 	})
 }
 
@@ -125,3 +132,11 @@ func (f *fixture) submitRecorded(call cell.Call) *suspensionRecorder {
 	f.FindLeader().Submit(&call)
 	return recorder
 }
+
+// expiringCompleter ends the timeout of call when it is suspended.
+type expiringCompleter struct {
+	suspensionRecorder
+	call *cell.Call
+}
+
+func (c *expiringCompleter) SuspendCall() { c.call.ExpiryTime = time.Now().Add(-time.Second) }

@@ -24,6 +24,9 @@ var errFenced = cellindexv1.NewError(cellindexv1.Error_MOVING, "the bucket is be
 var errOutdatedAttempt = cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE,
 	"the attempt's deadline has passed, or derives from the span time of an earlier leader")
 
+var errExpiredInQueue = cellindexv1.NewError(cellindexv1.Error_OVERLOADED,
+	"the call timed out in the leader's queue of mutations")
+
 // mutation is a Call as a replica.Command.
 //
 // Every mutation passes through the log, also one that is refused or is a
@@ -129,11 +132,19 @@ func (m *mutation) checkFirstAttempt() *cellindexv1.Error {
 		return distanceRefusal
 	case !m.AttemptDeadline.permitsExecution(m.result.Clock, spanTime):
 		return errOutdatedAttempt
+	case m.isExpired():
+		return errExpiredInQueue
 	case addsData(m.Request) && m.cell.config.IsDiskFull():
 		return m.cell.newDiskFullError()
 	default:
 		return nil
 	}
+}
+
+// isExpired reports whether the caller's timeout has ended before the execution started. A mutation with a
+// lookahead has started: refusing it would make every retry repeat a scan that is longer than the timeout.
+func (m *mutation) isExpired() bool {
+	return m.lookahead == nil && !m.ExpiryTime.IsZero() && time.Until(m.ExpiryTime) < 0
 }
 
 func (m *mutation) checkDeadlineDistance() *cellindexv1.Error {

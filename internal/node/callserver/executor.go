@@ -56,6 +56,7 @@ func (e *executor) Execute(calls []*call) {
 		case c.ticket.Cost > 1 && c.stream.QueuedSize() > maxUnsentReplySize:
 			c.CompleteCall(&cell.Result{Error: errSlowClient})
 		default:
+			c.cellCall.ExpiryTime = c.ticket.ExpiryTime
 			cellCalls = append(cellCalls, &c.cellCall)
 		}
 	}
