@@ -44,7 +44,38 @@ func (e Evidence) ListReplacingCopies(lost routing.CellID) routing.SpanSet {
 			}
 		}
 	}
+	copies = append(copies, e.listSupersededCopies(lost)...)
 	return routing.NewSpanSet(copies...).Subtract(collectOwnedSpans(e.Serving...))
+}
+
+// listSupersededCopies returns the spans of the complete copies after which owner has served.
+// A replica that has missed a whole move has such a copy, and no record of the move.
+func (e Evidence) listSupersededCopies(owner routing.CellID) (spans []routing.Span) {
+	holders, recorded := slices.Clone(e.Stopped), []routing.Route(nil)
+	for _, state := range e.Serving {
+		holders = append(holders, ReplicaState{State: state})
+	}
+	for _, holder := range holders {
+		recorded = append(recorded, holder.ListActivatedRoutes()...)
+		for _, dispute := range holder.Disputes {
+			recorded = append(recorded, dispute.toRoute())
+		}
+	}
+	routes := slices.DeleteFunc(append(recorded, e.Routes...), func(route routing.Route) bool {
+		return route.Cell != owner
+	})
+	for _, holder := range holders {
+		for _, stored := range holder.listCompleteCopies() {
+			for _, route := range routes {
+				// The epoch of a fenced replica can exceed that of its successors.
+				isLater := holder.IsFenced || route.Epoch > stored.Version.Epoch
+				if span, overlaps := route.Span.Intersect(stored.span); overlaps && isLater {
+					spans = append(spans, span)
+				}
+			}
+		}
+	}
+	return spans
 }
 
 func collectOwnedSpans(states ...*State) routing.SpanSet {

@@ -30,3 +30,18 @@ func TestCopyThatReplacesALostStateKeepsItsDeliveryLoss(t *testing.T) {
 	destination := mustCommit(mustCommit(NewState(2).Accept(firstMove)).Revoke(firstMove, receipt, lost))
 	require.EqualValues(t, 7, destination.Disputes[0].DeliveryLossTimeMs)
 }
+
+func TestReplicaThatMissedAMoveReplacesALostCell(t *testing.T) {
+	lagging := ReplicaState{State: NewState(1, routing.FullSpan)}
+	epoch := lagging.Records[0].Epoch
+	listCopies := func(lost routing.CellID, routeEpoch routing.Epoch, serving ...*State) routing.SpanSet {
+		routes := []routing.Route{{Span: firstMove.Span, Cell: 2, Epoch: routeEpoch}}
+		return Evidence{Routes: routes, Stopped: []ReplicaState{lagging}, Serving: serving}.ListReplacingCopies(lost)
+	}
+	require.Equal(t, routing.SpanSet{firstMove.Span}, listCopies(2, epoch+1))
+	require.Empty(t, listCopies(3, epoch+1))
+	require.Empty(t, listCopies(2, epoch+1, NewState(3, firstMove.Span)))
+	require.Empty(t, listCopies(2, epoch-1))
+	lagging.IsFenced = true
+	require.Equal(t, routing.SpanSet{firstMove.Span}, listCopies(2, epoch-1))
+}
