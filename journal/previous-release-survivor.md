@@ -16,4 +16,4 @@
 
 **Cost.** Such a recovery waits for that restart. A source without discarded entries needs none.
 
-**Test.** `TestPlanRefusesASourceOfThePreviousReleaseWithDiscardedEntries`.
+**Tests.** `TestPlanRefusesASourceOfThePreviousReleaseWithDiscardedEntries`, `TestPlanRefusesAnArchiveOfThePreviousReleaseWithDiscardedEntries`.

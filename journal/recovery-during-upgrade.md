@@ -40,4 +40,4 @@ worse than the bug.
 - `upgrade-shortens-window`: the first regression remains if the source is upgraded and the previous release leads later, as it did before the attempt. By the code, that
   leader also shortens the 24 hours of a completion by the jump, which is the survivor's age plus 2 minutes.
 
-**Tests.** `TestRecoveryDuringUpgrade` has the three regressions and an expected failure for each name. `TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock` shows the slow clock.
+**Tests.** `TestRecoveryDuringUpgrade` has the three regressions and an expected failure for each name, and one for the archive after an upgraded source. `TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock` shows the slow clock.

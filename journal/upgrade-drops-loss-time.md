@@ -19,6 +19,6 @@ when its term starts and after each change of ownership, so that backups have th
 **Cost.** A fence grows by one record for each span of such a recovery. A recovery that fails after it has stored its fence leaves the times too, so an import can need a confirmation
 without a loss.
 
-**Limit.** A restored region has no fences. A backup that ends after the previous release has erased the times, and before an upgraded leader has copied them, lacks them (`unverifiable-import`).
+**Restored regions** have no fences, and [mark the loss themselves](region-restore-drops-loss-time.md).
 
 **Tests.** `TestRecoveryDuringUpgrade`, `TestFenceKeepsTheTimesOfRecoveriesBeforeProtocolV4`, `TestLeaderStoresTheRecoveryTimesOfAFence`.

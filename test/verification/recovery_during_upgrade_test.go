@@ -116,6 +116,8 @@ func TestRecoveryDuringUpgrade(t *testing.T) {
 		"previous leader repeats a completion":       testPreviousLeaderRepeatsCompletion,
 		"archive keeps span time":                    testArchiveKeepsSpanTime,
 		"loss time outlasts a previous leader":       testLossTimeOutlastsPreviousLeader,
+		"loss time outlasts a region restore":        testLossTimeOutlastsRegionRestore,
+		"known issue: archive takes span time back":  testArchiveTakesSpanTimeBack,
 		"known issue: previous source makes no jump": testPreviousSourceMakesNoJump,
 		"known issue: jump shortens restore window":  testJumpShortensRestoreWindow,
 	} {
@@ -203,6 +205,11 @@ func testArchiveKeepsSpanTime(t *testing.T, previous, current string) {
 	require.Positive(t, startMixedCell(t, previous, current).measureArchiveJump(previous, current, current))
 }
 
+func testArchiveTakesSpanTimeBack(t *testing.T, previous, current string) {
+	knownissue.ExpectFailure(t, "recovery-during-upgrade",
+		startMixedCell(t, previous, current).measureArchiveJump(current, current, previous) < 0)
+}
+
 func testPreviousSourceMakesNoJump(t *testing.T, previous, current string) {
 	c := startMixedCell(t, previous, current)
 	reportedTime := c.getBucket().SpanTime
@@ -211,9 +218,26 @@ func testPreviousSourceMakesNoJump(t *testing.T, previous, current string) {
 		time.Duration(c.getBucket().SpanTime-reportedTime) < time.Minute)
 }
 
-// A leader of the previous release encodes all span records again when it moves a span.
 func testLossTimeOutlastsPreviousLeader(t *testing.T, previous, current string) {
 	c := startMixedCell(t, previous, current)
+	c.requireLossTimeAfter(previous, current, func() { restartNodes(t, current, c.Nodes...) })
+}
+
+// A restored region has no fences.
+func testLossTimeOutlastsRegionRestore(t *testing.T, previous, current string) {
+	c, url := startMixedCell(t, previous, current), "file://"+t.TempDir()
+	c.requireLossTimeAfter(previous, current, func() {
+		c.RequireCLI("backup", "enable", url)
+		restartEmptyNodes(t, current, c.Nodes...)
+		output, err := exec.CommandContext(c.newContext(), current, newInitArguments(c.Region, url)...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	})
+}
+
+// requireLossTimeAfter requires that an import knows of a recovery after upgradeRegion. Before that call, a leader of
+// the previous release moves a span, and so encodes all span records again.
+func (c *mixedCell) requireLossTimeAfter(previous, current string, upgradeRegion func()) {
+	t := c.t
 	_, err := c.NewClient().PutObject(c.newContext(), &cellindexv1.PutObjectRequest{
 		Account: "acme", Bucket: "photos", Key: "key", Size: 1, Etag: "e", Location: []byte("freed"),
 	})
@@ -229,7 +253,7 @@ func testLossTimeOutlastsPreviousLeader(t *testing.T, previous, current string) 
 	c.recoverFromFirstNode(previous)
 	c.waitForVoters()
 	waitUntilAccepted(t, c.Region, "cell", "add")
-	restartNodes(t, current, c.Nodes...)
+	upgradeRegion()
 	require.Eventually(t, func() bool {
 		output, err = runCurrentCLI("bucket", "import", "acme/copy", exportPath)
 		return err == nil || strings.Contains(output, "--confirm-bytes-exist")

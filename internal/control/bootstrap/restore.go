@@ -33,6 +33,13 @@ type restoredCell struct {
 
 func (c restoredCell) isLost() bool { return c.Point == nil && c.Loss != nil }
 
+// canLackRecoveryTimes reports whether a leader of protocol version 3 can have erased ownership.RecoveryTimes.
+// Only the fences keep them then, and a backup has none.
+func (c restoredCell) canLackRecoveryTimes() bool {
+	version, err := cell.ParseProtocolVersion(c.state)
+	return c.Point != nil && (err != nil || version < peerpb.ProtocolV4)
+}
+
 // setEnd gives a cell without a Point the state of a new cell.
 func (c *restoredCell) setEnd(end backup.End) (err error) {
 	if c.End = end; end.Point == nil {
@@ -76,10 +83,11 @@ func planRestoredRegion(
 		return nil, err
 	}
 	restore := encodeRestore(sourceMap, cells, retention, unacceptedLosses)
-	if risk := checkNoFreedLocations(ctx, stored, cells, retention); risk != nil {
-		if !request.AcceptFreedLocations {
-			return nil, risk
-		}
+	risk := checkNoFreedLocations(ctx, stored, cells, retention)
+	if risk != nil && !request.AcceptFreedLocations {
+		return nil, risk
+	}
+	if risk != nil || slices.ContainsFunc(cells, restoredCell.canLackRecoveryTimes) {
 		restore.DeliveryLossTimeMs = time.Now().UnixMilli()
 	}
 	return newRestoredPlan(request, nodes, routingMap, sourceMap, cells, restore)
