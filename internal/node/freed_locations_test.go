@@ -81,8 +81,8 @@ func TestArchiveOfAMajorityThatReturnsWithinTheGracePeriodNeedsNoFlag(t *testing
 	})
 }
 
-// stopFollowerFor destroys the other replicas after duration.
-func (r *testRegion) stopFollowerFor(duration time.Duration, beforeRestart func()) {
+// stopFollowerFor also stops otherStopped, and destroys the other replicas after duration.
+func (r *testRegion) stopFollowerFor(duration time.Duration, beforeRestart func(), otherStopped ...string) {
 	machines := []*testMachine{r.a, r.b, r.c}
 	leader := r.getStatus().Cells[0].Leader
 	survivor := machines[slices.IndexFunc(machines, func(m *testMachine) bool { return m.name != leader })]
@@ -91,6 +91,9 @@ func (r *testRegion) stopFollowerFor(duration time.Duration, beforeRestart func(
 		time.Sleep(2 * time.Second)
 	}
 	survivor.powerOff()
+	for _, name := range otherStopped {
+		r.findMachine(name).powerOff()
+	}
 	time.Sleep(duration)
 	for _, machine := range machines {
 		machine.powerOff()
@@ -142,27 +145,45 @@ func TestCorrectedClockDoesNotMakeASurvivorOld(t *testing.T) {
 	})
 }
 
-// restartAllWithClockStep lets a survivor miss the grace period, and then restarts every node.
-func (r *testRegion) restartAllWithClockStep(clockOffsets map[string]*atomic.Int64, step time.Duration) {
-	r.stopFollowerFor(shortGracePeriod, func() {
+// restartAllWithClockStep lets a survivor miss duration, and then restarts every node.
+func (r *testRegion) restartAllWithClockStep(
+	clockOffsets map[string]*atomic.Int64, duration, step time.Duration, otherStopped ...string,
+) {
+	r.stopFollowerFor(duration, func() {
 		r.restartOnly()
 		for _, offset := range clockOffsets {
 			offset.Store(int64(step))
 		}
 		r.restartOnly("w", "w2")
-	})
+	}, otherStopped...)
 }
 
 func TestEntryAfterEveryKnownClockHasAnUnknownAge(t *testing.T) {
 	runWithShortGracePeriod(t, func(r *testRegion, clockOffsets map[string]*atomic.Int64) {
-		r.restartAllWithClockStep(clockOffsets, -time.Hour)
+		r.restartAllWithClockStep(clockOffsets, shortGracePeriod, -time.Hour)
 		require.Contains(r.t, r.findFreedLocationRisk(""), "every known clock is earlier")
 	})
 }
 
+func TestStoredClockPeriodsDateASurvivorAfterEveryNodeRestarts(t *testing.T) {
+	runWithShortGracePeriod(t, func(r *testRegion, clockOffsets map[string]*atomic.Int64) {
+		r.restartAllWithClockStep(clockOffsets, 2*shortGracePeriod, -2*shortGracePeriod)
+		require.Contains(r.t, r.findFreedLocationRisk(""), "withheld only for 1m0s")
+	})
+}
+
+func TestStoredClockPeriodsDoNotMakeASurvivorOld(t *testing.T) {
+	runWithShortGracePeriod(t, func(r *testRegion, clockOffsets map[string]*atomic.Int64) {
+		time.Sleep(2 * shortGracePeriod)
+		r.restartAllWithClockStep(clockOffsets, 0, 0)
+		require.Empty(r.t, r.findFreedLocationRisk(""))
+	})
+}
+
+// Only the destroyed nodes run while the survivor is off.
 func TestKnownIssueEveryNodeRestartsWithAClockThatHidesTheAgeOfASurvivor(t *testing.T) {
 	runWithShortGracePeriod(t, func(r *testRegion, clockOffsets map[string]*atomic.Int64) {
-		r.restartAllWithClockStep(clockOffsets, -shortGracePeriod)
+		r.restartAllWithClockStep(clockOffsets, shortGracePeriod, -shortGracePeriod, "w", "w2")
 		knownissue.ExpectFailure(r.t, "survivor-age-wrong-clock", r.findFreedLocationRisk("") == "")
 	})
 }

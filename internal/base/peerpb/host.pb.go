@@ -820,8 +820,10 @@ type ClockPeriod struct {
 	FirstTime int64                  `protobuf:"varint,1,opt,name=first_time,json=firstTime,proto3" json:"first_time,omitempty"`
 	LastTime  int64                  `protobuf:"varint,2,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
 	// What the clock would show without a later step, by the observer's monotonic clock.
-	CurrentTime   int64 `protobuf:"varint,3,opt,name=current_time,json=currentTime,proto3" json:"current_time,omitempty"`
-	HasEnded      bool  `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	CurrentTime int64 `protobuf:"varint,3,opt,name=current_time,json=currentTime,proto3" json:"current_time,omitempty"`
+	HasEnded    bool  `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
+	// The observer has restarted since, so current_time lacks its downtime.
+	IsLowerBound  bool `protobuf:"varint,5,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -880,6 +882,13 @@ func (x *ClockPeriod) GetCurrentTime() int64 {
 func (x *ClockPeriod) GetHasEnded() bool {
 	if x != nil {
 		return x.HasEnded
+	}
+	return false
+}
+
+func (x *ClockPeriod) GetIsLowerBound() bool {
+	if x != nil {
+		return x.IsLowerBound
 	}
 	return false
 }
@@ -2135,13 +2144,14 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\x12=\n" +
 	"\vterm_starts\x18\x02 \x03(\v2\x1c.cellindex.peer.v1.TermStartR\n" +
 	"termStarts\x12C\n" +
-	"\rclock_periods\x18\x03 \x03(\v2\x1e.cellindex.peer.v1.ClockPeriodR\fclockPeriods\"\x89\x01\n" +
+	"\rclock_periods\x18\x03 \x03(\v2\x1e.cellindex.peer.v1.ClockPeriodR\fclockPeriods\"\xaf\x01\n" +
 	"\vClockPeriod\x12\x1d\n" +
 	"\n" +
 	"first_time\x18\x01 \x01(\x03R\tfirstTime\x12\x1b\n" +
 	"\tlast_time\x18\x02 \x01(\x03R\blastTime\x12!\n" +
 	"\fcurrent_time\x18\x03 \x01(\x03R\vcurrentTime\x12\x1b\n" +
-	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\"{\n" +
+	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\x12$\n" +
+	"\x0eis_lower_bound\x18\x05 \x01(\bR\fisLowerBound\"{\n" +
 	"\tTermStart\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +

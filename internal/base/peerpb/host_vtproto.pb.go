@@ -342,6 +342,7 @@ func (m *ClockPeriod) CloneVT() *ClockPeriod {
 	r.LastTime = m.LastTime
 	r.CurrentTime = m.CurrentTime
 	r.HasEnded = m.HasEnded
+	r.IsLowerBound = m.IsLowerBound
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1241,6 +1242,9 @@ func (this *ClockPeriod) EqualVT(that *ClockPeriod) bool {
 		return false
 	}
 	if this.HasEnded != that.HasEnded {
+		return false
+	}
+	if this.IsLowerBound != that.IsLowerBound {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2657,6 +2661,16 @@ func (m *ClockPeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsLowerBound {
+		i--
+		if m.IsLowerBound {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.HasEnded {
 		i--
@@ -4097,6 +4111,9 @@ func (m *ClockPeriod) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CurrentTime))
 	}
 	if m.HasEnded {
+		n += 2
+	}
+	if m.IsLowerBound {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -6410,6 +6427,26 @@ func (m *ClockPeriod) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.HasEnded = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsLowerBound", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsLowerBound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

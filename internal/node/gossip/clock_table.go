@@ -26,6 +26,8 @@ type clockPeriod struct {
 	// firstTime and lastTime are Unix times in nanoseconds. This process has received the first at startTime.
 	firstTime, lastTime int64
 	startTime           time.Time
+	// isLowerBound means that an earlier process has stored the period, so startTime is late by the downtime.
+	isLowerBound bool
 }
 
 func (p clockPeriod) computeCurrentTime() int64 { return p.firstTime + int64(time.Since(p.startTime)) }
@@ -38,7 +40,7 @@ func (t *clockTable) recordTime(node string, wallTime int64) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	periods := t.periodsByNode[node]
-	if last := len(periods) - 1; last >= 0 &&
+	if last := len(periods) - 1; last >= 0 && !periods[last].isLowerBound &&
 		time.Duration(wallTime-periods[last].computeCurrentTime()).Abs() < minClockStep {
 		periods[last].lastTime = wallTime
 		return
@@ -46,7 +48,7 @@ func (t *clockTable) recordTime(node string, wallTime int64) {
 	if t.periodsByNode == nil {
 		t.periodsByNode = map[string][]clockPeriod{}
 	}
-	periods = append(periods, clockPeriod{wallTime, wallTime, time.Now()})
+	periods = append(periods, clockPeriod{firstTime: wallTime, lastTime: wallTime, startTime: time.Now()})
 	t.periodsByNode[node] = periods[max(len(periods)-maxClockPeriodCount, 0):]
 }
 
@@ -61,6 +63,7 @@ func (a *Agent) ListClockPeriods(nodes []string) (listed []*peerpb.ClockPeriod) 
 			listed = append(listed, &peerpb.ClockPeriod{
 				FirstTime: period.firstTime, LastTime: period.lastTime,
 				CurrentTime: period.computeCurrentTime(), HasEnded: i < len(periods)-1,
+				IsLowerBound: period.isLowerBound,
 			})
 		}
 	}

@@ -98,6 +98,7 @@ func Open(config Config) (*Agent, error) {
 		rejections:        rejectionTable{byNode: map[routing.Node]rejection{}},
 		startTime:         time.Now(),
 	}
+	agent.loadClocks()
 	agent.startedAsMovedCopy = config.Host.HasCopiedReplicas() && agent.hasMoved()
 	if !found {
 		err := agent.abandonDirectoryID("the generation files of the data directory are missing or corrupt")
@@ -114,6 +115,7 @@ func (a *Agent) Run(ctx context.Context) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	helpers.Go(func() { a.refreshMaps(ctx) })
+	helpers.Go(func() { a.persistClocks(ctx) })
 	helpers.Go(func() { a.locatePeersWhileMoved(ctx) })
 	isAdmitted := a.admitReplicas(ctx)
 	if isAdmitted {
