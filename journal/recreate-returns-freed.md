@@ -9,7 +9,7 @@ the span to the source without a flag, and 10 keys referenced freed locations.
 has no survivor. An `outdated` span is served from a copy that can have lagged for any time while its cell logged entries.
 
 **Fix.** Both need `--accept-freed-locations`, in `cell recover`, `cell recreate` and `cell restore`. Without a survivor, a copy is any move of the cell and any dispute with data,
-unless a serving cell owns the span. The copy takes over the mark that makes an import refuse earlier versions.
+unless a serving cell owns the span. So is [a replica that missed the move](recreate-awaits-lagging-copy.md). The copy takes over the mark that makes an import refuse earlier versions.
 
 Disputes, `cell repair-spans` and the automatic repair have no check of their own. They serve a copy only after a command has discarded the owner's state. That command has
 either dated a survivor that precedes all of the cell's lost deliveries, or has seen the copy: a recreation is refused while another cell has no reachable replica.

@@ -21,6 +21,9 @@ const (
 	maxEntryLead = 2 * time.Second
 )
 
+// ErrMovedSpan is the risk of an old state whose own cell may have released no later garbage.
+var ErrMovedSpan = errors.New("one of its spans can have moved to a cell that has since released garbage")
+
 // EarlierState is the state of a replica that may lack later entries of its cell.
 type EarlierState struct {
 	RegionID    string
@@ -32,6 +35,8 @@ type EarlierState struct {
 	// HasUnprotectedEntries means that a leader can have discarded the end of the log, and reported the locations
 	// of those entries as unreferenced without a grace period.
 	HasUnprotectedEntries bool
+	// HasMovedSpan means that another cell can have released garbage of a span, which the marks of Cell omit.
+	HasMovedSpan bool
 	// Forks describe the later incarnations, which can have started long before the last entry.
 	Forks []*peerpb.Fork
 	// FetchReportedEnd returns the control cell's record of the backup, or nil if that is unknown. It can be nil.
@@ -89,6 +94,8 @@ func (s EarlierState) checkSince(
 	switch age := measureAge(start.Wall); {
 	case age >= -maxEntryLead && max(age, 0) < delay:
 		return nil
+	case hasBackup && s.HasMovedSpan:
+		return ErrMovedSpan
 	case hasBackup:
 		return s.checkMarks(ctx, settings.Retention.BackupUrl, start)
 	case age < -maxEntryLead:

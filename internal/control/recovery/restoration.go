@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
@@ -26,9 +27,15 @@ func (r Region) PlanRestoration(ctx context.Context, source *backup.PastState) (
 	}
 	survivor := source.Ownership
 	survivor.IsFenced = source.Point.GetIncarnation() < restart.inventory.fence.GetIncarnation()
-	restart.fork = restart.inventory.newFork(
-		source.Point.GetIncarnation(), source.Time, r.findNewestRetention(restart.inventory))
+	newest := r.findNewestRetention(restart.inventory)
+	restart.fork = restart.inventory.newFork(source.Point.GetIncarnation(), source.Time, newest)
 	restart.Effects, err = r.correctOwnership(ctx, survivor, restart.Summary)
+	isInWindow := r.WallClock().Sub(source.Time).Abs() < newest.GetRestoreWindow().AsDuration()
+	if err == nil && source.Loss != nil && !isInWindow && r.hasMovedSpan(survivor.State) {
+		restart.Summary.FreedLocationRisk = "the backup ends before the restore window, and " +
+			backup.ErrMovedSpan.Error()
+		err = cell.MarkDeliveryLoss(&restart.Effects, r.WallClock())
+	}
 	return restart, err
 }
 

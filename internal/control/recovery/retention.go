@@ -46,6 +46,8 @@ func (r Region) protectLocations(
 		},
 	}
 	source.HasUnprotectedEntries = recovery.source.hasUncommittedWrites() && !r.isAwaited(inventory, recovery.source)
+	state, err := recovery.source.parseState(inventory.cell)
+	source.HasMovedSpan = err != nil || r.hasMovedSpan(state.State)
 	recovery.fork = inventory.newFork(incarnation, r.findCommitTime(recovery.source), newest)
 	risk := source.CheckLocations(ctx, newest, func(wallTime time.Time) time.Duration {
 		return measureAge(wallTime, r.WallClock(), inventory.clockPeriods)
@@ -127,9 +129,14 @@ func (r Region) isAwaited(inventory cellInventory, source replicaCopy) bool {
 	if err != nil || !inventory.wasMember(source) || !source.Manifest.Cell.SupportsProtocol(peerpb.ProtocolV4) {
 		return false
 	}
-	return !slices.ContainsFunc(state.Records, func(record ownership.Record) bool {
+	return !r.hasMovedSpan(state.State)
+}
+
+// hasMovedSpan reports whether another cell can have served a span that state owns, after state.
+func (r Region) hasMovedSpan(state *ownership.State) bool {
+	return slices.ContainsFunc(state.Records, func(record ownership.Record) bool {
 		hasMoved := func(route routing.Route) bool { return route.Epoch > record.Epoch || r.mayHaveMoved(route) }
-		return record.Cell == inventory.cell &&
+		return record.Cell == state.Cell &&
 			slices.ContainsFunc(slices.Collect(r.Map.RoutesIn(record.Span)), hasMoved)
 	})
 }

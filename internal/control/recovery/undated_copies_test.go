@@ -93,3 +93,20 @@ func TestOutdatedCopyOfARecentStateHasARisk(t *testing.T) {
 	require.Equal(t, cellindexv1.SpanRecovery_OUTDATED, restart.Summary.Spans[0].Outcome)
 	require.NotEmpty(t, restart.Summary.FreedLocationRisk)
 }
+
+func TestOldBackupThatMissedAMoveHasARisk(t *testing.T) {
+	region := startRegionWithPeer(t, ownership.NewState(2))
+	findRisk := func(epoch routing.Epoch, loss *backup.Loss) string {
+		records := []ownership.Record{{Span: routing.FullSpan, Cell: 1, Epoch: epoch}}
+		restart, err := region.PlanRestoration(t.Context(), &backup.PastState{
+			Ownership: ownership.ReplicaState{State: &ownership.State{Cell: 1, Records: records}, Sequence: 9},
+			End:       backup.End{Point: &peerpb.RestorePoint{Incarnation: 1, LastIndex: 20}, Loss: loss},
+		})
+		require.NoError(t, err)
+		return restart.Summary.FreedLocationRisk
+	}
+	mappedEpoch := region.Map.Lookup(routing.FullSpan.First).Epoch
+	require.Contains(t, findRisk(mappedEpoch-1, &backup.Loss{}), "can have moved")
+	require.Empty(t, findRisk(mappedEpoch, &backup.Loss{}))
+	require.Empty(t, findRisk(mappedEpoch-1, nil))
+}
