@@ -1,8 +1,10 @@
 package node
 
 import (
+	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
@@ -50,6 +53,43 @@ func TestWitnessedMarkRevealsARollbackAfterAPowerLoss(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestUncommittedEntriesDoNotHideARollback(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		require.NoError(t, r.putObject(testCell, "key"))
+		former := r.findMachine(r.getStatus().Cells[0].Leader)
+		others := slices.DeleteFunc([]*testMachine{r.a, r.b, r.c}, func(m *testMachine) bool { return m == former })
+		setPartitioned := func(isPartitioned bool, machines ...*testMachine) {
+			for _, other := range machines {
+				r.setBlocked(former.name, other.name, isPartitioned)
+				r.setBlocked(other.name, former.name, isPartitioned)
+			}
+		}
+		setPartitioned(true, others[0], others[1], r.w)
+		// A leader pipelines several entries only if they are large.
+		deletion := &cellindexv1.DeleteObjectsRequest{Account: testAccount, Bucket: r.findBucket(testCell)}
+		deletion.Objects = slices.Repeat([]*cellindexv1.ObjectIdentifier{{Key: "absent"}}, 500)
+		for range 8 {
+			ctx, cancel := context.WithTimeout(t.Context(), 20*time.Millisecond)
+			_, err := r.client.DeleteObjects(ctx, deletion)
+			cancel()
+			require.Error(t, err)
+		}
+		time.Sleep(2 * time.Second)
+		snapshot, tailIndex := former.disk.copySyncedData(), former.findReplica(testCell).Status.LastIndex
+
+		others[1].powerOff()
+		setPartitioned(false, others[0])
+		require.NoError(t, r.putObject(testCell, "key"))
+		require.LessOrEqual(t, former.findReplica(testCell).Status.LastIndex, tailIndex)
+		time.Sleep(markDelay)
+		r.restartOnly()
+		former.disk = snapshot
+		setPartitioned(false, others[1], r.w)
+		r.restartOnly(former.name, others[1].name, "w")
+		r.requireRefutedByMark(former)
+	})
 }
 
 func TestMarkIsSentWithTheAcknowledgementWhileAVoterIsDown(t *testing.T) {

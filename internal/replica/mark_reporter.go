@@ -64,12 +64,17 @@ func (m *markReporter) needsReport(index uint64) bool {
 // reportMarks names only committed entries, because a later leader can discard any other.
 func (m *markReporter) reportMarks() {
 	m.reportedIndex = m.raft.commitIndex()
-	incarnation := m.local.descriptor.Load().Incarnation
+	lead, incarnation := m.role.leading, m.local.descriptor.Load().Incarnation
 	newMark := func(replicaID, syncedIndex uint64) *peerpb.LogMark {
-		return &peerpb.LogMark{Incarnation: incarnation, ReplicaId: replicaID, Index: min(syncedIndex, m.reportedIndex)}
+		index := min(syncedIndex, m.reportedIndex)
+		mark := &peerpb.LogMark{Incarnation: incarnation, ReplicaId: replicaID, Index: index}
+		if lead.serving && index >= lead.servingIndex {
+			mark.Term = lead.term
+		}
+		return mark
 	}
 	marks := []*peerpb.LogMark{newMark(m.local.id, m.log.lastIndex)}
-	for _, voter := range m.role.leading.peers.otherVoters {
+	for _, voter := range lead.peers.otherVoters {
 		marks = append(marks, newMark(voter.id, voter.matchIndex))
 	}
 	m.report(marks)

@@ -91,9 +91,10 @@ func (i *instance) checkWitnessedMarks(runningPeerCount int) error {
 	for node, response := range responses {
 		for _, mark := range response.Marks {
 			isOwn := mark.Incarnation == own.Cell.GetIncarnation() && mark.ReplicaId == own.ReplicaId
-			if isOwn && own.LastIndex < mark.Index {
-				return fmt.Errorf("%w: it ends at index %d, but %s has witnessed %d",
-					replica.ErrLogBehind, own.LastIndex, node, mark.Index)
+			// A log of an earlier term can reach the index with entries that were discarded.
+			if isOwn && (own.LastIndex < mark.Index || own.LastTerm < mark.Term) {
+				return fmt.Errorf("%w: it ends at index %d, but %s has witnessed %d (terms %d and %d)",
+					replica.ErrLogBehind, own.LastIndex, node, mark.Index, own.LastTerm, mark.Term)
 			}
 		}
 	}
@@ -108,17 +109,18 @@ func (h *Host) ExchangeMarks(
 	if err != nil {
 		return nil, err
 	}
-	var added []witness.LogMark
+	var added []witness.WitnessedMark
 	for _, mark := range request.Marks {
-		added = append(added, witness.LogMark{
+		added = append(added, witness.WitnessedMark{Term: mark.Term, LogMark: witness.LogMark{
 			Cell: uint64(cell), Incarnation: mark.Incarnation, ReplicaID: mark.ReplicaId, Index: mark.Index,
-		})
+		}})
 	}
 	h.config.WitnessedMarks.AddMarks(added)
 	response := &peerpb.ExchangeMarksResponse{}
 	for _, mark := range h.config.WitnessedMarks.ListMarks(uint64(cell)) {
-		encoded := &peerpb.LogMark{Incarnation: mark.Incarnation, ReplicaId: mark.ReplicaID, Index: mark.Index}
-		response.Marks = append(response.Marks, encoded)
+		response.Marks = append(response.Marks, &peerpb.LogMark{
+			Incarnation: mark.Incarnation, ReplicaId: mark.ReplicaID, Index: mark.Index, Term: mark.Term,
+		})
 	}
 	return response, nil
 }

@@ -35,6 +35,8 @@ type ledgerContent struct {
 	boots   []Boot
 	// logMarks is nil if the second checksum is absent or invalid.
 	logMarks []LogMark
+	// markTerms is nil, or has the term of each of logMarks. It follows them, with a third checksum.
+	markTerms []uint64
 }
 
 // isPreferredTo prefers content with log marks. A later one without them is torn or damaged after its first checksum.
@@ -132,6 +134,9 @@ func (c ledgerContent) encode() []byte {
 	encoded = appendValues(encoded, xxhash.Sum64(encoded), uint64(len(c.boots)))
 	encoded = appendValues(appendValues(encoded, c.boots...), uint64(len(c.logMarks)))
 	encoded = appendValues(encoded, c.logMarks...)
+	if c.markTerms != nil {
+		encoded = appendValues(appendValues(encoded, xxhash.Sum64(encoded)), c.markTerms...)
+	}
 	return appendValues(encoded, xxhash.Sum64(encoded))
 }
 
@@ -184,6 +189,9 @@ func decodeLedger(encoded []byte) *ledgerContent {
 	isVersion2 := d.readChecksum()
 	if isVersion2 {
 		content.boots, content.logMarks = boots, append([]LogMark{}, logMarks...)
+	}
+	if markTerms := readValues[uint64](d, uint64(len(logMarks))); isVersion2 && d.readChecksum() {
+		content.markTerms = markTerms
 	}
 	return content
 }

@@ -15,6 +15,12 @@ import (
 // markSyncInterval is the minimum time between two writes of a MarkStore.
 const markSyncInterval = 10 * time.Millisecond
 
+// WitnessedMark is a LogMark with the term of its entry, or 0 if that is unknown.
+type WitnessedMark struct {
+	LogMark
+	Term uint64
+}
+
 // MarkStore holds the highest log mark that leaders have reported for each replica on
 // other nodes. It is safe for concurrent use.
 type MarkStore struct {
@@ -26,7 +32,7 @@ type MarkStore struct {
 	changed chan struct{}
 
 	mutex sync.Mutex
-	marks []LogMark
+	marks []WitnessedMark
 }
 
 // OpenMarkStore loads the marks in directory. An error is only logged, because no replica of this node needs them.
@@ -40,30 +46,36 @@ func OpenMarkStore(fs vfs.FS, directory string, logger *slog.Logger) *MarkStore 
 		store.file = file
 	}
 	if stored != nil {
-		store.sequence, store.marks = stored.Sequence, stored.logMarks
+		store.sequence = stored.Sequence
+		for i, mark := range stored.logMarks {
+			store.marks = append(store.marks, WitnessedMark{LogMark: mark})
+			if stored.markTerms != nil {
+				store.marks[i].Term = stored.markTerms[i]
+			}
+		}
 	}
 	return store
 }
 
 // ListMarks returns the marks of cell.
-func (s *MarkStore) ListMarks(cell uint64) []LogMark {
+func (s *MarkStore) ListMarks(cell uint64) []WitnessedMark {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	return slices.DeleteFunc(slices.Clone(s.marks), func(mark LogMark) bool { return mark.Cell != cell })
+	return slices.DeleteFunc(slices.Clone(s.marks), func(mark WitnessedMark) bool { return mark.Cell != cell })
 }
 
 // AddMarks replaces earlier marks of the same replicas. Run syncs them later.
-func (s *MarkStore) AddMarks(marks []LogMark) {
+func (s *MarkStore) AddMarks(marks []WitnessedMark) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	for _, mark := range marks {
-		index := slices.IndexFunc(s.marks, func(known LogMark) bool {
+		index := slices.IndexFunc(s.marks, func(known WitnessedMark) bool {
 			return known.Cell == mark.Cell && known.ReplicaID == mark.ReplicaID
 		})
 		switch {
 		case index < 0:
 			s.marks = append(s.marks, mark)
-		case s.marks[index].Compare(mark) < 0:
+		case s.marks[index].Compare(mark.LogMark) < 0:
 			s.marks[index] = mark
 		default:
 			continue
@@ -85,8 +97,12 @@ func (s *MarkStore) Run(ctx context.Context) {
 		case <-s.changed:
 		}
 		s.sequence++
+		content := ledgerContent{ledgerHeader: ledgerHeader{Sequence: s.sequence}}
 		s.mutex.Lock()
-		content := ledgerContent{ledgerHeader: ledgerHeader{Sequence: s.sequence}, logMarks: slices.Clone(s.marks)}
+		for _, mark := range s.marks {
+			content.logMarks = append(content.logMarks, mark.LogMark)
+			content.markTerms = append(content.markTerms, mark.Term)
+		}
 		s.mutex.Unlock()
 		err := s.file.write(content)
 		if err != nil && !hasFailed {

@@ -127,7 +127,7 @@ func TestLeastRecentlyUpdatedRecordIsEvicted(t *testing.T) {
 }
 
 func FuzzDecodeLedger(f *testing.F) {
-	f.Add(ledgerContent{ledgerHeader{1, 2, 3}, []record{{4, 5, 6, 7}}, []Boot{{8, 9}}, nil}.encode())
+	f.Add(ledgerContent{ledgerHeader{1, 2, 3}, []record{{4, 5, 6, 7}}, []Boot{{8, 9}}, nil, nil}.encode())
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		if content := decodeLedger(encoded); content != nil {
 			require.Equal(t, content, decodeLedger(content.encode()))
