@@ -183,6 +183,14 @@ func (s BackupService) updateStores(
 	previous, settings *cellindexv1.RetentionSettings,
 ) error {
 	const unwritableFormat = "the backup store is not writable: %v"
+	lastURL := cmp.Or(previous.BackupUrl, previous.DisabledBackupUrl)
+	// A successor that has uploaded no segment causes no divergence. The steps below handle a failure of the store.
+	if request.GetBackupUrl() != "" && lastURL != "" && !request.AbandonStore && !r.hasDivergedBackup() {
+		err := updateStore(ctx, lastURL, r.routingMap.RegionID(), r.checkNotSuperseded)
+		if errors.Is(err, backup.ErrSuperseded) {
+			return newRefusal(err.Error()+"; run the command on the recovered side", nil)
+		}
+	}
 	// An absent backup at the current URL is more likely unmounted than deleted.
 	if request.GetBackupUrl() != "" && settings.BackupUrl != previous.BackupUrl {
 		initialize := func(ctx context.Context, stored *backup.Region) error {
@@ -194,7 +202,6 @@ func (s BackupService) updateStores(
 	}
 	err := r.retireBackups(ctx, previous, settings)
 	// The activation would hide a retirement by a command that previous has missed, and the backup that it names.
-	lastURL := cmp.Or(previous.BackupUrl, previous.DisabledBackupUrl)
 	if request.GetBackupUrl() != "" && blob.IsSameURL(settings.BackupUrl, lastURL) {
 		successors, listErr := r.listSuccessorURLs(ctx, settings.BackupUrl, r.routingMap.RegionID(), settings)
 		if listErr != nil && !request.AbandonStore {

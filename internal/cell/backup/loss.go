@@ -105,7 +105,9 @@ func (e End) CheckGarbage(state kv.Batch, newest *cellindexv1.RetentionSettings)
 	isReleased := (e.mark.incarnation > e.Point.Incarnation && e.mark.releasedCellTime > 0) ||
 		slices.ContainsFunc(e.marks, func(m mark) bool { return m.hasReleasedAfter(e.Point.Incarnation, restored) })
 	window := min(settings.Retention.GetRestoreWindow().AsDuration(), newest.GetRestoreWindow().AsDuration())
-	if isReleased || e.Loss.unmarkedDuration > window {
+	// EarliestRestoreTime records a window that was shorter between the restored and the newest settings.
+	precedesWindow := e.Loss.unmarkedDuration > 0 && e.Time.Before(newest.GetEarliestRestoreTime().AsTime())
+	if isReleased || precedesWindow || e.Loss.unmarkedDuration > window {
 		return fmt.Errorf("the state at %s may precede the restore window of %v, and %w",
 			e.Loss.Name, window, ErrRetired)
 	}

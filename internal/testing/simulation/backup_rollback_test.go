@@ -1,0 +1,101 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
+)
+
+// restoreAfterRollback backs up the location "freed", calls freeLocation, destroys the cell and rolls the store back.
+// It returns the result of a restore that accepts only the loss of writes.
+func (p restoreProbe) restoreAfterRollback(freeLocation func()) (err error) {
+	earlierStore, voters := p.t.TempDir(), p.WaitForVoters(p.source)
+	require.NoError(p.t, p.updateRetention(
+		&cellindexv1.UpdateRetentionRequest{GarbageGracePeriod: durationpb.New(0), Confirmed: true}))
+	p.putETag("freed")
+	p.waitForBackup()
+	synctest.Wait()
+	require.NoError(p.t, os.CopyFS(earlierStore, os.DirFS(p.store.directory)))
+	freeLocation()
+	for _, voter := range voters {
+		voter.WipeDisk()
+	}
+	synctest.Wait()
+	require.NoError(p.t, errors.Join(os.RemoveAll(p.store.directory), os.Rename(earlierStore, p.store.directory)))
+	p.StartAll()
+	p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
+	request := &cellindexv1.RestoreCellRequest{Cell: p.source.String()}
+	p.WaitUntil("the restore is accepted or names the freed locations", func(*cellindexv1.RegionStatus) bool {
+		_, err = p.connectToBackups().RestoreCell(p.t.Context(), request)
+		if _, lossName, hasLoss := strings.Cut(fmt.Sprint(err), "--accept-loss "); hasLoss {
+			request.AcceptedLosses = []string{lossName}
+		}
+		return err == nil || strings.Contains(err.Error(), "--accept-freed-locations")
+	})
+	return err
+}
+
+func TestCellRestoreAfterARollbackConsidersAnIntermediateShorterWindow(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		err := p.restoreAfterRollback(func() {
+			p.putETag("current")
+			p.setWindow(4 * time.Second)
+			time.Sleep(15 * time.Second)
+			require.Equal(t, 1, p.countGarbage())
+			p.setWindow(time.Hour)
+		})
+		require.ErrorContains(t, err, "--accept-freed-locations")
+	})
+}
+
+func TestKnownIssueCellRestoreMissesARollbackDirectlyAfterACatchUp(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		const window = 2 * time.Minute
+		p := startRestoreProbe(region, window)
+		err := p.restoreAfterRollback(func() {
+			acceptUploads := p.applyToVoters(p.source, (*Machine).RefuseUploads)
+			p.putETag("current")
+			time.Sleep(window + 3*time.Second)
+			acceptUploads()
+			p.WaitUntil("the garbage is delivered", func(*cellindexv1.RegionStatus) bool {
+				return p.countGarbage() == 1
+			})
+		})
+		if err == nil {
+			p.WaitForCell(p.source)
+		}
+		// The control cell can record the end of the backup between the catch-up and the destruction.
+		knownissue.ExpectIntermittentFailure(t, "store-rollback", err == nil && p.fetchLocation() == "freed",
+			err != nil)
+	})
+}
+
+func TestDiscardedReplicasDoNotEnableABackupAfterTheirSuccessorHasDisabledIt(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Second)
+		voters := p.WaitForVoters(p.source)
+		p.Partition(ListHosts(voters[:2]...), append(ListHosts(p.ControlMachines()...), voters[2].Name))
+		time.Sleep(5 * time.Second)
+		p.acceptsFreedLocations = true
+		p.recoverCell(p.source)
+		time.Sleep(5 * time.Second)
+		require.NoError(t, p.updateRetention(newDisableRequest()))
+
+		for _, store := range []*backupStore{p.store, newBackupStore(t)} {
+			_, err := cellindexv1.NewBackupServiceClient(p.Connect(voters[0])).UpdateRetention(t.Context(),
+				&cellindexv1.UpdateRetentionRequest{BackupUrl: new(store.getURL()), Confirmed: true})
+			require.ErrorContains(t, err, "a recovery has replaced incarnation 1 of cell-001")
+		}
+	})
+}
