@@ -134,6 +134,7 @@ in the list of the bugs that were known at 2a452cb.
 |---|---|
 | [absent-log-marks](absent-log-marks.md) | A replica without a log mark was trusted |
 | [activation-skip-too-short](activation-skip-too-short.md) | The skip of span time at an activation was one second short |
+| [allocation-failure-closes-replicas](allocation-failure-closes-replicas.md) | A lack of memory closed intact replicas |
 | [announced-move-epoch](announced-move-epoch.md) | A recovery underestimated the epoch of an announced move |
 | [anonymous-release](anonymous-release.md) | `maintenance end` released another operator's reservation |
 | [archive-partial-export](archive-partial-export.md) | `cell export-archive` exported the unfinished copy of a move |
@@ -173,11 +174,14 @@ in the list of the bugs that were known at 2a452cb.
 | [cost-of-fixes](cost-of-fixes.md) | What the fixes cost on the request path |
 | [damage-spreads-to-reads](damage-spreads-to-reads.md) | The damage of one file spread to concurrent downloads |
 | [delayed-leader-fails-calls](delayed-leader-fails-calls.md) | A round trip of 850 ms to the leader's node failed PUTs |
+| [deleted-bucket-stays-unfinished](deleted-bucket-stays-unfinished.md) | A deleted bucket stayed in the report of unfinished restores |
 | [deleted-last-segments](deleted-last-segments.md) | A restore did not notice deleted last segments |
 | [deleted-retirement](deleted-retirement.md) | A restore did not notice a deleted retirement or fork |
 | [dev-test-readiness](dev-test-readiness.md) | A test required `/readyz` of every node as soon as `dev` was ready |
+| [disable-hides-successor](disable-hides-successor.md) | `backup disable` hid the next backup from the other side of a partition |
 | [discarded-incarnation-answers](discarded-incarnation-answers.md) | A discarded incarnation answered other cells |
 | [discarded-majority-looks-recent](discarded-majority-looks-recent.md) | The archive of a discarded majority brought back freed locations |
+| [discarded-side-enables-backup](discarded-side-enables-backup.md) | Discarded replicas enabled a backup after their successor had disabled it |
 | [discarded-state-garbage](discarded-state-garbage.md) | A restore to a discarded state referenced freed locations |
 | [dispute-ignores-third-cell](dispute-ignores-third-cell.md) | A dispute ignored the copy of a third cell |
 | [dispute-misses-stopped-copy](dispute-misses-stopped-copy.md) | A dispute missed the copy in a stopped cell's replica |
@@ -187,6 +191,7 @@ in the list of the bugs that were known at 2a452cb.
 | [drained-node-readmitted](drained-node-readmitted.md) | Canceling a later drain undid a drain that had succeeded |
 | [drill-backups](drill-backups.md) | The backup of a drill restored freed locations |
 | [empty-accounts](empty-accounts.md) | An empty `--accounts` granted every account |
+| [empty-without-plan](empty-without-plan.md) | A cell served a span empty against its plan |
 | [endpoint-secret](endpoint-secret.md) | The audit log recorded an endpoint's secret |
 | [excluded-recovery-states](excluded-recovery-states.md) | States that the recovery model excluded |
 | [export-interrupted-by-removal](export-interrupted-by-removal.md) | `cell remove` or a drain failed a running export |
@@ -197,6 +202,7 @@ in the list of the bugs that were known at 2a452cb.
 | [export-symlink](export-symlink.md) | A failed export to a symbolic link emptied the earlier export |
 | [failed-disk-status](failed-disk-status.md) | The status omitted the failed disk of a node without replicas |
 | [failed-reads-as-damage](failed-reads-as-damage.md) | A failed read passed for damage |
+| [false-epoch-hides-move](false-epoch-hides-move.md) | A false epoch hid a running move |
 | [false-record-second-owner](false-record-second-owner.md) | A false record in a dispute's peer gave two owners |
 | [fenced-majority-earlier-archive](fenced-majority-earlier-archive.md) | The recovery of a fenced majority could start from an earlier archive |
 | [fenced-majority](fenced-majority.md) | An interrupted recovery could not be completed during an upgrade |
@@ -230,6 +236,7 @@ in the list of the bugs that were known at 2a452cb.
 | [handshake-collapse](handshake-collapse.md) | Clients that started together stopped small nodes |
 | [held-probes](held-probes.md) | Large probes exhausted followers |
 | [hot-bucket-below-capacity](hot-bucket-below-capacity.md) | A hot bucket on pinned cores |
+| [hot-leader-cannot-receive](hot-leader-cannot-receive.md) | A hot leader that cannot receive, repeated |
 | [hung-store-threads](hung-store-threads.md) | Threads blocked in a hung backup directory |
 | [identical-disk-copy](identical-disk-copy.md) | A copy of whole disks with the same identifiers, whose original stays stopped |
 | [idle-clone-shares-backup](idle-clone-shares-backup.md) | An isolated clone did not notice its new directories |
@@ -254,6 +261,7 @@ in the list of the bugs that were known at 2a452cb.
 | [json-content-type-without-detail](json-content-type-without-detail.md) | A JSON call with another charset got an empty 415 |
 | [json-error-without-detail](json-error-without-detail.md) | A JSON error without a reason or an outcome |
 | [keyless-deliveries](keyless-deliveries.md) | A delivered location of format 1 was accepted again |
+| [lagging-voter-keeps-slow-leader](lagging-voter-keeps-slow-leader.md) | A slow leader stayed while a voter caught up on large entries |
 | [large-entries](large-entries.md) | A large log entry caused elections |
 | [large-write-ids](large-write-ids.md) | An export with large write IDs could not be imported |
 | [late-commit-after-outage](late-commit-after-outage.md) | A generated deadline that outlasted its call |
@@ -289,16 +297,21 @@ in the list of the bugs that were known at 2a452cb.
 | [moved-control-leader](moved-control-leader.md) | A control leader could not publish its own new address |
 | [name-takeover](name-takeover.md) | A duplicate took the name of a restarting node |
 | [nested-unknown-field](nested-unknown-field.md) | An unknown field of a nested message was dropped |
+| [new-url-hides-stopped-restore](new-url-hides-stopped-restore.md) | A new backup URL ended the report of a half-restored bucket |
 | [newest-map-loop](newest-map-loop.md) | A changing map kept recoveries from starting |
 | [nodes-file-headers](nodes-file-headers.md) | `--nodes-file` omitted listed nodes |
+| [old-promotion-blocks-enable](old-promotion-blocks-enable.md) | A promotion by the previous release blocked `backup enable` in the source |
 | [orphaned-move](orphaned-move.md) | A destination kept a canceled move for good |
 | [outdated-copy-time](outdated-copy-time.md) | An outdated copy without the time of its span |
 | [oversized-message-dropped](oversized-message-dropped.md) | A message above 64 MiB was dropped silently |
 | [ownerless-spans](ownerless-spans.md) | A span without a copy had no owner |
 | [partitioned-majority-serves](partitioned-majority-serves.md) | A discarded majority serves behind a partition |
 | [partly-canceled-drain](partly-canceled-drain.md) | A partly canceled drain exited 0 |
+| [paused-recovery-hides-release](paused-recovery-hides-release.md) | A recovery with paused garbage hid an earlier release from a restore |
 | [power-loss-after-repair](power-loss-after-repair.md) | A power loss returned a repaired cell to its joint configuration |
+| [previous-release-survivor](previous-release-survivor.md) | A survivor on the previous release committed a discarded write |
 | [prometheus-test-timeout](prometheus-test-timeout.md) | A test timed out while it waited for Prometheus |
+| [proxies-below-capacity](proxies-below-capacity.md) | Paused proxies and starved replicas, repeated |
 | [ranged-get-replies](ranged-get-replies.md) | Ranged GETs exhausted nodes and closed streams |
 | [rate-limit-after-failover](rate-limit-after-failover.md) | A failover made a rate limit refuse calls within the limit |
 | [rate-limit-cached-refusal](rate-limit-cached-refusal.md) | A bucket's cached refusal failed `ListBuckets` |
@@ -309,6 +322,7 @@ in the list of the bugs that were known at 2a452cb.
 | [recover-commits-unreferenced](recover-commits-unreferenced.md) | `cell recover` committed a write whose location was freed |
 | [recover-ignores-moved-nodes](recover-ignores-moved-nodes.md) | `cell recover` discarded a majority at new addresses |
 | [recover-late-commit](recover-late-commit.md) | Span time and IDs after a recovery |
+| [recover-trusts-rolled-back-marks](recover-trusts-rolled-back-marks.md) | `cell recover` trusted the marks of a rolled-back store |
 | [recovered-source-blocks-promotion](recovered-source-blocks-promotion.md) | The recovery of a paused source blocked the promotion of its copy |
 | [recovered-source-drops-copy](recovered-source-drops-copy.md) | A recovered source deleted the only copy in any backup |
 | [recovery-commits-discarded-write](recovery-commits-discarded-write.md) | `cell recover` committed a write that a later leader had discarded |
@@ -318,6 +332,7 @@ in the list of the bugs that were known at 2a452cb.
 | [recovery-loss-time](recovery-loss-time.md) | A recovery's plan dated the loss too late |
 | [recovery-raises-protocol](recovery-raises-protocol.md) | A cell recovered during an upgrade stayed on one replica |
 | [recovery-retention](recovery-retention.md) | A recovered cell started with its survivor's retention settings |
+| [recreate-awaits-lagging-copy](recreate-awaits-lagging-copy.md) | A replica that had missed a move returned freed locations |
 | [recreate-returns-freed](recreate-returns-freed.md) | `cell recreate` returned a span to a copy with freed locations |
 | [reenabled-backup-stale-map](reenabled-backup-stale-map.md) | A bucket restore followed the map of an earlier activation |
 | [refused-enable](refused-enable.md) | A refused `backup enable` reactivated a retired backup |
@@ -325,10 +340,12 @@ in the list of the bugs that were known at 2a452cb.
 | [refused-import-hides-bucket](refused-import-hides-bucket.md) | A refused first batch left an existing bucket hidden |
 | [refused-import-not-canceled](refused-import-not-canceled.md) | An import that older nodes refused was not canceled |
 | [region-restore-disputed-copy](region-restore-disputed-copy.md) | A restored region never served a disputed copy |
+| [region-restore-drops-loss-time](region-restore-drops-loss-time.md) | A region restore during an upgrade lost the time of a recovery |
 | [region-restore-freed-after-handoff](region-restore-freed-after-handoff.md) | A destination freed what only its source's backup referenced |
 | [region-restore-without-a-span](region-restore-without-a-span.md) | One span without a copy blocked the restore of a region |
 | [rejected-after-commit](rejected-after-commit.md) | `REJECTED` for a committed write |
 | [rejected-bucket-deletion](rejected-bucket-deletion.md) | A rejected DeleteBucket deleted completion records and aliases |
+| [relay-through-congested-follower](relay-through-congested-follower.md) | A follower relayed its calls into a congested follower |
 | [released-node-removed](released-node-removed.md) | `control recover` returned a released node to its removal |
 | [relocation-livelock](relocation-livelock.md) | A change of only the storage class never ended for a late part |
 | [repeated-empty-import](repeated-empty-import.md) | The repeated import of an empty export succeeded on a bucket with objects |
@@ -351,8 +368,11 @@ in the list of the bugs that were known at 2a452cb.
 | [reused-id-with-collected-location](reused-id-with-collected-location.md) | A reused request ID got `LOCATION_COLLECTED` |
 | [reused-request-id](reused-request-id.md) | The rejection of a reused request ID |
 | [revocation-from-lost-cell](revocation-from-lost-cell.md) | A revocation from a lost cell ended a move |
+| [rollback-after-catch-up](rollback-after-catch-up.md) | Open: a rollback is missed directly after a catch-up, or under a leader of the previous release |
+| [rollback-after-short-window](rollback-after-short-window.md) | A restore after a rollback ignored a window that had been shorter in between |
 | [rollback-after-upgrade](rollback-after-upgrade.md) | An earlier release ran a replica of a later protocol |
 | [route-lookups](route-lookups.md) | A client with short timeouts never corrected its route |
+| [router-handshake-collapse](router-handshake-collapse.md) | Callers that connected together failed a router's other calls |
 | [router-healthz](router-healthz.md) | A router's `/healthz` needed a certificate |
 | [router-keeps-cached-region](router-keeps-cached-region.md) | A router kept the cached region through a restore |
 | [s3cmd-empty-listings](s3cmd-empty-listings.md) | s3cmd saw every bucket as empty |
@@ -382,6 +402,7 @@ in the list of the bugs that were known at 2a452cb.
 | [stuck-learners](stuck-learners.md) | A failed disk on a running node blocked drains and repairs |
 | [successor-with-backlog](successor-with-backlog.md) | The leadership went to a follower with its own backlog |
 | [survivor-age-wrong-clock](survivor-age-wrong-clock.md) | A wrong clock made an old survivor look recent |
+| [uncommitted-tail-hides-rollback](uncommitted-tail-hides-rollback.md) | Uncommitted entries hid a rollback in place |
 | [undeletable-old-replica](undeletable-old-replica.md) | A leftover directory kept a node from starting |
 | [unfenced-control-cell](unfenced-control-cell.md) | `control recover` did not fence the old control cell |
 | [unfenced-incarnations](unfenced-incarnations.md) | Discarded incarnations served again |
@@ -395,7 +416,10 @@ in the list of the bugs that were known at 2a452cb.
 | [unreadable-manifest](unreadable-manifest.md) | An unreadable manifest kept a node from starting |
 | [unreadable-table-retries](unreadable-table-retries.md) | A table that could not be opened was retried without a pause |
 | [unreported-half-restored-bucket](unreported-half-restored-bucket.md) | The status did not show a half-restored bucket |
+| [upgrade-drops-loss-time](upgrade-drops-loss-time.md) | A leader of the previous release erased the time of a recovery |
 | [upgrade-rack-loss](upgrade-rack-loss.md) | An upgraded replica was taken for a copy |
 | [viewer-holds-budget](viewer-holds-budget.md) | A viewer's unfinished calls held a server's budget |
 | [waiting-calls-block-cell](waiting-calls-block-cell.md) | Calls that waited for a long scan blocked every account of the cell |
 | [witness-roles](witness-roles.md) | The witness quorum confused node roles |
+| [witnessed-marks](witnessed-marks.md) | A rollback in place lost writes although a witness was reachable |
+| [write-queue-expiry](write-queue-expiry.md) | A leader executed writes whose timeout had ended in its queue |

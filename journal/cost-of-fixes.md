@@ -24,3 +24,16 @@ The same runs were repeated with b6428e9. No call failed.
 | Unbatched, PUT p99 | 8.9, 6.4, 8.0 ms | 6.1, 7.1, 6.7 ms |
 
 The ranges overlap again. At saturation the medians are 3% fewer calls and 6% more CPU per call, which three runs cannot tell from noise.
+
+A third series used 8d003b3. No call failed.
+
+| Measure | 2a452cb | 8d003b3 |
+|---|---|---|
+| Saturation, calls/s | 226,768, 301,506, 314,849 | 279,965, 291,661, 301,048 |
+| Saturation, CPU per call | 46.9, 36.9, 35.5 µs | 39.2, 37.8, 36.7 µs |
+| Unbatched, CPU per call | 190, 174, 162 µs | 186, 176, 178 µs |
+| Unbatched, GET p99 | 6.8, 4.9, 4.4 ms | 4.1, 4.2, 4.2 ms |
+| Unbatched, PUT p99 | 10.8, 8.0, 7.4 ms | 7.3, 7.0, 7.4 ms |
+
+At saturation the median is again 3% fewer calls, with 3% more CPU per call. The first run of 2a452cb was the slowest in all three series, so a cost of a few
+percent is likely.
