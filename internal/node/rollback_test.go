@@ -1,6 +1,7 @@
 package node
 
 import (
+	"math"
 	"syscall"
 	"testing"
 	"time"
@@ -24,8 +25,23 @@ func (r *testRegion) setBlocked(from, to string, isBlocked bool) {
 	r.network.SetConditions(link.Reverse(), faultnet.Conditions{Blocked: isBlocked})
 }
 
+// suppressWitnessedMarks makes w, the only mark witness, ignore the marks of the three original replicas, so
+// that another mechanism must detect a rollback. A witness keeps only the mark of the highest incarnation.
+// Isolating or restarting w would also remove its record of the generations.
+func (r *testRegion) suppressWitnessedMarks() {
+	request := &peerpb.ExchangeMarksRequest{
+		Target: &peerpb.HostTarget{RegionId: r.id, Node: r.w.name, CellId: uint32(testCell)},
+	}
+	for replicaID := uint64(1); replicaID <= 3; replicaID++ {
+		request.Marks = append(request.Marks, &peerpb.LogMark{Incarnation: math.MaxUint32, ReplicaId: replicaID})
+	}
+	_, err := r.w.node.host.ExchangeMarks(r.t.Context(), request)
+	require.NoError(r.t, err)
+}
+
 func TestRecentCopyDoesNotConfirmADeposedLeader(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.suppressWitnessedMarks()
 		r.setBlocked("stale", "c", true)
 		config := client.Config{Endpoints: []string{r.w.address}, Network: r.network.NewEndpoint("stale")}
 		staleClient, err := client.New(t.Context(), config)
@@ -90,6 +106,7 @@ func TestOldCopyWaitsForAQuorumOfWitnesses(t *testing.T) {
 
 func TestOldCopyOfOneReplicaDoesNotElectALaggingOne(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.suppressWitnessedMarks()
 		r.c.isolate()
 		oldCopy := r.b.disk.copySyncedData()
 		require.NoError(t, r.putObject(testCell, "key"))
@@ -227,6 +244,7 @@ func TestCopyFromJustBeforeAVoteIsSuspectWhileTheNewLeaderIsUnreachable(t *testi
 	for phase := time.Duration(0); phase < time.Second; phase += 200 * time.Millisecond {
 		t.Run(phase.String(), func(t *testing.T) {
 			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				r.suppressWitnessedMarks()
 				time.Sleep(time.Second + phase)
 				oldCopy := r.b.disk.copySyncedData()
 				for _, other := range []string{"client", "b", "c"} {

@@ -26,5 +26,5 @@ MoveStopsWaitingForTheBackup:
   package: internal/cell/move
   original: if err := t.leader.Retention.WaitForOwnershipBackup(ctx); err != nil {
   replacement: if err := t.leader.Retention.WaitForOwnershipBackup(ctx); err != nil && ctx.Err() == nil {
-  tests: TestSourceKeepsAMovedBucketUntilTheDestinationHasBackedItUp
-  test_package: test/backup
+  tests: TestRegionRestoreKeepsABucketWhoseDestinationCouldNotUploadForLong
+  test_package: internal/testing/simulation
