@@ -72,6 +72,11 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 				acknowledgeRestore(ctx, env, region.RegionId)
 			}
 			problems := listRestoreProblems(region)
+			if len(problems) == 0 && region.RepeatsRestore {
+				return withExitCode(exitRefused, fmt.Errorf(
+					"an earlier command has restored region %s, which serves and was not changed; "+
+						"a new restore needs empty nodes", region.RegionId))
+			}
 			if len(problems) == 0 {
 				return nil
 			}
@@ -98,7 +103,7 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 	return command
 }
 
-// acknowledgeRestore ignores a failure, after which a repeated command only prints the same result again.
+// acknowledgeRestore ignores a failure, after which a repeated command prints the same result and fails.
 func acknowledgeRestore(ctx context.Context, env *environment, regionID string) {
 	ctx, cancel := context.WithTimeout(ctx, acknowledgementTimeout)
 	defer cancel()

@@ -113,6 +113,28 @@ func TestRepeatedInitNamesTheLossThatAnInterruptedOneHasNotPrinted(t *testing.T)
 	f.wipeRegion()
 	segments := listBlobs(t, store, "segments/*")
 	require.NoError(t, filedamage.Truncate(segments[len(segments)-1]))
+	f.restoreWithoutAcknowledgement(store)
+
+	f.requireFailure(3, "already form region", "init", "--from-backup", store.url+"-other")
+	result := f.requireFailure(1, "but cell-001 loses its writes", "init", "--from-backup", store.url)
+	require.Contains(t, result.Stdout, "may be lost")
+	f.requireFailure(3, "already form region", "init", "--from-backup", store.url)
+}
+
+func TestRepeatedInitAfterAnUnacknowledgedRestoreFails(t *testing.T) {
+	t.Parallel()
+	store := newDirectoryStore(t)
+	f, _ := startOneCell(t)
+	f.RequireCLI("backup", "enable", store.url)
+	f.waitForBackup()
+	f.wipeRegion()
+	f.restoreWithoutAcknowledgement(store)
+	result := f.requireFailure(3, "an earlier command has restored", "init", "--from-backup", store.url)
+	require.Contains(t, result.Stdout, "may be lost")
+}
+
+func (f fixture) restoreWithoutAcknowledgement(store backupStore) {
+	t := f.t
 	request := &cellindexv1.InitializeRegionRequest{BackupUrl: store.url}
 	for _, node := range f.Nodes {
 		request.Addresses = append(request.Addresses, node.Address)
@@ -123,11 +145,6 @@ func TestRepeatedInitNamesTheLossThatAnInterruptedOneHasNotPrinted(t *testing.T)
 	service := cellindexv1.NewBootstrapServiceClient(connection)
 	_, err = service.InitializeRegion(t.Context(), request, grpc.WaitForReady(true))
 	require.NoError(t, err)
-
-	f.requireFailure(3, "already form region", "init", "--from-backup", store.url+"-other")
-	result := f.requireFailure(1, "but cell-001 loses its writes", "init", "--from-backup", store.url)
-	require.Contains(t, result.Stdout, "may be lost")
-	f.requireFailure(3, "already form region", "init", "--from-backup", store.url)
 }
 
 // waitForMark returns once the high-water mark of lostCell is at least two segments after the time of the call.
