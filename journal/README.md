@@ -191,6 +191,7 @@ in the list of the bugs that were known at 2a452cb.
 | [drained-node-readmitted](drained-node-readmitted.md) | Canceling a later drain undid a drain that had succeeded |
 | [drill-backups](drill-backups.md) | The backup of a drill restored freed locations |
 | [empty-accounts](empty-accounts.md) | An empty `--accounts` granted every account |
+| [empty-fence-hides-loss-time](empty-fence-hides-loss-time.md) | A fence without details hid the time of a recovery |
 | [empty-without-plan](empty-without-plan.md) | A cell served a span empty against its plan |
 | [endpoint-secret](endpoint-secret.md) | The audit log recorded an endpoint's secret |
 | [excluded-recovery-states](excluded-recovery-states.md) | States that the recovery model excluded |
@@ -279,6 +280,7 @@ in the list of the bugs that were known at 2a452cb.
 | [map-clone-per-fetch](map-clone-per-fetch.md) | Each front end's fetch cloned the routing map |
 | [map-reveals-settings](map-reveals-settings.md) | The routing map revealed the region's settings to front ends |
 | [mark-listing-race](mark-listing-race.md) | A listing missed the mark of a running cell |
+| [masked-mutants](masked-mutants.md) | Four mutants survived |
 | [missed-backup-replacement](missed-backup-replacement.md) | A cell freed the locations of a backup that had replaced its own |
 | [missed-cell-removal](missed-cell-removal.md) | A node that missed `cell remove` was never ready again |
 | [missing-last-segment](missing-last-segment.md) | A missing last log segment went undetected |
@@ -402,6 +404,7 @@ in the list of the bugs that were known at 2a452cb.
 | [stuck-learners](stuck-learners.md) | A failed disk on a running node blocked drains and repairs |
 | [successor-with-backlog](successor-with-backlog.md) | The leadership went to a follower with its own backlog |
 | [survivor-age-wrong-clock](survivor-age-wrong-clock.md) | A wrong clock made an old survivor look recent |
+| [unacknowledged-restore](unacknowledged-restore.md) | A repeated region restore exited with 0 and changed nothing |
 | [uncommitted-tail-hides-rollback](uncommitted-tail-hides-rollback.md) | Uncommitted entries hid a rollback in place |
 | [undeletable-old-replica](undeletable-old-replica.md) | A leftover directory kept a node from starting |
 | [unfenced-control-cell](unfenced-control-cell.md) | `control recover` did not fence the old control cell |

@@ -90,7 +90,7 @@ func (s *Store) ListV3Recoveries() (recoveries []*peerpb.SpanRecord) {
 	return recoveries
 }
 
-// GetDigest returns a hash of the cells, incarnations and claims, which is 0 without fences.
+// GetDigest returns a hash of the cells, incarnations, claims and V3Recoveries, which is 0 without fences.
 func (s *Store) GetDigest() uint64 { return s.current.Load().digest }
 
 // Merge adopts each of fences that is above the known one, and returns all fences.
@@ -132,19 +132,36 @@ func (s *Store) writeFile(ctx context.Context) error {
 	return err
 }
 
-// withFences returns t itself if no fence changes. Of equal incarnations, the first nonce stays.
+// mergeFence returns the later of two fences of a cell, with the V3Recoveries of both, which a fence
+// from a leader lacks. Of equal incarnations, the first nonce stays. known may be nil.
+func mergeFence(known, received *peerpb.Fence) *peerpb.Fence {
+	merged := known.CloneVT()
+	switch {
+	case received.Incarnation > known.GetIncarnation():
+		merged = received.CloneVT()
+	case known == nil:
+		return nil
+	case received.Incarnation == known.Incarnation:
+		merged.Claims = mergeClaims(known.Claims, received.Claims)
+	}
+	recoveries := map[string]*peerpb.SpanRecord{}
+	for _, recovery := range slices.Concat(known.GetV3Recoveries(), received.V3Recoveries) {
+		encoded, _ := recovery.MarshalVT() // It fails for no message of this type.
+		recoveries[string(encoded)] = recovery
+	}
+	merged.V3Recoveries = nil
+	for _, encoded := range slices.Sorted(maps.Keys(recoveries)) {
+		merged.V3Recoveries = append(merged.V3Recoveries, recoveries[encoded])
+	}
+	return merged
+}
+
+// withFences returns t itself if no fence changes.
 func (t *table) withFences(fences []*peerpb.Fence) *table {
 	next := t
 	for _, fence := range fences {
 		known := next.byCell[fence.CellId]
-		if known != nil && fence.Incarnation == known.Incarnation {
-			claims := mergeClaims(known.Claims, fence.Claims)
-			if claims.EqualVT(known.Claims) {
-				continue
-			}
-			fence = known.CloneVT()
-			fence.Claims = claims
-		} else if fence.Incarnation <= known.GetIncarnation() {
+		if fence = mergeFence(known, fence); fence.EqualVT(known) {
 			continue
 		}
 		if next == t {
@@ -162,7 +179,9 @@ func (t *table) withFences(fences []*peerpb.Fence) *table {
 
 // hashFence omits the nonce, on which nodes need not agree.
 func hashFence(fence *peerpb.Fence) uint64 {
-	hashed := &peerpb.Fence{CellId: fence.CellId, Incarnation: fence.Incarnation, Claims: fence.Claims}
+	hashed := &peerpb.Fence{
+		CellId: fence.CellId, Incarnation: fence.Incarnation, Claims: fence.Claims, V3Recoveries: fence.V3Recoveries,
+	}
 	encoded, _ := hashed.MarshalVT() // It fails for no message of this type.
 	return xxhash.Sum64(encoded)
 }
