@@ -15,3 +15,9 @@ The marks in a node's own directory have no term either. They guard against one 
 **Cost.** 8 bytes per mark.
 
 **Test.** `TestUncommittedEntriesDoNotHideARollback` failed without the comparison of terms.
+
+## An election erased the term
+
+An independent tester of this fix lost the write again, in 4 of 6 runs (`election-erases-mark-term`). A new leader reported its first entry before it served,
+so without a term, and the witness replaced the earlier mark with that one. The leader now takes the term from its log, and a witness keeps the highest
+term of an incarnation. `TestMarkWithoutATermKeepsTheTermOfItsIncarnation` failed without the second change. Only the reproduction covers the first.

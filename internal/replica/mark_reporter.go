@@ -68,7 +68,9 @@ func (m *markReporter) reportMarks() {
 	newMark := func(replicaID, syncedIndex uint64) *peerpb.LogMark {
 		index := min(syncedIndex, m.reportedIndex)
 		mark := &peerpb.LogMark{Incarnation: incarnation, ReplicaId: replicaID, Index: index}
-		if lead.serving && index >= lead.servingIndex {
+		if term, err := m.log.Term(index); err == nil {
+			mark.Term = term
+		} else if lead.serving && index >= lead.servingIndex {
 			mark.Term = lead.term
 		}
 		return mark

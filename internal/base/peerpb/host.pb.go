@@ -1881,7 +1881,7 @@ type LogMark struct {
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
 	ReplicaId   uint64                 `protobuf:"varint,2,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Index       uint64                 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	// term is 0 unless the entry is of the reporting leader's term.
+	// term is at most that of the entry, and 0 if it is unknown.
 	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

@@ -76,6 +76,9 @@ func (s *MarkStore) AddMarks(marks []WitnessedMark) {
 		case index < 0:
 			s.marks = append(s.marks, mark)
 		case s.marks[index].Compare(mark.LogMark) < 0:
+			if s.marks[index].Incarnation == mark.Incarnation {
+				mark.Term = max(mark.Term, s.marks[index].Term) // The later mark may have no term.
+			}
 			s.marks[index] = mark
 		default:
 			continue
