@@ -9,3 +9,15 @@
 - **Rejected.** A check in `recordRetirement` alone: enabling the same URL retires nothing.
 - **Cost.** One listing per cell in `backup enable`, and one more store timeout if the last store does not answer.
 - **Test.** `TestDiscardedReplicasDoNotEnableABackupAfterTheirSuccessorHasDisabledIt`.
+
+## The check blocked the repair after a drill
+
+An independent tester of this fix found a regression (`drill-recovery-blocks-enable`). After `cell recover` in an isolated copy, the original refused the
+`backup enable URL --confirm` that deletes the copy's record. The check now exempts the current URL while its backup is active, and its refusal names the
+remedy for a copy. `TestEnableRepairsABackupAfterARecoveryInACopyOfTheRegion` failed without that.
+
+## What remains
+
+With `--abandon-store`, the discarded side still starts a backup that restores freed locations without a flag (`abandon-store-skips-successor-check`, now
+`discarded-side-backup`). The store cannot tell that side from a copy that wants its own backup, so the command cannot refuse. The new backup could record
+that its source was superseded, so that its restore needs the flag. That is untried.

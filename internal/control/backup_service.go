@@ -186,9 +186,15 @@ func (s BackupService) updateStores(
 	lastURL := cmp.Or(previous.BackupUrl, previous.DisabledBackupUrl)
 	// A successor that has uploaded no segment causes no divergence. The steps below handle a failure of the store.
 	if request.GetBackupUrl() != "" && lastURL != "" && !request.AbandonStore && !r.hasDivergedBackup() {
-		err := updateStore(ctx, lastURL, r.routingMap.RegionID(), r.checkNotSuperseded)
-		if errors.Is(err, backup.ErrSuperseded) {
-			return newRefusal(err.Error()+"; run the command on the recovered side", nil)
+		checkStore := func(ctx context.Context, stored *backup.Region) error {
+			if settings.BackupUrl == previous.BackupUrl && stored.CheckActive(ctx, previous) == nil {
+				return nil // This keeps an active backup after a recovery in a copy of the region.
+			}
+			return r.checkNotSuperseded(ctx, stored)
+		}
+		if err := updateStore(ctx, lastURL, r.routingMap.RegionID(), checkStore); errors.Is(err, backup.ErrSuperseded) {
+			return newRefusal(err.Error()+"; run the command on the recovered side, "+
+				"or pass --abandon-store if that is only a copy of the region", nil)
 		}
 	}
 	// An absent backup at the current URL is more likely unmounted than deleted.

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"testing/synctest"
@@ -97,5 +98,28 @@ func TestDiscardedReplicasDoNotEnableABackupAfterTheirSuccessorHasDisabledIt(t *
 				&cellindexv1.UpdateRetentionRequest{BackupUrl: new(store.getURL()), Confirmed: true})
 			require.ErrorContains(t, err, "a recovery has replaced incarnation 1 of cell-001")
 		}
+
+		p.store = newBackupStore(t)
+		_, err := cellindexv1.NewBackupServiceClient(p.Connect(voters[0])).UpdateRetention(t.Context(),
+			&cellindexv1.UpdateRetentionRequest{BackupUrl: new(p.store.getURL()), Confirmed: true, AbandonStore: true})
+		require.NoError(t, err)
+		time.Sleep(10 * time.Second)
+		knownissue.ExpectFailure(t, "discarded-side-backup",
+			len(p.listBlobs("cell-001", "snapshots", "*")) > 0 && len(p.listBlobs("incarnations", "*", "*")) == 0)
+	})
+}
+
+func TestEnableRepairsABackupAfterARecoveryInACopyOfTheRegion(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		p.waitForBackup()
+		directory := filepath.Join(filepath.Dir(p.listBlobs("cell-001")[0]), "incarnations", "cell-001")
+		startOfCopy := filepath.Join(directory, fmt.Sprintf("%020d-%d", 2, time.Now().UnixNano()))
+		require.NoError(t, errors.Join(os.MkdirAll(directory, 0o750), os.WriteFile(startOfCopy, nil, 0o600)))
+
+		request := &cellindexv1.UpdateRetentionRequest{BackupUrl: new(p.store.getURL()), Confirmed: true}
+		_, err := p.connectToBackups().UpdateRetention(t.Context(), request)
+		require.NoError(t, err)
+		require.NoFileExists(t, startOfCopy)
 	})
 }
