@@ -304,6 +304,7 @@ in the list of the bugs that were known at 2a452cb.
 | [nodes-file-headers](nodes-file-headers.md) | `--nodes-file` omitted listed nodes |
 | [old-promotion-blocks-enable](old-promotion-blocks-enable.md) | A promotion by the previous release blocked `backup enable` in the source |
 | [orphaned-move](orphaned-move.md) | A destination kept a canceled move for good |
+| [outage-hides-successor](outage-hides-successor.md) | An outage of a disabled backup's store hides the next backup |
 | [outdated-copy-time](outdated-copy-time.md) | An outdated copy without the time of its span |
 | [oversized-message-dropped](oversized-message-dropped.md) | A message above 64 MiB was dropped silently |
 | [ownerless-spans](ownerless-spans.md) | A span without a copy had no owner |
@@ -401,6 +402,7 @@ in the list of the bugs that were known at 2a452cb.
 | [status-window-too-short](status-window-too-short.md) | A backup status that omitted the start of the restore window |
 | [storage-crash-loop](storage-crash-loop.md) | A malformed table ended every start of its node |
 | [store-rollback](store-rollback.md) | A backup store that is rolled back |
+| [store-stall-hides-restore](store-stall-hides-restore.md) | A stalled store hides an unfinished restore |
 | [stuck-learners](stuck-learners.md) | A failed disk on a running node blocked drains and repairs |
 | [successor-with-backlog](successor-with-backlog.md) | The leadership went to a follower with its own backlog |
 | [survivor-age-wrong-clock](survivor-age-wrong-clock.md) | A wrong clock made an old survivor look recent |

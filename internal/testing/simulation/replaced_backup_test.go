@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -44,7 +46,9 @@ func (p restoreProbe) destroySideWithBackup(
 		_, err := cellindexv1.NewBackupServiceClient(p.Connect(lostSide[0])).UpdateRetention(p.t.Context(), update)
 		require.NoError(p.t, err)
 	}
+	p.store.setUnmounted(p.unmountsStoreOnLostSide)
 	p.enableBackupThrough(lostSide[0], lostStore)
+	p.store.setUnmounted(false)
 	for _, machine := range lostSide {
 		machine.WipeDisk()
 	}
@@ -232,5 +236,40 @@ func TestKnownIssueBackupIsNotRetiredByASideThatHasDisabledItsOwn(t *testing.T) 
 			&cellindexv1.GetObjectRequest{Account: bulkName, Bucket: bulkName, Key: key})
 		require.NoError(t, err)
 		knownissue.ExpectFailure(t, "unknown-backup", string(object.Object.Location) == "freed")
+	})
+}
+
+func TestKnownIssueOutageOfADisabledBackupHidesItsSuccessor(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Second)
+		p.unmountsStoreOnLostSide = true
+		require.NoError(t, p.restoreBackupOfLostSide(p.store, newDisableRequest()))
+		p.WaitUntilHealthy()
+		knownissue.ExpectFailure(t, "unknown-backup", p.fetchLocation() == "freed")
+	})
+}
+
+func TestKnownIssueUnreadableHoldHidesAnUnfinishedRestore(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		instant := p.putETag("earlier")
+		p.writer.startBurst()()
+		p.interruptRestore(instant)
+		p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
+		p.WaitForCell(p.source)
+		time.Sleep(10 * time.Second)
+		PowerOff(p.WaitForVoters(p.source)...)
+		time.Sleep(5 * time.Second)
+		isRestoreInPlan := func() bool {
+			_, err := p.connectToBackups().UpdateRetention(t.Context(),
+				&cellindexv1.UpdateRetentionRequest{BackupUrl: new("")})
+			require.ErrorContains(t, err, "--confirm")
+			return strings.Contains(fmt.Sprint(status.Convert(err).Details()), "unfinished restore")
+		}
+		require.True(t, isRestoreInPlan())
+
+		p.store.setUnmounted(true)
+		knownissue.ExpectFailure(t, "unreported-restore", !isRestoreInPlan())
+		p.store.setUnmounted(false)
 	})
 }
