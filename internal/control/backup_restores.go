@@ -13,15 +13,14 @@ import (
 const holdListingTimeout = 2 * time.Second
 
 // inheritRestores lists in proposed the unfinished bucket restores whose backup it retires, so that the cells
-// continue to report them. It returns a loss for each.
+// continue to report them without a delay. It returns a loss for each.
 func (r *region) inheritRestores(
 	ctx context.Context, current, proposed *cellindexv1.RetentionSettings,
 ) (losses []string) {
 	if current.BackupUrl == "" || proposed.BackupUrl == current.BackupUrl {
 		return nil
 	}
-	// The holds include the running restores, and those of cells without a leader. If the store
-	// fails, so does its retirement, and the reports of the cells remain.
+	// The holds include the running restores, and those of cells without a leader.
 	var restores []*cellindexv1.RestoreBucketRequest
 	readHolds := func(ctx context.Context, stored *backup.Region) (err error) {
 		ctx, cancel := context.WithTimeout(ctx, holdListingTimeout)
@@ -29,7 +28,10 @@ func (r *region) inheritRestores(
 		restores, err = stored.ReadHolds(ctx)
 		return err
 	}
-	_ = updateStore(ctx, current.BackupUrl, r.routingMap.RegionID(), readHolds)
+	if err := updateStore(ctx, current.BackupUrl, r.routingMap.RegionID(), readHolds); err != nil {
+		losses = append(losses, fmt.Sprintf("The unfinished restores cannot be listed (%q). None could be repeated, "+
+			"and 'cellindex status' would name each bucket with a mix of two states.", err))
+	}
 	for _, observed := range r.cells {
 		restores = append(restores, observed.Leader.GetCell().GetStoppedRestores()...)
 	}

@@ -97,7 +97,8 @@ func (t *term) storeRecoveredHolds(ctx context.Context, b cellBackup) error {
 		return nil
 	}
 	view := t.store.NewBackgroundView()
-	restores, err := index.ListUnfinishedRestores(view, t.leader.Retention.Settings().GetBackupEnableTime().AsTime())
+	enableTime := t.leader.Retention.Settings().GetBackupEnableTime().AsTime()
+	restores, err := index.ListUnfinishedRestores(ctx, view, enableTime)
 	view.Close()
 	for i := 0; err == nil && i < len(restores); i++ {
 		name := holdName{newWallTime(restores[i].TargetTime), restores[i].Key}

@@ -30,13 +30,11 @@ func FindRestoreSource(settings *cellindexv1.RetentionSettings, key routing.Key,
 
 // listOwnAndInheritedRestores returns the unfinished restores of a cell with settings.
 func listOwnAndInheritedRestores(
-	reader kv.Reader, settings *cellindexv1.RetentionSettings,
+	ctx context.Context, reader kv.Reader, settings *cellindexv1.RetentionSettings,
 ) ([]index.UnfinishedRestore, error) {
-	restores, err := index.ListUnfinishedRestores(reader, time.Time{})
+	restores, err := index.ListUnfinishedRestores(ctx, reader, time.Time{})
 	return slices.DeleteFunc(restores, func(restore index.UnfinishedRestore) bool {
-		isUnlisted := restore.TargetTime.Before(settings.GetBackupEnableTime().AsTime()) &&
-			FindRestoreSource(settings, restore.Key, restore.TargetTime) == ""
-		return isUnlisted || isRestoreObsolete(restore, settings)
+		return isRestoreObsolete(restore, settings)
 	}), err
 }
 

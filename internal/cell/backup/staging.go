@@ -41,19 +41,19 @@ func (s *Service) StageRestore(
 		return nil, err
 	}
 	view := store.NewView()
-	response, err := describeStagedStore(view)
+	response, err := describeStagedStore(ctx, view)
 	view.Close()
 	return response, errors.Join(err, store.Close())
 }
 
-func describeStagedStore(reader kv.Reader) (*peerpb.StageRestoreResponse, error) {
+func describeStagedStore(ctx context.Context, reader kv.Reader) (*peerpb.StageRestoreResponse, error) {
 	state, readErr := kv.ReadKeyspaces(reader, cell.OwnershipKeyspaces)
 	settings, parseErr := cell.ParseSettings(state)
 	if err := errors.Join(readErr, parseErr); err != nil {
 		return nil, err
 	}
 	response := &peerpb.StageRestoreResponse{State: state}
-	restores, err := listOwnAndInheritedRestores(reader, settings.Retention)
+	restores, err := listOwnAndInheritedRestores(ctx, reader, settings.Retention)
 	for _, restore := range restores {
 		response.UnfinishedRestores = append(response.UnfinishedRestores, describeRestore(restore))
 	}

@@ -2,6 +2,8 @@ package index
 
 import (
 	"bytes"
+	"cmp"
+	"context"
 	"errors"
 	"time"
 
@@ -73,7 +75,9 @@ type UnfinishedRestore struct {
 }
 
 // ListUnfinishedRestores reads every bucket record. It omits the restores to a time before backupStartTime.
-func ListUnfinishedRestores(reader kv.Reader, backupStartTime time.Time) (restores []UnfinishedRestore, _ error) {
+func ListUnfinishedRestores(
+	ctx context.Context, reader kv.Reader, backupStartTime time.Time,
+) (restores []UnfinishedRestore, _ error) {
 	var bucket bucketReader
 	err := kv.Scan(reader, BucketRecordRange(), func(storageKey, value []byte) error {
 		if err := bucket.decodeScanned(storageKey, value); err != nil {
@@ -83,7 +87,7 @@ func ListUnfinishedRestores(reader kv.Reader, backupStartTime time.Time) (restor
 		if restore != nil {
 			restores = append(restores, *restore)
 		}
-		return err
+		return cmp.Or(err, ctx.Err())
 	})
 	return restores, err
 }

@@ -4,12 +4,10 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/durationpb"
 	"google.golang.org/protobuf/types/known/timestamppb"
 
@@ -246,30 +244,5 @@ func TestKnownIssueOutageOfADisabledBackupHidesItsSuccessor(t *testing.T) {
 		require.NoError(t, p.restoreBackupOfLostSide(p.store, newDisableRequest()))
 		p.WaitUntilHealthy()
 		knownissue.ExpectFailure(t, "unknown-backup", p.fetchLocation() == "freed")
-	})
-}
-
-func TestKnownIssueUnreadableHoldHidesAnUnfinishedRestore(t *testing.T) {
-	Run(t, separateCells, func(t *testing.T, region *Region) {
-		p := startRestoreProbe(region, time.Hour)
-		instant := p.putETag("earlier")
-		p.writer.startBurst()()
-		p.interruptRestore(instant)
-		p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
-		p.WaitForCell(p.source)
-		time.Sleep(10 * time.Second)
-		PowerOff(p.WaitForVoters(p.source)...)
-		time.Sleep(5 * time.Second)
-		isRestoreInPlan := func() bool {
-			_, err := p.connectToBackups().UpdateRetention(t.Context(),
-				&cellindexv1.UpdateRetentionRequest{BackupUrl: new("")})
-			require.ErrorContains(t, err, "--confirm")
-			return strings.Contains(fmt.Sprint(status.Convert(err).Details()), "unfinished restore")
-		}
-		require.True(t, isRestoreInPlan())
-
-		p.store.setUnmounted(true)
-		knownissue.ExpectFailure(t, "unreported-restore", !isRestoreInPlan())
-		p.store.setUnmounted(false)
 	})
 }
