@@ -12,3 +12,5 @@ commands still work, the file keeps 4 MiB allocated after its end.
 file system that copies on write, the allocation may not hold.
 
 **Tests.** `TestFailedAuditWriteRefusesTheCallAndLosesNoLine` failed without the fix. `TestAuditFileHasAllocatedSpaceAfterItsEnd` covers the reserve.
+It first built its own appender, so it could not notice a node that used the plain file. It now opens the log as a node does. It failed with the plain
+file, without the reserve at the start, and without the renewal after a write.

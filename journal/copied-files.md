@@ -65,3 +65,5 @@ snapshot that is about 2 s older than B's stop. For a younger one there is no pr
 `TestCopyOfTheSameGenerationWaitsForASilentReplica` and `TestCopyKeepsItsVoteFloorWhenTheReplicaWithTheWriteStopsAgain`.
 `TestReplicaWhoseFilesWereOverwrittenWaitsForASilentReplica` runs `cp -a` on real processes.
 `TestRollbackInPlaceWhileTheOtherReplicaWithTheWriteIsDown` is the expected failure for the second run above.
+`TestRevertOfARunningProcessWhileTheOtherReplicaWithTheWriteIsDown` is that for a snapshot with memory. A test cannot copy a process, so it
+withholds the entry from B and sends B's acknowledgement itself. The write is lost although a reachable witness has B's mark.

@@ -16,3 +16,5 @@ Returning it without an acknowledgement was rejected: a drill on nodes that were
 printed the end of the backup, but not the other losses. The status still reports a half-restored bucket then.
 
 **Tests.** `TestRepeatedInitNamesTheLossThatAnInterruptedOneHasNotPrinted`, `TestRepeatedRegionRestoreNamesAnUnfinishedBucketRestore`.
+Both failed without `findUnacknowledgedRestore`. The first also failed without the command's acknowledgement, and the second if the record
+omitted the unfinished restores.

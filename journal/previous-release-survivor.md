@@ -17,3 +17,4 @@
 **Cost.** Such a recovery waits for that restart. A source without discarded entries needs none.
 
 **Tests.** `TestPlanRefusesASourceOfThePreviousReleaseWithDiscardedEntries`, `TestPlanRefusesAnArchiveOfThePreviousReleaseWithDiscardedEntries`.
+The second failed without the check of an archive: the plan was accepted.

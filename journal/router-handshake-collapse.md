@@ -21,4 +21,5 @@ yields its processor once it has a slot, so the other runnable ones move into th
 **Cost.** One pass through the scheduler for each read of a handshake, on nodes too. A handshake that needs to wait for a slot fails 5 s after its connection was accepted.
 
 **Tests.** `TestTLSListener_CompletesABurstOfHandshakesThatExceedsTheirTimeout` fails with `tls.NewListener`, and
-`TestHandshakeLimiter_RunsOtherGoroutinesBeforeABurstOnOneProcessor` without the yield.
+`TestHandshakeLimiter_RunsOtherGoroutinesBeforeABurstOnOneProcessor` without the yield. `TestBurstOfHandshakesYieldsToOtherGoroutines`
+failed 10 of 10 runs if the router used `tls.NewListener`: 99 of 100 handshakes were answered before the last one could start.

@@ -20,4 +20,5 @@ The marks in a node's own directory have no term either. They guard against one 
 
 An independent tester of this fix lost the write again, in 4 of 6 runs (`election-erases-mark-term`). A new leader reported its first entry before it served,
 so without a term, and the witness replaced the earlier mark with that one. The leader now takes the term from its log, and a witness keeps the highest
-term of an incarnation. `TestMarkWithoutATermKeepsTheTermOfItsIncarnation` failed without the second change. Only the reproduction covers the first.
+term of an incarnation. `TestMarkWithoutATermKeepsTheTermOfItsIncarnation` failed without the second change. `TestMarkOfALeadersFirstEntryHasItsTerm`
+failed 20 of 20 runs without the first. It needs a slow log: an entry that commits within 10 ms of the election is reported only once the leader serves.

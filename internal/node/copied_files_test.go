@@ -91,10 +91,14 @@ func TestRollbackInPlaceWhileTheOtherReplicaWithTheWriteIsDown(t *testing.T) {
 		r.writeOnlyToAAndB("key")
 		r.b.disk = snapshot
 		r.restartOnly("b", "c")
-		require.NoError(t, r.putObject(testCell, "later-key"))
-
-		request := &cellindexv1.GetObjectRequest{Account: testAccount, Bucket: r.findBucket(testCell), Key: "key"}
-		_, err := r.client.GetObject(t.Context(), request)
-		knownissue.ExpectFailure(t, "rollback in place", status.Code(err) == codes.NotFound)
+		r.requireRollbackLosesKey()
 	})
+}
+
+// requireRollbackLosesKey is the expected failure: the cell serves, and lacks the acknowledged "key".
+func (r *testRegion) requireRollbackLosesKey() {
+	require.NoError(r.t, r.putObject(testCell, "later-key"))
+	request := &cellindexv1.GetObjectRequest{Account: testAccount, Bucket: r.findBucket(testCell), Key: "key"}
+	_, err := r.client.GetObject(r.t.Context(), request)
+	knownissue.ExpectFailure(r.t, "rollback in place", status.Code(err) == codes.NotFound)
 }

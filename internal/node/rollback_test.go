@@ -29,19 +29,25 @@ func (r *testRegion) setBlocked(from, to string, isBlocked bool) {
 // that another mechanism must detect a rollback. A witness keeps only the mark of the highest incarnation.
 // Isolating or restarting w would also remove its record of the generations.
 func (r *testRegion) suppressWitnessedMarks() {
-	request := &peerpb.ExchangeMarksRequest{
-		Target: &peerpb.HostTarget{RegionId: r.id, Node: r.w.name, CellId: uint32(testCell)},
-	}
 	for replicaID := uint64(1); replicaID <= 3; replicaID++ {
-		request.Marks = append(request.Marks, &peerpb.LogMark{Incarnation: math.MaxUint32, ReplicaId: replicaID})
+		r.exchangeMarks(&peerpb.LogMark{Incarnation: math.MaxUint32, ReplicaId: replicaID})
 	}
-	_, err := r.w.node.host.ExchangeMarks(r.t.Context(), request)
-	require.NoError(r.t, err)
+}
+
+// runWithAndWithoutMarks runs test in a default region, and in one whose witnessed marks cannot mask a failure.
+func runWithAndWithoutMarks(t *testing.T, test func(*testing.T, *testRegion)) {
+	t.Parallel()
+	t.Run("with marks", func(t *testing.T) { runInRegion(t, 1, test) })
+	t.Run("without marks", func(t *testing.T) {
+		runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+			r.suppressWitnessedMarks()
+			test(t, r)
+		})
+	})
 }
 
 func TestRecentCopyDoesNotConfirmADeposedLeader(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		r.suppressWitnessedMarks()
+	runWithAndWithoutMarks(t, func(t *testing.T, r *testRegion) {
 		r.setBlocked("stale", "c", true)
 		config := client.Config{Endpoints: []string{r.w.address}, Network: r.network.NewEndpoint("stale")}
 		staleClient, err := client.New(t.Context(), config)
@@ -105,8 +111,7 @@ func TestOldCopyWaitsForAQuorumOfWitnesses(t *testing.T) {
 }
 
 func TestOldCopyOfOneReplicaDoesNotElectALaggingOne(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		r.suppressWitnessedMarks()
+	runWithAndWithoutMarks(t, func(t *testing.T, r *testRegion) {
 		r.c.isolate()
 		oldCopy := r.b.disk.copySyncedData()
 		require.NoError(t, r.putObject(testCell, "key"))
@@ -243,8 +248,7 @@ func TestCurrentCopyOfARunningNodeIsRejected(t *testing.T) {
 func TestCopyFromJustBeforeAVoteIsSuspectWhileTheNewLeaderIsUnreachable(t *testing.T) {
 	for phase := time.Duration(0); phase < time.Second; phase += 200 * time.Millisecond {
 		t.Run(phase.String(), func(t *testing.T) {
-			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-				r.suppressWitnessedMarks()
+			runWithAndWithoutMarks(t, func(t *testing.T, r *testRegion) {
 				time.Sleep(time.Second + phase)
 				oldCopy := r.b.disk.copySyncedData()
 				for _, other := range []string{"client", "b", "c"} {

@@ -15,6 +15,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/faultnet"
 )
 
 // markDelay covers the report of a mark and its sync on a witness.
@@ -39,6 +40,23 @@ func (r *testRegion) requireRefutedByMark(reverted *testMachine) {
 	r.restartOnly("a", "b", "c", "w")
 	r.waitForRebuild(reverted, testCell)
 	r.requireKeys(testCell, "key")
+}
+
+// exchangeMarks gives marks to w, the only mark witness, and returns all that it has.
+func (r *testRegion) exchangeMarks(marks ...*peerpb.LogMark) []*peerpb.LogMark {
+	target := &peerpb.HostTarget{RegionId: r.id, Node: r.w.name, CellId: uint32(testCell)}
+	request := &peerpb.ExchangeMarksRequest{Target: target, Marks: marks}
+	response, err := r.w.node.host.ExchangeMarks(r.t.Context(), request)
+	require.NoError(r.t, err)
+	return response.Marks
+}
+
+// getWitnessedMark returns w's mark of the replica on m.
+func (m *testMachine) getWitnessedMark() *peerpb.LogMark {
+	marks, replicaID := m.region.exchangeMarks(), m.findReplica(testCell).ReplicaId
+	index := slices.IndexFunc(marks, func(mark *peerpb.LogMark) bool { return mark.ReplicaId == replicaID })
+	require.GreaterOrEqual(m.region.t, index, 0, "w has no mark of replica %d", replicaID)
+	return marks[index]
 }
 
 func TestWitnessedMarkRevealsARollbackAfterAPowerLoss(t *testing.T) {
@@ -89,6 +107,51 @@ func TestUncommittedEntriesDoNotHideARollback(t *testing.T) {
 		setPartitioned(false, others[1], r.w)
 		r.restartOnly(former.name, others[1].name, "w")
 		r.requireRefutedByMark(former)
+	})
+}
+
+// A leader reports the first entry of its term before it serves.
+func TestMarkOfALeadersFirstEntryHasItsTerm(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		// The entry must commit more than 10 ms after the election, or its report waits until the leader serves.
+		slowLog := &writeFault{"/log/", func() error { time.Sleep(20 * time.Millisecond); return nil }}
+		r.b.disk.fault.Store(slowLog)
+		r.c.disk.fault.Store(slowLog)
+		former := r.a.findReplica(testCell).Status
+		r.a.powerOff()
+		r.waitUntil("the cell has another leader", func() bool { return r.getStatus().Cells[0].Leader != "" })
+		time.Sleep(3 * markDelay)
+		for _, machine := range []*testMachine{r.b, r.c} {
+			status, mark := machine.findReplica(testCell).Status, machine.getWitnessedMark()
+			require.Greater(t, status.LastTerm, former.LastTerm)
+			require.Equal(t, former.LastIndex+1, mark.Index)
+			require.Equal(t, status.LastTerm, mark.Term)
+		}
+	})
+}
+
+// The test sends the acknowledgement that b sent between a snapshot of its memory and the revert to it.
+// Node b then has the state of that snapshot, and no restart makes it ask the witness.
+func TestRevertOfARunningProcessWhileTheOtherReplicaWithTheWriteIsDown(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		require.NoError(t, r.putObject(testCell, "earlier-key"))
+		for _, follower := range []string{"b", "c"} {
+			r.network.SetConditions(faultnet.Link{From: "a", To: follower}, faultnet.Conditions{Blocked: true})
+		}
+		leader, reverted := r.a.node.host.FindReplica(testCell), r.b.findReplica(testCell)
+		time.AfterFunc(10*time.Millisecond, func() {
+			status := leader.Status()
+			leader.Step(r.b.address, &peerpb.RaftMessage{
+				Type: peerpb.RaftMessage_APPEND_RESPONSE, From: reverted.ReplicaId, To: status.ReplicaId,
+				CellId: uint32(testCell), Incarnation: status.Cell.Incarnation,
+				Term: status.Term, Index: status.LastIndex,
+			})
+		})
+		require.NoError(t, r.putObject(testCell, "key"))
+		time.Sleep(markDelay)
+		require.Greater(t, r.b.getWitnessedMark().Index, r.b.findReplica(testCell).Status.LastIndex)
+		r.a.powerOff()
+		r.requireRollbackLosesKey()
 	})
 }
 

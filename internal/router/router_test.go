@@ -230,10 +230,11 @@ func TestHealthAndReflection(t *testing.T) {
 	require.Contains(t, services.String(), "cellindex.v1.IndexService")
 }
 
-func TestCertificateRoleAndAccountsAreEnforced(t *testing.T) {
+// newCredentialsIssuer returns a function that issues the credentials of one new authority.
+func newCredentialsIssuer(t *testing.T) func(role security.Role, accounts, hosts []string) *security.Credentials {
 	authority, err := security.CreateAuthority(2 * time.Hour)
 	require.NoError(t, err)
-	issueCredentials := func(role security.Role, accounts, hosts []string) *security.Credentials {
+	return func(role security.Role, accounts, hosts []string) *security.Credentials {
 		directory := t.TempDir()
 		identity := security.Identity{Name: "test", Role: role, Accounts: accounts}
 		require.NoError(t, security.IssueToDirectory(directory, authority, security.CertificateRequest{
@@ -245,6 +246,10 @@ func TestCertificateRoleAndAccountsAreEnforced(t *testing.T) {
 		require.NoError(t, err)
 		return issued
 	}
+}
+
+func TestCertificateRoleAndAccountsAreEnforced(t *testing.T) {
+	issueCredentials := newCredentialsIssuer(t)
 	address, _ := startRouter(t, executeStub, issueCredentials(security.RoleFrontend, nil, []string{"127.0.0.1"}))
 	limited := newCaller(t, address, issueCredentials(security.RoleFrontend, []string{"acme"}, nil))
 	viewer := newCaller(t, address, issueCredentials(security.RoleViewer, nil, nil))
