@@ -20,7 +20,7 @@ lost marks are unknown, so a state that is older than the window also needs `--a
 
 **Cost.** One entry of the control cell per interval, with one small record per cell.
 
-**Not covered** (`store-rollback`). The control cell records nothing while it is down, and `control recover` loses the records. See
+**Not covered** until [other nodes kept a record too](rollback-without-control-record.md). The control cell records nothing while it is down, and `control recover` loses the records. See
 [the same bug in `cell recover`](recover-trusts-rolled-back-marks.md).
 
 **Test.** `TestCellRestoreFromARolledBackStoreNamesTheLossAndTheFreedLocations`.

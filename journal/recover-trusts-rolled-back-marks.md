@@ -20,8 +20,6 @@ then every surviving disk, the store and the clock are equal in both. `cell reco
 they do in the second. To refuse both is the [failed attempt](store-rollback.md) that requires the flag for every old backup. The same holds
 for the marks since the last record, of at most a minute, and for a record on nodes that do not answer.
 
-The proof does not cover two witnesses, for which no fix was attempted: another running cell, whose backup has lost files too, and a
-surviving replica of the control cell, whose records `control recover` discards.
+The proof does not cover a region with other nodes, which [now keep a record too](rollback-without-control-record.md).
 
-**Tests.** `TestRecoveryDoesNotTrustTheMarksOfARolledBackStore`, `TestKnownIssueRecoveryMissesARollbackWithoutARecordOfTheControlCell`,
-`TestKnownIssueCellRestoreMissesARollbackWithoutARecordOfTheControlCell`.
+**Test.** `TestRecoveryDoesNotTrustTheMarksOfARolledBackStore`.

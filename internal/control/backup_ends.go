@@ -11,17 +11,12 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
 // A store that is rolled back as a whole looks intact, so the control cell records how far each backup has reached.
 // The records have their own keys, because each change of the state would also change the routing map.
 var backupEndKeyPrefix = []byte{0x02, 'e'}
-
-const (
-	maxBackupEndInterval = time.Minute
-	// backupEndsPerWindow keeps a record after every state whose garbage the cell can have released.
-	backupEndsPerWindow = 4
-)
 
 func encodeBackupEndKey(id routing.CellID) []byte {
 	return binary.BigEndian.AppendUint32(slices.Clone(backupEndKeyPrefix), uint32(id))
@@ -30,8 +25,7 @@ func encodeBackupEndKey(id routing.CellID) []byte {
 // recordBackupEnds stores what the cells report, if that is due.
 func (l *leader) recordBackupEnds(ctx context.Context) error {
 	settings := l.state.Retention
-	interval := min(settings.GetRestoreWindow().AsDuration()/backupEndsPerWindow, maxBackupEndInterval)
-	if settings.GetBackupUrl() == "" || time.Since(l.backupEndsRecordTime) < interval {
+	if settings.GetBackupUrl() == "" || time.Since(l.backupEndsRecordTime) < backup.GetEndRecordInterval(settings) {
 		return nil
 	}
 	l.backupEndsRecordTime = time.Now()

@@ -36,8 +36,9 @@ type cellRestoration struct {
 	source    *backup.PastState
 	// point is that of source, or nil if reading it has failed.
 	point *peerpb.RestorePoint
-	// reportedEnd is nil unless the control cell has recorded one.
+	// reportedEnd is nil unless the control cell has recorded one. recordedEnd adds the records of the nodes.
 	reportedEnd *peerpb.BackupEnd
+	recordedEnd backup.RecordedEnd
 	voters      []string
 	isStaged    bool
 	// risksFreedLocations is set if the plan needs AcceptFreedLocations.
@@ -56,6 +57,8 @@ func (s BackupService) RestoreCell(
 		return nil, err
 	}
 	defer stored.Close()
+	restoration.recordedEnd = backup.FetchRecordedEnd(ctx, s.Controller.config.Pool,
+		s.Controller.config.Maps.Current(), restoration.id, restoration.settings, restoration.reportedEnd)
 	plan, err := s.restoreCellFrom(ctx, stored, restoration)
 	if grpcstatus.Code(err) == codes.Unknown && !restoration.isStaged {
 		switch end, hasChanged := stored.AvoidDamage(ctx, restoration.id, restoration.point); {
@@ -85,7 +88,7 @@ func (s BackupService) restoreCellFrom(
 	}
 	defer restoration.source.Close()
 	restoration.point = restoration.source.Point
-	restoration.source.AddRollbackLoss(restoration.reportedEnd)
+	restoration.source.AddRollbackLoss(restoration.recordedEnd)
 	fork, err := stored.FindForkLoss(ctx)
 	if err != nil {
 		return nil, grpcstatus.Error(codes.Unknown, err.Error())

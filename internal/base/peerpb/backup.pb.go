@@ -23,6 +23,158 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type ExchangeBackupEndRequest struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	RegionId string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	CellId   uint32                 `protobuf:"varint,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	// Absent in a query.
+	End           *BackupEnd `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeBackupEndRequest) Reset() {
+	*x = ExchangeBackupEndRequest{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeBackupEndRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeBackupEndRequest) ProtoMessage() {}
+
+func (x *ExchangeBackupEndRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeBackupEndRequest.ProtoReflect.Descriptor instead.
+func (*ExchangeBackupEndRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ExchangeBackupEndRequest) GetRegionId() string {
+	if x != nil {
+		return x.RegionId
+	}
+	return ""
+}
+
+func (x *ExchangeBackupEndRequest) GetCellId() uint32 {
+	if x != nil {
+		return x.CellId
+	}
+	return 0
+}
+
+func (x *ExchangeBackupEndRequest) GetEnd() *BackupEnd {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+type ExchangeBackupEndResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Absent if the node has no record of the cell.
+	End           *BackupEnd `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeBackupEndResponse) Reset() {
+	*x = ExchangeBackupEndResponse{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeBackupEndResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeBackupEndResponse) ProtoMessage() {}
+
+func (x *ExchangeBackupEndResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeBackupEndResponse.ProtoReflect.Descriptor instead.
+func (*ExchangeBackupEndResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ExchangeBackupEndResponse) GetEnd() *BackupEnd {
+	if x != nil {
+		return x.End
+	}
+	return nil
+}
+
+// BackupEndTable is the content of a node's file backup-ends.
+type BackupEndTable struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// By cell ID.
+	Ends          map[uint32]*BackupEnd `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BackupEndTable) Reset() {
+	*x = BackupEndTable{}
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BackupEndTable) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BackupEndTable) ProtoMessage() {}
+
+func (x *BackupEndTable) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BackupEndTable.ProtoReflect.Descriptor instead.
+func (*BackupEndTable) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BackupEndTable) GetEnds() map[uint32]*BackupEnd {
+	if x != nil {
+		return x.Ends
+	}
+	return nil
+}
+
 type SetRetentionRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RegionId string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
@@ -36,7 +188,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[0]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -48,7 +200,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[0]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -61,7 +213,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *SetRetentionRequest) GetRegionId() string {
@@ -100,7 +252,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[1]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -112,7 +264,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[1]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -125,7 +277,7 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 type MarkDeliveryLossRequest struct {
@@ -138,7 +290,7 @@ type MarkDeliveryLossRequest struct {
 
 func (x *MarkDeliveryLossRequest) Reset() {
 	*x = MarkDeliveryLossRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -150,7 +302,7 @@ func (x *MarkDeliveryLossRequest) String() string {
 func (*MarkDeliveryLossRequest) ProtoMessage() {}
 
 func (x *MarkDeliveryLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -163,7 +315,7 @@ func (x *MarkDeliveryLossRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDeliveryLossRequest.ProtoReflect.Descriptor instead.
 func (*MarkDeliveryLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *MarkDeliveryLossRequest) GetRegionId() string {
@@ -188,7 +340,7 @@ type MarkDeliveryLossResponse struct {
 
 func (x *MarkDeliveryLossResponse) Reset() {
 	*x = MarkDeliveryLossResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +352,7 @@ func (x *MarkDeliveryLossResponse) String() string {
 func (*MarkDeliveryLossResponse) ProtoMessage() {}
 
 func (x *MarkDeliveryLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +365,7 @@ func (x *MarkDeliveryLossResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MarkDeliveryLossResponse.ProtoReflect.Descriptor instead.
 func (*MarkDeliveryLossResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 // CellLog identifies the log of one incarnation of a cell.
@@ -228,7 +380,7 @@ type CellLog struct {
 
 func (x *CellLog) Reset() {
 	*x = CellLog{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -240,7 +392,7 @@ func (x *CellLog) String() string {
 func (*CellLog) ProtoMessage() {}
 
 func (x *CellLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -253,7 +405,7 @@ func (x *CellLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLog.ProtoReflect.Descriptor instead.
 func (*CellLog) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CellLog) GetRegionId() string {
@@ -291,7 +443,7 @@ type MemberDescription struct {
 
 func (x *MemberDescription) Reset() {
 	*x = MemberDescription{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -303,7 +455,7 @@ func (x *MemberDescription) String() string {
 func (*MemberDescription) ProtoMessage() {}
 
 func (x *MemberDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -316,7 +468,7 @@ func (x *MemberDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberDescription.ProtoReflect.Descriptor instead.
 func (*MemberDescription) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *MemberDescription) GetFirstIndex() uint64 {
@@ -363,7 +515,7 @@ type ShipSegmentRequest struct {
 
 func (x *ShipSegmentRequest) Reset() {
 	*x = ShipSegmentRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -375,7 +527,7 @@ func (x *ShipSegmentRequest) String() string {
 func (*ShipSegmentRequest) ProtoMessage() {}
 
 func (x *ShipSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -388,7 +540,7 @@ func (x *ShipSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ShipSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ShipSegmentRequest) GetLog() *CellLog {
@@ -443,7 +595,7 @@ type ShipSegmentResponse struct {
 
 func (x *ShipSegmentResponse) Reset() {
 	*x = ShipSegmentResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +607,7 @@ func (x *ShipSegmentResponse) String() string {
 func (*ShipSegmentResponse) ProtoMessage() {}
 
 func (x *ShipSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +620,7 @@ func (x *ShipSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipSegmentResponse.ProtoReflect.Descriptor instead.
 func (*ShipSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ShipSegmentResponse) GetSegment() string {
@@ -492,7 +644,7 @@ type BackupWriters struct {
 
 func (x *BackupWriters) Reset() {
 	*x = BackupWriters{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -504,7 +656,7 @@ func (x *BackupWriters) String() string {
 func (*BackupWriters) ProtoMessage() {}
 
 func (x *BackupWriters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -517,7 +669,7 @@ func (x *BackupWriters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupWriters.ProtoReflect.Descriptor instead.
 func (*BackupWriters) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupWriters) GetWriters() []*BackupWriters_Writer {
@@ -552,7 +704,7 @@ type PendingRestoreHolds struct {
 
 func (x *PendingRestoreHolds) Reset() {
 	*x = PendingRestoreHolds{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +716,7 @@ func (x *PendingRestoreHolds) String() string {
 func (*PendingRestoreHolds) ProtoMessage() {}
 
 func (x *PendingRestoreHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +729,7 @@ func (x *PendingRestoreHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRestoreHolds.ProtoReflect.Descriptor instead.
 func (*PendingRestoreHolds) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PendingRestoreHolds) GetRequestByName() map[string]*v1.RestoreBucketRequest {
@@ -603,7 +755,7 @@ type RestorePoint struct {
 
 func (x *RestorePoint) Reset() {
 	*x = RestorePoint{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -615,7 +767,7 @@ func (x *RestorePoint) String() string {
 func (*RestorePoint) ProtoMessage() {}
 
 func (x *RestorePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -628,7 +780,7 @@ func (x *RestorePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePoint.ProtoReflect.Descriptor instead.
 func (*RestorePoint) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestorePoint) GetBackupUrl() string {
@@ -685,7 +837,7 @@ type StageRestoreResponse struct {
 
 func (x *StageRestoreResponse) Reset() {
 	*x = StageRestoreResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +849,7 @@ func (x *StageRestoreResponse) String() string {
 func (*StageRestoreResponse) ProtoMessage() {}
 
 func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +862,7 @@ func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRestoreResponse.ProtoReflect.Descriptor instead.
 func (*StageRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *StageRestoreResponse) GetState() []byte {
@@ -741,7 +893,7 @@ type RestoreBucketInCellRequest struct {
 
 func (x *RestoreBucketInCellRequest) Reset() {
 	*x = RestoreBucketInCellRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +905,7 @@ func (x *RestoreBucketInCellRequest) String() string {
 func (*RestoreBucketInCellRequest) ProtoMessage() {}
 
 func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +918,7 @@ func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketInCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketInCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreBucketInCellRequest) GetRegionId() string {
@@ -823,7 +975,7 @@ type BackupSnapshot struct {
 
 func (x *BackupSnapshot) Reset() {
 	*x = BackupSnapshot{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -835,7 +987,7 @@ func (x *BackupSnapshot) String() string {
 func (*BackupSnapshot) ProtoMessage() {}
 
 func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -848,7 +1000,7 @@ func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BackupSnapshot) GetFiles() []*BackupSnapshot_File {
@@ -881,7 +1033,7 @@ type BackupSegment struct {
 
 func (x *BackupSegment) Reset() {
 	*x = BackupSegment{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -893,7 +1045,7 @@ func (x *BackupSegment) String() string {
 func (*BackupSegment) ProtoMessage() {}
 
 func (x *BackupSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -906,7 +1058,7 @@ func (x *BackupSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSegment.ProtoReflect.Descriptor instead.
 func (*BackupSegment) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *BackupSegment) GetFirstIndex() uint64 {
@@ -955,7 +1107,7 @@ type BackupWriters_Writer struct {
 
 func (x *BackupWriters_Writer) Reset() {
 	*x = BackupWriters_Writer{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -967,7 +1119,7 @@ func (x *BackupWriters_Writer) String() string {
 func (*BackupWriters_Writer) ProtoMessage() {}
 
 func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -980,7 +1132,7 @@ func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupWriters_Writer.ProtoReflect.Descriptor instead.
 func (*BackupWriters_Writer) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *BackupWriters_Writer) GetTerm() uint64 {
@@ -1038,7 +1190,7 @@ type BackupSnapshot_File struct {
 
 func (x *BackupSnapshot_File) Reset() {
 	*x = BackupSnapshot_File{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1050,7 +1202,7 @@ func (x *BackupSnapshot_File) String() string {
 func (*BackupSnapshot_File) ProtoMessage() {}
 
 func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1063,7 +1215,7 @@ func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot_File.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot_File) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{13, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{16, 0}
 }
 
 func (x *BackupSnapshot_File) GetName() string {
@@ -1098,7 +1250,18 @@ var File_internal_base_peerpb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\n" +
-	"!internal/base/peerpb/backup.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xad\x01\n" +
+	"!internal/base/peerpb/backup.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1finternal/base/peerpb/cell.proto\"\x80\x01\n" +
+	"\x18ExchangeBackupEndRequest\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
+	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12.\n" +
+	"\x03end\x18\x03 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\x03end\"K\n" +
+	"\x19ExchangeBackupEndResponse\x12.\n" +
+	"\x03end\x18\x01 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\x03end\"\xa8\x01\n" +
+	"\x0eBackupEndTable\x12?\n" +
+	"\x04ends\x18\x01 \x03(\v2+.cellindex.peer.v1.BackupEndTable.EndsEntryR\x04ends\x1aU\n" +
+	"\tEndsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
+	"\x05value\x18\x02 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\x05value:\x028\x01\"\xad\x01\n" +
 	"\x13SetRetentionRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12;\n" +
@@ -1189,7 +1352,7 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"firstIndex\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12*\n" +
 	"\x11part_entry_counts\x18\x03 \x03(\rR\x0fpartEntryCounts\x12)\n" +
-	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xbb\x05\n" +
+	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xab\x06\n" +
 	"\x11CellBackupService\x12_\n" +
 	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12k\n" +
 	"\x10MarkDeliveryLoss\x12*.cellindex.peer.v1.MarkDeliveryLossRequest\x1a+.cellindex.peer.v1.MarkDeliveryLossResponse\x12R\n" +
@@ -1197,7 +1360,8 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\vShipSegment\x12%.cellindex.peer.v1.ShipSegmentRequest\x1a&.cellindex.peer.v1.ShipSegmentResponse\x12X\n" +
 	"\fStageRestore\x12\x1f.cellindex.peer.v1.RestorePoint\x1a'.cellindex.peer.v1.StageRestoreResponse\x12_\n" +
 	"\rRestoreBucket\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a\x1f.cellindex.v1.BucketRestorePlan\x12k\n" +
-	"\x11AllocateRestoreID\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a'.cellindex.v1.AllocateRestoreIDResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
+	"\x11AllocateRestoreID\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a'.cellindex.v1.AllocateRestoreIDResponse\x12n\n" +
+	"\x11ExchangeBackupEnd\x12+.cellindex.peer.v1.ExchangeBackupEndRequest\x1a,.cellindex.peer.v1.ExchangeBackupEndResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
 	file_internal_base_peerpb_backup_proto_rawDescOnce sync.Once
@@ -1211,64 +1375,75 @@ func file_internal_base_peerpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_backup_proto_rawDescData
 }
 
-var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_internal_base_peerpb_backup_proto_goTypes = []any{
-	(*SetRetentionRequest)(nil),          // 0: cellindex.peer.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),         // 1: cellindex.peer.v1.SetRetentionResponse
-	(*MarkDeliveryLossRequest)(nil),      // 2: cellindex.peer.v1.MarkDeliveryLossRequest
-	(*MarkDeliveryLossResponse)(nil),     // 3: cellindex.peer.v1.MarkDeliveryLossResponse
-	(*CellLog)(nil),                      // 4: cellindex.peer.v1.CellLog
-	(*MemberDescription)(nil),            // 5: cellindex.peer.v1.MemberDescription
-	(*ShipSegmentRequest)(nil),           // 6: cellindex.peer.v1.ShipSegmentRequest
-	(*ShipSegmentResponse)(nil),          // 7: cellindex.peer.v1.ShipSegmentResponse
-	(*BackupWriters)(nil),                // 8: cellindex.peer.v1.BackupWriters
-	(*PendingRestoreHolds)(nil),          // 9: cellindex.peer.v1.PendingRestoreHolds
-	(*RestorePoint)(nil),                 // 10: cellindex.peer.v1.RestorePoint
-	(*StageRestoreResponse)(nil),         // 11: cellindex.peer.v1.StageRestoreResponse
-	(*RestoreBucketInCellRequest)(nil),   // 12: cellindex.peer.v1.RestoreBucketInCellRequest
-	(*BackupSnapshot)(nil),               // 13: cellindex.peer.v1.BackupSnapshot
-	(*BackupSegment)(nil),                // 14: cellindex.peer.v1.BackupSegment
-	(*BackupWriters_Writer)(nil),         // 15: cellindex.peer.v1.BackupWriters.Writer
-	nil,                                  // 16: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
-	nil,                                  // 17: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	nil,                                  // 18: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	(*BackupSnapshot_File)(nil),          // 19: cellindex.peer.v1.BackupSnapshot.File
-	(*v1.RetentionSettings)(nil),         // 20: cellindex.v1.RetentionSettings
-	(*v1.RestoreBucketRequest)(nil),      // 21: cellindex.v1.RestoreBucketRequest
-	(*timestamppb.Timestamp)(nil),        // 22: google.protobuf.Timestamp
-	(*v1.BucketRestorePlan)(nil),         // 23: cellindex.v1.BucketRestorePlan
-	(*v1.AllocateRestoreIDResponse)(nil), // 24: cellindex.v1.AllocateRestoreIDResponse
+	(*ExchangeBackupEndRequest)(nil),     // 0: cellindex.peer.v1.ExchangeBackupEndRequest
+	(*ExchangeBackupEndResponse)(nil),    // 1: cellindex.peer.v1.ExchangeBackupEndResponse
+	(*BackupEndTable)(nil),               // 2: cellindex.peer.v1.BackupEndTable
+	(*SetRetentionRequest)(nil),          // 3: cellindex.peer.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),         // 4: cellindex.peer.v1.SetRetentionResponse
+	(*MarkDeliveryLossRequest)(nil),      // 5: cellindex.peer.v1.MarkDeliveryLossRequest
+	(*MarkDeliveryLossResponse)(nil),     // 6: cellindex.peer.v1.MarkDeliveryLossResponse
+	(*CellLog)(nil),                      // 7: cellindex.peer.v1.CellLog
+	(*MemberDescription)(nil),            // 8: cellindex.peer.v1.MemberDescription
+	(*ShipSegmentRequest)(nil),           // 9: cellindex.peer.v1.ShipSegmentRequest
+	(*ShipSegmentResponse)(nil),          // 10: cellindex.peer.v1.ShipSegmentResponse
+	(*BackupWriters)(nil),                // 11: cellindex.peer.v1.BackupWriters
+	(*PendingRestoreHolds)(nil),          // 12: cellindex.peer.v1.PendingRestoreHolds
+	(*RestorePoint)(nil),                 // 13: cellindex.peer.v1.RestorePoint
+	(*StageRestoreResponse)(nil),         // 14: cellindex.peer.v1.StageRestoreResponse
+	(*RestoreBucketInCellRequest)(nil),   // 15: cellindex.peer.v1.RestoreBucketInCellRequest
+	(*BackupSnapshot)(nil),               // 16: cellindex.peer.v1.BackupSnapshot
+	(*BackupSegment)(nil),                // 17: cellindex.peer.v1.BackupSegment
+	nil,                                  // 18: cellindex.peer.v1.BackupEndTable.EndsEntry
+	(*BackupWriters_Writer)(nil),         // 19: cellindex.peer.v1.BackupWriters.Writer
+	nil,                                  // 20: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	nil,                                  // 21: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	nil,                                  // 22: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
+	(*BackupSnapshot_File)(nil),          // 23: cellindex.peer.v1.BackupSnapshot.File
+	(*BackupEnd)(nil),                    // 24: cellindex.peer.v1.BackupEnd
+	(*v1.RetentionSettings)(nil),         // 25: cellindex.v1.RetentionSettings
+	(*v1.RestoreBucketRequest)(nil),      // 26: cellindex.v1.RestoreBucketRequest
+	(*timestamppb.Timestamp)(nil),        // 27: google.protobuf.Timestamp
+	(*v1.BucketRestorePlan)(nil),         // 28: cellindex.v1.BucketRestorePlan
+	(*v1.AllocateRestoreIDResponse)(nil), // 29: cellindex.v1.AllocateRestoreIDResponse
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
-	20, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
-	4,  // 1: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
-	15, // 2: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
-	16, // 3: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
-	18, // 4: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	21, // 5: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	22, // 6: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
-	19, // 7: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	17, // 8: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	21, // 9: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
-	0,  // 10: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	2,  // 11: cellindex.peer.v1.CellBackupService.MarkDeliveryLoss:input_type -> cellindex.peer.v1.MarkDeliveryLossRequest
-	4,  // 12: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
-	6,  // 13: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
-	10, // 14: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	12, // 15: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	12, // 16: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	1,  // 17: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	3,  // 18: cellindex.peer.v1.CellBackupService.MarkDeliveryLoss:output_type -> cellindex.peer.v1.MarkDeliveryLossResponse
-	5,  // 19: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
-	7,  // 20: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	11, // 21: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	23, // 22: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	24, // 23: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	17, // [17:24] is the sub-list for method output_type
-	10, // [10:17] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	24, // 0: cellindex.peer.v1.ExchangeBackupEndRequest.end:type_name -> cellindex.peer.v1.BackupEnd
+	24, // 1: cellindex.peer.v1.ExchangeBackupEndResponse.end:type_name -> cellindex.peer.v1.BackupEnd
+	18, // 2: cellindex.peer.v1.BackupEndTable.ends:type_name -> cellindex.peer.v1.BackupEndTable.EndsEntry
+	25, // 3: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
+	7,  // 4: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
+	19, // 5: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
+	20, // 6: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	22, // 7: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
+	26, // 8: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	27, // 9: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
+	23, // 10: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
+	24, // 11: cellindex.peer.v1.BackupEndTable.EndsEntry.value:type_name -> cellindex.peer.v1.BackupEnd
+	21, // 12: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	26, // 13: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
+	3,  // 14: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
+	5,  // 15: cellindex.peer.v1.CellBackupService.MarkDeliveryLoss:input_type -> cellindex.peer.v1.MarkDeliveryLossRequest
+	7,  // 16: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
+	9,  // 17: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	13, // 18: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	15, // 19: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	15, // 20: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	0,  // 21: cellindex.peer.v1.CellBackupService.ExchangeBackupEnd:input_type -> cellindex.peer.v1.ExchangeBackupEndRequest
+	4,  // 22: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	6,  // 23: cellindex.peer.v1.CellBackupService.MarkDeliveryLoss:output_type -> cellindex.peer.v1.MarkDeliveryLossResponse
+	8,  // 24: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
+	10, // 25: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	14, // 26: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	28, // 27: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	29, // 28: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	1,  // 29: cellindex.peer.v1.CellBackupService.ExchangeBackupEnd:output_type -> cellindex.peer.v1.ExchangeBackupEndResponse
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_backup_proto_init() }
@@ -1276,13 +1451,14 @@ func file_internal_base_peerpb_backup_proto_init() {
 	if File_internal_base_peerpb_backup_proto != nil {
 		return
 	}
+	file_internal_base_peerpb_cell_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_backup_proto_rawDesc), len(file_internal_base_peerpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   20,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

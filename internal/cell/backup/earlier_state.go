@@ -39,8 +39,8 @@ type EarlierState struct {
 	HasMovedSpan bool
 	// Forks describe the later incarnations, which can have started long before the last entry.
 	Forks []*peerpb.Fork
-	// FetchReportedEnd returns the control cell's record of the backup, or nil if that is unknown. It can be nil.
-	FetchReportedEnd func(context.Context) *peerpb.BackupEnd
+	// FetchRecordedEnd is called only if the result depends on the marks. It can be nil.
+	FetchRecordedEnd func(context.Context) RecordedEnd
 }
 
 // AgeFunc returns an upper bound of the time since a wall clock has shown wallTime.
@@ -137,9 +137,9 @@ func (s EarlierState) checkMarks(ctx context.Context, url string, lastEntry cell
 		return err
 	}
 	defer stored.Close()
-	var reported *peerpb.BackupEnd
-	if s.FetchReportedEnd != nil {
-		reported = s.FetchReportedEnd(ctx) // It precedes the listing, so that a new mark cannot look like a lost one.
+	var recorded RecordedEnd
+	if s.FetchRecordedEnd != nil {
+		recorded = s.FetchRecordedEnd(ctx)
 	}
 	ctx, cancel := context.WithTimeout(ctx, markListingTimeout)
 	defer cancel()
@@ -151,15 +151,13 @@ func (s EarlierState) checkMarks(ctx context.Context, url string, lastEntry cell
 	if len(marks) == 0 {
 		return errors.New("the backup has no record of the released garbage")
 	}
-	expected := position{reported.GetIncarnation(), reported.GetIndex()}
-	if expected.isAfter(mergeMarks(marks).position) {
-		return fmt.Errorf("the backup store has lost its record of the releases up to entry %d of incarnation %d",
-			expected.index, expected.incarnation)
+	if err := recorded.checkReached(mergeMarks(marks).position); err != nil {
+		return err
 	}
 	for _, m := range marks {
 		if m.hasReleasedAfter(s.Incarnation, lastEntry) {
 			return fmt.Errorf("%v has released its garbage until %s", s.Cell, formatTime(m.releasedTime.toTime()))
 		}
 	}
-	return nil
+	return recorded.checkWitnessed()
 }

@@ -28,6 +28,8 @@ type End struct {
 	// mark merges those of marks that the last incarnation has written.
 	mark  mark
 	marks []mark
+	// witnessErr is set if the store can have lost later marks unnoticed.
+	witnessErr error
 }
 
 func (r *Region) describeEnd(c chain) End {

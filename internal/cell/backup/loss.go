@@ -9,7 +9,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 )
@@ -73,18 +72,18 @@ func (e *End) AddSpanLoss(id routing.CellID, span routing.Span) {
 	e.Loss.isLastSegment = false
 }
 
-// AddRollbackLoss records a loss if the store has had a later mark than it has now. reported can be nil.
+// AddRollbackLoss records a loss if the store has had a later mark than it has now.
 // The lost marks can have released any garbage, so the state counts as one without a mark.
-func (e *End) AddRollbackLoss(reported *peerpb.BackupEnd) {
-	expected := position{reported.GetIncarnation(), reported.GetIndex()}
-	if !expected.isAfter(e.mark.position) || !expected.isAfter(position{e.Point.Incarnation, e.Point.LastIndex}) {
+func (e *End) AddRollbackLoss(recorded RecordedEnd) {
+	e.witnessErr = recorded.checkWitnessed()
+	rollback := recorded.checkReached(position{e.Point.Incarnation, e.Point.LastIndex})
+	if rollback == nil || recorded.checkReached(e.mark.position) == nil {
 		return
 	}
 	if id := routing.CellID(e.Point.CellId); e.Loss == nil || e.Loss.isLastSegment {
 		e.Loss = &Loss{
-			Name: formatLossName(id, e.Point.LastIndex),
-			Description: fmt.Sprintf("%v loses its writes after %s: the store has lost its log and marks up to "+
-				"entry %d of incarnation %d", id, formatTime(e.Time), expected.index, expected.incarnation),
+			Name:        formatLossName(id, e.Point.LastIndex),
+			Description: fmt.Sprintf("%v loses its writes after %s: %v", id, formatTime(e.Time), rollback),
 		}
 	}
 	e.Loss.unmarkedDuration = max(e.Loss.unmarkedDuration, time.Since(e.Time))
@@ -93,7 +92,7 @@ func (e *End) AddRollbackLoss(reported *peerpb.BackupEnd) {
 // CheckGarbage fails if the cell may have delivered a location that the restored state references.
 // state reproduces its cell.OwnershipKeyspaces, and newest are the last known settings of the region.
 func (e End) CheckGarbage(state kv.Batch, newest *cellindexv1.RetentionSettings) error {
-	if e.Loss == nil || e.Point == nil {
+	if (e.Loss == nil && e.witnessErr == nil) || e.Point == nil {
 		return nil
 	}
 	restored, timeErr := cell.ParseEntryTime(state)
@@ -101,15 +100,21 @@ func (e End) CheckGarbage(state kv.Batch, newest *cellindexv1.RetentionSettings)
 	if err := errors.Join(timeErr, settingsErr); err != nil {
 		return err
 	}
+	window := min(settings.Retention.GetRestoreWindow().AsDuration(), newest.GetRestoreWindow().AsDuration())
+	precedesWindow := func(unmarkedDuration time.Duration) bool {
+		// EarliestRestoreTime records a window that was shorter between the restored and the newest settings.
+		return unmarkedDuration > window ||
+			(unmarkedDuration > 0 && e.Time.Before(newest.GetEarliestRestoreTime().AsTime()))
+	}
 	// A later incarnation that has released garbage can have started from a state before the restored one.
 	isReleased := (e.mark.incarnation > e.Point.Incarnation && e.mark.releasedCellTime > 0) ||
 		slices.ContainsFunc(e.marks, func(m mark) bool { return m.hasReleasedAfter(e.Point.Incarnation, restored) })
-	window := min(settings.Retention.GetRestoreWindow().AsDuration(), newest.GetRestoreWindow().AsDuration())
-	// EarliestRestoreTime records a window that was shorter between the restored and the newest settings.
-	precedesWindow := e.Loss.unmarkedDuration > 0 && e.Time.Before(newest.GetEarliestRestoreTime().AsTime())
-	if isReleased || precedesWindow || e.Loss.unmarkedDuration > window {
+	switch {
+	case e.Loss != nil && (isReleased || precedesWindow(e.Loss.unmarkedDuration)):
 		return fmt.Errorf("the state at %s may precede the restore window of %v, and %w",
 			e.Loss.Name, window, ErrRetired)
+	case e.witnessErr != nil && precedesWindow(time.Since(e.Time)):
+		return fmt.Errorf("%w. The state precedes the restore window of %v, and %w", e.witnessErr, window, ErrRetired)
 	}
 	return nil
 }

@@ -168,6 +168,7 @@ func (s *shipper) writeMark(ctx context.Context, uploaded *segment) error {
 	s.progress.updateState(func(state *progressState) {
 		state.releasedCellTime, state.marked = releasedCellTime, next.position
 	})
+	s.endReportRequests.addRequest()
 	for _, earlier := range replaced {
 		// A store that refuses deletions must not stop the log. The expiry reports it.
 		_ = s.target.marks.deleteBlob(ctx, earlier.String())

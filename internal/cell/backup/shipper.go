@@ -49,6 +49,8 @@ func (s *Service) runShippers(t *term) {
 			region:     region,
 			target:     region.openCell(t.cell),
 			progress:   tracker,
+
+			endReportRequests: make(requests, 1),
 		}
 		current.run(t.ctx)
 		region.Close()
@@ -67,6 +69,8 @@ type shipper struct {
 	region     *Region
 	target     cellBackup
 	progress   *progress
+	// endReportRequests gets a request after each mark.
+	endReportRequests requests
 	// These belong to the expiry, whose calls never overlap.
 	stalledSnapshot    snapshotAge
 	isExpiryIncomplete bool
@@ -107,7 +111,7 @@ func (s *shipper) startTasks(ctx context.Context, tasks ...func(context.Context)
 func (s *shipper) run(ctx context.Context) {
 	s.retainLog(s.start.ReleasedIndex + 1)
 	defer s.retainLog(0)
-	defer s.startTasks(ctx, s.runScrubs, s.runMerges)()
+	defer s.startTasks(ctx, s.runScrubs, s.runMerges, s.runEndReports)()
 	checks := newChecker(s)
 	for s.lastSuccessTime = time.Now(); s.isCurrent(ctx); concurrent.Sleep(ctx, retryDelay) {
 		err := s.runAttempt(ctx, checks)

@@ -41,8 +41,9 @@ func (r Region) protectLocations(
 		Incarnation: incarnation,
 		Writes:      recovery.source.getCommittedState(),
 		Forks:       inventory.listLaterForks(incarnation),
-		FetchReportedEnd: func(ctx context.Context) *peerpb.BackupEnd {
-			return r.fetchBackupEnd(ctx, inventory.cell, newest)
+		FetchRecordedEnd: func(ctx context.Context) backup.RecordedEnd {
+			controlRecord := r.fetchBackupEnd(ctx, inventory.cell, newest)
+			return backup.FetchRecordedEnd(ctx, r.Pool, r.Map, inventory.cell, newest, controlRecord)
 		},
 	}
 	source.HasUnprotectedEntries = recovery.source.hasUncommittedWrites() && !r.isAwaited(inventory, recovery.source)

@@ -1,13 +1,11 @@
 package replicahost
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
 	"google.golang.org/grpc"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -20,11 +18,8 @@ import (
 // A generation reveals only a rollback of a second or more. While a voter lags, its leader therefore
 // sends the voters' log marks to nodes outside the cell, and a restarted replica must reach its own.
 
-const (
-	markWitnessCount = 3
-	// markCallTimeout covers the delay with which a connection to a restarted witness is retried.
-	markCallTimeout = 500 * time.Millisecond
-)
+// markCallTimeout covers the delay with which a connection to a restarted witness is retried.
+const markCallTimeout = 500 * time.Millisecond
 
 // markWitnesses is the result of selectMarkWitnesses for routingMap.
 type markWitnesses struct {
@@ -32,25 +27,12 @@ type markWitnesses struct {
 	nodes      []routing.Node
 }
 
-// selectMarkWitnesses returns nodes outside cell, in different racks. It uses rendezvous
-// hashing, so a node that joins or leaves replaces at most one. routingMap may be nil.
-func selectMarkWitnesses(routingMap *routing.Map, cell routing.CellID) (witnesses []routing.Node) {
+// selectMarkWitnesses returns nil if routingMap is nil.
+func selectMarkWitnesses(routingMap *routing.Map, cell routing.CellID) []routing.Node {
 	if routingMap == nil {
 		return nil
 	}
-	nodes, ranks := routingMap.Nodes(), map[string]uint64{}
-	for _, node := range nodes {
-		ranks[node.Name] = xxhash.Sum64String(cell.String() + "/" + node.Name)
-	}
-	slices.SortFunc(nodes, func(a, b routing.Node) int { return cmp.Compare(ranks[a.Name], ranks[b.Name]) })
-	members, isRackUsed := routingMap.CellNodes(cell), map[string]bool{}
-	for _, node := range nodes {
-		rack := routing.NormalizeRack(node.Rack)
-		if len(witnesses) < markWitnessCount && !isRackUsed[rack] && !slices.Contains(members, node) {
-			witnesses, isRackUsed[rack] = append(witnesses, node), true
-		}
-	}
-	return witnesses
+	return routingMap.NewWitnessSelector(nil).SelectWitnesses(cell)
 }
 
 func (r *hostedReplica) listMarkWitnesses() []routing.Node {

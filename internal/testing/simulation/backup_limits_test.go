@@ -89,12 +89,16 @@ func TestCellRestoreFromARolledBackStoreNamesTheLossAndTheFreedLocations(t *test
 	})
 }
 
+func (p restoreProbe) removeGracePeriod() {
+	require.NoError(p.t, p.updateRetention(
+		&cellindexv1.UpdateRetentionRequest{GarbageGracePeriod: durationpb.New(0), Confirmed: true}))
+}
+
 // freeLocationAndRollBack delivers the location "freed", and calls destroyCell. It then returns the store to the state
 // in which the key had that location. beforeOverwrite runs when that state is backed up.
 func (p restoreProbe) freeLocationAndRollBack(beforeOverwrite, destroyCell func()) {
 	earlierStore := p.t.TempDir()
-	require.NoError(p.t, p.updateRetention(
-		&cellindexv1.UpdateRetentionRequest{GarbageGracePeriod: durationpb.New(0), Confirmed: true}))
+	p.removeGracePeriod()
 	p.putETag("freed")
 	p.waitForBackup()
 	beforeOverwrite()
@@ -129,42 +133,7 @@ func TestRecoveryDoesNotTrustTheMarksOfARolledBackStore(t *testing.T) {
 	Run(t, separateCells, func(t *testing.T, region *Region) {
 		p := startRestoreProbe(region, restoreWindow)
 		p.rollBackWithLaggingSurvivor()
-		var plan *cellindexv1.CellRecoveryPlan
-		region.WaitUntil("the recovery has a plan", func(*cellindexv1.RegionStatus) bool {
-			var err error
-			plan, err = cellindexv1.NewRecoveryServiceClient(p.ConnectToControl()).RecoverCell(t.Context(),
-				&cellindexv1.RecoverCellRequest{Cell: p.source.String(), DryRun: true})
-			return err == nil
-		})
-		require.Contains(t, plan.FreedLocationRisk, "the backup store has lost its record")
-	})
-}
-
-func TestKnownIssueRecoveryMissesARollbackWithoutARecordOfTheControlCell(t *testing.T) {
-	Run(t, separateCells, func(t *testing.T, region *Region) {
-		p := startRestoreProbe(region, restoreWindow)
-		p.rollBackWithLaggingSurvivor(region.ControlMachines()...)
-		p.recoverCell(p.source)
-		knownissue.ExpectFailure(t, "store-rollback", p.fetchLocation() == "freed")
-	})
-}
-
-func TestKnownIssueCellRestoreMissesARollbackWithoutARecordOfTheControlCell(t *testing.T) {
-	Run(t, separateCells, func(t *testing.T, region *Region) {
-		p := startRestoreProbe(region, restoreWindow)
-		voters := p.WaitForVoters(p.source)
-		p.freeLocationAndRollBack(func() { PowerOff(region.ControlMachines()...) }, func() {
-			for _, voter := range voters {
-				voter.WipeDisk()
-			}
-		})
-		region.WaitUntil("the restore is accepted", func(*cellindexv1.RegionStatus) bool {
-			_, err := p.connectToBackups().RestoreCell(t.Context(),
-				&cellindexv1.RestoreCellRequest{Cell: p.source.String()})
-			return err == nil
-		})
-		p.WaitForCell(p.source)
-		knownissue.ExpectFailure(t, "store-rollback", p.fetchLocation() == "freed")
+		require.Contains(t, p.fetchRecoveryRisk(p.ConnectToControl()), rollbackRisk)
 	})
 }
 

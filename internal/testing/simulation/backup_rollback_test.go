@@ -11,7 +11,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
@@ -19,10 +18,9 @@ import (
 
 // restoreAfterRollback backs up the location "freed", calls freeLocation, destroys the cell and rolls the store back.
 // It returns the result of a restore that accepts only the loss of writes.
-func (p restoreProbe) restoreAfterRollback(freeLocation func()) (err error) {
+func (p restoreProbe) restoreAfterRollback(freeLocation func()) error {
 	earlierStore, voters := p.t.TempDir(), p.WaitForVoters(p.source)
-	require.NoError(p.t, p.updateRetention(
-		&cellindexv1.UpdateRetentionRequest{GarbageGracePeriod: durationpb.New(0), Confirmed: true}))
+	p.removeGracePeriod()
 	p.putETag("freed")
 	p.waitForBackup()
 	synctest.Wait()
@@ -35,6 +33,11 @@ func (p restoreProbe) restoreAfterRollback(freeLocation func()) (err error) {
 	require.NoError(p.t, errors.Join(os.RemoveAll(p.store.directory), os.Rename(earlierStore, p.store.directory)))
 	p.StartAll()
 	p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
+	return p.restoreWithAcceptedLoss()
+}
+
+// restoreWithAcceptedLoss returns the result of a restore of the source that accepts only the loss of writes.
+func (p restoreProbe) restoreWithAcceptedLoss() (err error) {
 	request := &cellindexv1.RestoreCellRequest{Cell: p.source.String()}
 	p.WaitUntil("the restore is accepted or names the freed locations", func(*cellindexv1.RegionStatus) bool {
 		_, err = p.connectToBackups().RestoreCell(p.t.Context(), request)
@@ -57,28 +60,6 @@ func TestCellRestoreAfterARollbackConsidersAnIntermediateShorterWindow(t *testin
 			p.setWindow(time.Hour)
 		})
 		require.ErrorContains(t, err, "--accept-freed-locations")
-	})
-}
-
-func TestKnownIssueCellRestoreMissesARollbackDirectlyAfterACatchUp(t *testing.T) {
-	Run(t, separateCells, func(t *testing.T, region *Region) {
-		const window = 2 * time.Minute
-		p := startRestoreProbe(region, window)
-		err := p.restoreAfterRollback(func() {
-			acceptUploads := p.applyToVoters(p.source, (*Machine).RefuseUploads)
-			p.putETag("current")
-			time.Sleep(window + 3*time.Second)
-			acceptUploads()
-			p.WaitUntil("the garbage is delivered", func(*cellindexv1.RegionStatus) bool {
-				return p.countGarbage() == 1
-			})
-		})
-		if err == nil {
-			p.WaitForCell(p.source)
-		}
-		// The control cell can record the end of the backup between the catch-up and the destruction.
-		knownissue.ExpectIntermittentFailure(t, "store-rollback", err == nil && p.fetchLocation() == "freed",
-			err != nil)
 	})
 }
 

@@ -1,0 +1,150 @@
+package backup
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"google.golang.org/grpc"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+)
+
+const (
+	// endCallTimeout exceeds the longest backoff of a transport.Pool.
+	endCallTimeout          = 2 * time.Second
+	maxFallbackWitnessCount = 32
+)
+
+// endExchange calls ExchangeBackupEnd for one cell.
+type endExchange struct {
+	pool       *transport.Pool
+	routingMap *routing.Map
+	cell       routing.CellID
+	enableTime int64
+	witnesses  []routing.Node
+}
+
+func newEndExchange(
+	pool *transport.Pool, routingMap *routing.Map, id routing.CellID, settings *cellindexv1.RetentionSettings,
+) endExchange {
+	witnesses := newEndWitnessSelector(routingMap).SelectWitnesses(id)
+	return endExchange{pool, routingMap, id, getEnableUnixTime(settings), witnesses}
+}
+
+// callNodes offers end, which can be nil. It returns the records of the same backup by node name.
+func (x endExchange) callNodes(
+	ctx context.Context, nodes []routing.Node, end *peerpb.BackupEnd,
+) map[string]*peerpb.BackupEnd {
+	request := &peerpb.ExchangeBackupEndRequest{RegionId: x.routingMap.RegionID(), CellId: uint32(x.cell), End: end}
+	return peer.CallAll(ctx, x.pool, nodes, endCallTimeout,
+		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.BackupEnd, error) {
+			// A witness that has just restarted must not count as silent in a query.
+			option := grpc.WaitForReady(end == nil && slices.Contains(x.witnesses, node))
+			response, err := peerpb.NewCellBackupServiceClient(connection).ExchangeBackupEnd(ctx, request, option)
+			if err == nil && (response.End == nil || response.End.EnableTime != x.enableTime) {
+				err = fmt.Errorf("%s has no record of the backup of %v", node.Name, x.cell)
+			}
+			return response.GetEnd(), err
+		})
+}
+
+// listSilentWitnesses returns nil if records has those of most witnesses, or if the region has no witness.
+func (x endExchange) listSilentWitnesses(records map[string]*peerpb.BackupEnd) (names []string) {
+	for _, node := range x.witnesses {
+		if records[node.Name] == nil {
+			names = append(names, node.Name)
+		}
+	}
+	if 2*len(names) < len(x.witnesses) {
+		return nil
+	}
+	return names
+}
+
+// reportEnd offers end to the witnesses, and to a sample of all nodes unless most witnesses store it.
+// It can reach no node, because a cell must not depend on others.
+func (x endExchange) reportEnd(ctx context.Context, end *peerpb.BackupEnd) {
+	if len(x.witnesses) > 0 && x.listSilentWitnesses(x.callNodes(ctx, x.witnesses, end)) == nil {
+		return
+	}
+	nodes := x.routingMap.Nodes()
+	var sample []routing.Node
+	for chunk := range slices.Chunk(nodes, len(nodes)/maxFallbackWitnessCount+1) {
+		sample = append(sample, chunk[int(x.cell)%len(chunk)])
+	}
+	x.callNodes(ctx, sample, end)
+}
+
+// runEndReports reports a mark before the garbage that it releases is delivered.
+func (s *shipper) runEndReports(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-s.endReportRequests:
+		}
+		settings, state := s.leader.Retention.Settings(), s.progress.getState()
+		released, reported := state.releasedCellTime, state.reportedCellTime
+		if !s.isCurrent(ctx) || released == nil ||
+			(reported != nil && *released-*reported < GetEndRecordInterval(settings)) {
+			continue
+		}
+		if routingMap := s.service.config.GetMap(); routingMap != nil {
+			exchange := newEndExchange(s.service.config.Pool, routingMap, s.cell, settings)
+			exchange.reportEnd(ctx, newBackupEnd(settings, state.marked))
+		}
+		if ctx.Err() == nil {
+			s.progress.updateState(func(state *progressState) { state.reportedCellTime = released })
+		}
+	}
+}
+
+// RecordedEnd is what the region knows, outside the store, of the end of a cell's backup.
+type RecordedEnd struct {
+	position position
+	// silentWitnesses is set unless most witnesses have answered with a record. The record of the control cell
+	// cannot replace theirs, because no delivery waits for it.
+	silentWitnesses []string
+}
+
+// FetchRecordedEnd returns the latest of controlRecord, which can be nil, and the records of all nodes.
+// Call it before the marks are listed, so that a new mark cannot look like a lost one.
+func FetchRecordedEnd(
+	ctx context.Context, pool *transport.Pool, routingMap *routing.Map, id routing.CellID,
+	settings *cellindexv1.RetentionSettings, controlRecord *peerpb.BackupEnd,
+) RecordedEnd {
+	exchange := newEndExchange(pool, routingMap, id, settings)
+	records := exchange.callNodes(ctx, routingMap.Nodes(), nil)
+	recorded := RecordedEnd{getEndPosition(controlRecord), exchange.listSilentWitnesses(records)}
+	for _, record := range records {
+		if later := getEndPosition(record); later.isAfter(recorded.position) {
+			recorded.position = later
+		}
+	}
+	return recorded
+}
+
+// checkReached fails if the store, which ends at stored, has had a later mark.
+func (r RecordedEnd) checkReached(stored position) error {
+	if !r.position.isAfter(stored) {
+		return nil
+	}
+	return fmt.Errorf("the backup store has lost its record of the log and the releases up to "+
+		"entry %d of incarnation %d", r.position.index, r.position.incarnation)
+}
+
+// checkWitnessed fails if r can lack the evidence of a rollback.
+func (r RecordedEnd) checkWitnessed() error {
+	if len(r.silentWitnesses) == 0 {
+		return nil
+	}
+	return fmt.Errorf("a rollback of the backup store cannot be excluded, because %s did not answer with a record "+
+		"of its end (start those nodes with this release, if they can return)", strings.Join(r.silentWitnesses, ", "))
+}
