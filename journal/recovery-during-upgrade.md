@@ -1,6 +1,6 @@
 # Span time goes back in a recovery during an upgrade
 
-This bug is open. A fix was built, caused three regressions, and was undone.
+This bug is partly open. A first fix caused three regressions, and was undone. [A second](upgrade-shortens-window.md) covers a cell with a backup.
 
 **Found by** the developers, who had listed it as [a limit](recover-late-commit.md#cells-before-protocol-version-4).
 
@@ -32,12 +32,23 @@ worse than the bug.
 | Make no jump before version 4 | Rejected: an expired write could then commit after every such recovery, also under an upgraded leader |
 | Measure the lost time by the monotonic clocks of upgraded nodes | Rejected: the survivor lags because its rack was down, and that can be the only upgraded one |
 
+## A command of the previous release for an upgraded cell
+
+**Found by** the developers, while they wrote the expected failure for such a command. A cell of protocol version 4 was recovered through a node of the previous
+release, and its span time advanced by 34 ms instead of decades. Only an upgraded command asked for the jump. The source now asks for it too, if the cell has version 4.
+No leader of version 3 can follow there, so none of the three regressions applies. It has no cost.
+
 ## What remains
 
-- `recovery-during-upgrade`: the symptom above. A command of the previous release can also run without any code of this release, which then can neither jump nor refuse.
-  The third regression remains if the first recovery has an upgraded source, as it did before the attempt. A span that returns to a source which was down for over
-  2 minutes is not covered either.
-- `upgrade-shortens-window`: the first regression remains if the source is upgraded and the previous release leads later, as it did before the attempt. By the code, that
-  leader also shortens the 24 hours of a completion by the jump, which is the survivor's age plus 2 minutes.
+| Case | Why |
+|---|---|
+| The command and all nodes run the previous release | No code of this release runs, so none can jump or refuse |
+| That command with an upgraded source or first leader, before version 4 | The failed attempt. The source lacks the command's evidence of moves, so it could only make the long jump, which had the first and third regressions |
+| An upgraded command leaves the jump to a first leader of the previous release | The same. Without a backup, the third regression alone applies |
+| An archive after an earlier recovery | The third regression, if the first leader made the earlier jump |
+| A slow clock | See the last option above |
 
-**Tests.** `TestRecoveryDuringUpgrade` has the three regressions and an expected failure for each name, and one for the archive after an upgraded source. `TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock` shows the slow clock.
+A span that returns to a source which was down for over 2 minutes is not covered either.
+
+**Tests.** `TestRecoveryDuringUpgrade` has the three regressions, the upgraded cell, and expected failures for a source, a recovery command and a restore command of the
+previous release, and for the archive. `TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock` shows the slow clock.

@@ -50,7 +50,7 @@ func RecoveryEffects(recovery ownership.Recovery) (kv.Batch, error) {
 		effects.DeleteRange(kv.PrefixRange([]byte{keyspace}))
 	}
 	deleteSpans(&effects, recovery.PartialCopies...)
-	effects.Set(recoveryKey, nil)
+	RequestTimeJump(&effects)
 	err := writeMessage(&effects, ownershipKey, recovery.State.Proto())
 	return effects, err
 }

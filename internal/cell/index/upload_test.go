@@ -156,6 +156,18 @@ func TestRejectedCompletionLeavesTheUploadIntact(t *testing.T) {
 	require.Equal(t, []string{"B", "replaced"}, f.listGarbageLocations())
 }
 
+// A leader of protocol version 3 compares the expiry with the time that includes the jumps.
+func TestCompletionOutlastsAnEarlierJumpBeforeProtocolV4(t *testing.T) {
+	f := newFixture(t)
+	f.scope.Time += 2 * completionRetention
+	f.scope.SupportsProtocolV4, f.scope.SkippedTime = false, 2*completionRetention
+	parts := map[int32]string{1: "A"}
+	completion := newCompletion(f.uploadParts(parts), parts)
+	expected := f.executeRequest(completion)
+	f.scope.Time, f.scope.SkippedTime = f.scope.Time+completionRetention, 0
+	requireEqualMessages(t, expected, f.executeRequest(completion))
+}
+
 func TestCompletionCanBeRepeatedDuringItsRetention(t *testing.T) {
 	f := newFixture(t)
 	parts := map[int32]string{1: "A"}

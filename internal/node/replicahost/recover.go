@@ -151,6 +151,11 @@ func (h *Host) recoverSource(ctx context.Context, cell routing.CellID, request *
 	if err := archiveReplicas(ctx, listed[index+1:]); err != nil {
 		return err
 	}
+	isUpgradedDataCell := cell != routing.ControlCell && request.Cell.SupportsProtocol(peerpb.ProtocolV4)
+	if isUpgradedDataCell && h.config.RequestTimeJump != nil {
+		// A command of the previous release does not request it.
+		h.config.RequestTimeJump((*kv.Batch)(&request.Effects))
+	}
 	return h.restartAsIncarnation(listed[index], request)
 }
 
