@@ -23,6 +23,9 @@ once every cell serves.
 **Tests.** `TestFalseClaimsOfAServedSpanNeedNoOperator`, `TestNewestCopyIsServedIfItsDisputeAwaitsAForgottenActivation`,
 `TestAutomationRepairsARouteToACellThatForgotItsActivation`.
 
+**The repair needs the control cell,** which breaks no promise: the previous release documented the same state as an exception that needs `cell repair-spans`, and so
+the control cell. With automatic repairs disabled, 1 of 300,000 seeds of the harsh model (59,483) kept a dispute, and its cause was a forgotten activation.
+
 ## The automatic repair selected a stale owner
 
 An independent tester of that fix found this regression on real processes (`repair-selects-stale-owner`). The previous release had left a
