@@ -5,6 +5,14 @@ Four have their own entries: [a bug of the product](backup-problem-after-outage.
 [`dev`](dev-test-readiness.md).
 
 `TestRestoreIsExactAroundAShortClockJump` failed once, and its output is lost. It passed 120 further runs, and 20 minutes of runs under load.
+A second search found no failure either, so the cause is unknown. Keep the output if it fails again.
+
+| Runs | Condition |
+|---|---|
+| 660 | Six processes on three cores, with 2, 5 or 8 processors each |
+| 450 | Random seeds, and the jump delayed at random by up to 1 ms, 100 ms or 10 s, in case it depends on the phase of an upload |
+| 30 | The race detector |
+| 400 | The code of 645fca9b, which recorded the failure, in case a later fix had removed the cause |
 
 `TestBlastRadius` had calls above 5 s only at a load average of 220 on 32 cores (J42). Its limits are unchanged. The tests on real processes
 run after all others, so that those add no load.
