@@ -9,7 +9,7 @@
 
 **Fix.** The settings keep the disabled URL, and the next `backup enable` writes a retirement there, as a direct change does. The loop
 continues after an error. Requiring that write was rejected: operators delete a disabled backup. The opposite order
-[has no fix](unknown-backup.md#what-no-fix-can-cover).
+makes the new backup [provisional](provisional-backup.md).
 
 **Cost.** One field in the settings. That command waits up to 10 s for a disabled store that does not answer.
 

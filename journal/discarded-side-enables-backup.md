@@ -16,8 +16,8 @@ An independent tester of this fix found a regression (`drill-recovery-blocks-ena
 `backup enable URL --confirm` that deletes the copy's record. The check now exempts the current URL while its backup is active, and its refusal names the
 remedy for a copy. `TestEnableRepairsABackupAfterARecoveryInACopyOfTheRegion` failed without that.
 
-## What remains
+## `--abandon-store` skipped the check
 
-With `--abandon-store`, the discarded side still starts a backup that restores freed locations without a flag (`abandon-store-skips-successor-check`, now
-`discarded-side-backup`). The store cannot tell that side from a copy that wants its own backup, so the command cannot refuse. The new backup could record
-that its source was superseded, so that its restore needs the flag. That is untried.
+With that flag, the discarded side still started a backup that restored freed locations (`abandon-store-skips-successor-check`, later
+`discarded-side-backup`). The store cannot tell that side from a copy that wants its own backup, so the command cannot refuse. But that side reaches fewer
+than half of the nodes, so its backup is now [provisional](provisional-backup.md).

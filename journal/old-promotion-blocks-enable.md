@@ -14,6 +14,7 @@ only if its store has a backup of this region, which covers a change whose revis
 | Ignore each record without a region | A change of the URL by the previous release would stay unretired |
 | Decide only by the store | Every unmounted store would pass for that of a copy |
 
-**Cost.** One listing per such record. A change by the previous release with a raised revision is missed while its store is unreadable.
+**Cost.** One listing per such record. A change by the previous release with a raised revision is missed while its directory is absent, as is that of a
+copy on other machines. Any other failed read [blocks the update](unreadable-ambiguous-successor.md).
 
 **Tests.** `TestPromotionByThePreviousReleaseDoesNotBlockAnUpdate`, `TestAbandonedStoreDoesNotHideAnotherSuccessor`.

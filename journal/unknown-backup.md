@@ -20,16 +20,20 @@ from the end of the partition. If a failed command has named a store that is gon
 A restore reads only the store that it is given. Take a run in which the whole region is destroyed when the last cell stops writing that
 store. Its restore must succeed, and the store is the same as in the runs below unless the side that frees locations marks it.
 
-| Case (`unknown-backup`) | Why that side cannot mark it |
+The writing side can only doubt its own backup, which is then [provisional](provisional-backup.md). That covers a side with fewer than half of the nodes,
+a failed or abandoned retirement, and a `backup disable` that the other side ran first. These cases remain:
+
+| Case (`unknown-backup`) | Why neither side can mark it |
 |---|---|
-| One side is destroyed, and there was no earlier backup, or a command has abandoned it | No message and no store has carried the URL to it. It would have to refuse every change, or withhold all garbage, until each node has answered. Destroyed nodes never do |
-| The previous release runs the later command | That program reads no retirement, and its leaders take the later settings whole and then release garbage |
-| The surviving side runs `backup disable`, and the destroyed side later enables a URL | A region without a backup reads no store, and may have deleted it. The other side reads the same record as after a failed `backup disable` of its own, when its new backup must be restorable (`TestKnownIssueBackupIsNotRetiredByASideThatHasDisabledItsOwn`) |
+| The destroyed side had at least half of the nodes, and the others have no backup | No message and no store has carried the URL to them. The destroyed side saw only a silent minority, and a provisional backup for that [failed as an attempt](provisional-backup.md) |
+| The same, and the others abandon their store | The only record of the URL is in the store that they cannot read. The destroyed side wrote it without an error |
+| A side removes the running nodes of the other | A node behind a partition and a destroyed one look the same, and the removal of a destroyed one must confirm the backup |
+| The previous release runs a command | That program reads no retirement and writes no provisional record, and its leaders take the later settings whole and then release garbage |
 
 Another case, in which the destroyed side ran the later command, [is fixed](missed-backup-replacement.md).
 
-*Failed attempt* for leaders of this release in the second case: list every backup that such an update replaces. Its settings are the same
+*Failed attempt* for leaders of this release in the last case: list every backup that such an update replaces. Its settings are the same
 whether it has retired that backup or missed it, so a cell that had only missed a `backup disable` withheld all garbage for a deleted store.
 
-**Tests.** `TestUpdateRetiresTheBackupThatTheOtherSideOfAPartitionHasEnabled`, `TestKnownIssueFirstBackupOfALostSideIsNotRetired`,
+**Tests.** `TestUpdateRetiresTheBackupThatTheOtherSideOfAPartitionHasEnabled`, `TestKnownIssueFirstBackupOfALostMajorityIsNotRetired`,
 `TestKnownIssueUpdateThroughAnEarlierReleaseLeavesAMissedBackupUnretired`.

@@ -147,18 +147,25 @@ func (r *region) recordRetirement(
 
 // retireDisabledBackup names the new URL of settings in the backup at url, where another side of a partition
 // finds it. That backup is retired, and may have been deleted, so a failure of its store is not an error.
-func (r *region) retireDisabledBackup(
-	ctx context.Context, url string, settings *cellindexv1.RetentionSettings,
-) (joined error) {
+// isReplacementRecorded then finds the record missing.
+func (r *region) retireDisabledBackup(ctx context.Context, url string, settings *cellindexv1.RetentionSettings) error {
 	successors, err := r.recordRetirement(ctx, url, r.routingMap.RegionID(), settings)
-	if errors.Is(err, backup.ErrSuperseded) {
-		return err
+	if !errors.Is(err, backup.ErrSuperseded) && !errors.Is(err, errUnknownOwner) {
+		err = nil
 	}
-	for _, successor := range successors {
-		joined = errors.Join(joined, r.retireBackup(ctx, successor, r.routingMap.RegionID(), settings))
+	return errors.Join(err, r.retireSuccessors(ctx, successors, settings))
+}
+
+func (r *region) retireSuccessors(
+	ctx context.Context, urls []string, settings *cellindexv1.RetentionSettings,
+) (joined error) {
+	for _, url := range urls {
+		joined = errors.Join(joined, r.retireBackup(ctx, url, r.routingMap.RegionID(), settings))
 	}
 	return joined
 }
+
+var errUnknownOwner = errors.New("a retirement names a backup that can belong to this region or to a promoted copy")
 
 // listSuccessorURLs is backup.Region.ListSuccessors without the backup that settings use, and those of other regions.
 func (r *region) listSuccessorURLs(
@@ -169,10 +176,22 @@ func (r *region) listSuccessorURLs(
 		successors, err = stored.ListSuccessors(ctx)
 		return err
 	})
-	checkInitialized := func(ctx context.Context, stored *backup.Region) error { return stored.CheckInitialized(ctx) }
 	for _, next := range successors {
-		isUsed := regionID == r.routingMap.RegionID() && blob.IsSameURL(next.URL, redact.URL(settings.BackupUrl))
-		if !isUsed && (!next.IsAmbiguous || updateStore(ctx, next.URL, regionID, checkInitialized) == nil) {
+		if regionID == r.routingMap.RegionID() && blob.IsSameURL(next.URL, redact.URL(settings.BackupUrl)) {
+			continue
+		}
+		isOwn := true
+		readOwner := func(ctx context.Context, stored *backup.Region) (err error) {
+			isOwn, err = stored.IsInitialized(ctx)
+			return err
+		}
+		if next.IsAmbiguous {
+			if readErr := updateStore(ctx, next.URL, regionID, readOwner); readErr != nil {
+				err = errors.Join(err, fmt.Errorf("%w: %s is unreadable: %w", errUnknownOwner, next.URL, readErr))
+				continue
+			}
+		}
+		if isOwn {
 			urls = append(urls, next.URL)
 		}
 	}

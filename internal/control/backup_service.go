@@ -84,11 +84,9 @@ func (s BackupService) GetBackupStatus(
 		return nil, err
 	}
 	defer stored.Close()
+	response.RoutingMapProblem = r.describeMapProblem(ctx, stored, response.Settings)
 	ctx, cancel := context.WithTimeout(ctx, storeCheckTimeout)
 	defer cancel()
-	for _, report := range r.reports {
-		response.RoutingMapProblem = max(response.RoutingMapProblem, report.MapBackupFailure)
-	}
 	response.Cells = make([]*cellindexv1.CellBackupStatus, len(r.cells))
 	var reads errgroup.Group
 	reads.SetLimit(maxConcurrentCellCalls)
@@ -210,20 +208,22 @@ func (s BackupService) updateStores(
 	// The activation would hide a retirement by a command that previous has missed, and the backup that it names.
 	if request.GetBackupUrl() != "" && blob.IsSameURL(settings.BackupUrl, lastURL) {
 		successors, listErr := r.listSuccessorURLs(ctx, settings.BackupUrl, r.routingMap.RegionID(), settings)
-		if listErr != nil && !request.AbandonStore {
+		if listErr != nil && !errors.Is(listErr, errUnknownOwner) && !request.AbandonStore {
 			return grpcstatus.Errorf(codes.Unknown, unwritableFormat, listErr)
 		}
-		for _, url := range successors {
-			err = errors.Join(err, r.retireBackup(ctx, url, r.routingMap.RegionID(), settings))
-		}
+		err = errors.Join(err, listErr, r.retireSuccessors(ctx, successors, settings))
 	}
 	if err != nil && !request.AbandonStore {
 		return newRefusal(err.Error()+"; repair the store, or pass --abandon-store and never restore from it", nil)
 	}
-	if request.GetBackupUrl() != "" {
-		if err := r.activateStore(ctx, previous, settings); err != nil {
-			return grpcstatus.Errorf(codes.Unknown, unwritableFormat, err)
-		}
+	if request.GetBackupUrl() == "" {
+		return nil
+	}
+	if err = r.markIfProvisional(ctx, previous, settings, err != nil); err == nil {
+		err = r.activateStore(ctx, previous, settings)
+	}
+	if err != nil {
+		return grpcstatus.Errorf(codes.Unknown, unwritableFormat, err)
 	}
 	return nil
 }

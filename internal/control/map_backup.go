@@ -56,8 +56,7 @@ func (b *MapBackup) Run(ctx context.Context) {
 		}
 		if b.hasUnretiredBackup() {
 			failureStart = cmp.Or(failureStart, time.Now())
-			service := BackupService{Controller: b.Controller, WallClock: b.WallClock}
-			err = cmp.Or(service.releaseReplacedBackups(ctx), err)
+			err = cmp.Or(b.newService().releaseReplacedBackups(ctx), err)
 		}
 		if err == nil {
 			failureStart = time.Time{}
@@ -132,5 +131,10 @@ func (b *MapBackup) writeMap(ctx context.Context, routingMap *routing.Map, backu
 		return err
 	}
 	now := slices.MinFunc([]time.Time{backupEnd, b.WallClock()}, time.Time.Compare)
-	return stored.Expire(ctx, routingMap, state.Retention, now)
+	expiryErr := stored.Expire(ctx, routingMap, state.Retention, now)
+	return cmp.Or(expiryErr, b.newService().confirmProvisionalBackup(ctx, stored, state.Retention))
+}
+
+func (b *MapBackup) newService() BackupService {
+	return BackupService{Controller: b.Controller, WallClock: b.WallClock}
 }

@@ -56,6 +56,8 @@ func TestBackupThatAnotherPartitionReplacesIsRetiredBeforeItsGarbageIsReleased(t
 	defer stored.Close()
 	_, err = stored.FindFirstRestorableRevision(t.Context())
 	require.ErrorIs(t, err, backup.ErrRetired)
+	// A minority has enabled the current backup, so it is provisional until the control cell has heard every node.
+	f.waitUntil(func() bool { return !strings.Contains(f.RunCLI("backup", "verify").Stderr, "is provisional") })
 	f.RequireCLI("backup", "verify")
 }
 

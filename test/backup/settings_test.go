@@ -241,7 +241,7 @@ func TestRetirementOfARunningBackupIsAProblemUntilItIsEnabledAgain(t *testing.T)
 	f.WaitUntil(hasProblem("backup_failing"))
 	require.Contains(t, f.RunCLI("backup", "status").Stdout, "marked as retired")
 
-	f.RequireCLI("backup", "enable", store.url)
+	require.NotContains(t, f.RequireCLI("backup", "enable", store.url), "marked as retired")
 	f.RequireCLI("backup", "verify")
 	f.waitUntil(func() bool { return f.fetchBackupStatus().RoutingMapProblem == "" })
 }

@@ -60,8 +60,10 @@ type RetentionSettings struct {
 	DeliveryLossTimeMs int64 `protobuf:"varint,66,opt,name=delivery_loss_time_ms,json=deliveryLossTimeMs,proto3" json:"delivery_loss_time_ms,omitempty"`
 	// The last backup_url, while backup is disabled. Empty if that store was abandoned.
 	DisabledBackupUrl string `protobuf:"bytes,67,opt,name=disabled_backup_url,json=disabledBackupUrl,proto3" json:"disabled_backup_url,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set only in the stored record of a provisional backup: the nodes that did not answer its update.
+	SilentNodes   []string `protobuf:"bytes,80,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RetentionSettings) Reset() {
@@ -225,6 +227,13 @@ func (x *RetentionSettings) GetDisabledBackupUrl() string {
 		return x.DisabledBackupUrl
 	}
 	return ""
+}
+
+func (x *RetentionSettings) GetSilentNodes() []string {
+	if x != nil {
+		return x.SilentNodes
+	}
+	return nil
 }
 
 // InheritedRestore is a bucket restore that began in a source of the region, or under an earlier backup_url.
@@ -1270,7 +1279,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xee\b\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x91\t\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -1291,7 +1300,8 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x10replaced_backups\x18? \x03(\v2\x1c.cellindex.v1.ReplacedBackupR\x0freplacedBackups\x12M\n" +
 	"\x12inherited_restores\x18A \x03(\v2\x1e.cellindex.v1.InheritedRestoreR\x11inheritedRestores\x121\n" +
 	"\x15delivery_loss_time_ms\x18B \x01(\x03R\x12deliveryLossTimeMs\x12.\n" +
-	"\x13disabled_backup_url\x18C \x01(\tR\x11disabledBackupUrlJ\x04\b@\x10A\"\x8d\x01\n" +
+	"\x13disabled_backup_url\x18C \x01(\tR\x11disabledBackupUrl\x12!\n" +
+	"\fsilent_nodes\x18P \x03(\tR\vsilentNodesJ\x04\b@\x10A\"\x8d\x01\n" +
 	"\x10InheritedRestore\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +
 	"routingKey\x12.\n" +

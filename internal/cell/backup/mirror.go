@@ -8,13 +8,21 @@ import (
 	"strings"
 )
 
-// The absence of a retirement or a fork permits a restore, and nothing else shows that one is lost.
+// The absence of a retirement, a fork or a provisional record permits a restore, and nothing else shows its loss.
 // Each therefore has an empty blob with the same path below mirrorDirectory, and either of the two counts.
 const mirrorDirectory = "mirror"
 
 func (d directory) openMirror() directory {
 	d.path = path.Join(mirrorDirectory, d.path)
 	return d
+}
+
+// writeMirrored writes the blob name, and then its mirror.
+func (d directory) writeMirrored(ctx context.Context, name fmt.Stringer, stored message) error {
+	if err := d.writeMessage(ctx, name.String(), stored); err != nil {
+		return err
+	}
+	return d.openMirror().writeEmptyBlob(ctx, name.String())
 }
 
 type mirroredName interface {

@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -105,13 +106,13 @@ func (r *Region) Initialize(ctx context.Context, routingMap *routing.Map, now ti
 	return r.WriteMap(ctx, routingMap, now)
 }
 
-// CheckInitialized fails unless the store has a routing map of the region.
-func (r *Region) CheckInitialized(ctx context.Context) error {
+// IsInitialized reports whether the store has a routing map of the region. An absent directory has none.
+func (r *Region) IsInitialized(ctx context.Context) (bool, error) {
 	names, err := r.listMaps(ctx)
-	if err == nil && len(names) == 0 {
-		return fmt.Errorf("the store has no routing map of region %s", r.id)
+	if errors.Is(err, blob.ErrRootAbsent) {
+		return false, nil
 	}
-	return err
+	return len(names) > 0, err
 }
 
 // DescribeLeaderlessCell reads from the store what a leader would report.

@@ -90,15 +90,11 @@ type Successor struct {
 // activation. Cells can have written those backups, although the caller's settings have missed the updates.
 func (r *Region) ListSuccessors(ctx context.Context) (successors []Successor, _ error) {
 	records := r.root.openSubdirectory(retirementsDirectory)
-	retirements, retirementsErr := listMirroredNames(ctx, records, parseRevisionName)
-	activation, err := r.findNewestRevision(ctx, activationsDirectory)
-	if err := errors.Join(retirementsErr, err); err != nil {
+	retirements, err := r.listCurrentRetirements(ctx)
+	if err != nil {
 		return nil, err
 	}
 	for _, retirement := range retirements {
-		if retirement <= activation {
-			continue
-		}
 		var record cellindexv1.RetentionSettings
 		if err := records.readMessage(ctx, retirement.String(), &record); err != nil {
 			return nil, err
@@ -111,6 +107,14 @@ func (r *Region) ListSuccessors(ctx context.Context) (successors []Successor, _ 
 		}
 	}
 	return successors, nil
+}
+
+// listCurrentRetirements returns the retirements since the last activation.
+func (r *Region) listCurrentRetirements(ctx context.Context) ([]revisionName, error) {
+	names, namesErr := listMirroredNames(ctx, r.root.openSubdirectory(retirementsDirectory), parseRevisionName)
+	activation, err := r.findNewestRevision(ctx, activationsDirectory)
+	names = slices.DeleteFunc(names, func(retirement revisionName) bool { return retirement <= activation })
+	return names, errors.Join(namesErr, err)
 }
 
 // writeRevision raises settings.Revision above any higher one in the store. A failed update or
@@ -126,13 +130,9 @@ func (r *Region) writeRevision(
 		settings.SettingRevisions = cell.GetSettingRevisions(settings)
 		settings.Revision, settings.SettingRevisions.DescribedRevision = newest+1, newest+1
 	}
-	name := revisionName(settings.Revision).String()
-	records, record := r.root.openSubdirectory(kind), RedactSettings(settings)
+	record := RedactSettings(settings)
 	record.RetiringRegionId = retiringRegionID
-	if err := records.writeMessage(ctx, name, record); err != nil {
-		return err
-	}
-	return records.openMirror().writeEmptyBlob(ctx, name)
+	return r.root.openSubdirectory(kind).writeMirrored(ctx, revisionName(settings.Revision), record)
 }
 
 // findNewestRevision returns 0 if the directory kind is empty.
@@ -150,12 +150,15 @@ func (r *Region) findNewestRevisions(ctx context.Context) (activation, retiremen
 	return activation, retirement, errors.Join(retirementErr, activationErr)
 }
 
+// ErrInactive is the error of CheckActive for a backup that cells write although it is retired.
+var ErrInactive = errors.New("the backup is marked as retired, by a command that then failed or by another region; " +
+	"repeat that command, or run 'cellindex backup enable URL' if no other region has collected garbage")
+
 // CheckActive fails if a restore of the region would refuse the states that cells with settings write.
 func (r *Region) CheckActive(ctx context.Context, settings *cellindexv1.RetentionSettings) error {
 	activation, retirement, err := r.findNewestRevisions(ctx)
 	if err == nil && min(activation, revisionName(settings.Revision)) < retirement {
-		return errors.New("the backup is marked as retired, by a command that then failed or by another region; " +
-			"repeat that command, or run 'cellindex backup enable URL' if no other region has collected garbage")
+		return ErrInactive
 	}
 	return err
 }
@@ -171,7 +174,7 @@ func (r *Region) FindFirstRestorableRevision(ctx context.Context) (uint64, error
 	if activation < retirement {
 		return 0, r.newRetirementError()
 	}
-	return uint64(retirement), nil
+	return uint64(retirement), r.CheckNotProvisional(ctx)
 }
 
 func (r *Region) newRetirementError() error {

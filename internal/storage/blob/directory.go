@@ -27,6 +27,9 @@ const (
 	maxDirectoryReadCount = 16
 )
 
+// ErrRootAbsent is wrapped by the error for a directory store whose root does not exist.
+var ErrRootAbsent = errors.New("absent")
+
 type directoryStore struct {
 	// storeRoot is the directory that the URL names. root is that or a subdirectory.
 	storeRoot, root string
@@ -68,7 +71,8 @@ func (s directoryStore) Put(ctx context.Context, path string, content Content) e
 func (s directoryStore) checkRoot() error {
 	_, err := os.Stat(s.root)
 	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%s is absent: mount its file system, or create the directory to start anew", s.root)
+		return fmt.Errorf("%s is %w: mount its file system, or create the directory to start anew",
+			s.root, ErrRootAbsent)
 	}
 	return err
 }

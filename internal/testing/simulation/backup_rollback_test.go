@@ -13,7 +13,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // restoreAfterRollback backs up the location "freed", calls freeLocation, destroys the cell and rolls the store back.
@@ -79,14 +78,6 @@ func TestDiscardedReplicasDoNotEnableABackupAfterTheirSuccessorHasDisabledIt(t *
 				&cellindexv1.UpdateRetentionRequest{BackupUrl: new(store.getURL()), Confirmed: true})
 			require.ErrorContains(t, err, "a recovery has replaced incarnation 1 of cell-001")
 		}
-
-		p.store = newBackupStore(t)
-		_, err := cellindexv1.NewBackupServiceClient(p.Connect(voters[0])).UpdateRetention(t.Context(),
-			&cellindexv1.UpdateRetentionRequest{BackupUrl: new(p.store.getURL()), Confirmed: true, AbandonStore: true})
-		require.NoError(t, err)
-		time.Sleep(10 * time.Second)
-		knownissue.ExpectFailure(t, "discarded-side-backup",
-			len(p.listBlobs("cell-001", "snapshots", "*")) > 0 && len(p.listBlobs("incarnations", "*", "*")) == 0)
 	})
 }
 

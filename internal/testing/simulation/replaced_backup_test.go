@@ -27,15 +27,18 @@ func (p restoreProbe) enableBackupThrough(machine *Machine, store *backupStore) 
 	time.Sleep(15 * time.Second)
 }
 
-// destroySideWithBackup enables lostStore on two voters, which are then destroyed without a contact to the
-// other nodes. Those recover the cell. The two first apply updates.
+// majorityOfDataNodes makes the side that destroySideWithBackup destroys more than half of the region.
+var majorityOfDataNodes = Config{CellCount: 1, NodeCount: 6}
+
+// destroySideWithBackup enables lostStore on all data nodes but one voter. They are then destroyed without a
+// contact to the other nodes, which recover the cell. They first apply updates.
 func (p restoreProbe) destroySideWithBackup(
 	updates ...*cellindexv1.UpdateRetentionRequest,
 ) (lostStore *backupStore, survivor *Machine) {
 	p.putETag("freed")
 	time.Sleep(time.Second)
 	voters, lostStore := p.WaitForVoters(p.source), newBackupStore(p.t)
-	lostSide := voters[:2]
+	lostSide := slices.DeleteFunc(slices.Clone(p.DataMachines()), func(m *Machine) bool { return m == voters[2] })
 	isLost := func(machine *Machine) bool { return slices.Contains(lostSide, machine) }
 	otherSide := slices.DeleteFunc(slices.Clone(p.Machines), isLost)
 	heal := p.Partition(ListHosts(lostSide...), ListHosts(otherSide...))
@@ -140,6 +143,19 @@ func TestPromotionByThePreviousReleaseDoesNotBlockAnUpdate(t *testing.T) {
 	})
 }
 
+func TestUnreadableStoreOfAnAmbiguousSuccessorBlocksAnUpdate(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		p, successor := startRestoreProbe(region, time.Second), newBackupStore(t)
+		require.NoError(t, os.Symlink(successor.directory, successor.directory)) // Each access fails with ELOOP.
+		p.recordSuccessor(successor, time.Now().Add(-time.Second))
+
+		request := &cellindexv1.UpdateRetentionRequest{BackupUrl: new(p.store.getURL())}
+		require.ErrorContains(t, p.updateRetention(request), "can belong to this region or to a promoted copy")
+		request.AbandonStore = true
+		require.NoError(t, p.updateRetention(request))
+	})
+}
+
 func TestAbandonedStoreDoesNotHideAnotherSuccessor(t *testing.T) {
 	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
 		p, successor := startRestoreProbe(region, time.Second), newBackupStore(t)
@@ -196,52 +212,17 @@ func TestDiscardedReplicasDoNotReplaceABackupThatTheirSuccessorWrites(t *testing
 	})
 }
 
-func TestKnownIssueFirstBackupOfALostSideIsNotRetired(t *testing.T) {
+func TestFirstBackupOfALostMinorityIsProvisional(t *testing.T) {
 	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
 		p := newRestoreProbe(newBackupRun(region))
+		require.ErrorContains(t, p.restoreBackupOfLostSide(newBackupStore(t)), provisionalProblem)
+	})
+}
+
+func TestKnownIssueFirstBackupOfALostMajorityIsNotRetired(t *testing.T) {
+	Run(t, majorityOfDataNodes, func(t *testing.T, region *Region) {
+		p := newRestoreProbe(newBackupRun(region))
 		require.NoError(t, p.restoreBackupOfLostSide(newBackupStore(t)))
-		p.WaitUntilHealthy()
-		knownissue.ExpectFailure(t, "unknown-backup", p.fetchLocation() == "freed")
-	})
-}
-
-func TestKnownIssueBackupIsNotRetiredByASideThatHasDisabledItsOwn(t *testing.T) {
-	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
-		p, lostStore := startRestoreProbe(region, time.Second), newBackupStore(t)
-		p.putETag("freed")
-		p.waitForBackup()
-		voters := p.WaitForVoters(p.source)
-		p.Partition(ListHosts(voters[:2]...), append(ListHosts(p.ControlMachines()...), voters[2].Name, bulkName))
-		time.Sleep(5 * time.Second)
-		voters[2].RefuseUploads() // The first store gets no record of the recovery.
-		p.acceptsFreedLocations = true
-		p.recoverCell(p.source)
-		request := newDisableRequest()
-		request.GarbageGracePeriod = durationpb.New(0)
-		require.NoError(t, p.updateRetention(request))
-		p.reconnect()
-		p.putETag("current")
-		p.WaitUntil("the garbage is delivered", func(*cellindexv1.RegionStatus) bool { return p.countGarbage() == 1 })
-		p.enableBackupThrough(voters[0], lostStore)
-
-		p.wipeRegion()
-		drill := p.startEmptyRegion()
-		_, err := cellindexv1.NewBootstrapServiceClient(drill.Connect(drill.Machines[0])).InitializeRegion(t.Context(),
-			&cellindexv1.InitializeRegionRequest{Addresses: drill.listAddresses(), BackupUrl: lostStore.getURL()})
-		require.NoError(t, err)
-		drill.WaitUntilHealthy()
-		object, err := drill.NewClient(bulkName).GetObject(t.Context(),
-			&cellindexv1.GetObjectRequest{Account: bulkName, Bucket: bulkName, Key: key})
-		require.NoError(t, err)
-		knownissue.ExpectFailure(t, "unknown-backup", string(object.Object.Location) == "freed")
-	})
-}
-
-func TestKnownIssueOutageOfADisabledBackupHidesItsSuccessor(t *testing.T) {
-	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
-		p := startRestoreProbe(region, time.Second)
-		p.unmountsStoreOnLostSide = true
-		require.NoError(t, p.restoreBackupOfLostSide(p.store, newDisableRequest()))
 		p.WaitUntilHealthy()
 		knownissue.ExpectFailure(t, "unknown-backup", p.fetchLocation() == "freed")
 	})
