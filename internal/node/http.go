@@ -21,6 +21,7 @@ func (n *Node) serveHTTP() error {
 	if err != nil {
 		return err
 	}
+	listener = transport.LimitConnections(listener, getHTTPConnectionLimit)
 	if tlsConfig := n.config.Credentials.HTTPServerConfig(); tlsConfig != nil {
 		listener = transport.NewTLSListener(listener, tlsConfig, httpHeaderTimeout)
 	}

@@ -62,6 +62,7 @@ type router struct {
 // It closes listener.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	r := newRouter(listener.Addr(), config)
+	listener = transport.LimitConnections(listener, transport.GetConnectionLimit)
 	if config.Credentials != nil {
 		listener = transport.NewTLSListener(listener, config.Credentials.HTTPServerConfig("h2"), headerTimeout)
 	}

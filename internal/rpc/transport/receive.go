@@ -113,6 +113,13 @@ func (s *Stream) GetReaderIdleDuration() time.Duration {
 	return s.idleDuration + time.Since(s.idleStartTime)
 }
 
+// getReceiveTime returns when the latest Receive ended, or when the stream was created.
+func (s *Stream) getReceiveTime() time.Time {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.idleStartTime
+}
+
 // parseRecords appends the buffered messages to messages and handles all other records.
 func (s *Stream) parseRecords(messages [][]byte) ([][]byte, error) {
 	for {

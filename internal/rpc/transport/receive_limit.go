@@ -20,6 +20,7 @@ type MessageRefuser interface {
 func (s *Server) HandleCalls(protocol Protocol, maxMessageSize int, acceptor Acceptor) {
 	s.Handle(protocol, func(stream *Stream) (Receiver, error) {
 		receiver, err := acceptor(stream)
+		stream.carriesCalls = true
 		refuser, _ := receiver.(MessageRefuser)
 		caller := requestlimit.IdentifyCaller(stream.TLSState())
 		stream.countReplies(s.grpc.Limiter.NewReplyShare(caller, stream.Close))

@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"net"
 	"sync"
 	"time"
@@ -33,6 +35,8 @@ type ServerConfig struct {
 	Loop *scheduling.Loop
 	// GRPCOptions, such as interceptors, are applied after the package's defaults.
 	GRPCOptions []grpc.ServerOption
+	// MaxConnections, unless it is 0, lowers the limit of GetConnectionLimit.
+	MaxConnections int
 }
 
 // Acceptor authorizes a new stream and returns its Receiver. An error refuses
@@ -62,8 +66,9 @@ func Listen(config ServerConfig) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
+	getLimit := func() int { return min(GetConnectionLimit(), cmp.Or(config.MaxConnections, math.MaxInt)) }
 	server := &Server{
-		listener:     listener,
+		listener:     LimitConnections(listener, getLimit),
 		tls:          config.TLS,
 		grpcListener: newChannelListener(listener.Addr()),
 		acceptors:    make(map[Protocol]Acceptor),
@@ -89,6 +94,8 @@ func newGRPCServer(handshake credentials.TransportCredentials, options []grpc.Se
 			PermitWithoutStream: true,
 		}),
 		grpc.WaitForHandlers(true),
+		grpc.ChainUnaryInterceptor(countUnaryCall),
+		grpc.ChainStreamInterceptor(countStreamCall),
 	}, options...)...)
 }
 
@@ -135,7 +142,7 @@ func (s *Server) startTask(task func()) bool {
 
 func (s *Server) acceptConnections() {
 	acceptConnections(s.ctx, s.listener, func(conn net.Conn) {
-		if !s.startTask(func() { s.serveConnection(conn) }) {
+		if !s.startTask(func() { s.serveConnection(conn.(*limitedConn)) }) {
 			conn.Close()
 		}
 	})
@@ -157,7 +164,7 @@ func acceptConnections(ctx context.Context, listener net.Listener, handleConnect
 }
 
 // serveConnection passes conn to gRPC or serves it as a stream, by its first byte.
-func (s *Server) serveConnection(conn net.Conn) {
+func (s *Server) serveConnection(conn *limitedConn) {
 	finishHandshake := limitHandshake(s.ctx, conn)
 	defer finishHandshake()
 	firstByte := make([]byte, 1)
@@ -170,7 +177,7 @@ func (s *Server) serveConnection(conn net.Conn) {
 		return
 	}
 	defer conn.Close()
-	established, tlsState, err := s.secureConnection(conn)
+	established, tlsState, err := s.secureConnection(conn.Conn)
 	if err != nil {
 		return
 	}
@@ -180,6 +187,8 @@ func (s *Server) serveConnection(conn net.Conn) {
 		return
 	}
 	finishHandshake()
+	conn.isPeerStream.Store(!stream.carriesCalls)
+	conn.stream.Store(stream)
 	defer context.AfterFunc(s.ctx, stream.Close)()
 	stream.run(established, receiver)
 	stream.records.limit.releaseBuffer()

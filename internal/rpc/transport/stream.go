@@ -48,6 +48,8 @@ type Stream struct {
 	isDialing atomic.Bool
 	tlsState  *tls.ConnectionState
 	source    net.Addr
+	// carriesCalls is true for an accepted stream of a protocol of HandleCalls.
+	carriesCalls bool
 	// loop may be nil. flushTask is its task that writes a frame.
 	loop      *scheduling.Loop
 	flushTask func()
