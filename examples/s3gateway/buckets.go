@@ -20,7 +20,7 @@ func (g *gateway) CreateBucket(ctx context.Context, input *s3.CreateBucketInput,
 	if err := checkElements(getExchange(ctx).Request.Body(), "LocationConstraint"); err != nil {
 		return err
 	}
-	_, err := g.index.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{
+	_, err := callIndex(ctx, g.index.CreateBucket, &cellindexv1.CreateBucketRequest{
 		Account: g.getAccount(ctx),
 		Bucket:  *input.Bucket,
 	})
@@ -28,12 +28,14 @@ func (g *gateway) CreateBucket(ctx context.Context, input *s3.CreateBucketInput,
 }
 
 func (g *gateway) DeleteBucket(ctx context.Context, bucket string) error {
-	_, err := g.index.DeleteBucket(ctx, &cellindexv1.DeleteBucketRequest{Account: g.getAccount(ctx), Bucket: bucket})
+	_, err := callIndex(ctx, g.index.DeleteBucket, &cellindexv1.DeleteBucketRequest{
+		Account: g.getAccount(ctx), Bucket: bucket,
+	})
 	return convertError(err)
 }
 
 func (g *gateway) getBucket(ctx context.Context, bucket string) (*cellindexv1.Bucket, error) {
-	response, err := g.index.GetBucket(ctx, &cellindexv1.GetBucketRequest{
+	response, err := callIndex(ctx, g.index.GetBucket, &cellindexv1.GetBucketRequest{
 		Account: g.getAccount(ctx), Bucket: bucket, OmitSpanTime: true,
 	})
 	return response.GetBucket(), convertError(err)
@@ -48,7 +50,7 @@ func (g *gateway) PutBucketVersioning(ctx context.Context, bucket string, status
 	if err := checkVersioningDocument(getExchange(ctx).Request.Body()); err != nil {
 		return err
 	}
-	_, err := g.index.PutBucketVersioning(ctx, &cellindexv1.PutBucketVersioningRequest{
+	_, err := callIndex(ctx, g.index.PutBucketVersioning, &cellindexv1.PutBucketVersioningRequest{
 		Account: g.getAccount(ctx), Bucket: bucket, Enabled: status == types.BucketVersioningStatusEnabled,
 	})
 	return convertError(err)

@@ -116,7 +116,7 @@ func (g *gateway) fetchUploadedParts(
 ) (map[int32]*cellindexv1.Part, error) {
 	partsByNumber := map[int32]*cellindexv1.Part{}
 	for marker := int32(0); ; {
-		page, err := g.index.ListParts(ctx, &cellindexv1.ListPartsRequest{
+		page, err := callIndex(ctx, g.index.ListParts, &cellindexv1.ListPartsRequest{
 			Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId,
 			PartNumberMarker: marker,
 		})

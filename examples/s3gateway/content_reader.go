@@ -51,7 +51,7 @@ func (g *gateway) fetchParts(
 		return []*cellindexv1.Part{{Location: version.Location, Size: version.Size}}, nil
 	}
 	for offset < end {
-		response, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{
+		response, err := callIndex(ctx, g.index.GetObject, &cellindexv1.GetObjectRequest{
 			Account: g.getAccount(ctx), Bucket: version.bucket, Key: version.Key, VersionId: version.VersionId,
 			IfMatch: version.Etag, Range: &cellindexv1.ByteRange{Offset: offset, Length: end - offset},
 		})

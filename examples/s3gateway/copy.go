@@ -32,7 +32,7 @@ func (g *gateway) findCopySource(
 	if owner := getHeader(ctx, "X-Amz-Source-Expected-Bucket-Owner"); owner != "" && owner != g.getAccount(ctx) {
 		return objectVersion{}, s3err.GetAPIError(s3err.ErrAccessDenied)
 	}
-	response, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{
+	response, err := callIndex(ctx, g.index.GetObject, &cellindexv1.GetObjectRequest{
 		Account:   g.getAccount(ctx),
 		Bucket:    bucket,
 		Key:       key,
@@ -125,7 +125,7 @@ func (g *gateway) hasSourceChanged(
 	if request.ComparedVersionId == "" || (request.IfMatch == "" && request.IfNoneMatch == "") {
 		return true
 	}
-	response, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{
+	response, err := callIndex(ctx, g.index.GetObject, &cellindexv1.GetObjectRequest{
 		Account: g.getAccount(ctx), Bucket: source.bucket, Key: source.Key, VersionId: request.ComparedVersionId,
 	})
 	return err != nil || response.Object.WriteId != source.WriteId ||

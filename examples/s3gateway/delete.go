@@ -29,7 +29,7 @@ func (g *gateway) convertDeletion(
 		return converted, nil
 	}
 	converted.IfMatchLastModifiedMs = new(object.LastModifiedTime.UnixMilli())
-	stored, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{
+	stored, err := callIndex(ctx, g.index.GetObject, &cellindexv1.GetObjectRequest{
 		Account: g.getAccount(ctx), Bucket: bucket, Key: converted.Key, VersionId: converted.VersionId,
 	})
 	if cellindexv1.AsError(err).GetOutcome() == cellindexv1.Error_REJECTED {
@@ -54,7 +54,7 @@ func (g *gateway) deleteObjects(
 		}
 		request.Objects = append(request.Objects, converted)
 	}
-	response, err := g.index.DeleteObjects(ctx, request)
+	response, err := callIndex(ctx, g.index.DeleteObjects, request)
 	for i, result := range response.GetResults() {
 		reason := result.Error.GetReason()
 		isAbsent := reason == cellindexv1.Error_NO_SUCH_KEY && objects[i].ETag == nil

@@ -71,7 +71,7 @@ func (g *gateway) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (*s
 
 // selectContent returns headers with an error too: those of a delete marker or of a 304.
 func (g *gateway) selectContent(ctx context.Context, input *s3.GetObjectInput) (selection, *s3.GetObjectOutput, error) {
-	response, err := g.index.GetObject(ctx, &cellindexv1.GetObjectRequest{
+	response, err := callIndex(ctx, g.index.GetObject, &cellindexv1.GetObjectRequest{
 		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key,
 		VersionId: aws.ToString(input.VersionId), PartNumber: aws.ToInt32(input.PartNumber),
 	})

@@ -68,7 +68,7 @@ func (g *gateway) listObjects(
 		StartAfter:        aws.ToString(input.StartAfter),
 		ContinuationToken: aws.ToString(input.ContinuationToken),
 	}
-	page, err := g.index.ListObjects(ctx, request)
+	page, err := callIndex(ctx, g.index.ListObjects, request)
 	if err != nil {
 		return nil, nil, convertError(err)
 	}
@@ -92,7 +92,7 @@ func (g *gateway) ListObjectVersions(
 		KeyMarker:       aws.ToString(input.KeyMarker),
 		VersionIdMarker: aws.ToString(input.VersionIdMarker),
 	}
-	page, err := g.index.ListObjectVersions(ctx, request)
+	page, err := callIndex(ctx, g.index.ListObjectVersions, request)
 	if err != nil {
 		return empty, convertError(err)
 	}
@@ -122,7 +122,7 @@ func (g *gateway) ListMultipartUploads(
 		KeyMarker:      aws.ToString(input.KeyMarker),
 		UploadIdMarker: aws.ToString(input.UploadIdMarker),
 	}
-	page, err := g.index.ListMultipartUploads(ctx, request)
+	page, err := callIndex(ctx, g.index.ListMultipartUploads, request)
 	if err != nil {
 		return empty, convertError(err)
 	}

@@ -33,7 +33,7 @@ func (g *gateway) CreateMultipartUpload(
 		input.Expires,
 		input.StorageClass,
 	}
-	response, err := g.index.CreateMultipartUpload(ctx, &cellindexv1.CreateMultipartUploadRequest{
+	response, err := callIndex(ctx, g.index.CreateMultipartUpload, &cellindexv1.CreateMultipartUploadRequest{
 		Account:        g.getAccount(ctx),
 		Bucket:         *input.Bucket,
 		Key:            *input.Key,
@@ -55,7 +55,7 @@ func (g *gateway) writePart(ctx context.Context, request *cellindexv1.UploadPart
 	return g.storeContent(ctx, request.Bucket, request.Key, content, func(stored blob, owner label) error {
 		request.Account, request.BucketId, request.CommitDeadline = owner.Account, owner.BucketID, owner.CommitDeadline
 		request.Location, request.Size, request.Etag = []byte(stored.location), stored.size, stored.etag
-		_, err := g.index.UploadPart(ctx, request)
+		_, err := callIndex(ctx, g.index.UploadPart, request)
 		return err
 	})
 }
@@ -150,7 +150,7 @@ func (g *gateway) CompleteMultipartUpload(
 			Etag:       aws.ToString(part.ETag),
 		})
 	}
-	response, err := g.index.CompleteMultipartUpload(ctx, request)
+	response, err := callIndex(ctx, g.index.CompleteMultipartUpload, request)
 	result := s3response.CompleteMultipartUploadResult{
 		Bucket: input.Bucket,
 		Key:    input.Key,
@@ -160,7 +160,7 @@ func (g *gateway) CompleteMultipartUpload(
 }
 
 func (g *gateway) AbortMultipartUpload(ctx context.Context, input *s3.AbortMultipartUploadInput) error {
-	_, err := g.index.AbortMultipartUpload(ctx, &cellindexv1.AbortMultipartUploadRequest{
+	_, err := callIndex(ctx, g.index.AbortMultipartUpload, &cellindexv1.AbortMultipartUploadRequest{
 		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId,
 	})
 	return convertError(err)
@@ -169,7 +169,7 @@ func (g *gateway) AbortMultipartUpload(ctx context.Context, input *s3.AbortMulti
 func (g *gateway) ListParts(ctx context.Context, input *s3.ListPartsInput) (s3response.ListPartsResult, error) {
 	// versitygw has validated the marker. An absent one parses as 0.
 	marker, _ := strconv.ParseInt(aws.ToString(input.PartNumberMarker), 10, 32)
-	page, err := g.index.ListParts(ctx, &cellindexv1.ListPartsRequest{
+	page, err := callIndex(ctx, g.index.ListParts, &cellindexv1.ListPartsRequest{
 		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key, UploadId: *input.UploadId,
 		PartNumberMarker: int32(marker), MaxParts: input.MaxParts,
 	})

@@ -29,7 +29,10 @@ func (g *gateway) storeContent(
 		return err
 	}
 	owner := label{Account: g.getAccount(ctx), Bucket: bucket, BucketID: target.BucketId, Key: key}
-	if owner.CommitDeadline, err = g.index.CommitDeadline(ctx, owner.Account, bucket, callTimeout); err != nil {
+	owner.CommitDeadline, err = retryIfAdmitted(ctx, bucket, func() (int64, error) {
+		return g.index.CommitDeadline(ctx, owner.Account, bucket, callTimeout)
+	})
+	if err != nil {
 		return convertError(err)
 	}
 	if err := g.blobs.publishBlob(stored.location, owner); err != nil {
@@ -51,7 +54,7 @@ func (g *gateway) writeObject(
 	err = g.storeContent(ctx, request.Bucket, request.Key, content, func(stored blob, owner label) (err error) {
 		request.Account, request.BucketId, request.CommitDeadline = owner.Account, owner.BucketID, owner.CommitDeadline
 		request.Location, request.Size, request.Etag = []byte(stored.location), stored.size, stored.etag
-		response, err = g.index.PutObject(ctx, request)
+		response, err = callIndex(ctx, g.index.PutObject, request)
 		return err
 	})
 	return response, err

@@ -39,6 +39,8 @@ func serveS3(ctx context.Context, selected options, g *gateway, reportAddress fu
 	listening := make(chan net.Addr, 1)
 	server, err := s3api.New(g, root, s3Region, g.keys, nil, nil, nil, nil,
 		s3api.WithQuiet(), s3api.WithKeepAlive(), s3api.WithDisableACL(), s3api.WithAllowAnyRegion(),
+		s3api.WithWrapListener(newTimeoutListener),
+		s3api.WithMiddleware("/", newKeepAliveLimiter(selected.connectionLimit)),
 		s3api.WithMiddleware("/", correctResponse),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(checkRequest, nil, nil)),
 		s3api.WithConcurrencyLimiter(selected.connectionLimit, selected.connectionLimit),

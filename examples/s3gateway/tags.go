@@ -9,7 +9,7 @@ import (
 )
 
 func (g *gateway) GetObjectTagging(ctx context.Context, bucket, key, versionID string) (map[string]string, error) {
-	response, err := g.index.GetObjectTagging(ctx, &cellindexv1.GetObjectTaggingRequest{
+	response, err := callIndex(ctx, g.index.GetObjectTagging, &cellindexv1.GetObjectTaggingRequest{
 		Account: g.getAccount(ctx), Bucket: bucket, Key: key, VersionId: versionID,
 	})
 	if err != nil {
@@ -27,7 +27,7 @@ func (g *gateway) PutObjectTagging(ctx context.Context, bucket, key, versionID s
 	if err := checkElements(getExchange(ctx).Request.Body(), "TagSet/Tag/Key", "TagSet/Tag/Value"); err != nil {
 		return err
 	}
-	_, err := g.index.PutObjectTagging(ctx, &cellindexv1.PutObjectTaggingRequest{
+	_, err := callIndex(ctx, g.index.PutObjectTagging, &cellindexv1.PutObjectTaggingRequest{
 		Account: g.getAccount(ctx), Bucket: bucket, Key: key, VersionId: versionID, Tags: convertTags(tags),
 	})
 	return convertError(err)

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"net"
+	"time"
+
+	"github.com/gofiber/fiber/v3"
+)
+
+const (
+	// Connections are kept alive while at most 1/keepAliveDivisor of the limit is open. The idle ones, including
+	// those of clients that back off, thus leave room beside the half of the limit that a lost cell holds.
+	keepAliveDivisor = 4
+	idleTimeout      = 5 * time.Minute
+)
+
+// newKeepAliveLimiter returns the middleware that bounds the number of idle connections.
+func newKeepAliveLimiter(connectionLimit int) fiber.Handler {
+	return func(ctx fiber.Ctx) error {
+		err := ctx.Next()
+		if int(ctx.App().Server().GetOpenConnectionsCount()) > connectionLimit/keepAliveDivisor {
+			ctx.Response().SetConnectionClose()
+		}
+		return err
+	}
+}
+
+// timeoutListener applies idleTimeout to each read and write, because versitygw has no option for timeouts.
+type timeoutListener struct{ net.Listener }
+
+func newTimeoutListener(source net.Listener) net.Listener { return timeoutListener{source} }
+
+func (l timeoutListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil {
+		return nil, err
+	}
+	return &timeoutConn{Conn: conn}, nil
+}
+
+type timeoutConn struct {
+	net.Conn
+	// hasReadDeadline is true while versitygw drains a request body, with a deadline of its own.
+	hasReadDeadline bool
+}
+
+func (c *timeoutConn) SetReadDeadline(deadline time.Time) error {
+	c.hasReadDeadline = !deadline.IsZero()
+	return c.Conn.SetReadDeadline(deadline)
+}
+
+func (c *timeoutConn) Read(buffer []byte) (int, error) {
+	if !c.hasReadDeadline {
+		_ = c.Conn.SetReadDeadline(time.Now().Add(idleTimeout)) // Read reports a closed connection.
+	}
+	return c.Conn.Read(buffer)
+}
+
+func (c *timeoutConn) Write(data []byte) (int, error) {
+	_ = c.SetWriteDeadline(time.Now().Add(idleTimeout)) // Write reports a closed connection.
+	return c.Conn.Write(data)
+}
