@@ -198,12 +198,23 @@ func TestInvalidURLsAreRefused(t *testing.T) {
 }
 
 func TestPageOfAProxyIsNeitherAnEmptyListingNorAStoredUpload(t *testing.T) {
-	proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
-		_, _ = io.WriteString(response, "<html><body>Under maintenance</body></html>")
-	}))
-	defer proxy.Close()
-	store := openStore(t, "s3://backups?region=us-east-1&endpoint="+proxy.URL)
-	_, err := store.List(t.Context(), "a", "")
-	require.ErrorContains(t, err, "expected a ListBucketResult")
-	require.ErrorContains(t, store.Put(t.Context(), "a/1", blob.NewContent([]byte("1"))), "expected an ETag")
+	const page = "<html><body>Under maintenance</body></html>"
+	for name, reply := range map[string]struct{ etag, body string }{
+		"generated page": {"", page},
+		"static page":    {`"6b42b550-19"`, page},
+		"empty response": {"", ""},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
+				response.Header().Set("ETag", reply.etag)
+				_, _ = io.WriteString(response, reply.body)
+			}))
+			defer proxy.Close()
+			store := openStore(t, "s3://backups?region=us-east-1&endpoint="+proxy.URL)
+			require.ErrorContains(t, store.Put(t.Context(), "a/1", blob.NewContent([]byte("1"))), "expected an ETag")
+			_, err := store.List(t.Context(), "a", "")
+			require.ErrorContains(t, err, "expected a ListBucketResult")
+		})
+	}
 }

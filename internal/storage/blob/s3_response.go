@@ -30,8 +30,9 @@ func (t checkedTransport) RoundTrip(request *http.Request) (*http.Response, erro
 	case err != nil && !errors.Is(err, io.EOF):
 	case isListing && !bytes.Contains(prefix, []byte("ListBucketResult")):
 		err = fmt.Errorf("the response starts with %.40q, expected a ListBucketResult", prefix)
-	case isUpload && len(bytes.TrimSpace(prefix)) > 0 && response.Header.Get("ETag") == "":
-		err = fmt.Errorf("the response starts with %.40q, expected an ETag or no body", prefix)
+	case isUpload && (len(bytes.TrimSpace(prefix)) > 0 || response.Header.Get("ETag") == ""):
+		err = fmt.Errorf("the response has the ETag %.80q and starts with %.40q, expected an ETag and no body",
+			response.Header.Get("ETag"), prefix)
 	default:
 		response.Body = struct {
 			io.Reader
