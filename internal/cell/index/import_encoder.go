@@ -95,6 +95,9 @@ func (e *importEncoder) assignSequence(next *version, imported *cellindexv1.Obje
 	}
 	e.versionIDs.addID(id, aliasTarget)
 	e.lastSequence = max(e.lastSequence, next.sequence)
+	if parsed <= maxKeptSequence {
+		e.lastSequence = max(e.lastSequence, parsed) // A later write must not get the ID of an alias.
+	}
 	e.cursorSequence = next.sequence
 	return nil
 }

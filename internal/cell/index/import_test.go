@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -298,4 +299,17 @@ func TestCopyDoesNotGiveANewerObjectTheWriteIDOfAnOlderOne(t *testing.T) {
 			require.Greater(t, destination.getObject("k", "").WriteId, copiedID, steps)
 		}
 	}
+}
+
+func TestWriteAfterAnImportRepeatsNoAliasedVersionID(t *testing.T) {
+	const newestID = 1 << 50
+	f := newEmptyFixture(t)
+	f.scope.MinIdentifier = newestID - 1<<20
+	var versions []*pb.ObjectVersion
+	for offset := range 1 << 12 {
+		versions = append(versions, &pb.ObjectVersion{Key: "a", VersionId: fmt.Sprintf("%016x", newestID+offset)})
+	}
+	require.NoError(t, f.importSegment(newLastSegment(0, versions...)))
+	require.Greater(t, f.putObject("a", ""), versions[len(versions)-1].VersionId)
+	require.NoError(t, newEmptyFixture(t).importSegment(newLastSegment(0, f.exportVersions()...)))
 }
