@@ -37,6 +37,7 @@ type region struct {
 	*celltest.ReplicatedCell
 	t          *testing.T
 	routingMap *routing.Map
+	network    *transporttest.Network
 	client     *Client
 	// beforeLostResponse, if set, runs after the next successful stream, whose caller then gets an error.
 	beforeLostResponse atomic.Pointer[func()]
@@ -63,7 +64,7 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 			ReplicatedCell: celltest.Start(t, celltest.Options{ID: 1, Spans: []routing.Span{routing.FullSpan}}),
 		}
 		r.routingMap = celltest.NewRoutingMap(t)
-		network := transporttest.NewNetwork()
+		r.network = transporttest.NewNetwork()
 		for _, node := range r.Nodes() {
 			server := grpc.NewServer(grpc.StreamInterceptor(r.interceptStream))
 			cellindexv1.RegisterBulkServiceServer(
@@ -72,12 +73,12 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 					return r.GetReplica(node)
 				}),
 			)
-			listener, err := network.Listen(node.Member().Address)
+			listener, err := r.network.Listen(node.Member().Address)
 			require.NoError(t, err)
 			go func() { _ = server.Serve(listener) }()
 			t.Cleanup(server.Stop)
 		}
-		pool := transport.NewPool(transport.Dialer{Network: network})
+		pool := transport.NewPool(transport.Dialer{Network: r.network})
 		t.Cleanup(pool.Close)
 		r.client = NewClient(r, pool)
 		r.client.BatchSize = testBatchSize

@@ -14,7 +14,6 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // versionsField is the number of ImportSegment.versions.
@@ -75,13 +74,13 @@ func (c *Client) Import(
 func (c *Client) sendSegments(
 	ctx context.Context, segments []*cellindexv1.ImportSegment,
 ) (results []*cellindexv1.ImportResult, err error) {
-	sendRun := func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error {
+	sendRun := func(ctx context.Context, node attempt) error {
 		count := 1
-		for count < len(segments) && c.router.Locate(segments[count].Account, segments[count].Bucket) == cell {
+		for count < len(segments) && c.router.Locate(segments[count].Account, segments[count].Bucket) == node.cell {
 			count++
 		}
-		segments[0].Cell = uint32(cell)
-		response, err := sendBatch(ctx, service, segments[:count])
+		segments[0].Cell = uint32(node.cell)
+		response, err := sendBatch(ctx, node, segments[:count])
 		if err == nil {
 			results, segments = append(results, response.Results...), segments[count:]
 		}
@@ -95,11 +94,13 @@ func (c *Client) sendSegments(
 }
 
 func sendBatch(
-	ctx context.Context, service cellindexv1.BulkServiceClient, segments []*cellindexv1.ImportSegment,
+	ctx context.Context, node attempt, segments []*cellindexv1.ImportSegment,
 ) (*cellindexv1.ImportBatchResponse, error) {
-	stream, err := service.ImportBatch(ctx)
+	stream, err := node.service.ImportBatch(ctx)
 	for i := 0; i < len(segments) && err == nil; i++ {
-		err = stream.Send(segments[i])
+		if err = stream.Send(segments[i]); err == nil {
+			node.reportProgress()
+		}
 	}
 	// gRPC reports why a stream ended only to its receiver.
 	if err != nil && !errors.Is(err, io.EOF) {
