@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 )
 
@@ -44,7 +45,10 @@ func loadTLSConfig(directory string) (*tls.Config, error) {
 		return nil, err
 	}
 	config := &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: x509.NewCertPool()}
-	if !config.RootCAs.AppendCertsFromPEM(authority) {
+	// Package pem silently skips a block that follows a byte order mark, or a file without a final newline.
+	separated := strings.ReplaceAll(strings.ReplaceAll(string(authority), "\ufeff", "\n"),
+		"----------BEGIN", "-----\n-----BEGIN")
+	if !config.RootCAs.AppendCertsFromPEM([]byte(separated)) {
 		return nil, fmt.Errorf("ca.crt in %s has no PEM certificate", directory)
 	}
 	return config, nil

@@ -7,7 +7,6 @@ import (
 	"log/slog"
 	"net"
 	"net/netip"
-	"os"
 	"path/filepath"
 	"sync"
 	"sync/atomic"
@@ -59,7 +58,7 @@ func readTLSFiles(directory string) (*tlsFiles, error) {
 	if err != nil {
 		return nil, err
 	}
-	authoritiesPEM, err := os.ReadFile(filepath.Join(directory, authorityCertificateFile))
+	authoritiesPEM, err := readPEM(filepath.Join(directory, authorityCertificateFile))
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"github.com/google/renameio/v2/maybe"
 )
@@ -52,7 +53,7 @@ func IssueToDirectory(directory string, authority KeyPair, request CertificateRe
 // addTrustedAuthority adds certificate to the PEM file at path unless it is there.
 // During a rotation, peers still present certificates of the file's other authorities.
 func addTrustedAuthority(path string, certificate []byte) error {
-	trusted, err := os.ReadFile(path)
+	trusted, err := readPEM(path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -72,10 +73,19 @@ func saveKeyPair(directory, certificateName, keyName string, pair KeyPair) error
 }
 
 func loadKeyPair(directory, certificateName, keyName string) (KeyPair, error) {
-	certificate, err := os.ReadFile(filepath.Join(directory, certificateName))
+	certificate, err := readPEM(filepath.Join(directory, certificateName))
 	if err != nil {
 		return KeyPair{}, err
 	}
-	key, err := os.ReadFile(filepath.Join(directory, keyName))
+	key, err := readPEM(filepath.Join(directory, keyName))
 	return KeyPair{Certificate: certificate, PrivateKey: key}, err
+}
+
+// blockSeparator starts each PEM block of concatenated files on its own line. Package pem silently skips
+// a block that follows a byte order mark, or a file without a final newline.
+var blockSeparator = strings.NewReplacer("\ufeff", "\n", "----------BEGIN", "-----\n-----BEGIN")
+
+func readPEM(path string) ([]byte, error) {
+	content, err := os.ReadFile(path)
+	return []byte(blockSeparator.Replace(string(content))), err
 }

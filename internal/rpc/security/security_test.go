@@ -4,11 +4,13 @@ import (
 	"bytes"
 	"context"
 	"crypto/tls"
+	"crypto/x509"
 	"encoding/json"
 	"errors"
 	"net"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -115,6 +117,30 @@ func TestReissuedDirectoryTrustsBothAuthorities(t *testing.T) {
 	actual, err := os.ReadFile(filepath.Join(directory, authorityCertificateFile))
 	require.NoError(t, err)
 	require.Equal(t, string(replacement.Certificate)+string(previous.Certificate), string(actual))
+}
+
+func TestAppendedAuthorityIsTrustedHoweverItsFileWasSaved(t *testing.T) {
+	previous, replacement := newAuthority(t), newAuthority(t)
+	client := issueCredentials(t, t.TempDir(), replacement, Identity{Name: "router", Role: RoleFrontend})
+	first, second := string(previous.Certificate), string(replacement.Certificate)
+	for name, bundle := range map[string]string{
+		"byte order marks": "\ufeff" + first + "\ufeff" + second,
+		"no final newline": strings.TrimSpace(first) + strings.TrimSpace(second),
+		"both, with CRLF":  strings.ReplaceAll(strings.TrimSpace(first)+"\ufeff"+second, "\n", "\r\n"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			directory := t.TempDir()
+			issueCredentials(t, directory, replacement, Identity{Name: "node-1", Role: RoleNode}, "127.0.0.1")
+			require.NoError(t, os.WriteFile(filepath.Join(directory, authorityCertificateFile), []byte(bundle), 0o600))
+			server, err := LoadCredentials(directory)
+			require.NoError(t, err)
+			_, err = runHandshake(t, server.ServerConfig(), client.ClientConfig())
+			require.NoError(t, err)
+			expected := x509.NewCertPool()
+			expected.AppendCertsFromPEM([]byte(first + second))
+			require.True(t, expected.Equal(server.ClientConfig().RootCAs))
+		})
+	}
 }
 
 func TestSaveAuthorityKeepsExistingAuthority(t *testing.T) {
