@@ -42,13 +42,24 @@ func (c *bulkCommand) writeFile(scanPages bucketfile.PageScanner) error {
 		})
 		return err
 	}
-	if c.path == standardStreamPath {
+	if c.path == standardStreamPath || isPathOf(c.path, c.env.stdout) {
 		return write(c.env.stdout)
 	}
 	if err := replaceFile(c.path, write); err != nil {
 		return err
 	}
 	return c.printSummary("Exported", versionCount)
+}
+
+// isPathOf reports whether output is an open file that path names, as /dev/stdout does.
+func isPathOf(path string, output io.Writer) bool {
+	file, isFile := output.(*os.File)
+	if !isFile {
+		return false
+	}
+	opened, openedErr := file.Stat()
+	named, namedErr := os.Stat(path)
+	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }
 
 // replaceFile is atomic unless path is a pipe or a device. It replaces the target of a link.

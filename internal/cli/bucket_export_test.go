@@ -2,12 +2,16 @@ package cli
 
 import (
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
 func TestTargetOfALinkIsReplacedOnlyByACompleteExport(t *testing.T) {
@@ -25,4 +29,28 @@ func TestTargetOfALinkIsReplacedOnlyByACompleteExport(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, test.expectedContent, string(content))
 	}
+}
+
+func TestExportToThePathOfStandardOutputAppendsOnlyData(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "all.jsonl")
+	stdout, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	require.NoError(t, err)
+	defer stdout.Close()
+	exportKey := func(key, outputPath string, output io.Writer) {
+		command := &bulkCommand{path: outputPath, env: &environment{stdout: output, stderr: io.Discard}}
+		require.NoError(t, command.writeFile(func(visit func(*cellindexv1.ExportBucketResponse) error) error {
+			return visit(&cellindexv1.ExportBucketResponse{
+				Versions: []*cellindexv1.ObjectVersion{{Key: key}}, TotalVersionCount: 1,
+			})
+		}))
+	}
+	var expected strings.Builder
+	for _, key := range []string{"first", "second"} {
+		exportKey(key, standardStreamPath, &expected)
+		exportKey(key, fmt.Sprintf("/dev/fd/%d", stdout.Fd()), stdout)
+	}
+	content, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.Contains(t, string(content), "first")
+	require.Equal(t, expected.String(), string(content))
 }
