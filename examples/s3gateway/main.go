@@ -84,7 +84,7 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 	}
 	index, err := client.New(ctx, client.Config{
 		DisableReadLease: true, // The gateway may share the machine of a node.
-		Endpoints:        strings.Split(selected.endpoints, ","),
+		Endpoints:        strings.Fields(strings.ReplaceAll(selected.endpoints, ",", " ")),
 		GetTLS:           getTLS,
 		CallTimeout:      callTimeout,
 		MaxCalls:         selected.connectionLimit, // Each waiting call holds a connection.

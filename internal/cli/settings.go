@@ -104,6 +104,20 @@ func applySettings(command *cobra.Command) error {
 	return nil
 }
 
+// trimListElements removes the spaces around the elements of each list, as in "a:1, b:2".
+func trimListElements(flags *pflag.FlagSet) (err error) {
+	flags.Visit(func(flag *pflag.Flag) {
+		if list, isList := flag.Value.(pflag.SliceValue); isList && flag.Value.Type() == "stringSlice" {
+			elements := list.GetSlice()
+			for i, element := range elements {
+				elements[i] = strings.TrimSpace(element)
+			}
+			err = errors.Join(err, list.Replace(elements))
+		}
+	})
+	return err
+}
+
 func applyVariables(command *cobra.Command) (err error) {
 	command.Flags().VisitAll(func(flag *pflag.Flag) {
 		variable := "CELLINDEX_" + strings.ToUpper(strings.ReplaceAll(flag.Name, "-", "_"))

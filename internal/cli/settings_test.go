@@ -34,6 +34,19 @@ func TestSettingsPrecedence(t *testing.T) {
 	require.Equal(t, "json", env.outputFormat)
 }
 
+func TestSpacesAroundTheElementsOfAListAreIgnored(t *testing.T) {
+	for _, arguments := range [][]string{
+		{"--endpoints", "a:1, b:2 ,\tc:3"},
+		{"--config", writeSettingsFile(t, "endpoints: a:1, b:2, c:3\n")},
+	} {
+		env := &environment{stdout: io.Discard, stderr: io.Discard}
+		root := newRootCommand(env)
+		root.SetArgs(append(arguments, "version"))
+		require.NoError(t, root.Execute())
+		require.Equal(t, []string{"a:1", "b:2", "c:3"}, env.endpoints)
+	}
+}
+
 func TestSettingsErrorsNameTheirCause(t *testing.T) {
 	for content, expected := range map[string]string{
 		"output: json\nendpoint: a:1":       `line 2: unknown key "endpoint"`,
