@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
 )
 
 const maxConcurrentCells = 128
@@ -25,6 +27,7 @@ type End struct {
 	// Time is that of the last entry.
 	Time time.Time
 
+	cell routing.CellID
 	// mark merges those of marks that the last incarnation has written.
 	mark  mark
 	marks []mark
@@ -41,7 +44,27 @@ func (r *Region) describeEnd(c chain) End {
 		LastIndex:   c.lastIndex,
 		Incarnation: c.snapshot.incarnation,
 	}
-	return End{Point: point, Loss: c.findLoss(), Time: c.getCompleteTime(), mark: c.mark, marks: c.listedMarks}
+	return End{
+		Point: point, Loss: c.findLoss(), Time: c.getCompleteTime(), cell: c.cell, mark: c.mark, marks: c.listedMarks,
+	}
+}
+
+// describeLostCell returns the end of a cell that has no intact snapshot, for the reason cause. failed is the result
+// of findLastChain, whose marks still show how long the cell has run and what it has released.
+func describeLostCell(id routing.CellID, failed chain, cause error) End {
+	end := End{Loss: newCellLoss(id, cause), cell: id, mark: failed.mark, marks: failed.listedMarks}
+	if failed.mark.incarnation < max(failed.lastStartedIncarnation, cell.FirstIncarnation) {
+		end.Loss.unmarkedDuration = math.MaxInt64
+	}
+	return end
+}
+
+// getLastKnownTime returns Time, or that of the mark if more than the last segment is lost.
+func (e End) getLastKnownTime() time.Time {
+	if markTime := e.mark.time.toTime(); e.Loss != nil && !e.Loss.isLastSegment && markTime.After(e.Time) {
+		return markTime
+	}
+	return e.Time
 }
 
 // FindEnds returns the end of each of routingMap.DataCells. It relies on listings, so staging one can
@@ -59,7 +82,7 @@ func (r *Region) FindEnds(ctx context.Context, routingMap *routing.Map) ([]End, 
 		case hasNoSnapshot && !hasRoute[listed.ID]:
 			// A new cell holds the only copy of nothing, and ownership.RecoverAll refuses any other.
 		case hasNoSnapshot || errors.Is(err, ErrDamaged):
-			ends[i].Loss = newCellLoss(listed.ID, err)
+			ends[i] = describeLostCell(listed.ID, newest, err)
 		case err != nil:
 			return err
 		default:
@@ -84,29 +107,30 @@ func (r *Region) FindLaterEnd(ctx context.Context, id routing.CellID, earlier En
 	return r.describeEnd(newest), err == nil && isLater && !newest.isBroken(), err
 }
 
-// FindLatestEnd returns the element of ends, which is not empty, with the highest Time.
-func FindLatestEnd(ends []End) End {
-	return slices.MaxFunc(ends, func(a, b End) int { return a.Time.Compare(b.Time) })
+// findLatestEnd returns the element of ends, which is not empty, with the highest getLastKnownTime.
+func findLatestEnd(ends []End) End {
+	return slices.MaxFunc(ends, func(a, b End) int { return a.getLastKnownTime().Compare(b.getLastKnownTime()) })
 }
 
 // addEarlyEndLosses sets the Loss of each cell whose backup ends well before the latest of ends, as after
 // failed uploads. A running region has advanced by searchDuration between the first and the last of ends.
 func addEarlyEndLosses(ends []End, settings *cellindexv1.RetentionSettings, searchDuration time.Duration) {
-	latest, maxSpread := FindLatestEnd(ends), getUploadInterval(settings)+maxShippingDelay+searchDuration
+	latest, maxSpread := findLatestEnd(ends), getUploadInterval(settings)+maxShippingDelay+searchDuration
+	latestTime := latest.getLastKnownTime()
 	for i := range ends {
 		end := &ends[i]
-		if end.Point == nil || latest.Time.Sub(end.Time) <= maxSpread {
+		if end.Point == nil || latestTime.Sub(end.Time) <= maxSpread {
 			continue
 		}
 		if id := routing.CellID(end.Point.CellId); end.Loss == nil || end.Loss.isLastSegment {
 			end.Loss = &Loss{
 				Name: formatLossName(id, end.Point.LastIndex),
 				Description: fmt.Sprintf("%v loses any writes after %s, where its backup ends, while %v reaches %s",
-					id, formatTime(end.Time), routing.CellID(latest.Point.CellId), formatTime(latest.Time)),
+					id, formatTime(end.Time), latest.cell, formatTime(latestTime)),
 			}
 		}
 		if end.mark.incarnation < end.Point.Incarnation {
-			end.Loss.unmarkedDuration = max(end.Loss.unmarkedDuration, latest.Time.Sub(end.Time))
+			end.Loss.unmarkedDuration = max(end.Loss.unmarkedDuration, latestTime.Sub(end.Time))
 		}
 	}
 }
@@ -133,9 +157,31 @@ func (r *Region) AvoidDamage(
 ) (_ End, hasChanged bool) {
 	verified, err := r.openCell(id).findVerifiedChain(ctx)
 	if errors.Is(err, ErrDamaged) {
-		return End{Loss: newCellLoss(id, err)}, true
+		return describeLostCell(id, verified, err), true
 	}
 	end := r.describeEnd(verified)
 	hasChanged = end.Point.Snapshot != failed.GetSnapshot() || end.Point.LastIndex < failed.GetLastIndex()
 	return end, err == nil && hasChanged
+}
+
+// FindReleasedTime returns the time up to which any cell of ends can have delivered the garbage of its spans.
+// newest are the last known settings of the region.
+func FindReleasedTime(ends []End, newest *cellindexv1.RetentionSettings) time.Time {
+	window := newest.GetRestoreWindow().AsDuration()
+	// EarliestRestoreTime covers an earlier, shorter window, also of a cell that has been removed since.
+	times := []time.Time{newest.GetEarliestRestoreTime().AsTime()}
+	for _, end := range ends {
+		times = append(times, end.Time.Add(-window))
+		for _, m := range end.marks {
+			times = append(times, m.releasedTime.toTime())
+		}
+		switch {
+		case end.Loss == nil:
+		case end.Point != nil:
+			times = append(times, end.Time.Add(end.Loss.unmarkedDuration-window))
+		case end.Loss.unmarkedDuration > 0 || len(end.marks) == 0:
+			times = append(times, time.Now().Add(-window))
+		}
+	}
+	return slices.MaxFunc(times, time.Time.Compare)
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"slices"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -14,6 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // newRestoredRetention returns the newest settings of source and the staged cells. It disables
@@ -75,25 +75,55 @@ func checkNoFreedLocations(
 			return fmt.Errorf("the backup of %v ends where it was disabled, and %w", restored.ID, backup.ErrRetired)
 		}
 	}
-	if err := checkCopiesOfLostSpans(cells, retention.RestoreWindow.AsDuration()); err != nil {
+	if err := checkCopiesOfLostSpans(cells, backup.FindReleasedTime(listEnds(cells), retention)); err != nil {
 		return err
 	}
 	return backup.CheckSources(ctx, retention.EarlierSources, "")
 }
 
-// checkCopiesOfLostSpans refuses a cell that ends more than window before the others, if another cell has a loss
-// too. It can hold a span that has since moved to that cell, which has then delivered its garbage.
-func checkCopiesOfLostSpans(cells []restoredCell, window time.Duration) error {
-	latest := backup.FindLatestEnd(listEnds(cells))
-	for _, end := range cells {
-		if end.Point == nil || end.Loss == nil || latest.Time.Sub(end.Time) <= window {
+// checkCopiesOfLostSpans refuses a cell that can hold a copy from before releasedTime of a span that has since moved
+// to a cell with a loss. The restore would serve that copy, whose later owners have delivered its garbage.
+func checkCopiesOfLostSpans(cells []restoredCell, releasedTime time.Time) error {
+	for _, other := range cells {
+		if other.Loss == nil {
 			continue
 		}
-		hasOtherLoss := func(other restoredCell) bool { return other.ID != end.ID && other.Loss != nil }
-		if lostIndex := slices.IndexFunc(cells, hasOtherLoss); lostIndex >= 0 {
-			return fmt.Errorf("the state at %s can have an old copy of a span of %v, and %w",
-				end.Loss.Name, cells[lostIndex].ID, backup.ErrRetired)
+		for _, holder := range cells {
+			if holder.Point == nil || holder.ID == other.ID {
+				continue
+			}
+			hasOldCopy := holder.Time.Before(releasedTime)
+			if !hasOldCopy && other.isLost() {
+				var err error
+				if hasOldCopy, err = holder.hasHandedOffCopy(other.ID); err != nil {
+					return err
+				}
+			}
+			if hasOldCopy {
+				return fmt.Errorf("the state at %v:%d can have an old copy of a span of %v, and %w",
+					holder.ID, holder.Point.LastIndex, other.ID, backup.ErrRetired)
+			}
 		}
 	}
 	return nil
+}
+
+// hasHandedOffCopy reports whether c keeps the data of a span that it has handed off to destination, also in a
+// dispute. The age of that copy is unknown.
+func (c restoredCell) hasHandedOffCopy(destination routing.CellID) (bool, error) {
+	parsed, err := cell.ParseReplicaState(c.state, ownership.Incarnation(c.Point.Incarnation))
+	if err != nil {
+		return false, err
+	}
+	for _, dispute := range parsed.Disputes {
+		if dispute.HasData && dispute.Peer == destination {
+			return true, nil
+		}
+	}
+	for _, outgoing := range parsed.Outgoing {
+		if outgoing.Phase == ownership.HandedOff && outgoing.Destination == destination {
+			return true, nil
+		}
+	}
+	return false, nil
 }

@@ -5,7 +5,9 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
@@ -17,8 +19,12 @@ func TestOldCopyIsRefusedIfAnotherCellCanHaveLostItsActivation(t *testing.T) {
 		return restoredCell{Cell: routing.Cell{ID: id}, End: end}
 	}
 	cells := []restoredCell{newCell(1, 0, &backup.Loss{}), newCell(2, 100, nil)}
-	require.NoError(t, checkCopiesOfLostSpans(cells, time.Minute))
+	checkWithWindow := func(window time.Duration) error {
+		settings := &cellindexv1.RetentionSettings{RestoreWindow: durationpb.New(window)}
+		return checkCopiesOfLostSpans(cells, backup.FindReleasedTime(listEnds(cells), settings))
+	}
+	require.NoError(t, checkWithWindow(time.Minute))
 	cells[1].Loss = &backup.Loss{}
-	require.ErrorIs(t, checkCopiesOfLostSpans(cells, time.Minute), backup.ErrRetired)
-	require.NoError(t, checkCopiesOfLostSpans(cells, time.Hour))
+	require.ErrorIs(t, checkWithWindow(time.Minute), backup.ErrRetired)
+	require.NoError(t, checkWithWindow(time.Hour))
 }

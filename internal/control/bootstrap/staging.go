@@ -54,6 +54,9 @@ func stageRegion(
 		if !hasChanged {
 			return nil, err
 		}
+		if end.Loss == nil && end.Point.LastIndex == failed.Point.LastIndex {
+			end.Loss = failed.Loss // Only the comparison with the other cells shows an early end.
+		}
 		if err := failed.setEnd(end); err != nil {
 			return nil, err
 		}
