@@ -101,7 +101,9 @@ func TestSourceThatLostItsHandoffDoesNotServeTheBucket(t *testing.T) {
 		r.requireOutcome(plan, cellindexv1.SpanRecovery_RELINQUISHED, "cell-002")
 
 		disk := r.c.disk.copySyncedData()
-		require.NoError(t, replicahost.ReadArchive(disk, "/data/archive/cell-001.1", func(reader kv.Reader) error {
+		const path = "/data/archive/cell-001.1"
+		fetchNothing := func(*peerpb.HostTarget, []byte) ([]*peerpb.TermStart, error) { return nil, nil }
+		require.NoError(t, replicahost.ReadArchive(disk, path, fetchNothing, func(reader kv.Reader) error {
 			content, err := cell.DescribeContent(reader, routing.FullSpan)
 			require.EqualValues(t, 1, content.GetBucketCount(), "the relinquished copy must be archived")
 			return err

@@ -65,6 +65,31 @@ func (s *recoveryService) attemptRecovery(
 	return region.RecoverCell(ctx, cell, request)
 }
 
+func (s *recoveryService) ListTermStarts(
+	ctx context.Context, request *cellindexv1.ListTermStartsRequest,
+) (*cellindexv1.ListTermStartsResponse, error) {
+	cell, err := routing.ParseCellID(request.Cell)
+	if err != nil {
+		return nil, grpcstatus.Error(codes.InvalidArgument, err.Error())
+	}
+	region, err := s.node.observeRegion(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if actual := region.Map.RegionID(); actual != request.RegionId {
+		return nil, grpcstatus.Errorf(codes.FailedPrecondition,
+			"region ID is %q, expected %q", actual, request.RegionId)
+	}
+	termStarts, err := region.ListTermStarts(ctx, cell)
+	response := &cellindexv1.ListTermStartsResponse{}
+	for _, start := range termStarts {
+		response.TermStarts = append(response.TermStarts, &cellindexv1.ListTermStartsResponse_TermStart{
+			Incarnation: start.Incarnation, Term: start.Term, FirstIndex: start.FirstIndex,
+		})
+	}
+	return response, err
+}
+
 // observeRegion also gives n the newest routing map and the fences of the reachable nodes.
 func (n *Node) observeRegion(ctx context.Context) (recovery.Region, error) {
 	routingMap, reports, err := status.CollectWithNewestMap(ctx, n.pool, n.maps, n.fences)

@@ -31,26 +31,31 @@ func Recover(
 	log *raftlog.Log, store *storage.Store, descriptor *peerpb.CellDescriptor, effects kv.Batch,
 	termStarts ...*peerpb.TermStart,
 ) error {
-	hardState, err := alignLogWithStore(log, store)
+	hardState, err := applyKeptEntries(log, store, termStarts)
 	if err != nil {
-		return err
-	}
-	lastIndex, err := findLastKeptIndex(log, hardState.GetCommit(), termStarts)
-	if err != nil {
-		return err
-	}
-	if err := replayLog(log, store, lastIndex); err != nil {
 		return err
 	}
 	return writeBaseState(log, store, log.LastIndex()+1, hardState.GetTerm()+1, descriptor, effects)
 }
 
-// ApplyLog applies every entry of a replica that never runs again in its incarnation.
-func ApplyLog(log *raftlog.Log, store *storage.Store) error {
-	if _, err := alignLogWithStore(log, store); err != nil {
-		return err
+// ApplyLog applies the entries that Recover would commit to a replica that never runs again in its incarnation.
+func ApplyLog(log *raftlog.Log, store *storage.Store, termStarts ...*peerpb.TermStart) error {
+	_, err := applyKeptEntries(log, store, termStarts)
+	return err
+}
+
+func applyKeptEntries(
+	log *raftlog.Log, store *storage.Store, termStarts []*peerpb.TermStart,
+) (*raftpb.HardState, error) {
+	hardState, err := alignLogWithStore(log, store)
+	if err != nil {
+		return nil, err
 	}
-	return replayLog(log, store, log.LastIndex())
+	lastIndex, err := findLastKeptIndex(log, hardState.GetCommit(), termStarts)
+	if err != nil {
+		return nil, err
+	}
+	return hardState, replayLog(log, store, lastIndex)
 }
 
 // writeBaseState applies descriptor and effects as the entry (index, term), and

@@ -82,7 +82,105 @@ func (x SpanRecovery_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpanRecovery_Outcome.Descriptor instead.
 func (SpanRecovery_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{5, 0}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{7, 0}
+}
+
+type ListTermStartsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// A node of another region refuses the call.
+	RegionId string `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	// The cell need not be in the routing map.
+	Cell          string `protobuf:"bytes,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTermStartsRequest) Reset() {
+	*x = ListTermStartsRequest{}
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[0]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTermStartsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTermStartsRequest) ProtoMessage() {}
+
+func (x *ListTermStartsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[0]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTermStartsRequest.ProtoReflect.Descriptor instead.
+func (*ListTermStartsRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{0}
+}
+
+func (x *ListTermStartsRequest) GetRegionId() string {
+	if x != nil {
+		return x.RegionId
+	}
+	return ""
+}
+
+func (x *ListTermStartsRequest) GetCell() string {
+	if x != nil {
+		return x.Cell
+	}
+	return ""
+}
+
+type ListTermStartsResponse struct {
+	state         protoimpl.MessageState              `protogen:"open.v1"`
+	TermStarts    []*ListTermStartsResponse_TermStart `protobuf:"bytes,1,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTermStartsResponse) Reset() {
+	*x = ListTermStartsResponse{}
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTermStartsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTermStartsResponse) ProtoMessage() {}
+
+func (x *ListTermStartsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTermStartsResponse.ProtoReflect.Descriptor instead.
+func (*ListTermStartsResponse) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ListTermStartsResponse) GetTermStarts() []*ListTermStartsResponse_TermStart {
+	if x != nil {
+		return x.TermStarts
+	}
+	return nil
 }
 
 type ScrubCellRequest struct {
@@ -95,7 +193,7 @@ type ScrubCellRequest struct {
 
 func (x *ScrubCellRequest) Reset() {
 	*x = ScrubCellRequest{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[0]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -107,7 +205,7 @@ func (x *ScrubCellRequest) String() string {
 func (*ScrubCellRequest) ProtoMessage() {}
 
 func (x *ScrubCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[0]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -120,7 +218,7 @@ func (x *ScrubCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubCellRequest.ProtoReflect.Descriptor instead.
 func (*ScrubCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{0}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ScrubCellRequest) GetCell() string {
@@ -142,7 +240,7 @@ type ScrubCellResponse struct {
 
 func (x *ScrubCellResponse) Reset() {
 	*x = ScrubCellResponse{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -154,7 +252,7 @@ func (x *ScrubCellResponse) String() string {
 func (*ScrubCellResponse) ProtoMessage() {}
 
 func (x *ScrubCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -167,7 +265,7 @@ func (x *ScrubCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubCellResponse.ProtoReflect.Descriptor instead.
 func (*ScrubCellResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{1}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ScrubCellResponse) GetIndex() uint64 {
@@ -211,7 +309,7 @@ type RecoverCellRequest struct {
 
 func (x *RecoverCellRequest) Reset() {
 	*x = RecoverCellRequest{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +321,7 @@ func (x *RecoverCellRequest) String() string {
 func (*RecoverCellRequest) ProtoMessage() {}
 
 func (x *RecoverCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +334,7 @@ func (x *RecoverCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverCellRequest.ProtoReflect.Descriptor instead.
 func (*RecoverCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *RecoverCellRequest) GetCell() string {
@@ -310,7 +408,7 @@ type CellRecoveryPlan struct {
 
 func (x *CellRecoveryPlan) Reset() {
 	*x = CellRecoveryPlan{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -322,7 +420,7 @@ func (x *CellRecoveryPlan) String() string {
 func (*CellRecoveryPlan) ProtoMessage() {}
 
 func (x *CellRecoveryPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -335,7 +433,7 @@ func (x *CellRecoveryPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRecoveryPlan.ProtoReflect.Descriptor instead.
 func (*CellRecoveryPlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CellRecoveryPlan) GetCell() string {
@@ -440,7 +538,7 @@ type AffectedBuckets struct {
 
 func (x *AffectedBuckets) Reset() {
 	*x = AffectedBuckets{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -452,7 +550,7 @@ func (x *AffectedBuckets) String() string {
 func (*AffectedBuckets) ProtoMessage() {}
 
 func (x *AffectedBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -465,7 +563,7 @@ func (x *AffectedBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AffectedBuckets.ProtoReflect.Descriptor instead.
 func (*AffectedBuckets) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AffectedBuckets) GetSince() *timestamppb.Timestamp {
@@ -516,7 +614,7 @@ type SpanRecovery struct {
 
 func (x *SpanRecovery) Reset() {
 	*x = SpanRecovery{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -528,7 +626,7 @@ func (x *SpanRecovery) String() string {
 func (*SpanRecovery) ProtoMessage() {}
 
 func (x *SpanRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -541,7 +639,7 @@ func (x *SpanRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRecovery.ProtoReflect.Descriptor instead.
 func (*SpanRecovery) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SpanRecovery) GetSpan() *Span {
@@ -577,7 +675,7 @@ type SpanRepairPlan struct {
 
 func (x *SpanRepairPlan) Reset() {
 	*x = SpanRepairPlan{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -589,7 +687,7 @@ func (x *SpanRepairPlan) String() string {
 func (*SpanRepairPlan) ProtoMessage() {}
 
 func (x *SpanRepairPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -602,7 +700,7 @@ func (x *SpanRepairPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRepairPlan.ProtoReflect.Descriptor instead.
 func (*SpanRepairPlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpanRepairPlan) GetSpans() []*SpanRepair {
@@ -638,7 +736,7 @@ type SpanRepair struct {
 
 func (x *SpanRepair) Reset() {
 	*x = SpanRepair{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -650,7 +748,7 @@ func (x *SpanRepair) String() string {
 func (*SpanRepair) ProtoMessage() {}
 
 func (x *SpanRepair) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -663,7 +761,7 @@ func (x *SpanRepair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRepair.ProtoReflect.Descriptor instead.
 func (*SpanRepair) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SpanRepair) GetSpan() *Span {
@@ -687,6 +785,67 @@ func (x *SpanRepair) GetOutcome() SpanRecovery_Outcome {
 	return SpanRecovery_OUTCOME_UNSPECIFIED
 }
 
+// A log whose entry at first_index has another term has only discarded entries from there on.
+type ListTermStartsResponse_TermStart struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation   uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Term          uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	FirstIndex    uint64                 `protobuf:"varint,3,opt,name=first_index,json=firstIndex,proto3" json:"first_index,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListTermStartsResponse_TermStart) Reset() {
+	*x = ListTermStartsResponse_TermStart{}
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListTermStartsResponse_TermStart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListTermStartsResponse_TermStart) ProtoMessage() {}
+
+func (x *ListTermStartsResponse_TermStart) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListTermStartsResponse_TermStart.ProtoReflect.Descriptor instead.
+func (*ListTermStartsResponse_TermStart) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{1, 0}
+}
+
+func (x *ListTermStartsResponse_TermStart) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *ListTermStartsResponse_TermStart) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *ListTermStartsResponse_TermStart) GetFirstIndex() uint64 {
+	if x != nil {
+		return x.FirstIndex
+	}
+	return 0
+}
+
 type ScrubCellResponse_Replica struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Id    uint64                 `protobuf:"varint,1,opt,name=id,proto3" json:"id,omitempty"`
@@ -701,7 +860,7 @@ type ScrubCellResponse_Replica struct {
 
 func (x *ScrubCellResponse_Replica) Reset() {
 	*x = ScrubCellResponse_Replica{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -713,7 +872,7 @@ func (x *ScrubCellResponse_Replica) String() string {
 func (*ScrubCellResponse_Replica) ProtoMessage() {}
 
 func (x *ScrubCellResponse_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -726,7 +885,7 @@ func (x *ScrubCellResponse_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScrubCellResponse_Replica.ProtoReflect.Descriptor instead.
 func (*ScrubCellResponse_Replica) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{1, 0}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{3, 0}
 }
 
 func (x *ScrubCellResponse_Replica) GetId() uint64 {
@@ -775,7 +934,7 @@ type CellRecoveryPlan_Replica struct {
 
 func (x *CellRecoveryPlan_Replica) Reset() {
 	*x = CellRecoveryPlan_Replica{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -787,7 +946,7 @@ func (x *CellRecoveryPlan_Replica) String() string {
 func (*CellRecoveryPlan_Replica) ProtoMessage() {}
 
 func (x *CellRecoveryPlan_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -800,7 +959,7 @@ func (x *CellRecoveryPlan_Replica) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellRecoveryPlan_Replica.ProtoReflect.Descriptor instead.
 func (*CellRecoveryPlan_Replica) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{3, 0}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{5, 0}
 }
 
 func (x *CellRecoveryPlan_Replica) GetNode() string {
@@ -862,7 +1021,7 @@ type AffectedBuckets_Account struct {
 
 func (x *AffectedBuckets_Account) Reset() {
 	*x = AffectedBuckets_Account{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -874,7 +1033,7 @@ func (x *AffectedBuckets_Account) String() string {
 func (*AffectedBuckets_Account) ProtoMessage() {}
 
 func (x *AffectedBuckets_Account) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -887,7 +1046,7 @@ func (x *AffectedBuckets_Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AffectedBuckets_Account.ProtoReflect.Descriptor instead.
 func (*AffectedBuckets_Account) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{4, 0}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *AffectedBuckets_Account) GetName() string {
@@ -908,7 +1067,18 @@ var File_api_cellindex_v1_recovery_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\n" +
-	"\x1fapi/cellindex/v1/recovery.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"&\n" +
+	"\x1fapi/cellindex/v1/recovery.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"H\n" +
+	"\x15ListTermStartsRequest\x12\x1b\n" +
+	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x12\n" +
+	"\x04cell\x18\x02 \x01(\tR\x04cell\"\xcd\x01\n" +
+	"\x16ListTermStartsResponse\x12O\n" +
+	"\vterm_starts\x18\x01 \x03(\v2..cellindex.v1.ListTermStartsResponse.TermStartR\n" +
+	"termStarts\x1ab\n" +
+	"\tTermStart\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1f\n" +
+	"\vfirst_index\x18\x03 \x01(\x04R\n" +
+	"firstIndex\"&\n" +
 	"\x10ScrubCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\"\xef\x01\n" +
 	"\x11ScrubCellResponse\x12\x14\n" +
@@ -982,10 +1152,11 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"SpanRepair\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\tR\x05owner\x12<\n" +
-	"\aoutcome\x18\x03 \x01(\x0e2\".cellindex.v1.SpanRecovery.OutcomeR\aoutcome2\xb0\x01\n" +
+	"\aoutcome\x18\x03 \x01(\x0e2\".cellindex.v1.SpanRecovery.OutcomeR\aoutcome2\x8d\x02\n" +
 	"\x0fRecoveryService\x12L\n" +
 	"\tScrubCell\x12\x1e.cellindex.v1.ScrubCellRequest\x1a\x1f.cellindex.v1.ScrubCellResponse\x12O\n" +
-	"\vRecoverCell\x12 .cellindex.v1.RecoverCellRequest\x1a\x1e.cellindex.v1.CellRecoveryPlanB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\vRecoverCell\x12 .cellindex.v1.RecoverCellRequest\x1a\x1e.cellindex.v1.CellRecoveryPlan\x12[\n" +
+	"\x0eListTermStarts\x12#.cellindex.v1.ListTermStartsRequest\x1a$.cellindex.v1.ListTermStartsResponseB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_recovery_proto_rawDescOnce sync.Once
@@ -1000,48 +1171,54 @@ func file_api_cellindex_v1_recovery_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cellindex_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_cellindex_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_cellindex_v1_recovery_proto_goTypes = []any{
-	(SpanRecovery_Outcome)(0),         // 0: cellindex.v1.SpanRecovery.Outcome
-	(*ScrubCellRequest)(nil),          // 1: cellindex.v1.ScrubCellRequest
-	(*ScrubCellResponse)(nil),         // 2: cellindex.v1.ScrubCellResponse
-	(*RecoverCellRequest)(nil),        // 3: cellindex.v1.RecoverCellRequest
-	(*CellRecoveryPlan)(nil),          // 4: cellindex.v1.CellRecoveryPlan
-	(*AffectedBuckets)(nil),           // 5: cellindex.v1.AffectedBuckets
-	(*SpanRecovery)(nil),              // 6: cellindex.v1.SpanRecovery
-	(*SpanRepairPlan)(nil),            // 7: cellindex.v1.SpanRepairPlan
-	(*SpanRepair)(nil),                // 8: cellindex.v1.SpanRepair
-	(*ScrubCellResponse_Replica)(nil), // 9: cellindex.v1.ScrubCellResponse.Replica
-	(*CellRecoveryPlan_Replica)(nil),  // 10: cellindex.v1.CellRecoveryPlan.Replica
-	(*AffectedBuckets_Account)(nil),   // 11: cellindex.v1.AffectedBuckets.Account
-	(*RoutingNode)(nil),               // 12: cellindex.v1.RoutingNode
-	(*timestamppb.Timestamp)(nil),     // 13: google.protobuf.Timestamp
-	(*Span)(nil),                      // 14: cellindex.v1.Span
+	(SpanRecovery_Outcome)(0),                // 0: cellindex.v1.SpanRecovery.Outcome
+	(*ListTermStartsRequest)(nil),            // 1: cellindex.v1.ListTermStartsRequest
+	(*ListTermStartsResponse)(nil),           // 2: cellindex.v1.ListTermStartsResponse
+	(*ScrubCellRequest)(nil),                 // 3: cellindex.v1.ScrubCellRequest
+	(*ScrubCellResponse)(nil),                // 4: cellindex.v1.ScrubCellResponse
+	(*RecoverCellRequest)(nil),               // 5: cellindex.v1.RecoverCellRequest
+	(*CellRecoveryPlan)(nil),                 // 6: cellindex.v1.CellRecoveryPlan
+	(*AffectedBuckets)(nil),                  // 7: cellindex.v1.AffectedBuckets
+	(*SpanRecovery)(nil),                     // 8: cellindex.v1.SpanRecovery
+	(*SpanRepairPlan)(nil),                   // 9: cellindex.v1.SpanRepairPlan
+	(*SpanRepair)(nil),                       // 10: cellindex.v1.SpanRepair
+	(*ListTermStartsResponse_TermStart)(nil), // 11: cellindex.v1.ListTermStartsResponse.TermStart
+	(*ScrubCellResponse_Replica)(nil),        // 12: cellindex.v1.ScrubCellResponse.Replica
+	(*CellRecoveryPlan_Replica)(nil),         // 13: cellindex.v1.CellRecoveryPlan.Replica
+	(*AffectedBuckets_Account)(nil),          // 14: cellindex.v1.AffectedBuckets.Account
+	(*RoutingNode)(nil),                      // 15: cellindex.v1.RoutingNode
+	(*timestamppb.Timestamp)(nil),            // 16: google.protobuf.Timestamp
+	(*Span)(nil),                             // 17: cellindex.v1.Span
 }
 var file_api_cellindex_v1_recovery_proto_depIdxs = []int32{
-	9,  // 0: cellindex.v1.ScrubCellResponse.replicas:type_name -> cellindex.v1.ScrubCellResponse.Replica
-	10, // 1: cellindex.v1.CellRecoveryPlan.source:type_name -> cellindex.v1.CellRecoveryPlan.Replica
-	10, // 2: cellindex.v1.CellRecoveryPlan.replicas:type_name -> cellindex.v1.CellRecoveryPlan.Replica
-	12, // 3: cellindex.v1.CellRecoveryPlan.unreachable_nodes:type_name -> cellindex.v1.RoutingNode
-	5,  // 4: cellindex.v1.CellRecoveryPlan.affected_buckets:type_name -> cellindex.v1.AffectedBuckets
-	6,  // 5: cellindex.v1.CellRecoveryPlan.spans:type_name -> cellindex.v1.SpanRecovery
-	13, // 6: cellindex.v1.CellRecoveryPlan.backup_time:type_name -> google.protobuf.Timestamp
-	13, // 7: cellindex.v1.AffectedBuckets.since:type_name -> google.protobuf.Timestamp
-	11, // 8: cellindex.v1.AffectedBuckets.accounts:type_name -> cellindex.v1.AffectedBuckets.Account
-	14, // 9: cellindex.v1.SpanRecovery.span:type_name -> cellindex.v1.Span
-	0,  // 10: cellindex.v1.SpanRecovery.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
-	8,  // 11: cellindex.v1.SpanRepairPlan.spans:type_name -> cellindex.v1.SpanRepair
-	14, // 12: cellindex.v1.SpanRepair.span:type_name -> cellindex.v1.Span
-	0,  // 13: cellindex.v1.SpanRepair.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
-	1,  // 14: cellindex.v1.RecoveryService.ScrubCell:input_type -> cellindex.v1.ScrubCellRequest
-	3,  // 15: cellindex.v1.RecoveryService.RecoverCell:input_type -> cellindex.v1.RecoverCellRequest
-	2,  // 16: cellindex.v1.RecoveryService.ScrubCell:output_type -> cellindex.v1.ScrubCellResponse
-	4,  // 17: cellindex.v1.RecoveryService.RecoverCell:output_type -> cellindex.v1.CellRecoveryPlan
-	16, // [16:18] is the sub-list for method output_type
-	14, // [14:16] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	11, // 0: cellindex.v1.ListTermStartsResponse.term_starts:type_name -> cellindex.v1.ListTermStartsResponse.TermStart
+	12, // 1: cellindex.v1.ScrubCellResponse.replicas:type_name -> cellindex.v1.ScrubCellResponse.Replica
+	13, // 2: cellindex.v1.CellRecoveryPlan.source:type_name -> cellindex.v1.CellRecoveryPlan.Replica
+	13, // 3: cellindex.v1.CellRecoveryPlan.replicas:type_name -> cellindex.v1.CellRecoveryPlan.Replica
+	15, // 4: cellindex.v1.CellRecoveryPlan.unreachable_nodes:type_name -> cellindex.v1.RoutingNode
+	7,  // 5: cellindex.v1.CellRecoveryPlan.affected_buckets:type_name -> cellindex.v1.AffectedBuckets
+	8,  // 6: cellindex.v1.CellRecoveryPlan.spans:type_name -> cellindex.v1.SpanRecovery
+	16, // 7: cellindex.v1.CellRecoveryPlan.backup_time:type_name -> google.protobuf.Timestamp
+	16, // 8: cellindex.v1.AffectedBuckets.since:type_name -> google.protobuf.Timestamp
+	14, // 9: cellindex.v1.AffectedBuckets.accounts:type_name -> cellindex.v1.AffectedBuckets.Account
+	17, // 10: cellindex.v1.SpanRecovery.span:type_name -> cellindex.v1.Span
+	0,  // 11: cellindex.v1.SpanRecovery.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
+	10, // 12: cellindex.v1.SpanRepairPlan.spans:type_name -> cellindex.v1.SpanRepair
+	17, // 13: cellindex.v1.SpanRepair.span:type_name -> cellindex.v1.Span
+	0,  // 14: cellindex.v1.SpanRepair.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
+	3,  // 15: cellindex.v1.RecoveryService.ScrubCell:input_type -> cellindex.v1.ScrubCellRequest
+	5,  // 16: cellindex.v1.RecoveryService.RecoverCell:input_type -> cellindex.v1.RecoverCellRequest
+	1,  // 17: cellindex.v1.RecoveryService.ListTermStarts:input_type -> cellindex.v1.ListTermStartsRequest
+	4,  // 18: cellindex.v1.RecoveryService.ScrubCell:output_type -> cellindex.v1.ScrubCellResponse
+	6,  // 19: cellindex.v1.RecoveryService.RecoverCell:output_type -> cellindex.v1.CellRecoveryPlan
+	2,  // 20: cellindex.v1.RecoveryService.ListTermStarts:output_type -> cellindex.v1.ListTermStartsResponse
+	18, // [18:21] is the sub-list for method output_type
+	15, // [15:18] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_recovery_proto_init() }
@@ -1056,7 +1233,7 @@ func file_api_cellindex_v1_recovery_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_recovery_proto_rawDesc), len(file_api_cellindex_v1_recovery_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   11,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	RecoveryService_ScrubCell_FullMethodName   = "/cellindex.v1.RecoveryService/ScrubCell"
-	RecoveryService_RecoverCell_FullMethodName = "/cellindex.v1.RecoveryService/RecoverCell"
+	RecoveryService_ScrubCell_FullMethodName      = "/cellindex.v1.RecoveryService/ScrubCell"
+	RecoveryService_RecoverCell_FullMethodName    = "/cellindex.v1.RecoveryService/RecoverCell"
+	RecoveryService_ListTermStarts_FullMethodName = "/cellindex.v1.RecoveryService/ListTermStarts"
 )
 
 // RecoveryServiceClient is the client API for RecoveryService service.
@@ -37,6 +38,9 @@ type RecoveryServiceClient interface {
 	// good, from its most complete replica. Acknowledged writes can be lost. A
 	// refusal has the code FAILED_PRECONDITION and changes nothing.
 	RecoverCell(ctx context.Context, in *RecoverCellRequest, opts ...grpc.CallOption) (*CellRecoveryPlan, error)
+	// ListTermStarts returns the records of a cell's elections from which RecoverCell
+	// learns which log entries were discarded. It fails unless most nodes answer.
+	ListTermStarts(ctx context.Context, in *ListTermStartsRequest, opts ...grpc.CallOption) (*ListTermStartsResponse, error)
 }
 
 type recoveryServiceClient struct {
@@ -67,6 +71,16 @@ func (c *recoveryServiceClient) RecoverCell(ctx context.Context, in *RecoverCell
 	return out, nil
 }
 
+func (c *recoveryServiceClient) ListTermStarts(ctx context.Context, in *ListTermStartsRequest, opts ...grpc.CallOption) (*ListTermStartsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ListTermStartsResponse)
+	err := c.cc.Invoke(ctx, RecoveryService_ListTermStarts_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // RecoveryServiceServer is the server API for RecoveryService service.
 // All implementations must embed UnimplementedRecoveryServiceServer
 // for forward compatibility.
@@ -81,6 +95,9 @@ type RecoveryServiceServer interface {
 	// good, from its most complete replica. Acknowledged writes can be lost. A
 	// refusal has the code FAILED_PRECONDITION and changes nothing.
 	RecoverCell(context.Context, *RecoverCellRequest) (*CellRecoveryPlan, error)
+	// ListTermStarts returns the records of a cell's elections from which RecoverCell
+	// learns which log entries were discarded. It fails unless most nodes answer.
+	ListTermStarts(context.Context, *ListTermStartsRequest) (*ListTermStartsResponse, error)
 	mustEmbedUnimplementedRecoveryServiceServer()
 }
 
@@ -96,6 +113,9 @@ func (UnimplementedRecoveryServiceServer) ScrubCell(context.Context, *ScrubCellR
 }
 func (UnimplementedRecoveryServiceServer) RecoverCell(context.Context, *RecoverCellRequest) (*CellRecoveryPlan, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverCell not implemented")
+}
+func (UnimplementedRecoveryServiceServer) ListTermStarts(context.Context, *ListTermStartsRequest) (*ListTermStartsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ListTermStarts not implemented")
 }
 func (UnimplementedRecoveryServiceServer) mustEmbedUnimplementedRecoveryServiceServer() {}
 func (UnimplementedRecoveryServiceServer) testEmbeddedByValue()                         {}
@@ -154,6 +174,24 @@ func _RecoveryService_RecoverCell_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _RecoveryService_ListTermStarts_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ListTermStartsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(RecoveryServiceServer).ListTermStarts(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: RecoveryService_ListTermStarts_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(RecoveryServiceServer).ListTermStarts(ctx, req.(*ListTermStartsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // RecoveryService_ServiceDesc is the grpc.ServiceDesc for RecoveryService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -168,6 +206,10 @@ var RecoveryService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RecoverCell",
 			Handler:    _RecoveryService_RecoverCell_Handler,
+		},
+		{
+			MethodName: "ListTermStarts",
+			Handler:    _RecoveryService_ListTermStarts_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

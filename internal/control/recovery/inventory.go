@@ -135,10 +135,7 @@ func (r Region) inspectDirectories(
 ) cellInventory {
 	fence := r.Fences.GetFence(cell)
 	inspections := r.callInspectors(ctx, cell, nodes, inspect, nil)
-	var termStarts []*peerpb.TermStart
-	for _, response := range inspections {
-		termStarts = append(termStarts, response.TermStarts...)
-	}
+	termStarts := mergeTermStarts(inspections)
 	affectedNodes := slices.DeleteFunc(slices.Clone(nodes), func(node routing.Node) bool {
 		return !hasDiscardedEntries(inspections[node.Name], termStarts)
 	})
@@ -162,6 +159,23 @@ func (r Region) inspectDirectories(
 		}
 	}
 	return result
+}
+
+func mergeTermStarts(inspections map[string]*peerpb.InspectReplicasResponse) (termStarts []*peerpb.TermStart) {
+	for _, response := range inspections {
+		termStarts = append(termStarts, response.TermStarts...)
+	}
+	return termStarts
+}
+
+// ListTermStarts returns those that a recovery of cell would use. Like a recovery, it needs most nodes.
+func (r Region) ListTermStarts(ctx context.Context, cell routing.CellID) ([]*peerpb.TermStart, error) {
+	inspections := r.callInspectors(ctx, cell, r.Map.Nodes(), peerpb.HostServiceClient.InspectReplicas, nil)
+	if 2*len(inspections) <= r.Map.NodeCount() {
+		return nil, newRefusal("%d of %d nodes are reachable, expected more than half",
+			len(inspections), r.Map.NodeCount())
+	}
+	return mergeTermStarts(inspections), nil
 }
 
 // hasDiscardedEntries is false for a node of protocol version 3, which refuses a target with termStarts.

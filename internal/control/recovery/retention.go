@@ -117,9 +117,12 @@ func CheckAcceptance(summary *cellindexv1.CellRecoveryPlan, isAccepted bool) err
 		summary.FreedLocationRisk)
 }
 
-func (c replicaCopy) hasUncommittedWrites() bool {
+func (c replicaCopy) hasUncommittedWrites() bool { return IncludesBucketData(c.UncommittedKeyspaces) }
+
+// IncludesBucketData reports whether writes to keyspaces can change a bucket.
+func IncludesBucketData(keyspaces []byte) bool {
 	return slices.ContainsFunc(index.SpanRanges(routing.FullSpan), func(bounds kv.Range) bool {
-		return slices.Contains(c.UncommittedKeyspaces, bounds.Start[0])
+		return slices.Contains(keyspaces, bounds.Start[0])
 	})
 }
 

@@ -132,9 +132,13 @@ func linkFiles(fs vfs.FS, checkpoint *storage.Checkpoint, directory string) erro
 	return cmp.Or(err, atomicfile.SyncDirectory(fs, directory))
 }
 
-// ReadArchive applies the whole log of the archived replica at path, and calls read with its
-// store. It needs no running node.
-func ReadArchive(fs vfs.FS, path string, read func(kv.Reader) error) error {
+// TermStartFetcher returns the term starts of the cell of an archived replica. owner is nil if its manifest is
+// unreadable. uncommittedKeyspaces are those of replica.Inspection.
+type TermStartFetcher func(owner *peerpb.HostTarget, uncommittedKeyspaces []byte) ([]*peerpb.TermStart, error)
+
+// ReadArchive applies the log of the archived replica at path as a recovery would, and calls read with its store.
+// It needs no running node.
+func ReadArchive(fs vfs.FS, path string, fetchTermStarts TermStartFetcher, read func(kv.Reader) error) error {
 	if fs.PathBase(fs.PathDir(path)) == datadir.ReplicasName {
 		return fmt.Errorf("%s is a replica that its node may still use, expected a directory in archive/", path)
 	}
@@ -147,11 +151,29 @@ func ReadArchive(fs vfs.FS, path string, read func(kv.Reader) error) error {
 	if err != nil {
 		return err
 	}
-	err = replica.ApplyLog(files.log, files.store)
+	err = applyArchivedLog(fs, path, files, fetchTermStarts)
 	if err == nil {
 		view := files.store.NewView()
 		err = read(view)
 		view.Close()
 	}
 	return errors.Join(err, files.close())
+}
+
+func applyArchivedLog(fs vfs.FS, path string, files *replicaFiles, fetchTermStarts TermStartFetcher) error {
+	inspection, err := replica.Inspect(files.log, files.store, nil)
+	if err != nil {
+		return err
+	}
+	manifest := &peerpb.ReplicaManifest{}
+	content, err := atomicfile.ReadChecksummed(fs, fs.PathJoin(path, manifestName))
+	if err != nil || manifest.UnmarshalVT(content) != nil {
+		manifest = nil
+	}
+	termStarts, err := fetchTermStarts(manifest.GetOwner(), inspection.UncommittedKeyspaces)
+	if err != nil {
+		return err
+	}
+	return replica.ApplyLog(files.log, files.store,
+		selectTermStarts(&peerpb.HostTarget{TermStarts: termStarts}, manifest)...)
 }

@@ -1,0 +1,91 @@
+package recovery_test
+
+import (
+	"context"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+)
+
+func anyNodeHasPath(region *devtest.Region, elements ...string) bool {
+	return slices.ContainsFunc(region.Nodes, func(node *devcluster.Process) bool {
+		_, err := os.Stat(filepath.Join(node.DataDirectory, filepath.Join(elements...)))
+		return err == nil
+	})
+}
+
+func TestExportOfAnArchiveOmitsTheWriteThatASuccessorDiscarded(t *testing.T) {
+	t.Parallel()
+	region := devtest.Start(t, devcluster.Config{TLS: true, Layout: devcluster.Layout{NodeCount: 6, CellCount: 1}})
+	region.RequireCLI("automation", "pause")
+	region.RequireCLI("bucket", "create", "acme/photos")
+	regionClient := region.NewClient()
+	putETag := func(ctx context.Context, etag string) error {
+		_, err := regionClient.PutObject(ctx, &cellindexv1.PutObjectRequest{
+			Account: "acme", Bucket: "photos", Key: "key", Etag: etag, Location: []byte(etag),
+		})
+		return err
+	}
+	require.NoError(t, putETag(t.Context(), "acknowledged"))
+	cell := region.WaitForCell(1)
+	leader := region.FindNode(cell.Leader)
+	var followers []*devcluster.Process
+	for _, name := range cell.Voters {
+		if name != cell.Leader {
+			followers = append(followers, region.FindNode(name))
+			region.FindNode(name).Kill()
+		}
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
+	defer cancel()
+	require.Error(t, putETag(ctx, "discarded"))
+	leader.Kill()
+	for _, follower := range followers {
+		require.NoError(t, follower.Start())
+	}
+	region.WaitForCell(1)
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool { return anyNodeHasPath(region, "term-starts") })
+	for _, follower := range followers {
+		follower.Kill()
+		require.NoError(t, os.RemoveAll(follower.DataDirectory))
+	}
+	for _, follower := range followers {
+		require.NoError(t, follower.Start())
+	}
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool {
+		return region.RunCLI("cell", "recreate", "cell-001", "--discard", strings.Join(cell.Voters, ",")).ExitCode == 0
+	})
+	require.NoError(t, leader.Start())
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool { return anyNodeHasPath(region, "archive", "cell-001.1") })
+
+	archive := filepath.Join(leader.DataDirectory, "archive", "cell-001.1")
+	export := []string{"cell", "export-archive", archive, "acme/photos", "-"}
+	requireDiscardedWriteOmitted := func() {
+		exported := region.RequireCLI(export...)
+		require.Contains(t, exported, "acknowledged")
+		require.NotContains(t, exported, "discarded")
+	}
+	requireDiscardedWriteOmitted()
+	keepUncommitted := append(slices.Clone(export), "--keep-uncommitted")
+	require.Contains(t, region.RequireCLI(keepUncommitted...), "discarded")
+	requireDiscardedWriteOmitted()
+
+	for _, node := range region.Nodes[:len(region.Nodes)-1] {
+		node.Kill()
+	}
+	refusal := region.RunCLI(export...)
+	require.Equal(t, 3, refusal.ExitCode)
+	require.Contains(t, refusal.Stderr, "expected more than half")
+	region.Nodes[len(region.Nodes)-1].Kill()
+	require.Contains(t, region.RunCLI(export...).Stderr, "--keep-uncommitted")
+	require.Contains(t, region.RequireCLI(keepUncommitted...), "discarded")
+}
