@@ -14,7 +14,9 @@ refuses the excess with `OVERLOADED`. The same load now completes 31,770 PUTs fr
 account fails.
 
 **Cost.** Two comparisons per call without congestion. Calls that entered the stream before the congestion was detected
-can still expire: 1,359 of 120,000 ended with `OUTCOME_UNKNOWN`.
+can still expire: 1,359 of 120,000 ended with `OUTCOME_UNKNOWN`. In four alternating runs on 32 cores, the median of
+`BenchmarkSaturation` was 301,200 calls/s before and 299,600 after. The GET p99 of `BenchmarkUnbatchedCalls` was 3.9 to
+6.1 ms before and 3.6 to 4.3 ms after.
 
 **Test.** `TestClient_KeepsItsThroughputOnASaturatedLink`.
 
