@@ -66,6 +66,17 @@ type leaderRoute struct {
 	nextBacklogCheckTime time.Duration
 	// A forwarded route that works is kept until directRouteTime.
 	directRouteTime time.Duration
+	// nextPingTime limits the pings of repeatPing.
+	nextPingTime time.Duration
+}
+
+// repeatPing pings a node that owes no message. Its SilentDuration would stay 0 if it were cut off after a pong
+// or after the reply to another call.
+func (r *leaderRoute) repeatPing(now time.Duration) {
+	if stream := r.member.stream; now >= r.nextPingTime && stream.SilentDuration() == 0 {
+		r.nextPingTime = now + forwardTimeout
+		stream.EnsurePing()
+	}
 }
 
 func (r *leaderRoute) mayBecomeDirect(now time.Duration) bool {
@@ -150,6 +161,9 @@ func (l *leaderSearch) runRound(routingMap *routing.Map, now, outageDuration tim
 		if !l.isLeader(m) || l.leader.state.Forwarded && m.stream.Err() == nil {
 			l.probeMember(m, now)
 		}
+	}
+	if l.leader != nil && outageDuration >= forwardTimeout {
+		l.leader.repeatPing(now)
 	}
 	hasDirectBacklog := l.leader.isBacklogged(now) && !l.leader.state.Forwarded
 	if (l.isUnreachable(outageDuration) || hasDirectBacklog) && now >= l.nextForwardedProbeTime {

@@ -8,8 +8,12 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// proxyCheckInterval separates the checks of a call that waits for a proxy.
-const proxyCheckInterval = silenceTimeout / 2
+const (
+	// minProxyTimeout makes a call that waits for a proxy due at each tick, so a ping has about tickInterval.
+	minProxyTimeout = tickInterval / 2
+	// A lower latencyToProxyTimeoutRatio slows a cell that is short of CPU. See journal/lost-proxy-delay.md.
+	latencyToProxyTimeoutRatio = 2
+)
 
 // proxyRoute is the way through a node that batches the calls of many clients to one hot replica.
 type proxyRoute struct {
@@ -40,6 +44,9 @@ func (s *session) sendThroughProxyLocked(m *member, message *callpb.Call) *trans
 	stream := m.proxy.stream
 	if stream == nil || message.Forward || !stream.HasAnswered() || stream.SilentDuration() > silenceTimeout ||
 		m.proxy.progress.getWaitDuration(s.now) > s.client.latency.getSilenceTimeout() {
+		return nil
+	}
+	if timeout := s.getProxyTimeoutLocked(s.now); stream.SilentDuration() >= timeout && stream.EnsurePing() >= timeout {
 		return nil
 	}
 	message.ForwardAddress = m.address
@@ -81,18 +88,19 @@ func (s *session) updateProxyLocked(sent delivery, reply *callpb.Reply) {
 	}
 }
 
-// checkProxyLocked reports whether c was sent through a proxy that does not answer. It pings a silent
-// one: a proxy has CPU to spare, and so answers promptly however slow the replica is.
+// getProxyTimeoutLocked returns the interval between the pings for a call that a proxy has held since sendTime,
+// and the timeout of each. It grows with the call's age, which limits the pings while a replica is stalled.
+func (s *session) getProxyTimeoutLocked(sendTime time.Duration) time.Duration {
+	latency := &s.client.latency
+	timeout := max(latencyToProxyTimeoutRatio*latency.getMean(), (s.now-sendTime)/4, minProxyTimeout)
+	return min(timeout, latency.getSilenceTimeout())
+}
+
+// checkProxyLocked pings the proxy that holds c, and reports whether an earlier ping has timed out. A proxy
+// has CPU to spare, and so answers promptly however slow the replica is. The stream's SilentDuration
+// would miss a proxy that stops after it has answered a ping or another call.
 func (s *session) checkProxyLocked(c *call) (isLost bool) {
-	first, timeout := c.deliveries[0], s.client.latency.getSilenceTimeout()
-	switch {
-	case !first.isProxied:
-		return false
-	case hasFailed(first.stream):
-		return true
-	case first.stream.SilentDuration() < timeout/2:
-		return false
-	}
-	pingAge := first.stream.EnsurePing()
-	return pingAge >= timeout
+	first := c.deliveries[0]
+	return first.isProxied &&
+		(hasFailed(first.stream) || first.stream.EnsurePing() >= s.getProxyTimeoutLocked(first.sendTime))
 }

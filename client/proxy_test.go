@@ -83,7 +83,7 @@ func TestClient_WritesOnceAndWithoutALongWaitWhenItsProxyIsPaused(t *testing.T) 
 		resume, startTime := proxy.pauseProcess(), time.Now()
 		requirePut(t, c, account, 4)
 		requirePut(t, c, account, 5)
-		require.Less(t, time.Since(startTime), 2*silenceTimeout)
+		require.LessOrEqual(t, time.Since(startTime), 3*tickInterval)
 
 		region.takeAttempts()
 		resume()

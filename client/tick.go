@@ -95,7 +95,7 @@ func (s *session) scheduleFirstCheckLocked(c *call) {
 func (s *session) scheduleCheckLocked(c *call) {
 	interval := rerouteTimeout
 	if c.deliveries[0].isProxied {
-		interval = proxyCheckInterval
+		interval = min(interval, s.getProxyTimeoutLocked(c.deliveries[0].sendTime))
 	}
 	interval = max(interval, time.Duration(s.calls.len())*checkIntervalPerCall,
 		s.client.monitor.getMinInterval(s.progress.getWaitDuration(s.now)))

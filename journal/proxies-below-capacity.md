@@ -15,7 +15,7 @@ The last run had the [expiry of queued writes](write-queue-expiry.md), and the o
 
 **A paused proxy still delays writes, also below capacity.** The delay is the client's detection time: it pings after 0.1 s and waits 0.2 s.
 Reads are hedged, and writes are not. Shorter timeouts were not tried, since the present ones already expire on busy proxies. This stays
-`shared-node-latency`, with `TestKnownIssueLostProxyDelaysTheCallsOfAnotherCell`.
+`shared-node-latency`, with `TestKnownIssueLostProxyDelaysTheCallsOfAnotherCell`. [lost-proxy-delay](lost-proxy-delay.md) later shortened the delay.
 
 **The starved replicas lack capacity.** Each shares its core with 24 busy processes. At a third of the load no call was retried. At the full load there were 27,854
 retries, and calls of the warm-up failed after waiting for three quarters of their timeout. No defect showed. This stays `failures-near-capacity`, with

@@ -55,17 +55,38 @@ func (r *callRecord) requireMaxLatency(t *testing.T) time.Duration {
 	return slices.Max(r.latencies)
 }
 
+// measureLostProxy returns the latency of the slowest call before and after the loss of the busiest proxy.
+// That loses power lossDelay after the first of callCount calls.
+func measureLostProxy(t *testing.T, callCount int, lossDelay time.Duration) (before, after time.Duration) {
+	region := startProxyRegion(t, 2*hotCallDelay)
+	region.offerLoad(hotRate, 1)
+	forwardedCounts := region.offerLoad(hotRate, 1)
+	measureLatency := func() time.Duration {
+		return recordCalls(region.clients, "acme", callCount, time.Second/hotRate).requireMaxLatency(t)
+	}
+	before = measureLatency()
+	time.AfterFunc(lossDelay, region.endpoints[slices.Index(forwardedCounts, slices.Max(forwardedCounts))].PowerOff)
+	return before, measureLatency()
+}
+
+func TestCallsOfALostProxyAreRepeatedPromptly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		before, after := measureLostProxy(t, hotRate, 0)
+		require.Less(t, after, 5*before)
+	})
+}
+
+// Each client sends two calls. The reply to the first ends the silence of its stream, and no message follows.
+func TestLastCallIsRepeatedPromptlyIfItsProxyIsLostAfterAnEarlierReply(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		before, after := measureLostProxy(t, 2*proxyClientCount, 3*hotCallDelay)
+		require.Less(t, after, 5*before)
+	})
+}
+
 func TestKnownIssueLostProxyDelaysTheCallsOfAnotherCell(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		region := startProxyRegion(t, 2*hotCallDelay)
-		region.offerLoad(hotRate, 1)
-		forwardedCounts := region.offerLoad(hotRate, 1)
-		measureLatency := func() time.Duration {
-			return recordCalls(region.clients, "acme", hotRate, time.Second/hotRate).requireMaxLatency(t)
-		}
-		before := measureLatency()
-		region.endpoints[slices.Index(forwardedCounts, slices.Max(forwardedCounts))].PowerOff()
-		after := measureLatency()
+		before, after := measureLostProxy(t, hotRate, 0)
 		knownissue.ExpectFailure(t, "shared-node-latency", after > before+100*time.Millisecond)
 	})
 }

@@ -29,23 +29,25 @@ func (p *proxy) scheduleCheckLocked() {
 }
 
 func (p *proxy) checkReplicas() {
-	awaited := make(map[*transport.Stream]bool)
+	longestWaits, now := make(map[*transport.Stream]time.Duration), time.Now()
 	p.mutex.Lock()
 	for _, forwarded := range p.pending {
-		awaited[forwarded.replica] = true
+		longestWaits[forwarded.replica] = max(longestWaits[forwarded.replica], now.Sub(forwarded.arrivalTime))
 	}
 	p.isCheckScheduled = false
 	p.scheduleCheckLocked()
 	p.mutex.Unlock()
-	for replica := range awaited {
-		p.checkReplica(replica)
+	for replica, longestWait := range longestWaits {
+		p.checkReplica(replica, longestWait)
 	}
 }
 
-func (p *proxy) checkReplica(replica *transport.Stream) {
+func (p *proxy) checkReplica(replica *transport.Stream, longestWait time.Duration) {
 	var pingAge time.Duration
+	// SilentDuration stays 0 if the replica is cut off after a pong or after the reply to another call.
+	needsPing := replica.SilentDuration() >= replicaPingDelay || longestWait >= replicaPingTimeout
 	// The first answer follows a handshake, for which an overloaded node can take seconds.
-	if replica.HasAnswered() && replica.SilentDuration() >= replicaPingDelay {
+	if replica.HasAnswered() && needsPing {
 		pingAge = replica.EnsurePing()
 	}
 	// Clients must not repeat their calls directly at a replica that is only short of CPU.

@@ -42,6 +42,6 @@ func TestProxyWaitsForAStalledReplicaWhoseMachineIsReachable(t *testing.T) {
 	require.NoError(t, replica.Send(&callpb.Call{Id: 1}))
 	hasPingTimedOut := func() bool { return replica.EnsurePing() >= replicaPingTimeout }
 	require.Eventually(t, hasPingTimedOut, time.Minute, 10*time.Millisecond)
-	forwarder.checkReplica(replica)
+	forwarder.checkReplica(replica, 0)
 	require.Empty(t, forwarder.unreachableAddresses)
 }

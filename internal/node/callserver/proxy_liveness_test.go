@@ -21,7 +21,12 @@ func (r *proxyRegion) callThroughProxy(t *testing.T) (*callpb.Reply, time.Durati
 	require.NoError(t, stream.Send(&callpb.Call{
 		Id: 1, Cell: 1, Request: newGet("acme").Envelope(), TimeoutMilliseconds: 30000, ForwardAddress: "node-0:1",
 	}))
-	reply := <-replies
+	var reply *callpb.Reply
+	select {
+	case reply = <-replies:
+	case <-time.After(time.Minute):
+		require.FailNow(t, "the proxy has not answered the call")
+	}
 	return reply, time.Since(startTime)
 }
 
@@ -62,5 +67,19 @@ func TestProxyWaitsForASlowReplicaThatAnswersPings(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		reply, _ := startProxyRegion(t, 10*time.Second).callThroughProxy(t)
 		require.NotNil(t, reply.Response, "error: %v", reply.Error)
+	})
+}
+
+func TestProxyReturnsACallWhoseReplicaIsCutOffAfterAPong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		region := startProxyRegion(t, 2*time.Second)
+		region.callThroughProxy(t)
+		time.AfterFunc(3*replicaPingDelay, func() {
+			link := faultnet.Link{From: "node-0", To: "node-1"}
+			region.network.SetConditions(link, faultnet.Conditions{Blocked: true})
+		})
+		reply, latency := region.callThroughProxy(t)
+		require.True(t, reply.ProxyFailed)
+		require.Less(t, latency, 2*(replicaPingTimeout+replicaCheckInterval))
 	})
 }

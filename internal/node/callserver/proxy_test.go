@@ -38,6 +38,8 @@ func (d *delayedCell) Submit(calls ...*cell.Call) {
 	}
 }
 
+const proxyClientCount = 6 * connectionsPerProxy
+
 // proxyRegion has one-core nodes, of which the first hosts the only cell, and no control cell.
 type proxyRegion struct {
 	network *faultnet.Network
@@ -49,7 +51,7 @@ type proxyRegion struct {
 }
 
 func startProxyRegion(t *testing.T, callDelay time.Duration) *proxyRegion {
-	const nodeCount, clientCount = 8, 6 * connectionsPerProxy
+	const nodeCount = 8
 	r := &proxyRegion{network: faultnet.New(1, time.Millisecond)}
 	config := routing.MapConfig{
 		RegionID: "region-1",
@@ -69,7 +71,7 @@ func startProxyRegion(t *testing.T, callDelay time.Duration) *proxyRegion {
 		r.startNode(t, routingMap, node, nil)
 	}
 	clientConfig := client.Config{Endpoints: []string{"node-0:1"}, Network: r.network.NewEndpoint("clients")}
-	for range clientCount {
+	for range proxyClientCount {
 		connected, err := client.New(t.Context(), clientConfig)
 		require.NoError(t, err)
 		t.Cleanup(func() { connected.Close() })

@@ -45,6 +45,28 @@ func TestClientCallsAnUnreachableLeaderThroughAFollower(t *testing.T) {
 	})
 }
 
+func TestWriteSucceedsIfItsSlowLeaderIsCutOffFromTheClientAfterAPong(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		voters := region.WaitForVoters(faultedCell)
+		// The timeout ends before the client's periodic pings, which cover one random cell every 3 s.
+		config := client.Config{Endpoints: region.listAddresses(), CallTimeout: 2 * time.Second}
+		caller := region.connectClient(region.newEndpoint("caller"), config)
+		_, err := caller.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
+		require.NoError(t, err)
+
+		heal := region.BlockLinks(ListLinks(ListHosts(voters[1:]...), ListHosts(voters[0])))
+		// The client pings after 400 ms, and the followers would campaign after 700 ms.
+		time.AfterFunc(500*time.Millisecond, func() {
+			region.Partition(ListHosts(voters[0]), []string{"caller"})
+			heal()
+		})
+		put := &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key, Etag: "e"}
+		_, err = caller.PutObject(t.Context(), put)
+		require.NoError(t, err)
+		require.Same(t, voters[0], region.WaitForVoters(faultedCell)[0], "the test needs an unchanged leader")
+	})
+}
+
 func TestWriteWhoseReplyTheProxyLosesHasAnUnknownOutcome(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
 		voters := region.WaitForVoters(faultedCell)
