@@ -1,6 +1,6 @@
 # Span time goes back in a recovery during an upgrade
 
-This bug is partly open. A first fix caused three regressions, and was undone. [A second](upgrade-shortens-window.md) covers a cell with a backup.
+This bug is open. A fix was built, caused three regressions, and was undone. So was [a second](upgrade-shortens-window.md).
 
 **Found by** the developers, who had listed it as [a limit](recover-late-commit.md#cells-before-protocol-version-4).
 
@@ -32,23 +32,16 @@ worse than the bug.
 | Make no jump before version 4 | Rejected: an expired write could then commit after every such recovery, also under an upgraded leader |
 | Measure the lost time by the monotonic clocks of upgraded nodes | Rejected: the survivor lags because its rack was down, and that can be the only upgraded one |
 
-## A command of the previous release for an upgraded cell
-
-**Found by** the developers, while they wrote the expected failure for such a command. A cell of protocol version 4 was recovered through a node of the previous
-release, and its span time advanced by 34 ms instead of decades. Only an upgraded command asked for the jump. The source now asks for it too, if the cell has version 4.
-No leader of version 3 can follow there, so none of the three regressions applies. It has no cost.
-
 ## What remains
 
-| Case | Why |
-|---|---|
-| The command and all nodes run the previous release | No code of this release runs, so none can jump or refuse |
-| That command with an upgraded source or first leader, before version 4 | The failed attempt. The source lacks the command's evidence of moves, so it could only make the long jump, which had the first and third regressions |
-| An upgraded command leaves the jump to a first leader of the previous release | The same. Without a backup, the third regression alone applies |
-| An archive after an earlier recovery | The third regression, if the first leader made the earlier jump |
-| A slow clock | See the last option above |
+- `recovery-during-upgrade`: the symptom above. A command of the previous release can also run without any code of this release, which then can neither jump nor refuse.
+  The third regression remains if the first recovery has an upgraded source, as it did before the attempt. A span that returns to a source which was down for over
+  2 minutes is not covered either.
+  An independent tester of upgrades showed it for `init --from-backup` too: onto nodes of which one or more ran the previous release, span time moved by -0.5 to -3.7 s
+  in 5 of 5 runs. A fix there needs a jump in the first state, which a leader of version 3 can read. Both attempts did that.
+- `upgrade-shortens-window`: the first regression remains if the source is upgraded and the previous release leads later, as it did before the attempt. By the code, that
+  leader also shortens the 24 hours of a completion by the jump, which is the survivor's age plus 2 minutes.
 
-A span that returns to a source which was down for over 2 minutes is not covered either.
-
-**Tests.** `TestRecoveryDuringUpgrade` has the three regressions, the upgraded cell, and expected failures for a source, a recovery command and a restore command of the
-previous release, and for the archive. `TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock` shows the slow clock.
+**Tests.** `TestRecoveryDuringUpgrade` has the three regressions. Its expected failures for `recovery-during-upgrade` are the archive after an upgraded source, and
+the previous release as the source, as the recovery command with an upgraded source, as the restore command, and as the nodes of a restored cell and of a restored region.
+`TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock` shows the slow clock.

@@ -48,8 +48,6 @@ type Leader struct {
 	loggedTime atomic.Int64
 	// isRecovering is true until finishRecovery has succeeded.
 	isRecovering atomic.Bool
-	// hasSkippedLostTime means that the first state of the recovery has the effects of SkipLostTime.
-	hasSkippedLostTime bool
 
 	// entry is accessed only by Evaluate and FinishBatch, which never overlap.
 	entry entry
@@ -85,7 +83,7 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	var settings peerpb.CellSettings
 	logged, headErr := readHead(reader)
 	state, stateErr := readOwnership(reader)
-	recoveryProgress, isRecovering, recoveryErr := reader.Get(recoveryKey)
+	_, isRecovering, recoveryErr := reader.Get(recoveryKey)
 	if err := errors.Join(headErr, stateErr, recoveryErr, readMessage(reader, settingsKey, &settings)); err != nil {
 		return nil, err
 	}
@@ -115,7 +113,6 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	l.entry.raiseResumeClock(state)
 	l.applied.Store(state)
 	l.isRecovering.Store(isRecovering)
-	l.hasSkippedLostTime = string(recoveryProgress) == lostTimeSkipped
 	l.leaderParts = newLeaderParts(l, &settings, logged.time)
 	l.loggedTime.Store(int64(logged.time))
 	return l, nil

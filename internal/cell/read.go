@@ -100,8 +100,8 @@ func (l *Leader) evaluateReads(
 		switch call.Request.Body.(type) {
 		case *cellindexv1.Request_ResolveLocation:
 			delay := l.Retention.getOrphanDelay(record, loggedTime)
-			deadline := time.Duration(call.Request.GetResolveLocation().GetWriteDeadline())
-			if record.MayPrecedeRecovery(deadline) || running.MayHaveDiscardedEntries() || l.hasUnrecordedRemoval() {
+			precedesRecovery := time.Duration(call.Request.GetResolveLocation().GetWriteDeadline()) < record.ResumeTime
+			if precedesRecovery || running.MayHaveDiscardedEntries() || l.hasUnrecordedRemoval() {
 				// A recovery can commit the write from a discarded log, and relies on the grace period.
 				delay = l.Retention.getGarbageDelay(record, loggedTime)
 			}

@@ -55,6 +55,9 @@ func RecoveryEffects(recovery ownership.Recovery) (kv.Batch, error) {
 	return effects, err
 }
 
+// RequestTimeJump makes the first leader of a new incarnation resume its spans.
+func RequestTimeJump(effects *kv.Batch) { effects.Set(recoveryKey, nil) }
+
 // ParseRecoveredOwnership returns the state that effects set. They include a result of RecoveryEffects.
 func ParseRecoveredOwnership(effects kv.Batch) (*ownership.State, error) {
 	values := valueMap{}

@@ -35,9 +35,6 @@ func (l *Leader) finishRecovery() error {
 	}
 	err := l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		transaction.Delete(recoveryKey)
-		if !e.supportsProtocolV4 && l.hasSkippedLostTime {
-			return e.setState(transaction, e.state.MarkV3Recovery(e.wallTime))
-		}
 		recovered := e.state
 		if !e.supportsProtocolV4 && !l.startWallTime.IsZero() {
 			recovered = recovered.SkipLostTime(e.time, e.wallTime.Sub(l.startWallTime)).MarkV3Recovery(e.wallTime)

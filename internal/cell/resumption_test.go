@@ -1,7 +1,6 @@
 package cell_test
 
 import (
-	"slices"
 	"testing"
 	"time"
 
@@ -173,25 +172,6 @@ func TestDeadlineStaysPassedAfterARecoveryBeforeProtocolV4(t *testing.T) {
 		recovered.requireFailure(put, cellindexv1.Error_OUTCOME_UNKNOWN)
 		recovered.addGarbage()
 		recovered.requireGarbageAfterGracePeriod(2)
-	})
-}
-
-func TestFirstLeaderAddsNoJumpToTheSkippedLostTime(t *testing.T) {
-	runInCell(t, func(t *testing.T, f *fixture) {
-		f.addGarbage()
-		effects := f.planRecovery(ownership.Evidence{})
-		survivor := slices.Clone(effects)
-		survivor.Delete([]byte("\x03recovery"))
-		f.powerCycle(time.Minute)
-		put := f.repeatWithDeadline(f.newPut(bucketKey, "a"), time.Second)
-		backupEnd := cell.EntryTime{Cell: f.getBucketTime(), Wall: time.Now()}
-		time.Sleep(10 * time.Second)
-		require.NoError(t, cell.SkipLostTime(&effects, survivor, backupEnd, time.Now()))
-		recovered := startIncarnation(t, celltest.Options{
-			ID: 1, ProtocolVersion: peerpb.ProtocolV4 - 1, ExtraEffects: effects,
-		})
-		require.InDelta(t, f.getBucketTime(), recovered.getBucketTime(), 1e9)
-		recovered.requireFailure(put, cellindexv1.Error_OUTCOME_UNKNOWN)
 	})
 }
 

@@ -1,11 +1,13 @@
 package verification
 
 import (
+	"os/exec"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
@@ -13,70 +15,85 @@ import (
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
-// lossDuration is how long a lost cell stays down.
-const lossDuration = 3 * time.Second
-
-// requireLostTimeSkipped stops the cell, and requires that it continues after restartCell as if it had run meanwhile.
-// A shorter jump could let an expired write commit, and a longer one would shorten the restore window.
-func (c *mixedCell) requireLostTimeSkipped(restartCell func()) {
-	startTime := time.Now()
-	restorableTime := c.getBucket().SpanTime
+// A lost write is in every state up to the backup's end, so it is restorable for one window after the loss.
+func testLaggingSourceKeepsRestoreWindow(t *testing.T, previous, current string) {
+	const restoreWindow = 20 * time.Second
+	c := startMixedCell(t, previous, current)
+	c.RequireCLI("backup", "enable", "file://"+t.TempDir(), "--restore-window", restoreWindow.String())
+	devcluster.KillAll(c.Nodes[0])
+	writeDeadline := c.getBucket().SpanTime
+	time.Sleep(restoreWindow)
+	restorableTime := time.Now()
 	c.waitForBackup()
-	lastTime := c.getBucket().SpanTime
-	devcluster.KillAll(c.Nodes[:3]...)
-	time.Sleep(lossDuration)
-	restartCell()
-	resumedTime := c.getBucket().SpanTime
-	require.GreaterOrEqual(c.t, time.Duration(resumedTime-lastTime), lossDuration)
-	require.LessOrEqual(c.t, time.Duration(resumedTime-restorableTime), time.Since(startTime))
+	devcluster.KillAll(c.Nodes[1:3]...)
+	require.NoError(t, devcluster.StartAll(c.Nodes[0]))
+	c.recoverFromFirstNode(previous)
+	for time.Since(restorableTime) < restoreWindow {
+		if c.resolveUnwrittenLocation(writeDeadline) != cellindexv1.ResolveLocationResponse_PENDING {
+			require.Greater(t, time.Since(restorableTime), restoreWindow, "the location of a restorable write is freed")
+		}
+	}
 }
 
-func (c *mixedCell) requireOutageNotSkipped(sourceBinary, otherBinary string) {
-	c.RequireCLI("backup", "enable", "file://"+c.t.TempDir())
-	c.restartNode(sourceBinary, c.Nodes[0])
-	c.stopFirstNodeBeforeOutage()
-	c.requireLostTimeSkipped(func() {
-		require.NoError(c.t, devcluster.StartAll(c.Nodes[0]))
-		c.recoverFromFirstNode(otherBinary)
-	})
-}
-
-func testPreviousSourceSkipsLostTime(t *testing.T, previous, current string) {
-	startMixedCell(t, previous, current).requireOutageNotSkipped(previous, previous)
-}
-
-func testUpgradedSourceSkipsLostTime(t *testing.T, previous, current string) {
-	startMixedCell(t, previous, current).requireOutageNotSkipped(current, previous)
-}
-
-// prepareRestore enables the backup, and gives the control nodes controlBinary.
-func (c *mixedCell) prepareRestore(controlBinary string) {
+// prepareRestore gives the control nodes controlBinary, enables the backup, and returns its URL.
+func (c *mixedCell) prepareRestore(controlBinary string) string {
+	url := "file://" + c.t.TempDir()
 	restartNodes(c.t, controlBinary, c.Nodes[3:]...)
-	waitUntilAccepted(c.t, c.Region, "backup", "enable", "file://"+c.t.TempDir())
+	waitUntilAccepted(c.t, c.Region, "backup", "enable", url, "--restore-window", "110s")
+	c.waitForBackup()
+	return url
 }
 
-func (c *mixedCell) restoreOnto(binary string) {
-	restartEmptyNodes(c.t, binary, c.Nodes[:3]...)
+// restoreCell replaces the voters by empty nodes with the binaries of the same index.
+func (c *mixedCell) restoreCell(binaries ...string) {
+	devcluster.KillAll(c.Nodes[:3]...)
+	for i, binary := range binaries {
+		restartEmptyNodes(c.t, binary, c.Nodes[i])
+	}
 	waitUntilAccepted(c.t, c.Region, "cell", "restore", "cell-001", "--confirm")
 }
 
-func testRestoreOntoPreviousNodesSkipsLostTime(t *testing.T, previous, current string) {
-	c := startMixedCell(t, previous, current)
-	c.prepareRestore(current)
-	c.requireLostTimeSkipped(func() { c.restoreOnto(previous) })
+// expectNoJump expects that span time advances by less than the duration of restore, which a jump would exceed.
+func (c *mixedCell) expectNoJump(restore func()) {
+	startTime, reportedTime := time.Now(), c.getBucket().SpanTime
+	restore()
+	advance := time.Duration(c.getBucket().SpanTime - reportedTime)
+	knownissue.ExpectFailure(c.t, "recovery-during-upgrade", advance < time.Since(startTime))
 }
 
 func testPreviousRestoreMakesNoJump(t *testing.T, previous, current string) {
 	c := startMixedCell(t, previous, current)
 	c.prepareRestore(previous)
-	c.waitForBackup()
-	startTime := time.Now()
-	lastTime := c.getBucket().SpanTime
-	devcluster.KillAll(c.Nodes[:3]...)
-	time.Sleep(2 * lossDuration)
-	c.restoreOnto(current)
-	stoppedDuration := time.Duration(lastTime-c.getBucket().SpanTime) + time.Since(startTime)
-	knownissue.ExpectFailure(t, "recovery-during-upgrade", stoppedDuration > lossDuration)
+	c.expectNoJump(func() { c.restoreCell(current, current, current) })
+}
+
+func testRestoreOntoPreviousNodesMakesNoJump(t *testing.T, previous, current string) {
+	c := startMixedCell(t, previous, current)
+	c.prepareRestore(current)
+	c.expectNoJump(func() { c.restoreCell(previous, previous, previous) })
+}
+
+func testRegionRestoreMakesNoJump(t *testing.T, previous, current string) {
+	c := startMixedCell(t, previous, current)
+	url := c.prepareRestore(current)
+	c.expectNoJump(func() {
+		restartEmptyNodes(t, previous, c.Nodes...)
+		output, err := exec.CommandContext(c.newContext(), current, newInitArguments(c.Region, url)...).CombinedOutput()
+		require.NoError(t, err, "%s", output)
+	})
+}
+
+func testJumpOfRestoreShortensRestoreWindow(t *testing.T, previous, current string) {
+	c := startMixedCell(t, previous, current)
+	c.prepareRestore(current)
+	writeDeadline := c.getBucket().SpanTime
+	c.restoreCell(current, current, previous)
+	c.waitForVoters()
+	devcluster.KillAll(c.Nodes[2])
+	c.getBucket() // An upgraded leader makes the jump.
+	restartNodes(t, previous, c.Nodes[:3]...)
+	knownissue.ExpectFailure(t, "upgrade-shortens-window",
+		c.resolveUnwrittenLocation(writeDeadline) == cellindexv1.ResolveLocationResponse_UNREFERENCED)
 }
 
 // measurePreviousCommandJump recovers the cell through a node of the previous release.

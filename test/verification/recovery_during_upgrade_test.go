@@ -117,22 +117,22 @@ func TestRecoveryDuringUpgrade(t *testing.T) {
 	t.Parallel()
 	previous, current := getPreviousBinary(t), devtest.GetBinary(t)
 	for name, test := range map[string]func(t *testing.T, previous, current string){
-		"previous source keeps the restore window":         testPreviousSourceKeepsRestoreWindow,
-		"previous leader keeps the restore window":         testPreviousLeaderKeepsRestoreWindow,
-		"previous leader repeats a completion":             testPreviousLeaderRepeatsCompletion,
-		"previous source skips the lost time":              testPreviousSourceSkipsLostTime,
-		"upgraded source skips the lost time":              testUpgradedSourceSkipsLostTime,
-		"restore onto previous nodes skips the lost time":  testRestoreOntoPreviousNodesSkipsLostTime,
-		"previous command resumes an upgraded cell":        testPreviousCommandResumesUpgradedCell,
-		"archive keeps span time":                          testArchiveKeepsSpanTime,
-		"archive keeps span time after an upgraded source": testArchiveKeepsSpanTimeAfterUpgradedSource,
-		"loss time outlasts a previous leader":             testLossTimeOutlastsPreviousLeader,
-		"loss time outlasts a region restore":              testLossTimeOutlastsRegionRestore,
-		"known issue: archive takes span time back":        testArchiveTakesSpanTimeBack,
-		"known issue: previous source makes no jump":       testPreviousSourceMakesNoJump,
-		"known issue: previous command makes no jump":      testPreviousCommandMakesNoJump,
-		"known issue: previous restore makes no jump":      testPreviousRestoreMakesNoJump,
-		"known issue: archive shortens restore window":     testArchiveShortensRestoreWindow,
+		"previous source keeps the restore window":   testPreviousSourceKeepsRestoreWindow,
+		"previous leader repeats a completion":       testPreviousLeaderRepeatsCompletion,
+		"archive keeps span time":                    testArchiveKeepsSpanTime,
+		"loss time outlasts a previous leader":       testLossTimeOutlastsPreviousLeader,
+		"loss time outlasts a region restore":        testLossTimeOutlastsRegionRestore,
+		"known issue: archive takes span time back":  testArchiveTakesSpanTimeBack,
+		"known issue: previous source makes no jump": testPreviousSourceMakesNoJump,
+		"known issue: jump shortens restore window":  testJumpShortensRestoreWindow,
+
+		"lagging source keeps the restore window":                testLaggingSourceKeepsRestoreWindow,
+		"previous command resumes an upgraded cell":              testPreviousCommandResumesUpgradedCell,
+		"known issue: previous command makes no jump":            testPreviousCommandMakesNoJump,
+		"known issue: previous restore makes no jump":            testPreviousRestoreMakesNoJump,
+		"known issue: restore onto previous nodes makes no jump": testRestoreOntoPreviousNodesMakesNoJump,
+		"known issue: region restore makes no jump":              testRegionRestoreMakesNoJump,
+		"known issue: jump of a restore shortens restore window": testJumpOfRestoreShortensRestoreWindow,
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
@@ -149,7 +149,7 @@ func testPreviousSourceKeepsRestoreWindow(t *testing.T, previous, current string
 	require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, c.resolveUnwrittenLocation(writeDeadline))
 }
 
-func testPreviousLeaderKeepsRestoreWindow(t *testing.T, previous, current string) {
+func testJumpShortensRestoreWindow(t *testing.T, previous, current string) {
 	c := startMixedCell(t, previous, current)
 	c.RequireCLI("backup", "enable", "file://"+t.TempDir(), "--restore-window", "110s")
 	c.restartNode(current, c.Nodes[0])
@@ -157,16 +157,6 @@ func testPreviousLeaderKeepsRestoreWindow(t *testing.T, previous, current string
 	c.recoverFromFirstNode(previous)
 	c.waitForVoters()
 	devcluster.KillAll(c.Nodes[0])
-	require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, c.resolveUnwrittenLocation(writeDeadline))
-}
-
-func testArchiveShortensRestoreWindow(t *testing.T, previous, current string) {
-	c := startMixedCell(t, previous, current)
-	c.RequireCLI("backup", "enable", "file://"+t.TempDir(), "--restore-window", "110s")
-	writeDeadline := c.getBucket().SpanTime
-	c.measureArchiveJump(previous, current, previous)
-	c.waitForVoters()
-	devcluster.KillAll(c.Nodes[1])
 	knownissue.ExpectFailure(t, "upgrade-shortens-window",
 		c.resolveUnwrittenLocation(writeDeadline) == cellindexv1.ResolveLocationResponse_UNREFERENCED)
 }
@@ -198,23 +188,19 @@ func testPreviousLeaderRepeatsCompletion(t *testing.T, previous, current string)
 	require.True(t, expected.EqualVT(actual), "the result is %v, expected %v", actual, expected)
 }
 
-// stopFirstNodeBeforeOutage stops the cell's time for a while, which the age of the first node's replica includes.
-func (c *mixedCell) stopFirstNodeBeforeOutage() {
-	devcluster.KillAll(c.Nodes[:2]...)
-	time.Sleep(5 * time.Second)
-	require.NoError(c.t, devcluster.StartAll(c.Nodes[1]))
-	c.getBucket()
-	c.RequireCLI("bucket", "create", "acme/after-outage")
-}
-
 // measureArchiveJump recovers the cell from its first node, and returns how far span time moves in a further recovery
 // from the archive of its second node. The voters run the binaries of the same index.
 func (c *mixedCell) measureArchiveJump(binaries ...string) time.Duration {
 	t := c.t
+	c.RequireCLI("backup", "enable", "file://"+t.TempDir())
 	for i, binary := range binaries {
 		c.restartNode(binary, c.Nodes[i])
 	}
-	c.stopFirstNodeBeforeOutage()
+	// The cell's time stops in this outage, which only the wall clock age of the first node's replica includes.
+	devcluster.KillAll(c.Nodes[:2]...)
+	time.Sleep(5 * time.Second)
+	require.NoError(t, devcluster.StartAll(c.Nodes[1]))
+	c.getBucket()
 	devcluster.KillAll(c.Nodes[1:3]...)
 	require.NoError(t, devcluster.StartAll(c.Nodes[0]))
 	c.recoverCell(&cellindexv1.RecoverCellRequest{})
@@ -229,15 +215,7 @@ func (c *mixedCell) measureArchiveJump(binaries ...string) time.Duration {
 }
 
 func testArchiveKeepsSpanTime(t *testing.T, previous, current string) {
-	c := startMixedCell(t, previous, current)
-	c.RequireCLI("backup", "enable", "file://"+t.TempDir())
-	require.Positive(t, c.measureArchiveJump(previous, current, current))
-}
-
-func testArchiveKeepsSpanTimeAfterUpgradedSource(t *testing.T, previous, current string) {
-	c := startMixedCell(t, previous, current)
-	c.RequireCLI("backup", "enable", "file://"+t.TempDir())
-	require.Positive(t, c.measureArchiveJump(current, current, previous))
+	require.Positive(t, startMixedCell(t, previous, current).measureArchiveJump(previous, current, current))
 }
 
 func testArchiveTakesSpanTimeBack(t *testing.T, previous, current string) {

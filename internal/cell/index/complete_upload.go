@@ -231,9 +231,6 @@ func (b *bucketWriter) recordCompletion(
 		b.writer.Delete(storageKey)
 	}
 	completion := completionRecord{b.spanTime + completionRetention, hashCompletionRequest(request), response}
-	if !b.supportsProtocolV4 {
-		completion.expiry += b.skippedTime // A leader of version 3 compares it with the time after the jumps.
-	}
 	b.set(encodeSequenceKey(completionKeyspace, b.routingKey, upload), completion.encode(b.valueBuffer))
 	b.usage.completionCount += 1 - int64(len(expiredKeys))
 	return nil

@@ -136,7 +136,6 @@ type bucketWriter struct {
 	writer kv.Writer
 	// These are from the Scope of the mutation being evaluated.
 	spanTime           time.Duration
-	skippedTime        time.Duration
 	wallTimeMs         int64
 	minIdentifier      uint64
 	identifierClass    IdentifierClass
@@ -160,7 +159,7 @@ type bucketWriter struct {
 
 func (b *bucketWriter) setScope(scope Scope) {
 	b.offers, b.histories = scope.Offers, nil
-	b.spanTime, b.skippedTime = scope.Time-scope.SkippedTime, scope.SkippedTime
+	b.spanTime = scope.Time - scope.SkippedTime
 	b.wallTimeMs, b.minIdentifier = scope.WallTime.UnixMilli(), scope.MinIdentifier
 	b.identifierClass, b.supportsProtocolV4 = scope.IdentifierClass, scope.SupportsProtocolV4
 }

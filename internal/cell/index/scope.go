@@ -19,8 +19,7 @@ type Scope struct {
 	// reflect is evaluated at Time or later. Otherwise a location could be
 	// reported as unreferenced and then be committed.
 	Time time.Duration
-	// SkippedTime is the part of Time that has not elapsed. Stored garbage times omit it, and so
-	// do completion times from protocol version 4.
+	// SkippedTime is the part of Time that has not elapsed. Stored garbage and completion times omit it.
 	SkippedTime time.Duration
 	// WallTime is stored for display and decides no result. Reads ignore it.
 	WallTime time.Time

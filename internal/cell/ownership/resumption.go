@@ -52,7 +52,7 @@ func (s *State) ResumeSpansByMargin(previous *State, now time.Duration) *State {
 	return s.advanceSpans(previous, now, func(Record) time.Duration { return MaxDeadlineRetention })
 }
 
-// SkipLostTime is the jump of a recovery before protocol version 4. lostTime bounds the time of the lost entries.
+// SkipLostTime precedes ResumeSpansByMargin in a recovery. lostTime is the age of the surviving state.
 func (s *State) SkipLostTime(now, lostTime time.Duration) *State {
 	lostTime = min(max(lostTime, 0), fallbackJump)
 	next := s.advanceSpans(NewState(s.Cell), now, func(Record) time.Duration { return lostTime }).clone()
@@ -94,15 +94,6 @@ func (s *State) subtractContinuedSpans(span routing.Span) []routing.Span {
 		remaining = subtractSpan(remaining, move.Span)
 	}
 	return remaining
-}
-
-// MayPrecedeRecovery reports whether a write with deadline can be from before the span's last recovery.
-// Before protocol version 4, the span can have resumed at a time at which that deadline had not passed.
-func (r Record) MayPrecedeRecovery(deadline time.Duration) bool {
-	if r.ResumeTime != 0 && r.ResumeTime < MinResumeTime {
-		return deadline < r.ResumeTime+MaxDeadlineRetention
-	}
-	return deadline < r.ResumeTime
 }
 
 // GetEarlierTime returns a time that the span had reached delay before the cell time now.

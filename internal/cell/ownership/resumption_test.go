@@ -42,14 +42,6 @@ func TestResumptionFromARecentStateNeedsNoCorrectClock(t *testing.T) {
 		"with a correct clock, a return to an older state must not go back")
 }
 
-func TestDeadlineThatOutlastsTheSkippedTimeMayPrecedeTheRecovery(t *testing.T) {
-	state := NewState(1, routing.FullSpan)
-	require.False(t, state.FindOwned(modelKey).MayPrecedeRecovery(time.Second))
-	record := state.SkipLostTime(time.Hour, time.Second).FindOwned(modelKey)
-	require.True(t, record.MayPrecedeRecovery(time.Hour+MaxDeadlineRetention))
-	require.False(t, record.MayPrecedeRecovery(record.ResumeTime+MaxDeadlineRetention))
-}
-
 func TestLostTimeIsSkippedInDisputedSpans(t *testing.T) {
 	const now = time.Hour
 	state := NewState(1)

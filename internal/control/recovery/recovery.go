@@ -80,10 +80,7 @@ func (r Region) addEffects(ctx context.Context, recovery *plan, request *cellind
 	if err != nil {
 		return err
 	}
-	if err := r.protectLocations(ctx, s, recovery, request); err != nil || request.DryRun {
-		return err
-	}
-	return r.skipLostTime(ctx, recovery, survivor)
+	return r.protectLocations(ctx, s, recovery, request)
 }
 
 func (r Region) startIncarnation(ctx context.Context, recovery plan) (*cellindexv1.CellRecoveryPlan, error) {

@@ -30,9 +30,6 @@ func (r Region) PlanRestoration(ctx context.Context, source *backup.PastState) (
 	newest := r.findNewestRetention(restart.inventory)
 	restart.fork = restart.inventory.newFork(source.Point.GetIncarnation(), source.Time, newest)
 	restart.Effects, err = r.correctOwnership(ctx, survivor, restart.Summary)
-	if err == nil {
-		err = r.skipTimeSinceBackup(&restart, source)
-	}
 	isInWindow := r.WallClock().Sub(source.Time).Abs() < newest.GetRestoreWindow().AsDuration()
 	if err == nil && source.Loss != nil && !isInWindow && r.hasMovedSpan(survivor.State) {
 		restart.Summary.FreedLocationRisk = "the backup ends before the restore window, and " +

@@ -101,8 +101,6 @@ func TestOldBackupThatMissedAMoveHasARisk(t *testing.T) {
 		restart, err := region.PlanRestoration(t.Context(), &backup.PastState{
 			Ownership: ownership.ReplicaState{State: &ownership.State{Cell: 1, Records: records}, Sequence: 9},
 			End:       backup.End{Point: &peerpb.RestorePoint{Incarnation: 1, LastIndex: 20}, Loss: loss},
-
-			ProtocolVersion: peerpb.ProtocolV4,
 		})
 		require.NoError(t, err)
 		return restart.Summary.FreedLocationRisk
