@@ -101,6 +101,9 @@ type markWriter struct {
 	isPaused bool
 	// stored lists the marks that the next one replaces.
 	stored []mark
+	// deletions passes replaced marks to runMarkDeletions. Each attempt has its own, because the next one can
+	// repeat the name of a mark while it resumes the log.
+	deletions chan []mark
 	// sampledVersion is the version of the node's routing map at sampleTime.
 	sampledVersion routing.Version
 	sampleTime     time.Time
@@ -169,9 +172,33 @@ func (s *shipper) writeMark(ctx context.Context, uploaded *segment) error {
 		state.releasedCellTime, state.marked = releasedCellTime, next.position
 	})
 	s.endReportRequests.addRequest()
-	for _, earlier := range replaced {
-		// A store that refuses deletions must not stop the log. The expiry reports it.
-		_ = s.target.marks.deleteBlob(ctx, earlier.String())
+	select {
+	case w.deletions <- replaced:
+	default:
+		w.stored = append(replaced, next)
 	}
 	return nil
+}
+
+// runMarkDeletions deletes the replaced marks on its own goroutine, because a store that refuses or delays deletions
+// must not stop the log. After an error, it keeps the remaining ones until the next mark.
+func (s *shipper) runMarkDeletions(ctx context.Context, deletions <-chan []mark) {
+	var pending []mark
+	for {
+		select {
+		case replaced := <-deletions:
+			pending = append(pending, replaced...)
+		case <-ctx.Done():
+			return
+		}
+		var err error
+		for err == nil && len(pending) > 0 {
+			if err = s.target.marks.deleteBlob(ctx, pending[len(pending)-1].String()); err == nil {
+				pending = pending[:len(pending)-1]
+			}
+		}
+		if ctx.Err() == nil {
+			s.progress.updateState(func(state *progressState) { state.markDeletionFailure = err })
+		}
+	}
 }

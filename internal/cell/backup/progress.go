@@ -40,14 +40,14 @@ type progressState struct {
 	damage      error
 	intactSince wallTime
 
-	logFailure, snapshotFailure, checkFailure, scrubFailure error
+	logFailure, snapshotFailure, checkFailure, scrubFailure, markDeletionFailure error
 }
 
-// clearLogFailure follows an upload. If that ends an interruption, the failures of the check and the scrub
-// are outdated too; both are about to try again.
+// clearLogFailure follows an upload. If that ends an interruption, the failures of the check, the scrub
+// and the deletion of marks are outdated too; all are about to try again.
 func (s *progressState) clearLogFailure() {
 	if s.logFailure != nil {
-		s.logFailure, s.checkFailure, s.scrubFailure = nil, nil, nil
+		s.logFailure, s.checkFailure, s.scrubFailure, s.markDeletionFailure = nil, nil, nil, nil
 	}
 }
 
@@ -108,7 +108,8 @@ func (p *progress) addProblemsLocked(status *cellindexv1.CellBackupStatus) {
 	if p.state.damage != nil {
 		status.Damage = p.state.damage.Error()
 	}
-	failure := cmp.Or(p.state.logFailure, p.state.snapshotFailure, p.state.checkFailure, p.state.scrubFailure)
+	failure := cmp.Or(p.state.logFailure, p.state.snapshotFailure, p.state.checkFailure, p.state.scrubFailure,
+		p.state.markDeletionFailure)
 	if failure != nil {
 		p.failureStart = cmp.Or(p.failureStart, time.Now())
 		status.Problem, status.ProblemDuration = failure.Error(), durationpb.New(time.Since(p.failureStart))

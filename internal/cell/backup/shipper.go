@@ -157,13 +157,16 @@ func (s *shipper) estimateBackupEnd() time.Time {
 
 // runAttempt continues from the state of the store, until an error or a change of the activation or the layout.
 func (s *shipper) runAttempt(ctx context.Context, checks *checker) error {
-	writer := s.getWriter()
+	writer, deletions := s.getWriter(), make(chan []mark, 1)
+	s.marks.deletions = deletions
 	if err := s.resumeLog(ctx, writer); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	defer s.startTasks(ctx, s.runSnapshots, func(ctx context.Context) { cancel(checks.run(ctx)) })()
+	defer s.startTasks(ctx, s.runSnapshots,
+		func(ctx context.Context) { cancel(checks.run(ctx)) },
+		func(ctx context.Context) { s.runMarkDeletions(ctx, deletions) })()
 	for s.isCurrent(ctx) && writer == s.getWriter() {
 		// A move waits for the backup of its activation.
 		_, ownershipChanged := s.leader.Ownership()

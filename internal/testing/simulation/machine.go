@@ -37,7 +37,7 @@ type Machine struct {
 	// These three hold a time.Duration.
 	clockOffset, extraSyncDuration, extraUploadDuration atomic.Int64
 	isStoreUnreachable                                  atomic.Bool
-	isStoreFull                                         atomic.Bool
+	isStoreFull, refusesDeletions                       atomic.Bool
 	// frozenTime is nil while the clock of leases runs.
 	frozenTime atomic.Pointer[time.Time]
 	// process is nil unless the node is running.

@@ -15,7 +15,11 @@ import (
 // maxStoreLatency lets a failover or a move overtake a call to the backup store.
 const maxStoreLatency = 20 * time.Millisecond
 
+// refusedDeletionDuration stands for the retries of an S3 client.
+const refusedDeletionDuration = 700 * time.Millisecond
+
 var (
+	errDeletionRefused  = errors.New("the backup store refuses deletions")
 	errStoreUnreachable = errors.New("the backup store is unreachable")
 	errStoreFull        = errors.New("the backup store is full")
 )
@@ -73,6 +77,10 @@ func (c storeConnection) Delete(ctx context.Context, path string) error {
 	if err := c.sendRequest(); err != nil {
 		return err
 	}
+	if c.machine.refusesDeletions.Load() {
+		time.Sleep(refusedDeletionDuration)
+		return errDeletionRefused
+	}
 	return c.Store.Delete(ctx, path)
 }
 
@@ -91,6 +99,12 @@ func (m *Machine) DisconnectFromStore() (reconnect func()) {
 func (m *Machine) RefuseUploads() (accept func()) {
 	m.isStoreFull.Store(true)
 	return func() { m.isStoreFull.Store(false) }
+}
+
+// RefuseDeletions fails the machine's deletions in the backup store, and no other call, until accept is called.
+func (m *Machine) RefuseDeletions() (accept func()) {
+	m.refusesDeletions.Store(true)
+	return func() { m.refusesDeletions.Store(false) }
 }
 
 // SlowDownUploads adds duration to each upload to the backup store until restore is called.
