@@ -32,6 +32,9 @@ func newChecker(s *shipper) *checker {
 func (c *checker) run(ctx context.Context) error {
 	for {
 		err := c.checkBackup(ctx)
+		if err == nil && c.shipper.progress.getState().snapshot != nil {
+			err = c.shipper.checkIncarnationStarts(ctx)
+		}
 		if ctx.Err() != nil || errors.Is(err, ErrDamaged) || errors.Is(err, errDiverged) {
 			return err
 		}

@@ -52,13 +52,14 @@ func (a restoreAttempt) listSuccessors(ctx context.Context, source chain) ([]inc
 		starts = append(starts, incarnationStart{snapshot.incarnation, endOfTime, true})
 	}
 	if a.isOwnCell(source.cell) {
-		// A later incarnation than this one belongs to another copy of the cell.
-		starts = slices.DeleteFunc(starts, func(s incarnationStart) bool { return s.incarnation > a.getIncarnation() })
 		committed, err := a.readStarts()
 		if err != nil {
 			return nil, err
 		}
-		starts = append(starts, committed...)
+		isOfAnotherCopy := func(s incarnationStart) bool {
+			return s.incarnation > a.getIncarnation() || s.isContradictedBy(committed)
+		}
+		starts = append(slices.DeleteFunc(starts, isOfAnotherCopy), committed...)
 	} else if !a.readsSource {
 		starts = append(starts, incarnationStart{a.service.config.GetFence(source.cell), endOfTime, true})
 	}

@@ -106,6 +106,35 @@ func (s *shipper) recordIncarnationStarts(ctx context.Context) error {
 	return err
 }
 
+// isContradictedBy reports whether committed dates the incarnation of s differently. A region begins each
+// incarnation once, so s is then from a copy of the region.
+func (s incarnationStart) isContradictedBy(committed []incarnationStart) bool {
+	return !s.isUndated && slices.ContainsFunc(committed, func(own incarnationStart) bool {
+		return own.incarnation == s.incarnation && !own.isUndated && own.time != s.time
+	})
+}
+
+// checkIncarnationStarts deletes the stored starts that the cell's own contradict, and fails if one is of a later
+// incarnation. It requires that the shipper has claimed the backup.
+func (s *shipper) checkIncarnationStarts(ctx context.Context) error {
+	committed, readErr := s.readStarts()
+	stored, err := s.target.listIncarnationStarts(ctx)
+	if err := errors.Join(readErr, err); err != nil {
+		return err
+	}
+	if discardTime := findDiscardTime(stored, s.leadership.incarnation); discardTime != endOfTime {
+		return fmt.Errorf("the store records a recovery of %v at %s that these replicas have missed. "+
+			"Stop them; or, if only a copy of the region was recovered, stop that copy and run "+
+			"'cellindex backup enable URL --confirm'", s.cell, formatTime(discardTime.toTime()))
+	}
+	for _, start := range stored {
+		if err == nil && start.isContradictedBy(committed) {
+			err = s.target.incarnations.deleteBlob(ctx, start.String())
+		}
+	}
+	return err
+}
+
 // deleteForeignStarts deletes the starts of the incarnations after each cell's newest snapshot.
 func (r *Region) deleteForeignStarts(ctx context.Context) error {
 	ids, err := listParsedNames(ctx, r.root.openSubdirectory(incarnationsDirectory), "", routing.ParseCellID)
