@@ -71,16 +71,24 @@ func applyEffects(store *storage.Store, entries []*raftpb.Entry, observer applyO
 	return nil
 }
 
-func applySystemEntry(store *storage.Store, entry *raftpb.Entry, observer applyObserver) error {
+func parseSystemEntry(entry *raftpb.Entry) (*peerpb.SystemEntry, error) {
 	envelope, system := &raftpb.ConfChangeV2{}, &peerpb.SystemEntry{}
 	if err := proto.Unmarshal(entry.Data, envelope); err != nil {
-		return err
+		return nil, err
 	}
 	if err := system.UnmarshalVT(envelope.Context); err != nil {
-		return err
+		return nil, err
 	}
 	if system.Action == nil && len(envelope.Context) > 0 {
-		return fmt.Errorf("%w: unknown system entry", raftlog.ErrNewerFormat)
+		return nil, fmt.Errorf("%w: unknown system entry", raftlog.ErrNewerFormat)
+	}
+	return system, nil
+}
+
+func applySystemEntry(store *storage.Store, entry *raftpb.Entry, observer applyObserver) error {
+	system, err := parseSystemEntry(entry)
+	if err != nil {
+		return err
 	}
 	var effects kv.Batch
 	if descriptor := system.GetCell(); descriptor != nil {

@@ -151,11 +151,6 @@ func (h *Host) recoverSource(ctx context.Context, cell routing.CellID, request *
 	if err := archiveReplicas(ctx, listed[index+1:]); err != nil {
 		return err
 	}
-	isUpgradedDataCell := cell != routing.ControlCell && request.Cell.SupportsProtocol(peerpb.ProtocolV4)
-	if isUpgradedDataCell && h.config.RequestTimeJump != nil {
-		// A command of the previous release does not request it.
-		h.config.RequestTimeJump((*kv.Batch)(&request.Effects))
-	}
 	return h.restartAsIncarnation(listed[index], request)
 }
 
@@ -192,14 +187,17 @@ func (r *hostedReplica) rewriteFiles(manifest *peerpb.ReplicaManifest, request *
 		return err
 	}
 	termStarts := selectTermStarts(request.Target, r.getManifest())
-	if err := errors.Join(files.startIncarnation(request, termStarts), files.close()); err != nil {
+	if err := errors.Join(r.startIncarnation(files, request, termStarts), files.close()); err != nil {
 		return err
 	}
 	return r.host.registerReplica(r.host.config.Directory.ReplicaPath(r.name), manifest)
 }
 
 // startIncarnation refuses effects that were computed for another end of the log.
-func (f *replicaFiles) startIncarnation(request *peerpb.RecoverReplicaRequest, termStarts []*peerpb.TermStart) error {
+// It raises the protocol version of request.Cell to that of the log, which the manifest can lag.
+func (r *hostedReplica) startIncarnation(
+	f *replicaFiles, request *peerpb.RecoverReplicaRequest, termStarts []*peerpb.TermStart,
+) error {
 	inspection, err := replica.Inspect(f.log, f.store, nil, termStarts...)
 	if err != nil {
 		return err
@@ -211,6 +209,18 @@ func (f *replicaFiles) startIncarnation(request *peerpb.RecoverReplicaRequest, t
 			inspection.LastIndex,
 			request.LastIndex,
 		)
+	}
+	if !request.Cell.SupportsProtocol(peerpb.CurrentProtocol) {
+		version, err := replica.ReadProtocolVersion(f.log, f.store, request.LastIndex)
+		if err != nil {
+			return err
+		}
+		request.Cell.ProtocolVersion = max(request.Cell.ProtocolVersion, version)
+	}
+	isUpgradedDataCell := r.name.Cell != routing.ControlCell && request.Cell.SupportsProtocol(peerpb.ProtocolV4)
+	if isUpgradedDataCell && r.host.config.RequestTimeJump != nil {
+		// A command of the previous release does not request it.
+		r.host.config.RequestTimeJump((*kv.Batch)(&request.Effects))
 	}
 	return replica.Recover(f.log, f.store, request.Cell, request.Effects, termStarts...)
 }
