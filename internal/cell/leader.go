@@ -48,6 +48,8 @@ type Leader struct {
 	loggedTime atomic.Int64
 	// isRecovering is true until finishRecovery has succeeded.
 	isRecovering atomic.Bool
+	// needsTimeJump means that the term began with recoveryKey.
+	needsTimeJump bool
 
 	// entry is accessed only by Evaluate and FinishBatch, which never overlap.
 	entry entry
@@ -112,7 +114,9 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	l.entry.resumeClock = c.config.ResumeClock
 	l.entry.raiseResumeClock(state)
 	l.applied.Store(state)
-	l.isRecovering.Store(isRecovering)
+	l.needsTimeJump = isRecovering
+	lacksResumeTime := protocolVersion < peerpb.ProtocolV4 && state.RestoreResumeTimes(logged.time) != state
+	l.isRecovering.Store(isRecovering || lacksResumeTime)
 	l.leaderParts = newLeaderParts(l, &settings, logged.time)
 	l.loggedTime.Store(int64(logged.time))
 	return l, nil

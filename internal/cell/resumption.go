@@ -29,11 +29,15 @@ func (e *entry) raiseResumeClock(state *ownership.State) {
 }
 
 // finishRecovery resumes all spans of a new incarnation, which answers no call as a leader until then.
+// After a leader of protocol version 3, it restores the resume times of an earlier recovery.
 func (l *Leader) finishRecovery() error {
 	if !l.isRecovering.Load() {
 		return nil
 	}
 	err := l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
+		if !l.needsTimeJump {
+			return e.setState(transaction, e.state.RestoreResumeTimes(e.time))
+		}
 		transaction.Delete(recoveryKey)
 		recovered := e.state
 		if !e.supportsProtocolV4 && !l.startWallTime.IsZero() {

@@ -35,6 +35,24 @@ func testLaggingSourceKeepsRestoreWindow(t *testing.T, previous, current string)
 	}
 }
 
+// A leader of the previous release that moves a span encodes all span records again, without their resume times.
+func testUpgradeRestoresResumeTime(t *testing.T, previous, current string) {
+	c := startMixedCell(t, previous, current)
+	c.RequireCLI("backup", "enable", "file://"+t.TempDir(), "--restore-window", "110s")
+	c.restartNode(current, c.Nodes[0])
+	writeDeadline := c.getBucket().SpanTime
+	c.recoverFromFirstNode(previous)
+	c.waitForVoters()
+	c.restartNode(previous, c.Nodes[0])
+	waitUntilAccepted(t, c.Region, "cell", "add")
+	restartNodes(t, current, c.Nodes...)
+	// A new leader frees nothing until it has marked its progress in the backup.
+	for range 4 {
+		require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, c.resolveUnwrittenLocation(writeDeadline))
+		time.Sleep(4 * time.Second)
+	}
+}
+
 // prepareRestore gives the control nodes controlBinary, enables the backup, and returns its URL.
 func (c *mixedCell) prepareRestore(controlBinary string) string {
 	url := "file://" + c.t.TempDir()

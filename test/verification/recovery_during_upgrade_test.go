@@ -126,6 +126,7 @@ func TestRecoveryDuringUpgrade(t *testing.T) {
 		"known issue: previous source makes no jump": testPreviousSourceMakesNoJump,
 		"known issue: jump shortens restore window":  testJumpShortensRestoreWindow,
 
+		"upgrade restores the resume time":                       testUpgradeRestoresResumeTime,
 		"lagging source keeps the restore window":                testLaggingSourceKeepsRestoreWindow,
 		"previous command resumes an upgraded cell":              testPreviousCommandResumesUpgradedCell,
 		"known issue: previous command makes no jump":            testPreviousCommandMakesNoJump,

@@ -124,6 +124,7 @@ func (s *State) Activate(move Move, proof []byte, receipt Receipt, now time.Dura
 	for _, record := range verified.records {
 		record.Cell, record.Epoch = s.Cell, move.Epoch
 		record.TimeOffset += offset + skippedTime
+		record.restoreResumeTime(now)
 		record.SkippedTime += skippedTime
 		next.setRecord(record)
 	}

@@ -81,6 +81,28 @@ func (r *Record) skipTime(now, skippedTime time.Duration) {
 	r.ResumeTime = now + r.TimeOffset
 }
 
+// RestoreResumeTimes applies Record.restoreResumeTime to the owned spans. It returns s if none changes.
+func (s *State) RestoreResumeTimes(now time.Duration) *State {
+	next := s
+	for _, record := range s.ListOwned() {
+		if record.restoreResumeTime(now) {
+			next = next.clone()
+			next.setRecord(record)
+		}
+	}
+	return next
+}
+
+// restoreResumeTime sets an upper bound for a ResumeTime that a leader of protocol version 3 can have erased by
+// encoding the record again. That leader keeps SkippedTime, to which a recovery adds at least the margin.
+func (r *Record) restoreResumeTime(now time.Duration) (isRestored bool) {
+	if r.ResumeTime != 0 || r.SkippedTime < MaxDeadlineRetention {
+		return false
+	}
+	r.ResumeTime = now + r.TimeOffset
+	return true
+}
+
 // subtractContinuedSpans returns the parts of span that s neither owns nor receives.
 func (s *State) subtractContinuedSpans(span routing.Span) []routing.Span {
 	remaining := []routing.Span{span}

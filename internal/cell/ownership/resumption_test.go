@@ -53,3 +53,18 @@ func TestLostTimeIsSkippedInDisputedSpans(t *testing.T) {
 		require.Zero(t, dispute.GetElapsedTimeOffset())
 	}
 }
+
+func TestErasedResumeTimeIsRestored(t *testing.T) {
+	const now = time.Hour
+	for skippedTime, expected := range map[time.Duration]time.Duration{time.Second: 0, MaxDeadlineRetention: now} {
+		source := NewState(1, routing.FullSpan)
+		source.Records[0].SkippedTime = skippedTime
+		restored := source.RestoreResumeTimes(now)
+		require.Equal(t, expected, restored.FindOwned(modelKey).ResumeTime)
+		require.Same(t, restored, restored.RestoreResumeTimes(2*now))
+
+		proof, accepted := handOff(source, firstMove, now).FindProof(modelKey), mustCommit(NewState(2).Accept(firstMove))
+		activated := mustCommit(accepted.Activate(firstMove, proof, Receipt{Progress: completeCopy}, now))
+		require.Equal(t, expected, activated.FindOwned(modelKey).ResumeTime)
+	}
+}

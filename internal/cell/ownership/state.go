@@ -37,7 +37,7 @@ type Record struct {
 	// SkippedTime is the sum of the forward jumps of the span's time. Grace
 	// periods and retentions do not count it.
 	SkippedTime time.Duration
-	// ResumeTime is the span time after the last jump of ResumeSpans, or 0.
+	// ResumeTime is the span time after the last jump of ResumeSpans, an upper bound of it, or 0.
 	ResumeTime time.Duration
 	RecoveryTimes
 }
