@@ -10,6 +10,8 @@ of the previous release became voters of a state that needs version 4. No wrong 
 **Fix.** The source raises the version of the new incarnation to that of its store and of the log entries that it applies. It does so before it decides on
 [the jump](previous-command-no-jump.md).
 
+The tester's script then passed 30 of 30 runs, and failed 4 of 21 without the fix.
+
 **Cost.** A recovery before version 4 reads the unapplied log once more.
 
 | Option | Decision |

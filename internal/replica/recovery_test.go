@@ -151,7 +151,8 @@ func TestProtocolVersionIncludesTheLog(t *testing.T) {
 	runGroup(t, replicatest.Options{ProtocolVersion: peerpb.ProtocolV3}, func(t *testing.T, g *group, leader *node) {
 		survivor := g.ListOthers(leader)[0]
 		previousIndex := leader.Replica().Status().LastIndex
-		require.NoError(t, leader.Replica().RaiseProtocol(t.Context(), func(string) uint32 { return peerpb.ProtocolV4 }))
+		getNodeVersion := func(string) uint32 { return peerpb.ProtocolV4 }
+		require.NoError(t, leader.Replica().RaiseProtocol(t.Context(), getNodeVersion))
 		time.Sleep(50 * time.Millisecond)
 		lastIndex := survivor.Replica().Status().LastIndex
 		survivor.Crash()

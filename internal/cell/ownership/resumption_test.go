@@ -63,7 +63,8 @@ func TestErasedResumeTimeIsRestored(t *testing.T) {
 		require.Equal(t, expected, restored.FindOwned(modelKey).ResumeTime)
 		require.Same(t, restored, restored.RestoreResumeTimes(2*now))
 
-		proof, accepted := handOff(source, firstMove, now).FindProof(modelKey), mustCommit(NewState(2).Accept(firstMove))
+		proof := handOff(source, firstMove, now).FindProof(modelKey)
+		accepted := mustCommit(NewState(2).Accept(firstMove))
 		activated := mustCommit(accepted.Activate(firstMove, proof, Receipt{Progress: completeCopy}, now))
 		require.Equal(t, expected, activated.FindOwned(modelKey).ResumeTime)
 	}
