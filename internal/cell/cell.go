@@ -109,6 +109,13 @@ func (c *Cell) ReportLeaderBacklogged() {
 	}
 }
 
+// ReportLeaderSilent passes the report to the replica. It does not block.
+func (c *Cell) ReportLeaderSilent() {
+	if running := c.replica.Load(); running != nil {
+		running.ReportLeaderSilent()
+	}
+}
+
 // Restore implements replica.StateMachine. A follower keeps no state in memory.
 func (c *Cell) Restore(kv.Reader) error { return nil }
 

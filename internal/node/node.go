@@ -320,6 +320,8 @@ func (n *Node) openHost() (err error) {
 		DiskReserveBytes:    n.config.DiskReserveBytes,
 		ScrubBytesPerSecond: n.config.ScrubBytesPerSecond,
 		ScrubInterval:       n.config.ScrubInterval,
+
+		IsBusyWithHandshakes: n.server.IsBusyWithHandshakes,
 	})
 	if err != nil {
 		return err

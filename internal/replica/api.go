@@ -166,6 +166,10 @@ func (r *Replica) ReportLeaderUnreachable() {
 // Another follower becomes the leader. If the backlog continues under that one, it is not reported again.
 func (r *Replica) ReportLeaderBacklogged() { r.sendLeaderReport(peerpb.RaftMessage_LEADER_BACKLOGGED) }
 
+// ReportLeaderSilent is ReportLeaderUnreachable for a connection that answers no handshake or ping.
+// The leader ignores it if overload or a slow network can explain that.
+func (r *Replica) ReportLeaderSilent() { r.sendLeaderReport(peerpb.RaftMessage_LEADER_SILENT) }
+
 func (r *Replica) sendLeaderReport(reportType peerpb.RaftMessage_Type) {
 	r.executor.runEvent(func() {
 		if r.role.leading != nil || !r.raft.hasLeader() {

@@ -55,6 +55,10 @@ func (r *Replica) receiveMessageLocked(message *peerpb.RaftMessage) {
 		if peer := r.role.observeResponseLocked(message); peer != nil {
 			r.transfers.transferToReporterLocked(r.role.leading, peer.id)
 		}
+	case peerpb.RaftMessage_LEADER_SILENT:
+		if peer := r.role.observeResponseLocked(message); peer != nil {
+			r.transfers.transferIfSilentLocked(r.role.leading, peer)
+		}
 	case peerpb.RaftMessage_LEADER_BACKLOGGED:
 		if peer := r.role.observeResponseLocked(message); peer != nil {
 			r.transfers.transferIfBackloggedLocked(r.role.leading, peer.id)

@@ -127,6 +127,38 @@ func TestBacklogReportMovesOnlyALeaderWithShortRoundTrips(t *testing.T) {
 	}
 }
 
+func TestSilenceReportMovesOnlyALeaderWithShortRoundTripsToTheReporter(t *testing.T) {
+	for _, test := range []struct {
+		roundTrip          time.Duration
+		delaysOnlyReporter bool
+	}{
+		{0, false}, {300 * time.Millisecond, false}, {time.Second, false}, {3 * time.Second, false},
+		{time.Second, true},
+	} {
+		runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+			other, delayFilter := g.ListOthers(leader)[1], newDelayFilter(test.roundTrip)
+			g.SetFilter(func(from, to *node, message *peerpb.RaftMessage) deliveryRule {
+				if test.delaysOnlyReporter && (from == other || to == other) {
+					return deliveryRule{}
+				}
+				return delayFilter(from, to, message)
+			})
+			time.Sleep(time.Minute)
+			leader = waitForServingNode(g)
+			reporter, term := g.ListOthers(leader)[0], leader.Replica().TermState().Term
+			for range 100 {
+				reporter.Replica().ReportLeaderSilent()
+				time.Sleep(200 * time.Millisecond)
+			}
+			if test.roundTrip == 0 {
+				leader, term = reporter, term+1
+			}
+			require.True(t, leader.Replica().TermState().Serving, "%+v", test)
+			require.Equal(t, term, leader.Replica().TermState().Term, "%+v", test)
+		})
+	}
+}
+
 func TestFollowerWithABacklogToEveryLeaderCausesOneTransferAndDoesNotLead(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		time.Sleep(5 * time.Second)

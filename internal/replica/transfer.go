@@ -21,7 +21,7 @@ const minTransferTicks = 10
 const (
 	// earlyOrderTicks is how long a slow leader waits for its successor to acknowledge its entries.
 	earlyOrderTicks = 3
-	// Above maxDelayForBacklogReport, the leader's own load can explain a backlog of its calls.
+	// Above maxDelayForBacklogReport, the leader's own load can explain a backlog or a silent connection.
 	maxDelayForBacklogReport = 200 * time.Millisecond
 	// backlogHistoryTimeout exceeds the interval at which a client with a backlog returns to a follower.
 	backlogHistoryTimeout = time.Minute
@@ -216,6 +216,14 @@ func (t *transferrer) transferToReporterLocked(lead *leadership, reporterID uint
 		t.local.logger.Warn("transferring leadership because the advertised address is unreachable",
 			"successor", successor)
 		t.leaveLeadershipLocked(lead, successor)
+	}
+}
+
+// transferIfSilentLocked handles a LEADER_SILENT. Overload or a slow network would silence a successor too.
+func (t *transferrer) transferIfSilentLocked(lead *leadership, reporter *peer) {
+	now := time.Now()
+	if max(t.speed.getLeaderDelay(lead, now), reporter.estimateRoundTrip(now)) <= maxDelayForBacklogReport {
+		t.transferToReporterLocked(lead, reporter.id)
 	}
 }
 

@@ -106,6 +106,8 @@ const (
 	RaftMessage_LEADER_UNREACHABLE RaftMessage_Type = 72
 	// The calls that a follower forwards to the leader wait for bandwidth, and it asks for a transfer.
 	RaftMessage_LEADER_BACKLOGGED RaftMessage_Type = 73
+	// A follower's connection to the leader's address answers no handshake or ping, and it asks for a transfer.
+	RaftMessage_LEADER_SILENT RaftMessage_Type = 74
 	// From protocol version 4, an APPEND of one large entry travels as these. Each has a part of the entry's data.
 	RaftMessage_APPEND_PART RaftMessage_Type = 82
 	// It repeats the index, and rejects a part that does not continue the received data.
@@ -135,6 +137,7 @@ var (
 		71: "PING_RESPONSE",
 		72: "LEADER_UNREACHABLE",
 		73: "LEADER_BACKLOGGED",
+		74: "LEADER_SILENT",
 		82: "APPEND_PART",
 		83: "APPEND_PART_RESPONSE",
 	}
@@ -159,6 +162,7 @@ var (
 		"PING_RESPONSE":        71,
 		"LEADER_UNREACHABLE":   72,
 		"LEADER_BACKLOGGED":    73,
+		"LEADER_SILENT":        74,
 		"APPEND_PART":          82,
 		"APPEND_PART_RESPONSE": 83,
 	}
@@ -1731,7 +1735,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0enew_replica_id\x18\x02 \x01(\x04R\fnewReplicaId\"A\n" +
 	"\x06Permit\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xad\v\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xc0\v\n" +
 	"\vRaftMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1762,7 +1766,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x16round_trip_nanoseconds\x18! \x01(\x03R\x14roundTripNanoseconds\x12/\n" +
 	"\x13declines_leadership\x18\" \x01(\bR\x12declinesLeadership\x120\n" +
 	"\x04part\x18# \x01(\v2\x1c.cellindex.peer.v1.EntryPartR\x04part\x126\n" +
-	"\x17queue_delay_nanoseconds\x18$ \x01(\x03R\x15queueDelayNanoseconds\"\xb2\x03\n" +
+	"\x17queue_delay_nanoseconds\x18$ \x01(\x03R\x15queueDelayNanoseconds\"\xc5\x03\n" +
 	"\x04Type\x12\x0f\n" +
 	"\vUNSPECIFIED\x10\x00\x12\n" +
 	"\n" +
@@ -1785,7 +1789,8 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x04PING\x10F\x12\x11\n" +
 	"\rPING_RESPONSE\x10G\x12\x16\n" +
 	"\x12LEADER_UNREACHABLE\x10H\x12\x15\n" +
-	"\x11LEADER_BACKLOGGED\x10I\x12\x0f\n" +
+	"\x11LEADER_BACKLOGGED\x10I\x12\x11\n" +
+	"\rLEADER_SILENT\x10J\x12\x0f\n" +
 	"\vAPPEND_PART\x10R\x12\x18\n" +
 	"\x14APPEND_PART_RESPONSE\x10S\"\x04\bD\x10D\"\x04\bE\x10E\"&\n" +
 	"\x05Basis\x12\b\n" +

@@ -5,9 +5,14 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 // This file decides to which nodes a client may have its calls forwarded.
+
+// maxLeaderSilence gives the stream's own ping at least 0.5 s. A client forwards a probe every second,
+// so one arrives before the silent stream fails and is replaced.
+const maxLeaderSilence = transport.MaxPingDelay + 500*time.Millisecond
 
 // findLeaderAddress returns the leader's address if c asks for forwarding and hosted knows another leader.
 func findLeaderAddress(c *call, hosted CellReplica) string {
@@ -30,6 +35,9 @@ func (s *Server) forwardToLeader(c *call, hosted CellReplica, address string) {
 		hosted.ReportLeaderUnreachable()
 	case s.proxy.backlogs.measureDelay(stream, now) >= maxBacklogDelay:
 		hosted.ReportLeaderBacklogged()
+	}
+	if stream.SilentDuration() >= maxLeaderSilence {
+		hosted.ReportLeaderSilent()
 	}
 	s.proxy.forwardCall(c, stream, now)
 }

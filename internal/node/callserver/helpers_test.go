@@ -40,6 +40,7 @@ type fakeCell struct {
 func (f *fakeCell) RecordArrival(*cell.Call) {}
 
 func (f *fakeCell) ReportLeaderUnreachable() {}
+func (f *fakeCell) ReportLeaderSilent()      {}
 func (f *fakeCell) ReportLeaderBacklogged()  {}
 
 func (f *fakeCell) TermState() *replica.TermState {

@@ -34,8 +34,9 @@ type CellReplica interface {
 	Submit(calls ...*cell.Call)
 	// TermState must not block.
 	TermState() *replica.TermState
-	// ReportLeaderUnreachable and ReportLeaderBacklogged must not block; see replica.Replica.
+	// ReportLeaderUnreachable and the other reports must not block; see replica.Replica.
 	ReportLeaderUnreachable()
+	ReportLeaderSilent()
 	ReportLeaderBacklogged()
 }
 

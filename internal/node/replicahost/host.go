@@ -83,6 +83,8 @@ type Config struct {
 	NewApplication func(Environment) Application
 	Logger         *slog.Logger
 	Replicas       replica.NodeConfig
+	// IsBusyWithHandshakes is that of the node's transport.Server.
+	IsBusyWithHandshakes func() bool
 	// InspectedKeyspaces hold the state of an Application that a recovery must correct.
 	InspectedKeyspaces []byte
 	// DescribeContent tells an operator what a recovery affects. It reads only ContentKeyspaces.

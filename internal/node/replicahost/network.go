@@ -97,7 +97,9 @@ func (i *instance) allowsIncoming(message *peerpb.RaftMessage) bool {
 	}
 	i.gate.clearFloorIfCurrent(i.replica.Status)
 	isRefusedTransfer := message.Type == peerpb.RaftMessage_TIMEOUT_NOW && i.host.isShuttingDown.Load()
-	return i.gate.allowsMessage(message) && !isRefusedTransfer
+	// A burst of handshakes delays that of a follower, and would reach a successor too.
+	isExplainedSilence := message.Type == peerpb.RaftMessage_LEADER_SILENT && i.host.config.IsBusyWithHandshakes()
+	return i.gate.allowsMessage(message) && !isRefusedTransfer && !isExplainedSilence
 }
 
 func (r *hostedReplica) allowsOutgoing(message *peerpb.RaftMessage) bool {

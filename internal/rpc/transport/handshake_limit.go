@@ -72,6 +72,13 @@ func (l *handshakeLimiter) releaseSlot() {
 	l.freeSlotCount++
 }
 
+// IsBusyWithHandshakes reports whether a further TLS handshake would have to wait for a core.
+func (s *Server) IsBusyWithHandshakes() bool {
+	s.handshakes.mutex.Lock()
+	defer s.handshakes.mutex.Unlock()
+	return s.handshakes.freeSlotCount == 0
+}
+
 // limitConn returns the connection for a handshake over conn. Call finish once the handshake has returned.
 func (l *handshakeLimiter) limitConn(conn net.Conn) (_ net.Conn, finish func()) {
 	ctx, cancel := context.WithTimeout(l.ctx, handshakeTimeout)

@@ -151,6 +151,26 @@ func TestServer_StalledHandshakesLoseTheirSlots(t *testing.T) {
 	})
 }
 
+func TestServer_IsBusyWithHandshakesOnlyWhileTheyHoldEverySlot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const handshakeDuration = maxSlotDuration / 2
+		config, network, dialer := newObservedConfig(t, func() { time.Sleep(handshakeDuration) })
+		server, err := Listen(ServerConfig{Network: network, Address: "127.0.0.1:1", TLS: config})
+		require.NoError(t, err)
+		t.Cleanup(server.Stop)
+		server.Serve()
+		for range scheduling.GetCoreCount() {
+			require.False(t, server.IsBusyWithHandshakes())
+			openTestStream(t, dialer, server.Address())
+			synctest.Wait()
+		}
+		require.True(t, server.IsBusyWithHandshakes())
+		time.Sleep(handshakeDuration)
+		synctest.Wait()
+		require.False(t, server.IsBusyWithHandshakes())
+	})
+}
+
 // A router on one core has one processor, so no handshake is interrupted while it holds the slot.
 func TestHandshakeLimiter_RunsOtherGoroutinesBeforeABurstOnOneProcessor(t *testing.T) {
 	const handshakeCount = 200

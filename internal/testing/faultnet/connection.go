@@ -23,6 +23,8 @@ type segment struct {
 type connection struct {
 	endpoint *Endpoint
 	peer     *connection
+	// server is the endpoint of the accepted end.
+	server *Endpoint
 
 	// changed wakes the goroutines that read or write this end.
 	changed *sync.Cond
@@ -64,7 +66,7 @@ func (c *connection) Read(buffer []byte) (int, error) {
 }
 
 func (c *connection) isReadableLocked() bool {
-	return len(c.inbound) > 0 && !time.Now().Before(c.inbound[0].arrivalTime) &&
+	return len(c.inbound) > 0 && !time.Now().Before(c.inbound[0].arrivalTime) && c.server.portFault < PortStalled &&
 		!c.endpoint.network.conditions[c.peer.getOutboundLink()].Blocked
 }
 

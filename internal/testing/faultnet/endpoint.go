@@ -19,8 +19,29 @@ type Endpoint struct {
 	host    string
 
 	isClosed    bool
+	portFault   PortFault
 	listeners   map[string]*listener
 	connections map[*connection]struct{}
+}
+
+// PortFault is a fault of an endpoint's listeners. The connections that the endpoint dials are unaffected.
+type PortFault int
+
+// Each value includes the effects of the previous one.
+const (
+	// AcceptStalled lets dials succeed, but accepts no connection.
+	AcceptStalled PortFault = iota + 1
+	// PortStalled holds all bytes of accepted connections.
+	PortStalled
+	// PortBlocked answers no dial.
+	PortBlocked
+)
+
+// InjectPortFault applies fault until the endpoint is closed.
+func (e *Endpoint) InjectPortFault(fault PortFault) {
+	e.network.mutex.Lock()
+	defer e.network.mutex.Unlock()
+	e.portFault = fault
 }
 
 // NewEndpoint returns the endpoint of a new process on host, and powers the host
@@ -103,7 +124,8 @@ func (e *Endpoint) tryConnect(host, address string) (net.Conn, error) {
 	if e.isClosed {
 		return nil, newOperationError("dial", address, net.ErrClosed)
 	}
-	if !e.network.canRoundTripLocked(Link{From: e.host, To: host}) {
+	if !e.network.canRoundTripLocked(Link{From: e.host, To: host}) ||
+		e.network.endpoints[host].portFault == PortBlocked {
 		return nil, nil
 	}
 	listener := e.network.endpoints[host].listeners[address]
@@ -112,6 +134,7 @@ func (e *Endpoint) tryConnect(host, address string) (net.Conn, error) {
 	}
 	dialed, accepted := e.addConnectionLocked(), listener.endpoint.addConnectionLocked()
 	dialed.peer, accepted.peer = accepted, dialed
+	dialed.server, accepted.server = listener.endpoint, listener.endpoint
 	listener.backlog = append(listener.backlog, accepted)
 	listener.changed.Broadcast()
 	return dialed, nil
@@ -135,7 +158,7 @@ type listener struct {
 func (l *listener) Accept() (net.Conn, error) {
 	l.changed.L.Lock()
 	defer l.changed.L.Unlock()
-	for len(l.backlog) == 0 {
+	for len(l.backlog) == 0 || l.endpoint.portFault >= AcceptStalled {
 		if l.isClosed {
 			return nil, newOperationError("accept", l.address, net.ErrClosed)
 		}
