@@ -26,6 +26,8 @@ func (l Link) Reverse() Link { return Link{From: l.To, To: l.From} }
 type Conditions struct {
 	// Blocked holds all bytes, including those already in flight.
 	Blocked bool
+	// Delay is a fixed addition to each write's latency.
+	Delay time.Duration
 	// Jitter is the upper bound of a random addition to each write's latency.
 	Jitter time.Duration
 }
@@ -100,7 +102,8 @@ func (n *Network) getConnectionsLocked(host string) map[*connection]struct{} {
 }
 
 func (n *Network) drawLatencyLocked(link Link) time.Duration {
-	return n.latency + time.Duration(n.random.Int64N(int64(n.latency+n.conditions[link].Jitter)+1))
+	conditions := n.conditions[link]
+	return n.latency + conditions.Delay + time.Duration(n.random.Int64N(int64(n.latency+conditions.Jitter)+1))
 }
 
 // canRoundTripLocked reports whether the kernel of link.To would answer a packet.

@@ -200,3 +200,35 @@ func TestCongestedFollowerFailsNoForwardedCallAfterABriefDelayOfTheLeader(t *tes
 		})
 	}
 }
+
+func TestStatusWaitsForSlowNodesBeforeItCallsACellUnavailable(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		observer, hosts := region.ControlMachines()[0], ListHosts(region.DataMachines()...)
+		service := cellindexv1.NewStatusServiceClient(region.Connect(observer))
+		getCell := func(ctx context.Context) (*cellindexv1.CellStatus, time.Duration) {
+			startTime := time.Now()
+			status, err := service.GetStatus(ctx, &cellindexv1.GetStatusRequest{})
+			require.NoError(t, err)
+			return status.Cells[0], time.Since(startTime)
+		}
+		getCell(t.Context()) // It opens the observer's connections.
+
+		restore := region.DegradeLinks(ListLinks(hosts, ListHosts(observer)),
+			faultnet.Conditions{Delay: 2400 * time.Millisecond})
+		cell, _ := getCell(t.Context())
+		require.True(t, cell.Serving)
+		restore()
+		time.Sleep(5 * time.Second)
+
+		region.Partition(ListHosts(region.WaitForVoters(faultedCell)[2]), ListHosts(observer))
+		cell, duration := getCell(t.Context())
+		require.True(t, cell.Serving)
+		require.Less(t, duration, 2100*time.Millisecond, "a silent follower must cause no second wait")
+
+		region.Partition(hosts, ListHosts(observer))
+		ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+		defer cancel()
+		cell, _ = getCell(ctx)
+		require.False(t, cell.Serving, "a short deadline must still get the verdict")
+	})
+}
