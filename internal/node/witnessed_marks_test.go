@@ -73,6 +73,23 @@ func TestWitnessedMarkRevealsARollbackAfterAPowerLoss(t *testing.T) {
 	}
 }
 
+func TestDrainedNodesDoNotReplaceAMarkWitness(t *testing.T) {
+	drained := []string{"d", "e", "f", "g", "h", "i", "j", "k"}
+	runWithSpares(t, drained, func(t *testing.T, r *testRegion) {
+		require.NotContains(t, r.routingMap.NewWitnessSelector(nil).SelectWitnesses(testCell), r.w.describe(),
+			"the test needs three drained nodes that rank before w")
+		r.publishControlCell(&peerpb.ControlState{ExcludedNodes: drained}, "w")
+		for _, machine := range r.spares {
+			machine.powerOff()
+		}
+		reconnect := r.c.isolate()
+		r.writeAfterSnapshot(r.b, markDelay)
+		reconnect()
+		r.restartOnly("b", "c", "w")
+		r.requireRefutedByMark(r.b)
+	})
+}
+
 func TestUncommittedEntriesDoNotHideARollback(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		require.NoError(t, r.putObject(testCell, "key"))

@@ -1,6 +1,10 @@
 package peerpb
 
-import "github.com/vokara/cellindex/internal/base/routing"
+import (
+	"slices"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+)
 
 // MinReplicaCount is the lowest valid ControlState.ReplicaCount.
 const MinReplicaCount = 3
@@ -23,4 +27,16 @@ func ListControlOnlyNodes(state *ControlState, routingMap *routing.Map) []string
 	}
 	controlCell, _ := routingMap.Cell(routing.ControlCell)
 	return controlCell.Nodes
+}
+
+// ListDrainedNodes returns the nodes that hold no replica and receive none, so that an operator may stop them.
+func ListDrainedNodes(state *ControlState, routingMap *routing.Map) (drainedNodes []routing.Node) {
+	cells := routingMap.Cells()
+	for _, name := range state.ExcludedNodes {
+		hostsCell := func(cell routing.Cell) bool { return slices.Contains(cell.Nodes, name) }
+		if node, isFound := routingMap.Node(name); isFound && !slices.ContainsFunc(cells, hostsCell) {
+			drainedNodes = append(drainedNodes, node)
+		}
+	}
+	return drainedNodes
 }

@@ -21,15 +21,12 @@ func findNodeRoles(routingMap *routing.Map) nodeRoles {
 	for _, name := range peerpb.ListControlOnlyNodes(settings, routingMap) {
 		roles.isControlOnly[name] = true
 	}
-	for _, name := range settings.ExcludedNodes {
-		roles.isDrained[name] = true
+	for _, node := range peerpb.ListDrainedNodes(settings, routingMap) {
+		roles.isDrained[node.Name] = true
 	}
-	for _, cell := range routingMap.Cells() {
+	for _, cell := range routingMap.DataCells() {
 		for _, name := range cell.Nodes {
-			delete(roles.isDrained, name)
-			if cell.ID != routing.ControlCell {
-				delete(roles.isControlOnly, name)
-			}
+			delete(roles.isControlOnly, name)
 		}
 	}
 	return roles

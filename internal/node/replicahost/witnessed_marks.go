@@ -27,12 +27,16 @@ type markWitnesses struct {
 	nodes      []routing.Node
 }
 
-// selectMarkWitnesses returns nil if routingMap is nil.
+// selectMarkWitnesses returns nil if routingMap is nil. A drained node may be stopped, so another joins it. It
+// stays a witness, because it has the earlier marks, and a restarted replica may not know of the drain.
 func selectMarkWitnesses(routingMap *routing.Map, cell routing.CellID) []routing.Node {
 	if routingMap == nil {
 		return nil
 	}
-	return routingMap.NewWitnessSelector(nil).SelectWitnesses(cell)
+	drainedNodes := peerpb.ListDrainedNodes(peerpb.ReadSettings(routingMap.ControlBackup()), routingMap)
+	return sortAndCompactNodes(slices.Concat(
+		routingMap.NewWitnessSelector(nil).SelectWitnesses(cell),
+		routingMap.NewWitnessSelector(drainedNodes).SelectWitnesses(cell)))
 }
 
 func (r *hostedReplica) listMarkWitnesses() []routing.Node {
