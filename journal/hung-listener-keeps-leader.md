@@ -40,7 +40,8 @@ These were rejected by reading, not built.
 
 A stream that stalls for another reason, such as repeated packet loss, can cause a transfer if a client cannot reach the leader either.
 The old leader then declines for 30 s. A hung listener stays leader while one of the explanations holds.
-A client's probe triggers the report, so the control cell has none.
+A client's probe triggers the report, so the control cell has none. That is the known issue `hung-control-leader`, shown by
+`TestKnownIssueControlLeaderThatAcceptsNoConnectionKeepsLeading`. No fix was tried: its followers would need a periodic probe of their own.
 
 ## Tests
 

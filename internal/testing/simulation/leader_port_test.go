@@ -1,13 +1,20 @@
 package simulation
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 type portFaultCase struct {
@@ -48,4 +55,31 @@ func (c portFaultCase) requireService(t *testing.T, region *Region) {
 		region.Network.ResetConnections(leader.Name, []string{bulkName})
 	}
 	require.Zero(t, writer.countFailedPuts(200, interval, timeout))
+}
+
+// No client probes the control cell, so no follower reports its leader.
+func TestKnownIssueControlLeaderThatAcceptsNoConnectionKeepsLeading(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		getLeader := func() string {
+			isServing := func(status *cellindexv1.RegionStatus) bool { return status.Control.GetServing() }
+			return region.WaitUntil("the control cell serves", isServing).Control.Leader
+		}
+		leader := region.FindMachine(getLeader())
+		leader.process.endpoint.InjectPortFault(faultnet.AcceptStalled)
+		pool := region.newPool(region.newEndpoint("command"))
+		defer pool.Close()
+		target := peer.Target{Cell: routing.ControlCell}
+		for _, machine := range region.ControlMachines() {
+			target.Nodes = append(target.Nodes, routing.Node{Name: machine.Name, Address: machine.getAddress()})
+		}
+		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+		defer cancel()
+		_, err := peer.CallLeader(ctx, peer.NewCaller(pool), target,
+			func(ctx context.Context, connection *grpc.ClientConn) (*cellindexv1.ListOperationsResponse, error) {
+				request := &cellindexv1.ListOperationsRequest{}
+				return cellindexv1.NewAdminServiceClient(connection).ListOperations(ctx, request)
+			})
+		knownissue.ExpectFailure(t, "hung-control-leader",
+			errors.Is(err, context.DeadlineExceeded) && getLeader() == leader.Name)
+	})
 }
