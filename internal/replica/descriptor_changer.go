@@ -46,8 +46,8 @@ func (d *descriptorChanger) commitEdit(
 	if controlEpoch != NoControlEpoch && controlEpoch < current.ControlEpoch {
 		err = fmt.Errorf("%w: order has epoch %d, expected at least %d",
 			ErrStaleControlEpoch, controlEpoch, current.ControlEpoch)
-	} else {
-		err = edit(lead, next)
+	} else if err = edit(lead, next); err == nil {
+		err = membership.CheckSuccessor(current, next)
 	}
 	if err != nil {
 		releaseSlot()

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -160,6 +161,28 @@ func TestOneReplacementAtATime(t *testing.T) {
 		time.Sleep(20 * time.Second)
 		startReplacement(t, leader, 6, g.AddNode())
 		waitForMembers(g, 1, 3, 8)
+	})
+}
+
+func TestVoterThatIsAddedDuringAPromotionIsPromoted(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		r, first, second := leader.Replica(), g.AddNode(), g.AddNode()
+		startReplacement(t, leader, 0, first)
+		// The next order waits for the entry that enters the joint configuration.
+		g.SetFilter(func(from, to *node, _ *peerpb.RaftMessage) deliveryRule {
+			if from == first || to == first {
+				return deliveryRule{}
+			}
+			return deliveryRule{Delay: 100 * time.Millisecond}
+		})
+		g.WaitUntil("the learner has a snapshot", func() bool { return first.InstalledSnapshotCount() > 0 })
+		time.Sleep(200 * time.Millisecond)
+		_, err := r.ReplaceMember(newContext(t), replica.NoControlEpoch, 0, second.Member())
+		assert.ErrorIs(t, err, replica.ErrChangeInProgress)
+
+		g.SetFilter(nil)
+		startReplacement(t, leader, 0, second)
+		waitForMembers(g, 1, 2, 3, 4, 5)
 	})
 }
 

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"fmt"
 	"slices"
 
 	"go.etcd.io/raft/v3/quorum"
@@ -59,7 +60,7 @@ func DiffMembers(previous, next *peerpb.CellDescriptor) []*raftpb.ConfChangeV2 {
 	case IsJoint(previous) && IsJoint(next):
 		return nil
 	case IsJoint(previous):
-		return []*raftpb.ConfChangeV2{{}} // An empty change leaves the joint configuration.
+		return newLeavingChanges(next)
 	case IsJoint(next):
 		return []*raftpb.ConfChangeV2{newJointChange(next)}
 	}
@@ -75,6 +76,28 @@ func DiffMembers(previous, next *peerpb.CellDescriptor) []*raftpb.ConfChangeV2 {
 	appendAbsent(previous, next, raftpb.ConfChangeRemoveNode)
 	appendAbsent(next, previous, raftpb.ConfChangeAddLearnerNode)
 	return changes
+}
+
+// newLeavingChanges leaves a joint configuration. A leader of protocol version 3 can have added a
+// learner during it, and adding one again has no effect.
+func newLeavingChanges(next *peerpb.CellDescriptor) []*raftpb.ConfChangeV2 {
+	changes := []*raftpb.ConfChangeV2{{}} // An empty change leaves the joint configuration.
+	for _, member := range next.Members {
+		if member.Role == peerpb.Member_LEARNER {
+			change := newSingleChange(raftpb.ConfChangeAddLearnerNode, member)
+			changes = append(changes, &raftpb.ConfChangeV2{Changes: []*raftpb.ConfChangeSingle{change}})
+		}
+	}
+	return changes
+}
+
+// CheckSuccessor refuses to add or remove a member during a joint configuration, which Raft cannot apply.
+func CheckSuccessor(previous, next *peerpb.CellDescriptor) error {
+	hasSameID := func(a, b *peerpb.Member) bool { return a.ReplicaId == b.ReplicaId }
+	if IsJoint(previous) && !slices.EqualFunc(previous.Members, next.Members, hasSameID) {
+		return fmt.Errorf("%w: descriptor version %d is a joint configuration", ErrChangeInProgress, previous.Version)
+	}
+	return nil
 }
 
 func newJointChange(joint *peerpb.CellDescriptor) *raftpb.ConfChangeV2 {

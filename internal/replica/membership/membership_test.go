@@ -69,6 +69,21 @@ func TestDiffMembersLeadsToNewConfStateAtEachStepOfAReplacement(t *testing.T) {
 	}
 }
 
+// A leader of protocol version 3 can commit such a learner.
+func TestLeavingAJointConfigurationAddsTheLearnersThatItHasGained(t *testing.T) {
+	changer := confchange.Changer{Tracker: tracker.MakeProgressTracker(1, 0)}
+	actual, next := &changer.Tracker, newDescriptor(voter, voter, learner)
+	var err error
+	actual.Config, actual.Progress, err = confchange.Restore(changer,
+		membership.NewConfState(newDescriptor(voter, incoming)))
+	require.NoError(t, err)
+	for _, change := range membership.DiffMembers(newDescriptor(voter, incoming, learner), next) {
+		actual.Config, actual.Progress, err = applyChange(changer, change)
+		require.NoError(t, err)
+	}
+	require.NoError(t, membership.NewConfState(next).Equivalent(actual.ConfState()))
+}
+
 func TestCheckJointConfiguration(t *testing.T) {
 	joint := newDescriptor(voter, voter, outgoing, incoming)
 	checkHealthy := func(healthy ...uint64) error { return membership.CheckJointConfiguration(joint, healthy) }

@@ -129,6 +129,7 @@ func TestProvisionalBackupOfADiscardedSideIsRestorableOnceTheRecoveredCellWrites
 	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
 		p, store := startRestoreProbe(region, time.Second), newBackupStore(t)
 		p.freeLocationBehindPartition(true, newEnableRequest(store, true))()
+		p.WaitUntilHealthy()
 		time.Sleep(30 * time.Second)
 		require.ErrorIs(t, p.openBackup(store).CheckNotProvisional(t.Context()), backup.ErrProvisional)
 
