@@ -14,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/keepalive"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -66,7 +67,8 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 		r.routingMap = celltest.NewRoutingMap(t)
 		r.network = transporttest.NewNetwork()
 		for _, node := range r.Nodes() {
-			server := grpc.NewServer(grpc.StreamInterceptor(r.interceptStream))
+			server := grpc.NewServer(grpc.StreamInterceptor(r.interceptStream),
+				grpc.KeepaliveEnforcementPolicy(keepalive.EnforcementPolicy{MinTime: time.Second}))
 			cellindexv1.RegisterBulkServiceServer(
 				server,
 				NewService(func() *routing.Map { return r.routingMap }, func(routing.CellID) *cell.Cell {

@@ -8,8 +8,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -22,11 +20,8 @@ const (
 	// outageTimeout is how long a Client tolerates a cell that gives no answer. It
 	// outlasts the restart of a region.
 	outageTimeout = 2 * time.Minute
-	// attemptTimeout ends an attempt without progress. It leaves the detection of a dead node to the
-	// connection's keepalive.
+	// attemptTimeout leaves the detection of a dead node to the connection's keepalive.
 	attemptTimeout = 90 * time.Second
-	// maxAttemptDuration outlasts the largest batch at the lowest rate that a node accepts.
-	maxAttemptDuration = 24 * time.Hour
 	// timeoutPerVersion extends it for a batch that may check the locations of all earlier ones.
 	timeoutPerVersion = 10 * time.Microsecond
 	retryDelay        = 200 * time.Millisecond
@@ -57,34 +52,7 @@ func NewClient(router Router, pool *transport.Pool) *Client {
 	return &Client{router: router, caller: peer.NewCaller(pool), BatchSize: maxBatchSize / 2}
 }
 
-// attempt is one call of a node.
-type attempt struct {
-	service cellindexv1.BulkServiceClient
-	cell    routing.CellID
-	// reportProgress restarts the timeout. The time until it does not count as an outage.
-	reportProgress func()
-}
-
-type serviceCall func(context.Context, attempt) error
-
-// runAttempt cancels call after timeout without progress. It returns the time until the last progress.
-func runAttempt(
-	ctx context.Context, node *grpc.ClientConn, cell routing.CellID, timeout time.Duration, call serviceCall,
-) (progressDuration time.Duration, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	startTime, timer := time.Now(), time.AfterFunc(timeout, cancel)
-	err = call(ctx, attempt{cellindexv1.NewBulkServiceClient(node), cell, func() {
-		if ctx.Err() == nil {
-			timer.Reset(timeout)
-			progressDuration = time.Since(startTime)
-		}
-	}})
-	if hasExpired := !timer.Stop(); hasExpired && status.Code(err) == codes.Canceled {
-		err = status.Errorf(codes.DeadlineExceeded, "the call made no progress for %v", timeout)
-	}
-	return progressDuration, err
-}
+type serviceCall func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error
 
 // callLeader repeats call until the leader of a bucket's cell gives a final answer.
 func (c *Client) callLeader(
@@ -92,11 +60,9 @@ func (c *Client) callLeader(
 ) error {
 	for answerTime := time.Now(); ; {
 		target := peer.TargetIn(routing.MustParseMap(c.router.Map()), c.router.Locate(account, bucket))
-		target.AttemptTimeout, target.MaxAttemptCount = maxAttemptDuration, len(target.Nodes)
+		target.AttemptTimeout, target.MaxAttemptCount = timeout, len(target.Nodes)
 		sendRequest := func(ctx context.Context, node *grpc.ClientConn) (struct{}, error) {
-			progressDuration, err := runAttempt(ctx, node, target.Cell, timeout, call)
-			answerTime = answerTime.Add(progressDuration)
-			return struct{}{}, err
+			return struct{}{}, call(ctx, cellindexv1.NewBulkServiceClient(node), target.Cell)
 		}
 		_, err := peer.CallLeader(ctx, c.caller, target, sendRequest)
 		switch cellindexv1.AsError(err).GetReason() {
@@ -138,9 +104,9 @@ func (c *Client) Export(
 	defer cancel()
 	var stream cellindexv1.BulkService_ExportBucketClient
 	var page *cellindexv1.ExportBucketResponse
-	open := func(_ context.Context, node attempt) (err error) {
-		request := &cellindexv1.ExportBucketRequest{Cell: uint32(node.cell), Account: account, Bucket: bucket}
-		stream, err = node.service.ExportBucket(ctx, request)
+	open := func(_ context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) (err error) {
+		request := &cellindexv1.ExportBucketRequest{Cell: uint32(cell), Account: account, Bucket: bucket}
+		stream, err = service.ExportBucket(ctx, request)
 		if err == nil {
 			page, err = stream.Recv()
 		}
@@ -161,11 +127,11 @@ func (c *Client) Export(
 // CancelImport deletes the incomplete import of a bucket, and reports whether there was one.
 // An empty importID selects any import.
 func (c *Client) CancelImport(ctx context.Context, account, bucket, importID string) (isCanceled bool, _ error) {
-	call := func(ctx context.Context, node attempt) error {
+	call := func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error {
 		request := &cellindexv1.CancelImportRequest{
-			Cell: uint32(node.cell), Account: account, Bucket: bucket, ImportId: importID,
+			Cell: uint32(cell), Account: account, Bucket: bucket, ImportId: importID,
 		}
-		response, err := node.service.CancelImport(ctx, request)
+		response, err := service.CancelImport(ctx, request)
 		isCanceled = response.GetCanceled()
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"google.golang.org/protobuf/encoding/protowire"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // versionsField is the number of ImportSegment.versions.
@@ -22,6 +23,10 @@ const versionsField = 6
 // maxBatchRowCount ends a batch of small versions and parts, for each of which a leader of protocol
 // version 3 needs about 200 bytes.
 const maxBatchRowCount = 1 << 18
+
+// maxSendDuration ends a batch on a slow link. It thereby commits within attemptTimeout and between
+// failovers, and frees its slot for other accounts.
+const maxSendDuration = 20 * time.Second
 
 // Source is the content of a bucket to import.
 type Source struct {
@@ -70,43 +75,47 @@ func (c *Client) Import(
 	return tasks.Wait()
 }
 
-// sendSegments sends one batch for each run of segments that belong to the same cell.
+// sendSegments sends each run of segments that belong to the same cell in one or more batches.
 func (c *Client) sendSegments(
 	ctx context.Context, segments []*cellindexv1.ImportSegment,
 ) (results []*cellindexv1.ImportResult, err error) {
-	sendRun := func(ctx context.Context, node attempt) error {
+	sendRun := func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error {
 		count := 1
-		for count < len(segments) && c.router.Locate(segments[count].Account, segments[count].Bucket) == node.cell {
+		for count < len(segments) && c.router.Locate(segments[count].Account, segments[count].Bucket) == cell {
 			count++
 		}
-		segments[0].Cell = uint32(node.cell)
-		response, err := sendBatch(ctx, node, segments[:count])
+		segments[0].Cell = uint32(cell)
+		response, sentCount, err := sendBatch(ctx, service, segments[:count])
 		if err == nil {
-			results, segments = append(results, response.Results...), segments[count:]
+			results, segments = append(results, response.Results...), segments[sentCount:]
 		}
 		return err
 	}
 	for len(segments) > 0 && err == nil {
-		timeout := attemptTimeout + time.Duration(segments[0].Offset)*timeoutPerVersion
-		err = c.callLeader(ctx, segments[0].Account, segments[0].Bucket, timeout, sendRun)
+		batchContext, transferTime := announceSegmentSize(ctx, segments)
+		timeout := attemptTimeout + transferTime + time.Duration(segments[0].Offset)*timeoutPerVersion
+		err = c.callLeader(batchContext, segments[0].Account, segments[0].Bucket, timeout, sendRun)
 	}
 	return results, err
 }
 
+// sendBatch commits the first sentCount of segments.
 func sendBatch(
-	ctx context.Context, node attempt, segments []*cellindexv1.ImportSegment,
-) (*cellindexv1.ImportBatchResponse, error) {
-	stream, err := node.service.ImportBatch(ctx)
-	for i := 0; i < len(segments) && err == nil; i++ {
-		if err = stream.Send(segments[i]); err == nil {
-			node.reportProgress()
+	ctx context.Context, service cellindexv1.BulkServiceClient, segments []*cellindexv1.ImportSegment,
+) (response *cellindexv1.ImportBatchResponse, sentCount int, err error) {
+	stream, err := service.ImportBatch(ctx)
+	for startTime := time.Now(); sentCount < len(segments) && err == nil; sentCount++ {
+		if sentCount > 0 && time.Since(startTime) >= maxSendDuration {
+			break
 		}
+		err = stream.Send(segments[sentCount])
 	}
 	// gRPC reports why a stream ended only to its receiver.
 	if err != nil && !errors.Is(err, io.EOF) {
-		return nil, err
+		return nil, 0, err
 	}
-	return stream.CloseAndRecv()
+	response, err = stream.CloseAndRecv()
+	return response, sentCount, err
 }
 
 // batchBuilder encodes the next batch while the previous one is in flight.

@@ -38,13 +38,13 @@ func newLargeSegments() (segments []*cellindexv1.ImportSegment) {
 // sendInterruptedBatch runs interruptBatch once the leader has processed all segments but the last.
 func (r *region) sendInterruptedBatch(segments []*cellindexv1.ImportSegment, interruptBatch func()) (batchErr error) {
 	r.WaitForLeader()
-	send := func(ctx context.Context, node attempt) error {
-		if _, err := node.service.CancelImport(ctx, &cellindexv1.CancelImportRequest{
+	send := func(ctx context.Context, service cellindexv1.BulkServiceClient, _ routing.CellID) error {
+		if _, err := service.CancelImport(ctx, &cellindexv1.CancelImportRequest{
 			Account: account, Bucket: "absent", Cell: 1,
 		}); err != nil {
 			return err // The node is no leader.
 		}
-		stream, err := node.service.ImportBatch(ctx)
+		stream, err := service.ImportBatch(ctx)
 		require.NoError(r.t, err)
 		for _, segment := range segments[:len(segments)-1] {
 			require.NoError(r.t, stream.Send(segment))

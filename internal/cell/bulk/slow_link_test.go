@@ -2,24 +2,31 @@ package bulk
 
 import (
 	"context"
+	"fmt"
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/grpc"
+	"google.golang.org/protobuf/proto"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// delayedStream takes delay to send each message.
+// delayedStream takes delay to send each targetMessageSize bytes.
 type delayedStream struct {
 	grpc.ClientStream
 	delay time.Duration
 }
 
 func (s delayedStream) SendMsg(message any) error {
-	concurrent.Sleep(s.Context(), s.delay)
+	size := proto.Size(message.(proto.Message))
+	concurrent.Sleep(s.Context(), s.delay*time.Duration(size)/targetMessageSize)
 	return s.ClientStream.SendMsg(message)
 }
 
@@ -39,17 +46,51 @@ func (r *region) newDelayedClient(delay time.Duration) *Client {
 	return NewClient(r, pool)
 }
 
-func TestImportOverASlowLinkCommitsAndSurvivesALostResponse(t *testing.T) {
+func TestImportOverASlowLinkCommitsBetweenFailovers(t *testing.T) {
 	const largeVersionCount = 40_000
 	runInRegion(t, func(t *testing.T, r *region) {
 		direct, startTime := r.client, time.Now()
 		r.client = r.newDelayedClient(10 * time.Second)
-		r.beforeLostResponse.Store(new(func() { require.Greater(t, time.Since(startTime), outageTimeout) }))
+		ctx, stopFailovers := context.WithTimeout(t.Context(), 10*time.Minute)
+		var failovers sync.WaitGroup
+		failovers.Go(func() {
+			for concurrent.Sleep(ctx, 55*time.Second) {
+				leader := r.WaitForLeader()
+				leader.Crash()
+				leader.Restart()
+			}
+		})
+		r.beforeLostResponse.Store(new(func() {}))
 		_, err := r.importBucket(largeVersionCount, continueImport)
+		assert.NoError(t, ctx.Err(), "the import ended only after the last failover")
+		stopFailovers()
+		failovers.Wait()
 		require.NoError(t, err)
-		require.Nil(t, r.beforeLostResponse.Load())
+		require.Greater(t, time.Since(startTime), outageTimeout)
 		r.client = direct
 		r.requireVersions(bucket, largeVersionCount)
+	})
+}
+
+// A version is one message, however many parts it has.
+func TestImportOfALargeVersionGetsTimeForItsSize(t *testing.T) {
+	version := &cellindexv1.ObjectVersion{Key: formatKey(0), Etag: "etag"}
+	for index := range 10_000 {
+		version.Parts = append(version.Parts,
+			&cellindexv1.Part{PartNumber: int32(index + 1), Location: fmt.Appendf(nil, "%0100d", index)})
+	}
+	source := newSource(bucket, 0)
+	source.Versions = func(yield func(*cellindexv1.ObjectVersion, error) bool) { yield(version, nil) }
+	runInRegion(t, func(t *testing.T, r *region) {
+		var addedCount int64
+		err := r.newDelayedClient(6*time.Second).Import(t.Context(), slices.Values([]Source{source}),
+			func(result *cellindexv1.ImportResult) error {
+				require.Nil(t, result.Error)
+				addedCount += result.AddedVersionCount
+				return nil
+			})
+		require.NoError(t, err)
+		require.EqualValues(t, 1, addedCount)
 	})
 }
 

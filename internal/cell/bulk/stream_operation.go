@@ -34,16 +34,18 @@ func (o streamOperation) wait(ctx context.Context, timeout time.Duration) error 
 type pendingSegment struct {
 	segment   *cellindexv1.ImportSegment
 	operation streamOperation
+	timeout   time.Duration
 }
 
 func startReceive(stream cellindexv1.BulkService_ImportBatchServer) pendingSegment {
 	segment := &cellindexv1.ImportSegment{}
-	return pendingSegment{segment, startOperation(func() error { return stream.RecvMsg(segment) })}
+	operation := startOperation(func() error { return stream.RecvMsg(segment) })
+	return pendingSegment{segment, operation, getSegmentTimeout(stream.Context())}
 }
 
 // wait returns nil at the end of the stream.
 func (p pendingSegment) wait(ctx context.Context) (*cellindexv1.ImportSegment, error) {
-	err := p.operation.wait(ctx, importIdleTimeout)
+	err := p.operation.wait(ctx, p.timeout)
 	switch {
 	case err == nil:
 		return p.segment, nil
