@@ -10,12 +10,16 @@ final newline, both certificates were skipped. 2a452cb has it.
 **Fix.** `readPEM` replaces a byte order mark by a newline, and separates adjacent markers. The gateway, which imports no internal package, does the same for
 `ca.crt`. The reproduction and its control pass.
 
+A second tester appended a file in UTF-16 (`authority-still-skipped`). A file with NUL bytes is now refused, and `cert issue` checks `ca.crt` before it
+replaces the certificate, so the rotation stops with the cause. An indented `BEGIN` line is no PEM, and is still skipped.
+
 | Rejected | Reason |
 |---|---|
 | Decode the file with `textfile.Read` | It removes only a mark at the start, and this one is in the middle |
-| Refuse such a file | A running node only logs a failed reload, so the rotation would still cut off clients |
+| Refuse a byte order mark too | The file has a right reading |
 | Start a line at every `BEGIN` marker | It would trust a certificate whose first line is commented out |
 
 **Cost.** None.
 
-**Tests.** `TestAppendedAuthorityIsTrustedHoweverItsFileWasSaved`, in package `security` and in the gateway, failed without the fix.
+**Tests.** `TestAppendedAuthorityIsTrustedHoweverItsFileWasSaved`, in package `security` and in the gateway, and
+`TestAppendedAuthorityInUTF16StopsARotation` failed without the fix.

@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 )
@@ -43,6 +44,9 @@ func loadTLSConfig(directory string) (*tls.Config, error) {
 	authority, authorityErr := os.ReadFile(filepath.Join(directory, "ca.crt"))
 	if err := errors.Join(certificateErr, authorityErr); err != nil {
 		return nil, err
+	}
+	if slices.Contains(authority, 0) {
+		return nil, fmt.Errorf("ca.crt in %s has NUL bytes, as UTF-16 does, expected PEM in ASCII or UTF-8", directory)
 	}
 	config := &tls.Config{Certificates: []tls.Certificate{certificate}, RootCAs: x509.NewCertPool()}
 	// Package pem silently skips a block that follows a byte order mark, or a file without a final newline.

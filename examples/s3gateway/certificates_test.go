@@ -45,4 +45,7 @@ func TestAppendedAuthorityIsTrustedHoweverItsFileWasSaved(t *testing.T) {
 		require.NoError(t, os.WriteFile(path, []byte(saved), 0o600))
 		require.True(t, expected.RootCAs.Equal(requireResult(loadTLSConfig(directory))(t).RootCAs))
 	}
+	require.NoError(t, os.WriteFile(path, []byte(bundle+"\xff\xfe-\x00"), 0o600))
+	_, err := loadTLSConfig(directory)
+	require.ErrorContains(t, err, "UTF-16")
 }

@@ -44,10 +44,14 @@ func IssueToDirectory(directory string, authority KeyPair, request CertificateRe
 	if err != nil {
 		return err
 	}
-	if err := saveKeyPair(directory, certificateFile, privateKeyFile, pair); err != nil {
+	if err := os.MkdirAll(directory, 0o700); err != nil {
 		return err
 	}
-	return addTrustedAuthority(filepath.Join(directory, authorityCertificateFile), authority.Certificate)
+	authoritiesPath := filepath.Join(directory, authorityCertificateFile)
+	if err := addTrustedAuthority(authoritiesPath, authority.Certificate); err != nil {
+		return err
+	}
+	return saveKeyPair(directory, certificateFile, privateKeyFile, pair)
 }
 
 // addTrustedAuthority adds certificate to the PEM file at path unless it is there.
@@ -87,5 +91,8 @@ var blockSeparator = strings.NewReplacer("\ufeff", "\n", "----------BEGIN", "---
 
 func readPEM(path string) ([]byte, error) {
 	content, err := os.ReadFile(path)
+	if slices.Contains(content, 0) {
+		return nil, fmt.Errorf("%s has NUL bytes, as UTF-16 does, expected PEM in ASCII or UTF-8", path)
+	}
 	return []byte(blockSeparator.Replace(string(content))), err
 }

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 	"google.golang.org/protobuf/types/known/wrapperspb"
@@ -141,6 +142,26 @@ func TestAppendedAuthorityIsTrustedHoweverItsFileWasSaved(t *testing.T) {
 			require.True(t, expected.Equal(server.ClientConfig().RootCAs))
 		})
 	}
+}
+
+func TestAppendedAuthorityInUTF16StopsARotation(t *testing.T) {
+	directory, identity := t.TempDir(), Identity{Name: "node-1", Role: RoleNode}
+	previous, replacement := newAuthority(t), newAuthority(t)
+	issueCredentials(t, directory, previous, identity, "127.0.0.1")
+	expected, err := loadKeyPair(directory, certificateFile, privateKeyFile)
+	require.NoError(t, err)
+	appended, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().Bytes(replacement.Certificate)
+	require.NoError(t, err)
+	path := filepath.Join(directory, authorityCertificateFile)
+	require.NoError(t, os.WriteFile(path, append(previous.Certificate, appended...), 0o600))
+
+	_, err = LoadCredentials(directory)
+	require.ErrorContains(t, err, "UTF-16")
+	request := CertificateRequest{identity, []string{"127.0.0.1"}, time.Hour}
+	require.ErrorContains(t, IssueToDirectory(directory, replacement, request), "UTF-16")
+	actual, err := loadKeyPair(directory, certificateFile, privateKeyFile)
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
 }
 
 func TestSaveAuthorityKeepsExistingAuthority(t *testing.T) {
