@@ -6,8 +6,9 @@
 
 **Cause.** `replaceFile` resolved the link and renamed a new file over its target.
 
-**Fix.** A path that names the same file as the standard output is treated as `-`. The reproduction and its control pass.
+**Fix.** A path that names the same file as the standard output is treated as `-`. A second tester showed the same loss with `/dev/fd/3`
+(`export-replaces-descriptor-file`), so an export appends to the path of any descriptor. Both reproductions and their controls pass.
 
 **Cost.** None.
 
-**Test.** `TestExportToThePathOfStandardOutputAppendsOnlyData` failed without the fix.
+**Tests.** `TestExportToThePathOfStandardOutputAppendsOnlyData` and `TestExportToAFileDescriptorKeepsTheEarlierContent` failed without the fix.

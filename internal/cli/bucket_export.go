@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"regexp"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -62,10 +63,13 @@ func isPathOf(path string, output io.Writer) bool {
 	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }
 
-// replaceFile is atomic unless path is a pipe or a device. It replaces the target of a link.
+// descriptorPathPattern matches the paths of inherited file descriptors, whose files the caller has opened.
+var descriptorPathPattern = regexp.MustCompile(`^/(dev/std(out|err)|(dev|proc/self)/fd/\d+)$`)
+
+// replaceFile is atomic, but appends to a pipe, a device or a file descriptor. It replaces the target of a link.
 func replaceFile(path string, write func(io.Writer) error) error {
-	if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_TRUNC, 0)
+	if info, err := os.Stat(path); err == nil && (!info.Mode().IsRegular() || descriptorPathPattern.MatchString(path)) {
+		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
 		if err != nil {
 			return err
 		}

@@ -54,3 +54,18 @@ func TestExportToThePathOfStandardOutputAppendsOnlyData(t *testing.T) {
 	require.Contains(t, string(content), "first")
 	require.Equal(t, expected.String(), string(content))
 }
+
+func TestExportToAFileDescriptorKeepsTheEarlierContent(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "all.jsonl"))
+	require.NoError(t, err)
+	defer file.Close()
+	for _, line := range []string{"first\n", "second\n"} {
+		require.NoError(t, replaceFile(fmt.Sprintf("/dev/fd/%d", file.Fd()), func(output io.Writer) error {
+			_, err := io.WriteString(output, line)
+			return err
+		}))
+	}
+	content, err := os.ReadFile(file.Name())
+	require.NoError(t, err)
+	require.Equal(t, "first\nsecond\n", string(content))
+}
