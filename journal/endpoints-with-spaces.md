@@ -6,9 +6,12 @@
 
 **Cause.** pflag keeps the spaces around an element, and a host name with a space passed the check of the address.
 
-**Fix.** `trimListElements` trims every list flag after the settings are applied, which includes `--join` and `--hosts`. The gateway splits its `--endpoints`
-at commas and spaces. The reproduction and its control pass.
+**Fix.** `trimAddresses` trims `--endpoints`, `--join` and `--hosts` after the settings are applied. The gateway splits its `--endpoints` at commas and
+spaces. The reproduction and its control pass.
+
+**Regression, fixed.** The first fix trimmed every list. A second tester showed that `--accounts 'acme '` then granted the account `acme`
+(`certificate-account-trimmed`).
 
 **Cost.** None.
 
-**Test.** `TestSpacesAroundTheElementsOfAListAreIgnored` failed without the fix.
+**Tests.** `TestSpacesAroundAddressesAreIgnored` failed without the fix, and `TestAccountOfACertificateKeepsItsSpaces` with the first one.

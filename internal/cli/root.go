@@ -68,7 +68,7 @@ Exit codes: 0 success, 1 error, 2 invalid usage, 3 refused, 4 wait timeout`
 		if err := applySettings(command); err != nil {
 			return err
 		}
-		if err := trimListElements(command.Flags()); err != nil {
+		if err := trimAddresses(command.Flags()); err != nil {
 			return err
 		}
 		if err := command.ValidateRequiredFlags(); err != nil {

@@ -104,15 +104,18 @@ func applySettings(command *cobra.Command) error {
 	return nil
 }
 
-// trimListElements removes the spaces around the elements of each list, as in "a:1, b:2".
-func trimListElements(flags *pflag.FlagSet) (err error) {
+// addressListFlags excludes --accounts, because an account's name may begin or end with a space.
+var addressListFlags = []string{"endpoints", "join", "hosts"}
+
+// trimAddresses removes the spaces around the elements of a list such as "a:1, b:2".
+func trimAddresses(flags *pflag.FlagSet) (err error) {
 	flags.Visit(func(flag *pflag.Flag) {
-		if list, isList := flag.Value.(pflag.SliceValue); isList && flag.Value.Type() == "stringSlice" {
-			elements := list.GetSlice()
-			for i, element := range elements {
-				elements[i] = strings.TrimSpace(element)
+		if list, isList := flag.Value.(pflag.SliceValue); isList && slices.Contains(addressListFlags, flag.Name) {
+			addresses := list.GetSlice()
+			for i, address := range addresses {
+				addresses[i] = strings.TrimSpace(address)
 			}
-			err = errors.Join(err, list.Replace(elements))
+			err = errors.Join(err, list.Replace(addresses))
 		}
 	})
 	return err

@@ -2,6 +2,8 @@ package cli
 
 import (
 	"bytes"
+	"crypto/tls"
+	"crypto/x509"
 	"io"
 	"os"
 	"path/filepath"
@@ -11,6 +13,8 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/rpc/security"
 )
 
 func writeSettingsFile(t *testing.T, content string) string {
@@ -34,7 +38,7 @@ func TestSettingsPrecedence(t *testing.T) {
 	require.Equal(t, "json", env.outputFormat)
 }
 
-func TestSpacesAroundTheElementsOfAListAreIgnored(t *testing.T) {
+func TestSpacesAroundAddressesAreIgnored(t *testing.T) {
 	for _, arguments := range [][]string{
 		{"--endpoints", "a:1, b:2 ,\tc:3"},
 		{"--config", writeSettingsFile(t, "endpoints: a:1, b:2, c:3\n")},
@@ -45,6 +49,23 @@ func TestSpacesAroundTheElementsOfAListAreIgnored(t *testing.T) {
 		require.NoError(t, root.Execute())
 		require.Equal(t, []string{"a:1", "b:2", "c:3"}, env.endpoints)
 	}
+}
+
+func TestAccountOfACertificateKeepsItsSpaces(t *testing.T) {
+	authority, directory := t.TempDir(), t.TempDir()
+	for _, arguments := range [][]string{
+		{"cert", "create-ca", authority},
+		{"cert", "issue", directory, "--ca-dir", authority, "--role", "frontend", "--name", "a", "--accounts", "acme "},
+	} {
+		require.Zero(t, Run(t.Context(), arguments, io.Discard, t.Output()))
+	}
+	pair, err := tls.LoadX509KeyPair(filepath.Join(directory, "tls.crt"), filepath.Join(directory, "tls.key"))
+	require.NoError(t, err)
+	identity := security.IdentifyConnection(&tls.ConnectionState{
+		PeerCertificates: []*x509.Certificate{pair.Leaf}, VerifiedChains: [][]*x509.Certificate{{pair.Leaf}},
+	})
+	require.NoError(t, identity.AuthorizeAccount("acme "))
+	require.Error(t, identity.AuthorizeAccount("acme"))
 }
 
 func TestSettingsErrorsNameTheirCause(t *testing.T) {
