@@ -13,7 +13,7 @@ client's mean latency or a quarter of the call's age, and at least one tick of 1
 safe, because it carries the same request ID and deadline.
 
 **Method.** Real processes with data in tmpfs. Nine pinned nodes and the generator shared eight cores of a machine with a load average of 60 to 170. Its speed
-varied, so only the runs within one table alternated. Only the client differs between the old and the new version.
+varied, so figures of different tables are not comparable. The change is in the client. The last runs of the new version also had the further pings of [silence-after-an-answer](silence-after-an-answer.md).
 
 | `PausedProxies`, 9,000 calls/s; these runs did not alternate | Old | New |
 |---|---|---|
