@@ -22,9 +22,6 @@ const (
 func (s *session) checkBacklogLocked(sent delivery, reply *callpb.Reply) {
 	route := s.search.leader
 	latency := s.now - sent.sendTime - time.Duration(reply.QueueDelayMilliseconds)*time.Millisecond
-	if latency >= congestionLatency {
-		s.congestion.checkStream(sent.stream, s.now)
-	}
 	if route == nil || sent.stream != route.member.stream {
 		return
 	}

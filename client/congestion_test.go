@@ -12,9 +12,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
-func TestClient_KeepsItsThroughputOnASaturatedLink(t *testing.T) {
+func TestKnownIssueCallsExpireOnASaturatedLink(t *testing.T) {
 	// The link carries about 90 of the 200 calls per second.
 	const callInterval, loadDuration, measuredDuration = 5 * time.Millisecond, 60 * time.Second, 30 * time.Second
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
@@ -36,7 +37,7 @@ func TestClient_KeepsItsThroughputOnASaturatedLink(t *testing.T) {
 		isThrottled.Store(true)
 		defer isThrottled.Store(false)
 		var calls sync.WaitGroup
-		var successCount, refusalCount atomic.Int64
+		var successCount, unknownOutcomeCount atomic.Int64
 		for endTime := time.Now().Add(loadDuration); time.Now().Before(endTime); time.Sleep(callInterval) {
 			request, isMeasured := newPut(account), time.Until(endTime) < measuredDuration
 			request.UserMetadata = map[string]string{"m": strings.Repeat("x", 1000)}
@@ -45,15 +46,15 @@ func TestClient_KeepsItsThroughputOnASaturatedLink(t *testing.T) {
 				defer calls.Done()
 				if isMeasured && err == nil {
 					successCount.Add(1)
-				} else if isMeasured && cellindexv1.AsError(err).Reason == cellindexv1.Error_OVERLOADED {
-					refusalCount.Add(1)
+				} else if isMeasured && cellindexv1.AsError(err).Reason == cellindexv1.Error_OUTCOME_UNKNOWN {
+					unknownOutcomeCount.Add(1)
 				}
 			})
 		}
 		calls.Wait()
-		require.Greater(t, successCount.Load(), int64(70*measuredDuration.Seconds()))
-		require.EqualValues(t, measuredDuration/callInterval-1, successCount.Load()+refusalCount.Load())
-		_, err = c.PutObject(t.Context(), newPut(account))
-		require.NoError(t, err)
+		t.Logf("%d calls succeeded, and %d have an unknown outcome", successCount.Load(), unknownOutcomeCount.Load())
+		hasCollapsed := successCount.Load() < int64(35*measuredDuration.Seconds()) &&
+			unknownOutcomeCount.Load() > successCount.Load()
+		knownissue.ExpectFailure(t, "saturated-link-collapse", hasCollapsed)
 	})
 }

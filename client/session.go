@@ -49,8 +49,6 @@ type session struct {
 	throttle throttle
 	limits   rateLimitCache
 	report   resultReport
-	// congestion starts only with a slow or abandoned attempt.
-	congestion congestion
 	// routeLookups holds the routes whose lookup is in progress.
 	routeLookups map[alternativeRoute]bool
 }
@@ -115,14 +113,14 @@ func (s *session) enqueueLocked(c *call) {
 // dispatchLocked sends queued calls. Without a leader they stay queued, and only
 // probes go out, so an outage causes no retry traffic.
 func (s *session) dispatchLocked() {
-	for s.search.leader != nil && s.queued.Ready() && !s.isRouteFullLocked() {
+	for s.search.leader != nil && s.queued.Ready() {
 		c, flow := s.queued.Pop()
 		c.isQueued = false
 		switch {
 		case c.expiryTime <= s.now:
 			s.queued.Release(flow)
 			s.expireLocked(c)
-		case s.throttle.hasQueueTimedOut(c, s.now), s.isTooLateForRouteLocked(c):
+		case s.throttle.hasQueueTimedOut(c, s.now):
 			s.queued.Release(flow)
 			s.failLocked(c, errQueueTimeout)
 		default:
@@ -142,7 +140,6 @@ func (s *session) withdrawLocked(c *call) {
 		c.isQueued = false
 		s.queued.Remove(c.account, c.queueHandle)
 	} else if c.isInFlight() {
-		s.congestion.checkStream(c.deliveries[0].stream, s.now)
 		c.recordUnknownOutcome()
 		s.endAttemptLocked(c)
 	}

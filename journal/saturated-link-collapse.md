@@ -8,7 +8,9 @@ succeeded from 15 to 30 s, and another account's 5 PUTs/s failed until 35 s afte
 **Cause.** A stream queues up to 32 MiB. An expired call freed its slot in the window, but its bytes were still sent, so
 every later call expired behind them.
 
-**Fix.** A session is congested once a reply takes 1.2 s, or an attempt ends without one, while its stream has over
+**Status.** Open. The attempt below was undone.
+
+**Attempt.** A session is congested once a reply takes 1.2 s, or an attempt ends without one, while its stream has over
 128 KiB queued. It then keeps calls in its own queue while the stream has that much. That queue is fair to accounts, and
 refuses the excess with `OVERLOADED`. The same load now completes 31,770 PUTs from 15 to 30 s, and no call of the other
 account fails.
@@ -18,7 +20,18 @@ can still expire: 1,359 of 120,000 ended with `OUTCOME_UNKNOWN`. In four alterna
 `BenchmarkSaturation` was 301,200 calls/s before and 299,600 after. The GET p99 of `BenchmarkUnbatchedCalls` was 3.9 to
 6.1 ms before and 3.6 to 4.3 ms after.
 
-**Test.** `TestClient_KeepsItsThroughputOnASaturatedLink`.
+**Why it was undone.** A second independent tester of clients measured two regressions, and one gap:
+
+- A paused leader's full stream counted as a congestion, which also held the reads that followers would have answered.
+  On loopback, with 60 writes/s of 500 KB, 505 and 723 GETs of another account failed in six pauses. None failed before.
+- At 2 Mbit/s, about half of the GETs failed with `OVERLOADED` in two of three runs.
+- Writes still collapsed at 2 Mbit/s. The stream's 128 KiB and the kernel's send buffer took longer than the quarter of
+  its timeout with which a call was still sent.
+
+A pause of a leader is an ordinary fault, while the bug needs a load beyond the link's capacity. A further attempt must let
+object reads bypass the queue, and derive the time that a call needs from the route's latency.
+
+**Test.** `TestKnownIssueCallsExpireOnASaturatedLink` is the expected failure.
 
 **Options.**
 
