@@ -1,7 +1,9 @@
 package main
 
 import (
+	"errors"
 	"net"
+	"os"
 	"time"
 
 	"github.com/gofiber/fiber/v3"
@@ -12,6 +14,9 @@ const (
 	// those of clients that back off, thus leave room beside the half of the limit that a lost cell holds.
 	keepAliveDivisor = 4
 	idleTimeout      = 5 * time.Minute
+	// writeRetryInterval detects slow progress. Linux wakes a blocked write only once a third of the send buffer
+	// is free, but accepts a new write as soon as any of it is.
+	writeRetryInterval = 5 * time.Second
 )
 
 // newKeepAliveLimiter returns the middleware that bounds the number of idle connections.
@@ -56,7 +61,15 @@ func (c *timeoutConn) Read(buffer []byte) (int, error) {
 	return c.Conn.Read(buffer)
 }
 
-func (c *timeoutConn) Write(data []byte) (int, error) {
-	_ = c.SetWriteDeadline(time.Now().Add(idleTimeout)) // Write reports a closed connection.
-	return c.Conn.Write(data)
+func (c *timeoutConn) Write(data []byte) (size int, _ error) {
+	for progressTime := time.Now(); ; {
+		_ = c.SetWriteDeadline(time.Now().Add(writeRetryInterval)) // Write reports a closed connection.
+		count, err := c.Conn.Write(data[size:])
+		if size += count; count > 0 {
+			progressTime = time.Now()
+		}
+		if !errors.Is(err, os.ErrDeadlineExceeded) || time.Since(progressTime) >= idleTimeout {
+			return size, err
+		}
+	}
 }

@@ -55,3 +55,24 @@ func TestConnectionTimesOutOnlyWithoutProgress(t *testing.T) {
 		require.Equal(t, time.Second, time.Since(start))
 	})
 }
+
+func TestWriteOutlastsTheTimeoutWhileItProgresses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const content = "abcde"
+		source, remote := net.Pipe()
+		received := make(chan []byte)
+		go func() {
+			buffer := make([]byte, len(content)-1)
+			for i := range buffer {
+				time.Sleep(idleTimeout - time.Second)
+				_, _ = remote.Read(buffer[i : i+1])
+			}
+			received <- buffer
+		}()
+		size, err := (&timeoutConn{Conn: source}).Write([]byte(content))
+		source.Close()
+		require.Equal(t, content[:len(content)-1], string(<-received))
+		require.Equal(t, len(content)-1, size)
+		require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+	})
+}
