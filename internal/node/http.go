@@ -21,13 +21,14 @@ func (n *Node) serveHTTP() error {
 	if err != nil {
 		return err
 	}
-	listener = transport.LimitConnections(listener, getHTTPConnectionLimit)
+	listener = n.server.GetConnectionLimiter().LimitListener(listener)
 	if tlsConfig := n.config.Credentials.HTTPServerConfig(); tlsConfig != nil {
 		listener = transport.NewTLSListener(listener, tlsConfig, httpHeaderTimeout)
 	}
 	server := &http.Server{
 		Handler:           n.newHTTPHandler(),
 		ReadHeaderTimeout: httpHeaderTimeout,
+		ConnState:         transport.TrackHTTPCalls,
 		ErrorLog:          slog.NewLogLogger(n.config.Logger.Handler(), slog.LevelDebug),
 	}
 	var serving sync.WaitGroup

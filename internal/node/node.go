@@ -222,7 +222,6 @@ func (n *Node) openNetwork() error {
 			indexservice.GRPCOptions(),
 			n.newDuplicateFilters(),
 		),
-		MaxConnections: n.config.getMaxConnections(),
 	})
 	if err != nil {
 		return err
@@ -263,8 +262,6 @@ func (n *Node) openHost() (err error) {
 		CacheSize: n.config.CacheSizeBytes,
 		Crashes:   n.openCrashLog(),
 		Logger:    n.config.Logger,
-
-		MaxOpenTables: transport.GetDescriptorLimit() / tableDescriptorDivisor,
 	})
 	n.runOnExit(n.engine.Close)
 	if n.config.OwnsProcess && n.config.HeapBytes > 0 {

@@ -62,7 +62,7 @@ type router struct {
 // It closes listener.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	r := newRouter(listener.Addr(), config)
-	listener = transport.LimitConnections(listener, transport.GetConnectionLimit)
+	listener = transport.NewConnectionLimiter().LimitListener(listener)
 	if config.Credentials != nil {
 		listener = transport.NewTLSListener(listener, config.Credentials.HTTPServerConfig("h2"), headerTimeout)
 	}
@@ -104,6 +104,7 @@ func newRouter(address net.Addr, config Config) *router {
 		ReadHeaderTimeout: headerTimeout,
 		ReadTimeout:       headerTimeout + requestlimit.StepTimeout,
 		IdleTimeout:       idleTimeout,
+		ConnState:         transport.TrackHTTPCalls,
 		ErrorLog:          slog.NewLogLogger(config.Logger.Handler(), slog.LevelWarn),
 		TLSNextProto: map[string]func(*http.Server, *tls.Conn, http.Handler){
 			"h2": func(_ *http.Server, conn *tls.Conn, _ http.Handler) { r.grpc.Adopt(conn, nil) },

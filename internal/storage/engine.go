@@ -42,9 +42,7 @@ type EngineConfig struct {
 	Crashes *crashlog.Log
 	// CacheSize is the size in bytes of all caches and memtables.
 	CacheSize int64
-	// MaxOpenTables lowers the number of table files that stay open, from maxOpenFileCount.
-	MaxOpenTables int
-	Logger        *slog.Logger
+	Logger    *slog.Logger
 }
 
 // Engine holds what the stores of one node share. It is safe for concurrent use.
@@ -71,7 +69,6 @@ func NewEngine(config EngineConfig) *Engine {
 	config.FS, config.Logger = cmp.Or(config.FS, vfs.Default), cmp.Or(config.Logger, slog.Default())
 	config.CacheSize = cmp.Or(config.CacheSize, defaultCacheSize)
 	rowCacheSize, rangeCacheSize := config.CacheSize/rowCacheDivisor, config.CacheSize/rangeCacheDivisor
-	openTableCount := min(cmp.Or(config.MaxOpenTables, maxOpenFileCount), maxOpenFileCount)
 	return &Engine{
 		config:      config,
 		memtables:   memtableBudget{cacheSize: config.CacheSize},
@@ -79,7 +76,7 @@ func NewEngine(config EngineConfig) *Engine {
 		rows:        rowcache.New(rowCacheSize),
 		ranges:      rangecache.New(rangeCacheSize / 2), // The garbage collector needs as much again.
 		blocks:      newBlockCache(config.CacheSize - rowCacheSize - rangeCacheSize),
-		files:       pebble.NewFileCache(scheduling.GetCoreCount(), openTableCount),
+		files:       pebble.NewFileCache(scheduling.GetCoreCount(), maxOpenFileCount),
 		compactions: &compactionPool{freeSlotCount: max(1, scheduling.GetCoreCount()/2)},
 		preloadSlot: semaphore.NewWeighted(1),
 		warmup:      &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},

@@ -35,17 +35,20 @@ func TestIdleConnectionsLeaveDescriptorsFree(t *testing.T) {
 	)
 	r := startRegion(t)
 	r.executeRequest(&cellindexv1.CreateBucketRequest{Account: "acme", Bucket: "photos"})
-	for _, process := range append(r.ListDataNodes(), r.Router) {
+	processes := append(r.ListDataNodes(), r.Router)
+	for _, process := range processes {
 		limit := unix.Rlimit{Cur: descriptorLimit, Max: descriptorLimit}
 		require.NoError(t, unix.Prlimit(process.PID(), unix.RLIMIT_NOFILE, &limit, nil))
-		httpURL, err := url.Parse(process.HTTPURL)
-		require.NoError(t, err)
-		for range descriptorLimit {
+	}
+	for range descriptorLimit {
+		for _, process := range processes {
+			httpURL, err := url.Parse(process.HTTPURL)
+			require.NoError(t, err)
 			openIdleConnection(t, process.Address, grpcPreface)
 			openIdleConnection(t, httpURL.Host, httpRequest)
 			descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", process.PID()))
 			require.NoError(t, err)
-			require.Less(t, len(descriptors), descriptorLimit*7/8, process.Name)
+			require.Less(t, len(descriptors), descriptorLimit*31/32, process.Name)
 		}
 	}
 	put := &cellindexv1.PutObjectRequest{Account: "acme", Bucket: "photos", Key: "k"}

@@ -3,8 +3,8 @@ package transport
 import (
 	"cmp"
 	"context"
-	"math"
 	"net"
+	"net/http"
 	"slices"
 	"strings"
 	"sync"
@@ -16,73 +16,85 @@ import (
 )
 
 const (
-	// maxReservedDescriptors covers a node's table files, logs and outgoing connections.
-	maxReservedDescriptors = 32768
-	// One eviction closes 1/evictionDivisor of the connections, which amortizes its sort.
-	evictionDivisor = 16
+	// minIdleDuration exceeds handshakeTimeout, and the intervals at which a client polls the routing map and pings
+	// a node that owes a reply.
+	minIdleDuration = 10 * time.Second
+	// One eviction closes up to 1/evictionDivisor of the connections, which leaves storage room to grow.
+	evictionDivisor = 4
 )
 
-// GetConnectionLimit returns the number of accepted connections that leaves the process enough file descriptors.
-func GetConnectionLimit() int {
-	descriptorLimit := GetDescriptorLimit()
-	return descriptorLimit - min(descriptorLimit/2, maxReservedDescriptors)
-}
+// descriptorReserveError is a temporary net.Error, after which a server repeats Accept.
+type descriptorReserveError struct{}
 
-// limitedListener closes its least recently used connections to stay within a limit. Refusing the new one
-// instead would let idle connections lock out peers and operators. See journal/connections-stop-all-cells.md.
-type limitedListener struct {
-	net.Listener
-	getLimit func() int
-	origin   time.Time
+func (descriptorReserveError) Error() string {
+	return "too many open files: the remaining file descriptors are reserved; raise the limit (ulimit -Hn)"
+}
+func (descriptorReserveError) Timeout() bool   { return false }
+func (descriptorReserveError) Temporary() bool { return true }
+
+// ConnectionLimiter keeps accepted connections from taking the last file descriptors of the process.
+// See journal/connections-stop-all-cells.md.
+type ConnectionLimiter struct {
+	isNearLimit func() bool
+	origin      time.Time
 
 	mutex       sync.Mutex
 	connections map[*limitedConn]bool
 }
 
-// LimitConnections returns a listener that keeps at most getLimit() connections of source open.
-func LimitConnections(source net.Listener, getLimit func() int) net.Listener {
-	return &limitedListener{
-		Listener: source, getLimit: getLimit, origin: time.Now(), connections: make(map[*limitedConn]bool),
+// NewConnectionLimiter returns the limiter for all listeners of a process.
+func NewConnectionLimiter() *ConnectionLimiter {
+	return &ConnectionLimiter{
+		isNearLimit: isNearDescriptorLimit, origin: time.Now(), connections: make(map[*limitedConn]bool),
 	}
 }
 
-func (l *limitedListener) Accept() (net.Conn, error) {
+// LimitListener returns a listener that, near the limit, closes idle connections and leaves new ones in the backlog
+// of source. An http.Server that serves it needs TrackHTTPCalls.
+func (l *ConnectionLimiter) LimitListener(source net.Listener) net.Listener {
+	return limitedListener{source, l}
+}
+
+type limitedListener struct {
+	net.Listener
+	limiter *ConnectionLimiter
+}
+
+func (l limitedListener) Accept() (net.Conn, error) {
+	if l.limiter.isNearLimit() {
+		for _, evicted := range l.limiter.chooseEvictions() {
+			evicted.Close()
+		}
+		return nil, descriptorReserveError{}
+	}
 	source, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	for _, evicted := range l.chooseEvictions() {
-		evicted.Close()
-	}
-	conn := &limitedConn{Conn: source, listener: l}
+	conn := &limitedConn{Conn: source, limiter: l.limiter}
 	conn.recordUse()
-	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	l.connections[conn] = true
+	l.limiter.mutex.Lock()
+	defer l.limiter.mutex.Unlock()
+	l.limiter.connections[conn] = true
 	return conn, nil
 }
 
-// chooseEvictions returns the connections to close before one is added.
-func (l *limitedListener) chooseEvictions() (evicted []*limitedConn) {
+// chooseEvictions returns the least recently used of the connections that have been idle for minIdleDuration.
+func (l *ConnectionLimiter) chooseEvictions() (evicted []*limitedConn) {
 	type candidate struct {
-		conn    *limitedConn
-		useTime time.Duration
+		conn         *limitedConn
+		idleDuration time.Duration
 	}
-	limit := l.getLimit()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if len(l.connections) < limit {
-		return nil
-	}
-	candidates := make([]candidate, 0, len(l.connections))
+	var candidates []candidate
 	for conn := range l.connections {
-		if !conn.isPeerStream.Load() {
-			candidates = append(candidates, candidate{conn, conn.getUseTime()})
+		if idleDuration := conn.getIdleDuration(); idleDuration >= minIdleDuration {
+			candidates = append(candidates, candidate{conn, idleDuration})
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.useTime, b.useTime) })
-	evictionCount := len(l.connections) - limit + 1 + len(candidates)/evictionDivisor
-	for _, oldest := range candidates[:min(evictionCount, len(candidates))] {
+	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.idleDuration, a.idleDuration) })
+	for _, oldest := range candidates[:min(1+len(l.connections)/evictionDivisor, len(candidates))] {
 		evicted = append(evicted, oldest.conn)
 	}
 	return evicted
@@ -91,10 +103,10 @@ func (l *limitedListener) chooseEvictions() (evicted []*limitedConn) {
 // limitedConn is a connection of a limitedListener.
 type limitedConn struct {
 	net.Conn
-	listener *limitedListener
-	// useTime is a time.Duration since listener.origin.
+	limiter *ConnectionLimiter
+	// useTime is a time.Duration since limiter.origin.
 	useTime atomic.Int64
-	// callCount is the number of gRPC calls in progress.
+	// callCount is the number of gRPC and HTTP calls in progress.
 	callCount atomic.Int32
 	// stream, unless it is nil, has taken over the file descriptor of Conn.
 	stream atomic.Pointer[Stream]
@@ -102,16 +114,16 @@ type limitedConn struct {
 	isPeerStream atomic.Bool
 }
 
-func (c *limitedConn) recordUse() { c.useTime.Store(int64(time.Since(c.listener.origin))) }
+func (c *limitedConn) recordUse() { c.useTime.Store(int64(time.Since(c.limiter.origin))) }
 
-func (c *limitedConn) getUseTime() time.Duration {
-	if c.callCount.Load() > 0 {
-		return math.MaxInt64
+func (c *limitedConn) getIdleDuration() time.Duration {
+	if c.callCount.Load() > 0 || c.isPeerStream.Load() {
+		return 0
 	}
 	if stream := c.stream.Load(); stream != nil {
-		return stream.getReceiveTime().Sub(c.listener.origin)
+		return time.Since(stream.getReceiveTime())
 	}
-	return time.Duration(c.useTime.Load())
+	return time.Since(c.limiter.origin) - time.Duration(c.useTime.Load())
 }
 
 func (c *limitedConn) Read(buffer []byte) (int, error) {
@@ -133,9 +145,9 @@ func (c *limitedConn) CloseWrite() error {
 }
 
 func (c *limitedConn) Close() error {
-	c.listener.mutex.Lock()
-	delete(c.listener.connections, c)
-	c.listener.mutex.Unlock()
+	c.limiter.mutex.Lock()
+	delete(c.limiter.connections, c)
+	c.limiter.mutex.Unlock()
 	err := c.Conn.Close() // No stream can take over the descriptor from now on.
 	if stream := c.stream.Load(); stream != nil {
 		stream.Close()
@@ -143,13 +155,24 @@ func (c *limitedConn) Close() error {
 	return err
 }
 
-// limitedAddress carries a connection to its gRPC handlers.
+// limitedAddress carries a connection to its gRPC handlers and to TrackHTTPCalls.
 type limitedAddress struct {
 	net.Addr
 	conn *limitedConn
 }
 
 func (c *limitedConn) RemoteAddr() net.Addr { return limitedAddress{c.Conn.RemoteAddr(), c} }
+
+// TrackHTTPCalls is the ConnState hook of an HTTP/1 server, which has one call at a time on a connection.
+func TrackHTTPCalls(conn net.Conn, state http.ConnState) {
+	if address, isLimited := conn.RemoteAddr().(limitedAddress); isLimited {
+		if state == http.StateActive {
+			address.conn.callCount.Store(1)
+		} else {
+			address.conn.callCount.Store(0)
+		}
+	}
+}
 
 // addCallCount ignores gRPC's own services, because a health watch lasts as long as an idle connection.
 func addCallCount(ctx context.Context, method string, delta int32) {

@@ -2,7 +2,12 @@ package transport
 
 import (
 	"context"
+	"io"
+	"net/http"
+	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -27,52 +32,84 @@ func (s blockingRoutingService) GetRoutingMap(
 	return &cellindexv1.RoutingMapUpdate{}, nil
 }
 
-func TestServer_EvictsOnlyIdleClientsAtItsConnectionLimit(t *testing.T) {
-	const limit, peerProtocol = 8, "peer"
-	credentials := newTestCredentials(t)
-	server, err := Listen(ServerConfig{
-		Address: "127.0.0.1:0", TLS: credentials.ServerConfig("h2"), Loop: startLoop(t), MaxConnections: limit,
-	})
-	require.NoError(t, err)
-	defer server.Stop()
-	service := blockingRoutingService{steps: make(chan bool)}
-	cellindexv1.RegisterRoutingServiceServer(server.GRPC(), service)
-	server.HandleCalls(testProtocol, MaxMessageSize, newEchoReceiver().acceptStream)
-	server.Handle(peerProtocol, newEchoReceiver().acceptStream)
-	server.Serve()
-	dialer := Dialer{TLS: credentials.ClientConfig}
-	requireEcho := func(stream *Stream, receiver *testReceiver) *testReceiver {
-		require.NoError(t, stream.Send(textMessage("a")))
-		receiveValue(t, receiver.messages)
-		return receiver
-	}
+func TestServer_EvictsOnlyIdleClientsNearTheDescriptorLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peerProtocol = "peer"
+		config, network, dialer := newObservedConfig(t, func() {})
+		server, err := Listen(ServerConfig{Network: network, Address: "127.0.0.1:1", TLS: config})
+		require.NoError(t, err)
+		defer server.Stop()
+		var isNearLimit atomic.Bool
+		server.connections.isNearLimit = isNearLimit.Load
+		service := blockingRoutingService{steps: make(chan bool)}
+		cellindexv1.RegisterRoutingServiceServer(server.GRPC(), service)
+		server.HandleCalls(testProtocol, MaxMessageSize, newEchoReceiver().acceptStream)
+		server.Handle(peerProtocol, newEchoReceiver().acceptStream)
+		server.Serve()
+		requireEcho := func(stream *Stream, receiver *testReceiver) *testReceiver {
+			require.NoError(t, stream.Send(textMessage("a")))
+			receiveValue(t, receiver.messages)
+			return receiver
+		}
 
-	peerReceiver := newTestReceiver()
-	peerStream := dialer.OpenStream(server.Address(), peerProtocol, peerReceiver)
-	defer peerStream.Close()
-	requireEcho(peerStream, peerReceiver)
-	pool := NewPool(dialer)
-	defer pool.Close()
-	connection, err := pool.Get(server.Address())
-	require.NoError(t, err)
-	callResult := make(chan error, 1)
-	go func() {
-		routing := cellindexv1.NewRoutingServiceClient(connection)
-		_, err := routing.GetRoutingMap(t.Context(), &cellindexv1.GetRoutingMapRequest{})
-		callResult <- err
-	}()
-	receiveValue(t, service.steps)
-
-	busyStream, busyReceiver := openTestStream(t, dialer, server.Address())
-	var idleReceivers []*testReceiver
-	for range 4 * limit {
+		peerReceiver := newTestReceiver()
+		peerStream := dialer.OpenStream(server.Address(), peerProtocol, peerReceiver)
+		defer peerStream.Close()
+		requireEcho(peerStream, peerReceiver)
+		pool := NewPool(dialer)
+		defer pool.Close()
+		connection, err := pool.Get(server.Address())
+		require.NoError(t, err)
+		callResult := make(chan error, 1)
+		go func() {
+			routing := cellindexv1.NewRoutingServiceClient(connection)
+			_, err := routing.GetRoutingMap(t.Context(), &cellindexv1.GetRoutingMapRequest{})
+			callResult <- err
+		}()
+		receiveValue(t, service.steps)
+		busyStream, busyReceiver := openTestStream(t, dialer, server.Address())
 		requireEcho(busyStream, busyReceiver)
-		idleReceivers = append(idleReceivers, requireEcho(openTestStream(t, dialer, server.Address())))
-	}
-	for _, receiver := range idleReceivers[:3*limit] {
-		require.Error(t, receiveValue(t, receiver.causes))
-	}
-	requireEcho(peerStream, peerReceiver)
-	receiveValue(t, service.steps)
-	require.NoError(t, receiveValue(t, callResult))
+		idleReceiver := requireEcho(openTestStream(t, dialer, server.Address()))
+		time.Sleep(2 * minIdleDuration)
+		require.Empty(t, idleReceiver.causes, "evicted far from the limit")
+
+		requireEcho(busyStream, busyReceiver)
+		isNearLimit.Store(true)
+		requireEcho(openTestStream(t, dialer, server.Address())) // An Accept was in progress.
+		require.Error(t, receiveValue(t, idleReceiver.causes))
+		for range 3 {
+			time.Sleep(minIdleDuration - time.Second)
+			requireEcho(busyStream, busyReceiver)
+		}
+		requireEcho(peerStream, peerReceiver)
+		receiveValue(t, service.steps)
+		require.NoError(t, receiveValue(t, callResult))
+		isNearLimit.Store(false)
+		requireEcho(openTestStream(t, dialer, server.Address()))
+	})
+}
+
+func TestConnectionLimiter_KeepsAnHTTPCallInProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, network, dialer := newObservedConfig(t, func() {})
+		source, err := network.Listen("127.0.0.1:1")
+		require.NoError(t, err)
+		limiter := NewConnectionLimiter()
+		var isNearLimit atomic.Bool
+		limiter.isNearLimit = func() bool { return isNearLimit.Swap(true) }
+		handler := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(3 * minIdleDuration) })
+		server := &http.Server{Handler: handler, ConnState: TrackHTTPCalls, ReadHeaderTimeout: time.Hour}
+		go func() { _ = server.Serve(limiter.LimitListener(source)) }()
+		defer server.Close()
+
+		conn, err := dialer.Network.Dial(t.Context(), source.Addr().String())
+		require.NoError(t, err)
+		defer conn.Close()
+		start := time.Now()
+		_, err = io.WriteString(conn, "GET / HTTP/1.1\r\nHost: localhost\r\n\r\n")
+		require.NoError(t, err)
+		response, _ := io.ReadAll(conn) // It ends with the eviction.
+		require.Contains(t, string(response), "200 OK")
+		require.InDelta(t, 4*minIdleDuration+time.Second, time.Since(start), float64(time.Second))
+	})
 }

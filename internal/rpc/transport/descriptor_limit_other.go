@@ -2,7 +2,4 @@
 
 package transport
 
-import "math"
-
-// GetDescriptorLimit returns the current limit on the file descriptors of this process.
-func GetDescriptorLimit() int { return math.MaxInt32 }
+func isNearDescriptorLimit() bool { return false }

@@ -1,13 +1,11 @@
 package transport
 
 import (
-	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"net"
 	"sync"
 	"time"
@@ -35,8 +33,6 @@ type ServerConfig struct {
 	Loop *scheduling.Loop
 	// GRPCOptions, such as interceptors, are applied after the package's defaults.
 	GRPCOptions []grpc.ServerOption
-	// MaxConnections, unless it is 0, lowers the limit of GetConnectionLimit.
-	MaxConnections int
 }
 
 // Acceptor authorizes a new stream and returns its Receiver. An error refuses
@@ -46,6 +42,7 @@ type Acceptor func(stream *Stream) (Receiver, error)
 // Server serves gRPC and streams on one port.
 type Server struct {
 	listener     net.Listener
+	connections  *ConnectionLimiter
 	tls          *tls.Config
 	handshakes   *handshakeLimiter
 	grpc         *requestlimit.GRPCServer
@@ -66,9 +63,10 @@ func Listen(config ServerConfig) (*Server, error) {
 	if err != nil {
 		return nil, err
 	}
-	getLimit := func() int { return min(GetConnectionLimit(), cmp.Or(config.MaxConnections, math.MaxInt)) }
+	connections := NewConnectionLimiter()
 	server := &Server{
-		listener:     LimitConnections(listener, getLimit),
+		listener:     connections.LimitListener(listener),
+		connections:  connections,
 		tls:          config.TLS,
 		grpcListener: newChannelListener(listener.Addr()),
 		acceptors:    make(map[Protocol]Acceptor),
@@ -101,6 +99,9 @@ func newGRPCServer(handshake credentials.TransportCredentials, options []grpc.Se
 
 // Address returns the bound address.
 func (s *Server) Address() string { return s.listener.Addr().String() }
+
+// GetConnectionLimiter returns the limiter that other listeners of the process must share.
+func (s *Server) GetConnectionLimiter() *ConnectionLimiter { return s.connections }
 
 // GRPC returns the server on which to register gRPC services before Serve.
 func (s *Server) GRPC() *requestlimit.GRPCServer { return s.grpc }
