@@ -8,6 +8,7 @@ showed no lag, a move deleted the only restorable copy of a bucket (3 of 3 runs)
 **Cause.** `checkedTransport` refused only a response that had a body and no ETag.
 
 **Fix.** An upload needs an ETag and no body, which is how S3 answers `PutObject`. Both reproductions and the control pass.
+[A later fix](empty-page-counts-as-upload.md) replaces the rule for the ETag.
 
 | Rejected | Reason |
 |---|---|

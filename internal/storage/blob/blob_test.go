@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"net/http"
 	"net/http/httptest"
+	"net/http/httputil"
 	"os"
 	"path/filepath"
 	"strings"
@@ -203,18 +204,77 @@ func TestPageOfAProxyIsNeitherAnEmptyListingNorAStoredUpload(t *testing.T) {
 		"generated page": {"", page},
 		"static page":    {`"6b42b550-19"`, page},
 		"empty response": {"", ""},
+		"empty page":     {`"6b42bfad-0"`, ""},
+		"empty S3 blob":  {`"d41d8cd98f00b204e9800998ecf8427e"`, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			proxy := httptest.NewServer(http.HandlerFunc(func(response http.ResponseWriter, _ *http.Request) {
 				response.Header().Set("ETag", reply.etag)
+				response.Header().Set("Last-Modified", "Mon, 01 Jan 2024 00:00:00 GMT")
 				_, _ = io.WriteString(response, reply.body)
 			}))
 			defer proxy.Close()
 			store := openStore(t, "s3://backups?region=us-east-1&endpoint="+proxy.URL)
-			require.ErrorContains(t, store.Put(t.Context(), "a/1", blob.NewContent([]byte("1"))), "expected an ETag")
+			for _, content := range []string{"1", ""} {
+				err := store.Put(t.Context(), "a/1", blob.NewContent([]byte(content)))
+				require.ErrorContains(t, err, "the response starts")
+			}
 			_, err := store.List(t.Context(), "a", "")
 			require.ErrorContains(t, err, "expected a ListBucketResult")
 		})
 	}
+}
+
+func TestUploadThatOnlyAProxyHasAnsweredFails(t *testing.T) {
+	var isDropping atomic.Bool
+	store := openStore(t, s3test.StartWithProxy(t, func(response http.ResponseWriter, request *http.Request) bool {
+		if !isDropping.Load() || request.Method != http.MethodPut {
+			return false
+		}
+		response.Header().Set("ETag", `"6b42bfad-0"`)
+		return true
+	}))
+	require.NoError(t, store.Put(t.Context(), "a/10", blob.NewContent([]byte("old"))))
+	isDropping.Store(true)
+	for _, upload := range []struct{ path, content string }{{"a/1", "old"}, {"a/10", "new"}, {"a/10", ""}, {"b", ""}} {
+		err := store.Put(t.Context(), upload.path, blob.NewContent([]byte(upload.content)))
+		require.ErrorContains(t, err, "the store lacks the content", upload)
+	}
+}
+
+func TestBucketBehindAProxyThatChangesETags(t *testing.T) {
+	for name, etag := range map[string]string{"removed": "", "not the MD5": `"0123456789abcdef0123456789abcdef"`} {
+		t.Run(name, func(t *testing.T) {
+			storeURL, _ := s3test.Start(t)
+			_, endpoint, _ := strings.Cut(storeURL, "endpoint=")
+			proxy := httptest.NewServer(&httputil.ReverseProxy{
+				Rewrite: func(request *httputil.ProxyRequest) {
+					request.Out.URL.Scheme, request.Out.URL.Host, _ = strings.Cut(endpoint, "://")
+				},
+				ModifyResponse: func(response *http.Response) error {
+					response.Header.Set("ETag", etag)
+					return nil
+				},
+			})
+			defer proxy.Close()
+			checkStore(t, strings.Replace(storeURL, endpoint, proxy.URL, 1))
+		})
+	}
+}
+
+func TestPageOfAProxyIsNotCachedAsTheRegion(t *testing.T) {
+	t.Setenv("AWS_REGION", "")
+	var isAvailable atomic.Bool
+	storeURL := s3test.StartWithProxy(t, func(response http.ResponseWriter, _ *http.Request) bool {
+		if isAvailable.Load() {
+			return false
+		}
+		_, _ = io.WriteString(response, "<h1>Down for maintenance, back at 10:00</h1>")
+		return true
+	})
+	store := openStore(t, strings.Replace(storeURL, "region=us-east-1&", "", 1))
+	require.Error(t, store.Prepare(t.Context()))
+	isAvailable.Store(true)
+	require.NoError(t, store.Prepare(t.Context()))
 }

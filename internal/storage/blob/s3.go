@@ -3,7 +3,6 @@ package blob
 import (
 	"cmp"
 	"context"
-	"crypto/md5"
 	"encoding/base64"
 	"fmt"
 	"io"
@@ -102,13 +101,16 @@ func (s bucketStore) OpenSubdirectory(name string) Store {
 
 // Put sends Content-MD5, the one checksum that every S3 server verifies. Object Lock requires a checksum.
 func (s bucketStore) Put(ctx context.Context, path string, content Content) error {
-	hash := md5.New()
-	if _, err := io.CopyN(hash, content.newReader(), content.Size); err != nil {
+	checksum, err := computeMD5(content.newReader(), content.Size)
+	if err != nil {
 		return s.describeError("write", path, err)
 	}
-	checksum := base64.StdEncoding.EncodeToString(hash.Sum(nil))
-	_, err := minio.Core{Client: s.client}.PutObject(ctx, s.bucket, s.prefix+path,
-		content.newLimitedReader(ctx), content.Size, checksum, "", minio.PutObjectOptions{DisableContentSha256: true})
+	upload, err := minio.Core{Client: s.client}.PutObject(ctx, s.bucket, s.prefix+path, content.newLimitedReader(ctx),
+		content.Size, base64.StdEncoding.EncodeToString(checksum), "",
+		minio.PutObjectOptions{DisableContentSha256: true})
+	if err == nil && !isETagOfMD5(upload.ETag, checksum) {
+		err = s.confirmUpload(ctx, path, content.Size, checksum, upload.ETag)
+	}
 	return s.describeError("write", path, err)
 }
 

@@ -13,7 +13,7 @@ import (
 const checkedPrefixSize = 512
 
 // checkedTransport fails a request that a proxy has answered with status 200 and its own page.
-// The S3 client would take that page for an empty listing, or for a stored upload.
+// The S3 client would take that page for an empty listing, for a stored upload, or for the bucket's region.
 type checkedTransport struct {
 	next http.RoundTripper
 }
@@ -21,18 +21,26 @@ type checkedTransport struct {
 func (t checkedTransport) RoundTrip(request *http.Request) (*http.Response, error) {
 	response, err := t.next.RoundTrip(request)
 	isListing, isUpload := request.URL.Query().Has("list-type"), request.Method == http.MethodPut
-	if err != nil || response.StatusCode != http.StatusOK || (!isListing && !isUpload) {
+	isLocation := request.URL.Query().Has("location")
+	if err != nil || response.StatusCode != http.StatusOK || (!isListing && !isUpload && !isLocation) {
 		return response, err
+	}
+	if isUpload && request.ContentLength == 0 && response.Header.Get("Last-Modified") != "" {
+		// The ETag of an empty static page can be the MD5 of an empty blob. Without it, Put confirms the upload.
+		response.Header.Del("ETag")
 	}
 	body := bufio.NewReaderSize(response.Body, checkedPrefixSize)
 	prefix, err := body.Peek(checkedPrefixSize)
+	hasListing := bytes.Contains(prefix, []byte("ListBucketResult"))
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
-	case isListing && !bytes.Contains(prefix, []byte("ListBucketResult")):
+	case isListing && !hasListing:
 		err = fmt.Errorf("the response starts with %.40q, expected a ListBucketResult", prefix)
-	case isUpload && (len(bytes.TrimSpace(prefix)) > 0 || response.Header.Get("ETag") == ""):
-		err = fmt.Errorf("the response has the ETag %.80q and starts with %.40q, expected an ETag and no body",
-			response.Header.Get("ETag"), prefix)
+	// A server without GetBucketLocation answers with a listing, which gives the default region.
+	case isLocation && !hasListing && !bytes.Contains(prefix, []byte("LocationConstraint")):
+		err = fmt.Errorf("the response starts with %.40q, expected a LocationConstraint", prefix)
+	case isUpload && len(bytes.TrimSpace(prefix)) > 0:
+		err = fmt.Errorf("the response starts with %.40q, expected no body", prefix)
 	default:
 		response.Body = struct {
 			io.Reader
