@@ -1,34 +1,54 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io"
 	"io/fs"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
-// countingReader counts the bytes that it has returned.
-type countingReader struct {
+var errDownloadsDiffer = errors.New("two downloads differ, so one was corrupted in transit; try again")
+
+// digestingReader counts and hashes the bytes that it has returned.
+type digestingReader struct {
 	source io.Reader
 	size   int64
+	hash   *xxhash.Digest
 }
 
-func (r *countingReader) Read(buffer []byte) (int, error) {
+func (r *digestingReader) Read(buffer []byte) (int, error) {
 	size, err := r.source.Read(buffer)
 	r.size += int64(size)
+	_, _ = r.hash.Write(buffer[:size])
 	return size, err
 }
 
 // readBlob reports an absent blob as damaged, because callers have its name from a listing or a reference.
 // consume may return ErrDamaged once it has read all of the content.
 //
-// Invariant: the result wraps ErrDamaged only if a listing agrees with the response. The page of a proxy,
-// with any status, is a failure of the store.
+// Invariant: the result wraps ErrDamaged only if a listing agrees with the response, and a second download with
+// its content. The page of a proxy, with any status, and a corrupted download are failures of the store.
 func (d directory) readBlob(ctx context.Context, name string, consume func(io.Reader) error) error {
+	var response *digestingReader
+	err := d.downloadBlob(ctx, name, func(content io.Reader) error {
+		response = &digestingReader{source: content, hash: xxhash.New()}
+		return consume(response)
+	})
+	if response == nil || !errors.Is(err, ErrDamaged) {
+		return err
+	}
+	return cmp.Or(d.confirmResponse(ctx, name, response), err)
+}
+
+// downloadBlob is readBlob without the confirmation of damage that consume finds.
+func (d directory) downloadBlob(ctx context.Context, name string, consume func(io.Reader) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	content, err := d.store.Get(ctx, d.getPath(name))
@@ -42,27 +62,27 @@ func (d directory) readBlob(ctx context.Context, name string, consume func(io.Re
 		return err
 	}
 	defer content.Close()
-	counted := &countingReader{source: content}
-	switch err := omitCancellationCause(ctx, consume(counted)); {
-	case errors.Is(err, ErrDamaged):
-		return d.confirmDamage(ctx, name, counted.size, err)
-	case err != nil:
-		return fmt.Errorf("read %s: %w", d.getPath(name), err)
-	default:
-		return nil
+	if err = omitCancellationCause(ctx, consume(content)); err == nil || errors.Is(err, ErrDamaged) {
+		return err
 	}
+	return fmt.Errorf("read %s: %w", d.getPath(name), err)
 }
 
-// confirmDamage returns damage if the blob has the size of the response in which it was found.
-func (d directory) confirmDamage(ctx context.Context, name string, responseSize int64, damage error) error {
+// confirmResponse returns nil if a listing shows the size of response, and a second download has its hash.
+func (d directory) confirmResponse(ctx context.Context, name string, response *digestingReader) error {
 	switch listedSize, err := d.findListedSize(ctx, name); {
 	case err != nil:
 		return err
-	case listedSize != responseSize:
-		return fmt.Errorf("read %s: the response has %d bytes, expected %d", d.getPath(name), responseSize, listedSize)
-	default:
-		return damage
+	case listedSize != response.size:
+		return fmt.Errorf("read %s: the response has %d bytes, expected %d", d.getPath(name), response.size, listedSize)
 	}
+	return d.downloadBlob(ctx, name, func(content io.Reader) error {
+		hash := xxhash.New()
+		if _, err := io.Copy(hash, content); err != nil || hash.Sum64() == response.hash.Sum64() {
+			return err
+		}
+		return errDownloadsDiffer
+	})
 }
 
 // findListedSize returns ErrDamaged if a listing lacks the blob.
@@ -82,15 +102,20 @@ func (d directory) findListedSize(ctx context.Context, name string) (int64, erro
 	return firstPage[index].Size, nil
 }
 
-// readBytes is readBlob for content that fits in memory.
+// readBytes is readBlob for content that fits in memory. It repeats one corrupted download, so consume
+// must have no effect if it returns ErrDamaged.
 func (d directory) readBytes(ctx context.Context, name string, consume func([]byte) error) error {
-	return d.readBlob(ctx, name, func(content io.Reader) error {
+	consumeAll := func(content io.Reader) error {
 		encoded, err := io.ReadAll(content)
 		if err != nil {
 			return err
 		}
 		return consume(encoded)
-	})
+	}
+	if err := d.readBlob(ctx, name, consumeAll); !errors.Is(err, errDownloadsDiffer) {
+		return err
+	}
+	return d.readBlob(ctx, name, consumeAll)
 }
 
 func (d directory) readMessage(ctx context.Context, name string, stored message) error {

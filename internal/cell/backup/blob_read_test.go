@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"io"
@@ -8,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,6 +69,45 @@ func TestPageOfAProxyIsNotDamage(t *testing.T) {
 			require.Equal(t, "bcd", b.readContent(b.findLastChain(t.Context())))
 		})
 	}
+}
+
+// corruptDownloads flips the same bit in the next downloadCount downloads of blobName, which stays intact.
+func (s *testStore) corruptDownloads(blobName string, downloadCount int64) {
+	var requestCount atomic.Int64
+	s.interceptGet = func(_ context.Context, path string) (io.Reader, error) {
+		if filepath.Base(path) != blobName || requestCount.Add(1) > downloadCount {
+			return nil, nil
+		}
+		content, err := os.ReadFile(filepath.Join(s.root, path))
+		if err == nil {
+			content[len(content)-1] ^= 1
+		}
+		return bytes.NewReader(content), err
+	}
+}
+
+func TestCorruptedDownloadOfASnapshotOrSegmentLosesNothing(t *testing.T) {
+	b, volume := newTestBackup(t), newVolume(1, 1, 1)
+	b.addSnapshot(volume, 1, b.addFile(1, "-file"))
+	last := b.addSegments(volume, link{}, "ab", "cd")[1]
+	snapshots, err := b.listSnapshots(t.Context())
+	require.NoError(t, err)
+	for _, blobName := range []string{snapshots[0].String(), last.String()} {
+		b.store.corruptDownloads(blobName, 1)
+		require.Equal(t, "bcd", b.readContent(b.findVerifiedChain(t.Context())))
+	}
+}
+
+func TestCorruptedDownloadOfAFileIsNotDamage(t *testing.T) {
+	b, volume := newTestBackup(t), newVolume(1, 1, 1)
+	file := b.addFile(1, "-file")
+	b.addSnapshot(volume, 1, file)
+	b.addSegments(volume, link{}, "ab", "cd")
+	b.store.corruptDownloads(file, 1)
+	_, err := b.findVerifiedChain(t.Context())
+	require.ErrorContains(t, err, "two downloads differ")
+	require.NotErrorIs(t, err, ErrDamaged)
+	require.Equal(t, "bcd", b.readContent(b.findVerifiedChain(t.Context())))
 }
 
 func TestUnreadableRegionDoesNotLeaveAnotherAsTheOnlyOne(t *testing.T) {

@@ -43,8 +43,8 @@ func (r *Region) recordMapVersion(ctx context.Context, version routing.Version) 
 	return versions.deleteBlobsBefore(ctx, name)
 }
 
-// findMapLoss returns nil unless the region has had a later routing map than the newest intact one.
-// The marks of ends show a map whose upload has failed.
+// findMapLoss returns nil unless the region has had a later routing map than the newest intact one,
+// or than that of ReadNewestMap. The marks of ends show a map whose upload has failed.
 func (r *Region) findMapLoss(ctx context.Context, ends []End) (*Loss, error) {
 	expected, err := r.findMapVersion(ctx)
 	if err != nil {
@@ -61,12 +61,19 @@ func (r *Region) findMapLoss(ctx context.Context, ends []End) (*Loss, error) {
 	if err = damage; errors.Is(damage, ErrDamaged) {
 		newest, _, err = r.readLastIntactMap(ctx, names)
 	}
-	if err != nil || (damage == nil && newest.Version().Compare(expected) >= 0) {
+	if err != nil {
 		return nil, err
 	}
+	if damage == nil && newest.Version().Compare(expected) >= 0 {
+		return r.skippedMapLoss.Load(), nil
+	}
+	return newMapLoss(newest, cmp.Or(damage, fmt.Errorf("the backup lacks routing map %v", expected))), nil
+}
+
+func newMapLoss(restored *routing.Map, cause error) *Loss {
 	return &Loss{
-		Name: fmt.Sprintf("routing-map:%v", newest.Version()),
+		Name: fmt.Sprintf("routing-map:%v", restored.Version()),
 		Description: fmt.Sprintf("the region loses the changes of its settings after routing map %v: %v",
-			newest.Version(), cmp.Or(damage, fmt.Errorf("the backup lacks routing map %v", expected))),
-	}, nil
+			restored.Version(), cause),
+	}
 }

@@ -77,10 +77,19 @@ func (r *Region) ReadNewestMap(ctx context.Context) (*routing.Map, error) {
 	if err != nil {
 		return nil, err
 	}
-	newest, earlierNames, err := r.readMapAt(ctx, endOfTime)
+	names, err := r.listMapsUntil(ctx, endOfTime)
 	if err != nil {
 		return nil, err
 	}
+	newest, earlierNames, err := r.readLastIntactMap(ctx, names)
+	if err != nil {
+		return nil, err
+	}
+	var loss *Loss
+	if lastIndex := len(names) - 1; len(earlierNames) < lastIndex {
+		loss = newMapLoss(newest, r.maps.newDamageError(names[lastIndex].String(), "it was unreadable; try again"))
+	}
+	r.skippedMapLoss.Store(loss)
 	omitCellsOf := func(listing *routing.Map) {
 		unlisted = slices.DeleteFunc(unlisted, func(id routing.CellID) bool { return listing.CellNodes(id) != nil })
 	}
@@ -120,14 +129,23 @@ func isRemovedCell(state *peerpb.ControlState, id routing.CellID) bool {
 
 // readMapAt returns the last intact map that was written before instant, or else the first.
 func (r *Region) readMapAt(ctx context.Context, instant wallTime) (_ *routing.Map, earlier []mapName, _ error) {
-	names, err := r.listMaps(ctx)
+	names, err := r.listMapsUntil(ctx, instant)
 	if err != nil {
 		return nil, nil, err
 	}
-	if len(names) == 0 {
-		return nil, nil, fmt.Errorf("%s holds no routing map of region %s", redact.URL(r.url), r.id)
+	return r.readLastIntactMap(ctx, names)
+}
+
+// listMapsUntil returns the maps that were written before instant, or else the first.
+func (r *Region) listMapsUntil(ctx context.Context, instant wallTime) ([]mapName, error) {
+	names, err := r.listMaps(ctx)
+	if err != nil {
+		return nil, err
 	}
-	return r.readLastIntactMap(ctx, names[:findMapIndex(names, instant)+1])
+	if len(names) == 0 {
+		return nil, fmt.Errorf("%s holds no routing map of region %s", redact.URL(r.url), r.id)
+	}
+	return names[:findMapIndex(names, instant)+1], nil
 }
 
 // findMapIndex returns the index of the last name before instant, or else 0.

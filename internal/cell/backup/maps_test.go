@@ -24,6 +24,31 @@ func newTestMap(t *testing.T) *routing.Map {
 	return routingMap
 }
 
+func TestCorruptedDownloadsNeverGiveAnEarlierMapWithoutALoss(t *testing.T) {
+	store, earlier := newTestBackup(t).store, newTestMap(t)
+	current, err := earlier.Apply(routing.Change{ControlBackup: []byte("changed")})
+	require.NoError(t, err)
+	root := newRootDirectory(store)
+	region := &Region{root: root, maps: root.openSubdirectory(mapsDirectory)}
+	require.NoError(t, region.WriteMap(t.Context(), earlier, time.Unix(0, 1)))
+	require.NoError(t, region.WriteMap(t.Context(), current, time.Unix(0, 2)))
+	readWithCorruption := func(downloadCount int64) (routing.Version, *Loss) {
+		store.corruptDownloads(mapName(2).String(), downloadCount)
+		actual, err := region.ReadNewestMap(t.Context())
+		require.NoError(t, err)
+		loss, err := region.findMapLoss(t.Context(), nil)
+		require.NoError(t, err)
+		return actual.Version(), loss
+	}
+	version, loss := readWithCorruption(2)
+	require.Equal(t, earlier.Version(), version)
+	require.NotNil(t, loss)
+	require.Equal(t, "routing-map:"+earlier.Version().String(), loss.Name)
+	version, loss = readWithCorruption(1)
+	require.Equal(t, current.Version(), version)
+	require.Nil(t, loss)
+}
+
 func TestDamagedRoutingMapIsANamedLossUntilItIsWrittenAgain(t *testing.T) {
 	for name, damage := range filedamage.ByName {
 		t.Run(name, func(t *testing.T) {

@@ -7,6 +7,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
@@ -20,6 +21,8 @@ import (
 type Region struct {
 	url, id    string
 	root, maps directory
+	// skippedMapLoss is set if the last ReadNewestMap found the newest map damaged, and returned an earlier one.
+	skippedMapLoss atomic.Pointer[Loss]
 }
 
 // OpenRegion performs no I/O. The caller closes the result.
@@ -36,7 +39,7 @@ func (r Reader) OpenRegion(url, regionID string) (*Region, error) {
 	}
 	// Only Initialize creates this root, so an empty mount point does not pass for the store.
 	root := newRootDirectory(store.OpenSubdirectory(regionID))
-	return &Region{url, regionID, root, root.openSubdirectory(mapsDirectory)}, nil
+	return &Region{url: url, id: regionID, root: root, maps: root.openSubdirectory(mapsDirectory)}, nil
 }
 
 // FindRegion opens the backup of regionID, or the only one at url if regionID is empty.
