@@ -36,4 +36,5 @@ Another case, in which the destroyed side ran the later command, [is fixed](miss
 whether it has retired that backup or missed it, so a cell that had only missed a `backup disable` withheld all garbage for a deleted store.
 
 **Tests.** `TestUpdateRetiresTheBackupThatTheOtherSideOfAPartitionHasEnabled`, `TestKnownIssueFirstBackupOfALostMajorityIsNotRetired`,
+`TestKnownIssueBackupOfALostMajorityIsNotRetiredAfterAnAbandonedStore`, `TestKnownIssueRemovalOfRunningNodesConfirmsTheBackupOfADiscardedSide`,
 `TestKnownIssueUpdateThroughAnEarlierReleaseLeavesAMissedBackupUnretired`.

@@ -68,6 +68,11 @@ func (p restoreProbe) restoreBackupOfLostSide(
 ) error {
 	lostStore, survivor := p.destroySideWithBackup(updates...)
 	p.enableBackupThrough(survivor, survivingStore)
+	return p.freeLocationAndRestore(lostStore)
+}
+
+// freeLocationAndRestore delivers the location "freed", destroys the region and restores it from lostStore.
+func (p restoreProbe) freeLocationAndRestore(lostStore *backupStore) error {
 	p.reconnect()
 	p.putETag("current")
 	time.Sleep(15 * time.Second)
@@ -223,6 +228,63 @@ func TestKnownIssueFirstBackupOfALostMajorityIsNotRetired(t *testing.T) {
 	Run(t, majorityOfDataNodes, func(t *testing.T, region *Region) {
 		p := newRestoreProbe(newBackupRun(region))
 		require.NoError(t, p.restoreBackupOfLostSide(newBackupStore(t)))
+		p.WaitUntilHealthy()
+		knownissue.ExpectFailure(t, "unknown-backup", p.fetchLocation() == "freed")
+	})
+}
+
+func TestKnownIssueBackupOfALostMajorityIsNotRetiredAfterAnAbandonedStore(t *testing.T) {
+	Run(t, majorityOfDataNodes, func(t *testing.T, region *Region) {
+		p, survivingStore := startRestoreProbe(region, time.Second), newBackupStore(t)
+		lostStore, survivor := p.destroySideWithBackup()
+		require.NoError(t, os.Rename(p.store.directory, p.store.directory+"-old"))
+		require.NoError(t, p.updateRetention(newEnableRequest(survivingStore, true)))
+		p.enableBackupThrough(survivor, survivingStore)
+		require.NoError(t, p.freeLocationAndRestore(lostStore))
+		p.WaitUntilHealthy()
+		knownissue.ExpectFailure(t, "unknown-backup", p.fetchLocation() == "freed")
+	})
+}
+
+// removeSilentNodes confirms the removal of machines, and waits until it has confirmed the backup in store.
+func (p restoreProbe) removeSilentNodes(machines []*Machine, store *backupStore) {
+	stored := p.openBackup(store)
+	require.ErrorIs(p.t, stored.CheckNotProvisional(p.t.Context()), backup.ErrProvisional)
+	request := &cellindexv1.StartOperationRequest{
+		Id: "removal", Kind: cellindexv1.Operation_REMOVE, ConfirmedCount: uint32(len(machines)),
+		Selector: &cellindexv1.NodeSelector{Nodes: ListHosts(machines...)},
+	}
+	_, err := cellindexv1.NewAdminServiceClient(p.ConnectToControl()).StartOperation(p.t.Context(), request)
+	require.NoError(p.t, err)
+	p.WaitUntil("the backup is confirmed", func(*cellindexv1.RegionStatus) bool {
+		return stored.CheckNotProvisional(p.t.Context()) == nil
+	})
+}
+
+func TestKnownIssueRemovalOfRunningNodesConfirmsTheBackupOfADiscardedSide(t *testing.T) {
+	Run(t, Config{CellCount: 1, NodeCount: 12}, func(t *testing.T, region *Region) {
+		p, lostStore := newRestoreProbe(newBackupRun(region)), newBackupStore(t)
+		p.putETag("freed")
+		voters := p.WaitForVoters(p.source)
+		spareIndex := slices.IndexFunc(p.Machines, func(machine *Machine) bool {
+			return !slices.Contains(voters, machine)
+		})
+		lostSide := []*Machine{voters[0], voters[1], p.Machines[spareIndex]}
+		largeSide, heal := p.partitionSmallSide(lostSide...)
+		time.Sleep(5 * time.Second)
+		p.enableBackupThrough(voters[0], lostStore)
+		p.removeSilentNodes(largeSide, lostStore)
+
+		for _, machine := range append(lostSide, p.ControlMachines()...) {
+			machine.WipeDisk()
+		}
+		heal()
+		_, err := p.recoverControlOn(voters[2])
+		require.NoError(t, err)
+		p.acceptsFreedLocations = true
+		p.recoverCell(p.source)
+		p.enableBackupThrough(voters[2], p.store)
+		require.NoError(t, p.freeLocationAndRestore(lostStore))
 		p.WaitUntilHealthy()
 		knownissue.ExpectFailure(t, "unknown-backup", p.fetchLocation() == "freed")
 	})
