@@ -39,9 +39,8 @@ These were rejected by reading, not built.
 ## Cost and limits
 
 A stream that stalls for another reason, such as repeated packet loss, can cause a transfer if a client cannot reach the leader either.
-The old leader then declines for 30 s. A hung listener stays leader while one of the explanations holds.
-A client's probe triggers the report, so the control cell has none. That is the known issue `hung-control-leader`, shown by
-`TestKnownIssueControlLeaderThatAcceptsNoConnectionKeepsLeading`. No fix was tried: its followers would need a periodic probe of their own.
+The old leader then declines for 30 s. Later fixes cover [a leader with one of the explanations](hung-slow-leader.md) and
+[the control cell](hung-control-leader.md).
 
 ## Tests
 

@@ -15,7 +15,7 @@ import (
 
 func (n *Node) newApplication(environment replicahost.Environment) replicahost.Application {
 	if environment.Cell == routing.ControlCell {
-		return controlCell{n.control}
+		return controlCell{n.control, n}
 	}
 	return dataCell{node: n, id: environment.Cell, Cell: cell.New(cell.Config{
 		ID:            environment.Cell,
@@ -52,7 +52,17 @@ func (n *Node) leadCell(ctx context.Context, leader *cell.Leader, store *storage
 }
 
 // controlCell has no exports.
-type controlCell struct{ *control.Controller }
+type controlCell struct {
+	*control.Controller
+	node *Node
+}
+
+func (c controlCell) Serve(ctx context.Context, running *replica.Replica) {
+	var probing sync.WaitGroup
+	defer probing.Wait()
+	probing.Go(func() { c.node.probeControlLeader(ctx, running) })
+	c.Controller.Serve(ctx, running)
+}
 
 func (controlCell) WaitForExports() {}
 

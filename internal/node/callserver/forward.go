@@ -31,7 +31,7 @@ func findLeaderAddress(c *call, hosted CellReplica) string {
 func (s *Server) forwardToLeader(c *call, hosted CellReplica, address string) {
 	stream, now := s.proxy.replicas.Stream(address), time.Now()
 	switch {
-	case stream.IsUnreachable(connectTimeout):
+	case s.proxy.silences.recordSample(stream, now), stream.IsUnreachable(connectTimeout):
 		hosted.ReportLeaderUnreachable()
 	case s.proxy.backlogs.measureDelay(stream, now) >= maxBacklogDelay:
 		hosted.ReportLeaderBacklogged()

@@ -42,6 +42,7 @@ type proxy struct {
 	// maxRate is in calls per second.
 	maxRate  int
 	backlogs backlogMeter
+	silences silenceMeter
 
 	mutex       sync.Mutex
 	lastID      uint64
@@ -70,6 +71,7 @@ func newProxy(dialer transport.Dialer, maxRate int) *proxy {
 	p := &proxy{maxRate: maxRate, pending: make(map[uint64]forwardedCall)}
 	p.replyTimes = make(map[*transport.Stream]time.Duration)
 	p.backlogs.pings = make(map[*transport.Stream]backlogPing)
+	p.silences.silences = make(map[string]addressSilence)
 	p.unreachableAddresses = make(map[string]bool)
 	p.replicas = transport.NewMesh(transport.MeshConfig{Dialer: dialer, Protocol: callpb.Protocol, Receiver: p})
 	return p

@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -14,7 +13,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 type portFaultCase struct {
@@ -57,29 +55,104 @@ func (c portFaultCase) requireService(t *testing.T, region *Region) {
 	require.Zero(t, writer.countFailedPuts(200, interval, timeout))
 }
 
-// No client probes the control cell, so no follower reports its leader.
-func TestKnownIssueControlLeaderThatAcceptsNoConnectionKeepsLeading(t *testing.T) {
+// slowRoundTrip exceeds the delay up to which a leader obeys a report of silence.
+const slowRoundTrip = 300 * time.Millisecond
+
+func (r *Region) delayLinksBetweenNodes(roundTrip time.Duration) (restore func()) {
+	hosts := ListHosts(r.Machines...)
+	return r.DegradeLinks(ListLinks(hosts, hosts), faultnet.Conditions{Delay: roundTrip / 2})
+}
+
+func TestDistantLeaderThatAcceptsNoConnectionLeaves(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
-		getLeader := func() string {
-			isServing := func(status *cellindexv1.RegionStatus) bool { return status.Control.GetServing() }
-			return region.WaitUntil("the control cell serves", isServing).Control.Leader
-		}
-		leader := region.FindMachine(getLeader())
+		writer := newBulkWriter(region)
+		region.delayLinksBetweenNodes(slowRoundTrip)
+		time.Sleep(time.Minute)
+		leader := region.WaitForVoters(faultedCell)[0]
 		leader.process.endpoint.InjectPortFault(faultnet.AcceptStalled)
-		pool := region.newPool(region.newEndpoint("command"))
-		defer pool.Close()
-		target := peer.Target{Cell: routing.ControlCell}
-		for _, machine := range region.ControlMachines() {
-			target.Nodes = append(target.Nodes, routing.Node{Name: machine.Name, Address: machine.getAddress()})
-		}
-		ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
-		defer cancel()
-		_, err := peer.CallLeader(ctx, peer.NewCaller(pool), target,
-			func(ctx context.Context, connection *grpc.ClientConn) (*cellindexv1.ListOperationsResponse, error) {
-				request := &cellindexv1.ListOperationsRequest{}
-				return cellindexv1.NewAdminServiceClient(connection).ListOperations(ctx, request)
+		region.Network.ResetConnections(leader.Name, []string{bulkName})
+		writer.countFailedPuts(25, time.Second, 5*time.Second)
+		require.Zero(t, writer.countFailedPuts(10, time.Second, 5*time.Second))
+	})
+}
+
+func TestDistantLeaderThatAnswersItsFollowersStays(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		writer := newBulkWriter(region)
+		region.delayLinksBetweenNodes(800 * time.Millisecond)
+		time.Sleep(time.Minute)
+		term := region.WaitForCell(faultedCell).Term
+		heal := region.Partition(ListHosts(region.WaitForVoters(faultedCell)[0]), []string{bulkName})
+		require.Zero(t, writer.countFailedPuts(90, time.Second, 20*time.Second))
+		heal()
+		require.Equal(t, term, region.WaitForCell(faultedCell).Term)
+	})
+}
+
+func (r *Region) waitForControlCell() *cellindexv1.CellStatus {
+	isServing := func(status *cellindexv1.RegionStatus) bool { return status.Control.GetServing() }
+	return r.WaitUntil("the control cell serves", isServing).Control
+}
+
+func TestControlLeaderThatAcceptsNoConnectionLeaves(t *testing.T) {
+	for roundTrip, timeout := range map[time.Duration]time.Duration{0: 8 * time.Second, slowRoundTrip: time.Minute} {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			Run(t, Config{}, func(t *testing.T, region *Region) {
+				region.delayLinksBetweenNodes(roundTrip)
+				time.Sleep(time.Minute)
+				leader := region.FindMachine(region.waitForControlCell().Leader)
+				leader.process.endpoint.InjectPortFault(faultnet.AcceptStalled)
+				require.NoError(t, region.runControlCommand(t.Context(), timeout))
 			})
-		knownissue.ExpectFailure(t, "hung-control-leader",
-			errors.Is(err, context.DeadlineExceeded) && getLeader() == leader.Name)
+		})
+	}
+}
+
+// runControlCommand calls the control leader over new connections.
+func (r *Region) runControlCommand(ctx context.Context, timeout time.Duration) error {
+	pool := r.newPool(r.newEndpoint("command"))
+	defer pool.Close()
+	target := peer.Target{Cell: routing.ControlCell}
+	for _, machine := range r.ControlMachines() {
+		target.Nodes = append(target.Nodes, routing.Node{Name: machine.Name, Address: machine.getAddress()})
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	_, err := peer.CallLeader(ctx, peer.NewCaller(pool), target,
+		func(ctx context.Context, connection *grpc.ClientConn) (*cellindexv1.ListOperationsResponse, error) {
+			request := &cellindexv1.ListOperationsRequest{}
+			return cellindexv1.NewAdminServiceClient(connection).ListOperations(ctx, request)
+		})
+	return err
+}
+
+func TestControlLeaderStaysOnASlowNetwork(t *testing.T) {
+	// A sudden round trip of 2 s causes an election even without the probes of the followers.
+	maxElectionCounts := map[time.Duration]uint64{0: 0, slowRoundTrip: 0, time.Second: 0, 2 * time.Second: 1}
+	for roundTrip, maxElectionCount := range maxElectionCounts {
+		t.Run(roundTrip.String(), func(t *testing.T) {
+			Run(t, Config{}, func(t *testing.T, region *Region) {
+				term := region.waitForControlCell().Term
+				restore := region.delayLinksBetweenNodes(roundTrip)
+				time.Sleep(2 * time.Minute)
+				restore()
+				require.LessOrEqual(t, region.waitForControlCell().Term, term+maxElectionCount)
+			})
+		})
+	}
+}
+
+// A follower that no node answers cannot tell the leader's fault from its own.
+func TestControlLeaderStaysIfNoNodeAcceptsAConnection(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		term := region.waitForControlCell().Term
+		for _, machine := range region.Machines {
+			machine.process.endpoint.InjectPortFault(faultnet.AcceptStalled)
+		}
+		time.Sleep(2 * time.Minute)
+		for _, machine := range region.Machines {
+			machine.process.endpoint.InjectPortFault(0)
+		}
+		require.Equal(t, term, region.waitForControlCell().Term)
 	})
 }
