@@ -2,7 +2,8 @@
 
 **Found by** the developers, as a limit of [the fix for data cells](hung-listener-keeps-leader.md).
 
-**Symptom.** On real processes, the control leader could open no file descriptor. `operation list` failed after its timeout of 10 s.
+**Symptom.** On real processes, the control leader could open no file descriptor. `operation list` failed after its timeout of 10 s. With the fix
+it took 5.2 s. Without the fault, the term stayed for 40 s.
 
 **Cause.** The leader's open Raft streams kept its majority. Only a client's forwarded probe made a follower report a leader, and no client
 probes the control cell.
