@@ -1,8 +1,6 @@
 package cli
 
 import (
-	"net"
-
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
@@ -11,6 +9,7 @@ import (
 	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/router"
 	"github.com/vokara/cellindex/internal/rpc/processmetrics"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 // routerHeapBytes is twice the budget of requests in progress. The garbage collector raises it for a larger live heap.
@@ -62,7 +61,7 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 				return nil
 			}
 			defer region.close()
-			listener, err := net.Listen("tcp", options.listenAddress)
+			listener, err := transport.TCP{Logger: env.logger}.Listen(options.listenAddress)
 			if err != nil {
 				return err
 			}

@@ -132,7 +132,7 @@ func (c Config) withDefaults() Config {
 		c.FS = vfs.Default
 	}
 	if c.Network == nil {
-		c.Network = transport.TCP{}
+		c.Network = transport.TCP{Logger: c.Logger}
 	}
 	if c.LeaseClock == nil {
 		c.LeaseClock = time.Now

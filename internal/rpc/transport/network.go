@@ -2,10 +2,18 @@ package transport
 
 import (
 	"context"
+	"errors"
+	"log/slog"
 	"net"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
 )
+
+// acceptLogInterval is the minimum time between two log records of a listener's failed accepts.
+const acceptLogInterval = 10 * time.Second
 
 // Network creates listeners and connections. Tests replace it to inject faults.
 // Connections need not implement deadlines, but Close must interrupt Read and Write.
@@ -15,17 +23,43 @@ type Network interface {
 }
 
 // TCP is the Network of the operating system.
-type TCP struct{}
+type TCP struct {
+	// Logger, unless it is nil, receives the failed accepts of listeners.
+	Logger *slog.Logger
+}
 
 // Listen implements Network.
-func (TCP) Listen(address string) (net.Listener, error) {
-	return net.Listen("tcp", address)
+func (t TCP) Listen(address string) (net.Listener, error) {
+	listener, err := net.Listen("tcp", address)
+	if err != nil || t.Logger == nil {
+		return listener, err
+	}
+	return newLoggingListener(listener, t.Logger), nil
 }
 
 // Dial implements Network.
 func (TCP) Dial(ctx context.Context, address string) (net.Conn, error) {
 	var dialer net.Dialer
 	return dialer.DialContext(ctx, "tcp", address)
+}
+
+// loggingListener logs failed accepts, which its callers only retry.
+type loggingListener struct {
+	net.Listener
+	logger     *slog.Logger
+	failureLog rate.Sometimes
+}
+
+func newLoggingListener(source net.Listener, logger *slog.Logger) net.Listener {
+	return &loggingListener{source, logger, rate.Sometimes{Interval: acceptLogInterval}}
+}
+
+func (l *loggingListener) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	if err != nil && !errors.Is(err, net.ErrClosed) {
+		l.failureLog.Do(func() { l.logger.Warn("failed to accept a connection", "error", err) })
+	}
+	return conn, err
 }
 
 func networkOrDefault(network Network) Network {
