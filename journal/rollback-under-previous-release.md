@@ -17,4 +17,5 @@ delivers garbage first and the store returns to T. If no node of this release re
 are equal in both, and the restore must succeed in the first.
 
 *Failed attempt:* require the flag for each state before protocol version 4 that is older than the window. That refused the rollback, and
-also the case `intact store`. The third case of the test has the expected failure.
+also the case `intact store`. The last case of the test has the expected failure. If no witness has seen the cell run at all,
+the [flag is required](new-witness-counted-as-evidence.md).

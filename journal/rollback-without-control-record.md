@@ -40,4 +40,4 @@ below, the store and every answer are equal in both, and the command must succee
 |---|---|---|
 | The cell has reached no other node since T | Withhold garbage until most witnesses have stored the mark. The simulated cell then delivered none while its witnesses were down, which in a region of one cell is any outage of the control cell. A cell must not depend on others | `TestKnownIssueRecoveryMissesARollbackThatNoOtherNodeHasWitnessed`, and its twin for `cell restore` |
 | It has reached only a minority of its witnesses, and every node with the record is silent now | Require all witnesses. That refused this rollback, and both legal commands while one witness was down, as after the loss of a rack | `TestKnownIssueCellRestoreMissesARollbackThatOnlyOneSilentWitnessHasRecorded` |
-| Every node with the record has lost its disk | None is possible: the evidence is destroyed | `TestKnownIssueCellRestoreMissesARollbackAfterTheWitnessesHaveLostTheirDisks` |
+| Every node with the record has lost its disk, and the cell [has run since](new-witness-counted-as-evidence.md) | None is possible: the evidence is destroyed | `TestKnownIssueRecoveryMissesARollbackThatTheCellHasContinuedWithWipedWitnesses` |

@@ -3,6 +3,7 @@ package verification
 import (
 	"errors"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"syscall"
@@ -16,6 +17,8 @@ import (
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
+
+const releaseRefusal = "may precede the restore window"
 
 var lossNamePattern = regexp.MustCompile(`--accept-loss (cell-\d+:\d+)`)
 
@@ -34,12 +37,17 @@ func startPreviousCell(t *testing.T, previousBinary, controlBinary string) previ
 	c.RequireCLI("backup", "enable", "file://"+c.storeDirectory, "--restore-window", "2s", "--confirm")
 	restartNodes(t, controlBinary, c.Nodes[3:]...)
 	c.WaitUntil(devcluster.IsFullyReplicated)
-	require.NoError(t, devcluster.SignalAll(syscall.SIGSTOP, c.Nodes...))
-	require.Eventually(t, func() bool { // A thread can finish its system call after the signal.
+	c.copyStore(c.Nodes...)
+	return c
+}
+
+// copyStore saves the state for rollBackStore while runningNodes are paused.
+func (c previousCell) copyStore(runningNodes ...*devcluster.Process) {
+	require.NoError(c.t, devcluster.SignalAll(syscall.SIGSTOP, runningNodes...))
+	require.Eventually(c.t, func() bool { // A thread can finish its system call after the signal.
 		return os.RemoveAll(c.earlierStore) == nil && os.CopyFS(c.earlierStore, os.DirFS(c.storeDirectory)) == nil
 	}, devtest.Timeout, 100*time.Millisecond)
-	require.NoError(t, devcluster.SignalAll(syscall.SIGCONT, c.Nodes...))
-	return c
+	require.NoError(c.t, devcluster.SignalAll(syscall.SIGCONT, runningNodes...))
 }
 
 func (c previousCell) putLocation(location string) {
@@ -61,8 +69,8 @@ func (c previousCell) freeLocation() {
 }
 
 // restoreUpgradedCell upgrades the region, wipes the cell and calls changeStore in between.
-// It reports whether a restore that accepts only the loss of writes succeeds.
-func (c previousCell) restoreUpgradedCell(changeStore func()) bool {
+// It reports whether a restore that accepts only the loss of writes succeeds, or else fails with refusal.
+func (c previousCell) restoreUpgradedCell(changeStore func(), refusal string) bool {
 	devcluster.KillAll(c.Nodes...)
 	changeStore()
 	restartEmptyNodes(c.t, devtest.GetBinary(c.t), c.Nodes[:3]...)
@@ -74,7 +82,7 @@ func (c previousCell) restoreUpgradedCell(changeStore func()) bool {
 		if match := lossNamePattern.FindStringSubmatch(result.Stderr); match != nil {
 			arguments = append(arguments, "--accept-loss", match[1])
 		}
-		if result.ExitCode == 0 || strings.Contains(result.Stderr, "may precede the restore window") {
+		if result.ExitCode == 0 || strings.Contains(result.Stderr, refusal) {
 			return result.ExitCode == 0
 		}
 		require.True(c.t, time.Now().Before(deadline), result.Stderr)
@@ -99,20 +107,34 @@ func TestCellRestoreAfterALeaderOfThePreviousRelease(t *testing.T) {
 		t.Parallel()
 		c := startPreviousCell(t, previous, current)
 		c.freeLocation()
-		require.False(t, c.restoreUpgradedCell(c.rollBackStore))
+		require.False(t, c.restoreUpgradedCell(c.rollBackStore, releaseRefusal))
 	})
 	t.Run("intact store", func(t *testing.T) {
 		t.Parallel()
 		c := startPreviousCell(t, previous, current)
 		c.freeLocation()
-		require.True(t, c.restoreUpgradedCell(func() {}))
+		require.True(t, c.restoreUpgradedCell(func() {}, releaseRefusal))
 		require.Equal(t, "current", c.fetchLocation())
 	})
-	t.Run("known issue: rollback that no upgraded node has witnessed", func(t *testing.T) {
+	t.Run("rollback that no upgraded node has witnessed", func(t *testing.T) {
 		t.Parallel()
 		c := startPreviousCell(t, previous, previous)
 		c.freeLocation()
-		require.True(t, c.restoreUpgradedCell(c.rollBackStore))
+		require.False(t, c.restoreUpgradedCell(c.rollBackStore, "cannot be excluded"))
+	})
+	t.Run("known issue: rollback of marks that no witness has listed", func(t *testing.T) {
+		t.Parallel()
+		c := startPreviousCell(t, previous, current)
+		for _, witness := range c.Nodes[3:] {
+			require.Eventually(t, func() bool { // A record names the witnesses once a listing has advanced.
+				content, _ := os.ReadFile(filepath.Join(witness.DataDirectory, "backup-ends"))
+				return strings.Contains(string(content), witness.Name)
+			}, devtest.Timeout, 100*time.Millisecond)
+		}
+		devcluster.KillAll(c.Nodes[3:]...)
+		c.copyStore(c.Nodes[:3]...)
+		c.freeLocation()
+		require.True(t, c.restoreUpgradedCell(c.rollBackStore, releaseRefusal))
 		knownissue.ExpectFailure(t, "store-rollback", c.fetchLocation() == "freed")
 	})
 }

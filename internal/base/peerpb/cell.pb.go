@@ -1074,9 +1074,15 @@ func (x *CellReport) GetBackupEnd() *BackupEnd {
 type BackupEnd struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Unix time at which that backup was enabled.
-	EnableTime    int64  `protobuf:"varint,1,opt,name=enable_time,json=enableTime,proto3" json:"enable_time,omitempty"`
-	Incarnation   uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	EnableTime  int64  `protobuf:"varint,1,opt,name=enable_time,json=enableTime,proto3" json:"enable_time,omitempty"`
+	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Index       uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
+	// The latest release of that incarnation's marks, as a cell time and a Unix time. The control cell records neither.
+	ReleasedCellTime int64 `protobuf:"varint,4,opt,name=released_cell_time,json=releasedCellTime,proto3" json:"released_cell_time,omitempty"`
+	ReleasedTime     int64 `protobuf:"varint,5,opt,name=released_time,json=releasedTime,proto3" json:"released_time,omitempty"`
+	// The names of the cell's witnesses while it was running. Empty if the node has only listed the marks of a
+	// stopped cell, which can follow a rollback.
+	Witnesses     []string `protobuf:"bytes,6,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1130,6 +1136,27 @@ func (x *BackupEnd) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
+}
+
+func (x *BackupEnd) GetReleasedCellTime() int64 {
+	if x != nil {
+		return x.ReleasedCellTime
+	}
+	return 0
+}
+
+func (x *BackupEnd) GetReleasedTime() int64 {
+	if x != nil {
+		return x.ReleasedTime
+	}
+	return 0
+}
+
+func (x *BackupEnd) GetWitnesses() []string {
+	if x != nil {
+		return x.Witnesses
+	}
+	return nil
 }
 
 // CellCounters count from the start of the replica.
@@ -1645,12 +1672,15 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x18ownership_backup_pending\x18\x16 \x01(\bR\x16ownershipBackupPending\x12M\n" +
 	"\x10stopped_restores\x18\x17 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x0fstoppedRestores\x12;\n" +
 	"\n" +
-	"backup_end\x18\x18 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\tbackupEnd\"d\n" +
+	"backup_end\x18\x18 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\tbackupEnd\"\xd5\x01\n" +
 	"\tBackupEnd\x12\x1f\n" +
 	"\venable_time\x18\x01 \x01(\x03R\n" +
 	"enableTime\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\"\xa8\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05index\x12,\n" +
+	"\x12released_cell_time\x18\x04 \x01(\x03R\x10releasedCellTime\x12#\n" +
+	"\rreleased_time\x18\x05 \x01(\x03R\freleasedTime\x12\x1c\n" +
+	"\twitnesses\x18\x06 \x03(\tR\twitnesses\"\xa8\x01\n" +
 	"\fCellCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x1e\n" +

@@ -154,7 +154,7 @@ func (s EarlierState) checkMarks(ctx context.Context, url string, lastEntry cell
 	if err := recorded.checkReached(mergeMarks(marks).position); err != nil {
 		return err
 	}
-	for _, m := range marks {
+	for _, m := range slices.Concat(marks, recorded.marks) {
 		if m.hasReleasedAfter(s.Incarnation, lastEntry) {
 			return fmt.Errorf("%v has released its garbage until %s", s.Cell, formatTime(m.releasedTime.toTime()))
 		}

@@ -3,6 +3,7 @@ package backup
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
@@ -38,7 +39,8 @@ func newEndExchange(
 	return endExchange{pool, routingMap, id, getEnableUnixTime(settings), witnesses}
 }
 
-// callNodes offers end, which can be nil. It returns the records of the same backup by node name.
+// callNodes offers end, which can be nil. It returns the records by node name, with nil for a node that
+// has answered without one of the same backup.
 func (x endExchange) callNodes(
 	ctx context.Context, nodes []routing.Node, end *peerpb.BackupEnd,
 ) map[string]*peerpb.BackupEnd {
@@ -49,23 +51,52 @@ func (x endExchange) callNodes(
 			option := grpc.WaitForReady(end == nil && slices.Contains(x.witnesses, node))
 			response, err := peerpb.NewCellBackupServiceClient(connection).ExchangeBackupEnd(ctx, request, option)
 			if err == nil && (response.End == nil || response.End.EnableTime != x.enableTime) {
-				err = fmt.Errorf("%s has no record of the backup of %v", node.Name, x.cell)
+				return nil, nil //nolint:nilnil // The node has answered.
 			}
 			return response.GetEnd(), err
 		})
 }
 
-// listSilentWitnesses returns nil if records has those of most witnesses, or if the region has no witness.
-func (x endExchange) listSilentWitnesses(records map[string]*peerpb.BackupEnd) (names []string) {
-	for _, node := range x.witnesses {
-		if records[node.Name] == nil {
-			names = append(names, node.Name)
-		}
-	}
-	if 2*len(names) < len(x.witnesses) {
+// listMissingMajority returns the witnesses that fail hasRecord, or nil if they are a minority.
+func listMissingMajority(witnesses []string, hasRecord func(name string) bool) []string {
+	missing := slices.DeleteFunc(slices.Clone(witnesses), hasRecord)
+	if 2*len(missing) < len(witnesses) {
 		return nil
 	}
-	return names
+	return missing
+}
+
+// listSilentWitnesses returns nothing if records has those of most witnesses, or if the region has no witness.
+func (x endExchange) listSilentWitnesses(records map[string]*peerpb.BackupEnd) []string {
+	return listMissingMajority(listNodeNames(x.witnesses), func(name string) bool { return records[name] != nil })
+}
+
+// listMissingWitnesses returns the nodes whose records are needed to exclude a rollback. Witnesses that have not seen
+// the cell run can have listed a rolled-back store, so their predecessors must answer too.
+func (x endExchange) listMissingWitnesses(records map[string]*peerpb.BackupEnd) []string {
+	hasSeenCell := func(name string) bool { return len(records[name].GetWitnesses()) > 0 }
+	lateWitnesses := listMissingMajority(listNodeNames(x.witnesses), hasSeenCell)
+	if silent := x.listSilentWitnesses(records); len(silent) > 0 || len(lateWitnesses) == 0 {
+		return silent
+	}
+	var latest *peerpb.BackupEnd
+	for _, name := range slices.Sorted(maps.Keys(records)) {
+		if hasSeenCell(name) && (latest == nil || getEndMark(records[name]).isAfter(getEndMark(latest).position)) {
+			latest = records[name]
+		}
+	}
+	if latest != nil {
+		return listMissingMajority(latest.Witnesses, hasSeenCell)
+	}
+	members := listNodeNames(x.routingMap.CellNodes(x.cell))
+	unreachable := slices.DeleteFunc(listNodeNames(x.routingMap.Nodes()), func(name string) bool {
+		_, hasAnswered := records[name]
+		return hasAnswered || slices.Contains(members, name)
+	})
+	if len(unreachable) > 0 {
+		return unreachable
+	}
+	return lateWitnesses
 }
 
 // reportEnd offers end to the witnesses, and to a sample of all nodes unless most witnesses store it.
@@ -98,7 +129,7 @@ func (s *shipper) runEndReports(ctx context.Context) {
 		}
 		if routingMap := s.service.config.GetMap(); routingMap != nil {
 			exchange := newEndExchange(s.service.config.Pool, routingMap, s.cell, settings)
-			exchange.reportEnd(ctx, newBackupEnd(settings, state.marked))
+			exchange.reportEnd(ctx, newBackupEnd(exchange.enableTime, state.marked, listNodeNames(exchange.witnesses)))
 		}
 		if ctx.Err() == nil {
 			s.progress.updateState(func(state *progressState) { state.reportedCellTime = released })
@@ -109,6 +140,8 @@ func (s *shipper) runEndReports(ctx context.Context) {
 // RecordedEnd is what the region knows, outside the store, of the end of a cell's backup.
 type RecordedEnd struct {
 	position position
+	// marks have the recorded releases, which the marks of a leader that continues a rolled-back store can lack.
+	marks []mark
 	// silentWitnesses is set unless most witnesses have answered with a record. The record of the control cell
 	// cannot replace theirs, because no delivery waits for it.
 	silentWitnesses []string
@@ -122,10 +155,13 @@ func FetchRecordedEnd(
 ) RecordedEnd {
 	exchange := newEndExchange(pool, routingMap, id, settings)
 	records := exchange.callNodes(ctx, routingMap.Nodes(), nil)
-	recorded := RecordedEnd{getEndPosition(controlRecord), exchange.listSilentWitnesses(records)}
+	recorded := RecordedEnd{
+		position: getEndMark(controlRecord).position, silentWitnesses: exchange.listMissingWitnesses(records),
+	}
 	for _, record := range records {
-		if later := getEndPosition(record); later.isAfter(recorded.position) {
-			recorded.position = later
+		m := getEndMark(record)
+		if recorded.marks = append(recorded.marks, m); m.isAfter(recorded.position) {
+			recorded.position = m.position
 		}
 	}
 	return recorded
@@ -146,5 +182,6 @@ func (r RecordedEnd) checkWitnessed() error {
 		return nil
 	}
 	return fmt.Errorf("a rollback of the backup store cannot be excluded, because %s did not answer with a record "+
-		"of its end (start those nodes with this release, if they can return)", strings.Join(r.silentWitnesses, ", "))
+		"from the time when the cell ran (start those nodes with this release, if they can return)",
+		strings.Join(r.silentWitnesses, ", "))
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"os"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -20,7 +21,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// A store that is rolled back as a whole looks intact, so nodes outside each cell record the position of its last
+// A store that is rolled back as a whole looks intact, so nodes outside each cell record its last
 // mark. They get it from the leader, and also list the marks, because a leader of protocol version 3 sends nothing.
 
 const (
@@ -44,21 +45,59 @@ func getEnableUnixTime(settings *cellindexv1.RetentionSettings) int64 {
 	return settings.GetBackupEnableTime().AsTime().UnixNano()
 }
 
-func getEndPosition(end *peerpb.BackupEnd) position {
-	return position{end.GetIncarnation(), end.GetIndex()}
+// getEndMark returns the fields of a mark that end records. end can be nil.
+func getEndMark(end *peerpb.BackupEnd) mark {
+	return mark{
+		position:         position{end.GetIncarnation(), end.GetIndex()},
+		releasedCellTime: time.Duration(end.GetReleasedCellTime()),
+		releasedTime:     wallTime(end.GetReleasedTime()),
+	}
+}
+
+// offeredEnd is an end that a leader has reported, or that the node has listed.
+type offeredEnd struct {
+	*peerpb.BackupEnd
+	isListed bool
+}
+
+// mergeInto returns the record that replaces known, which can be nil.
+func (o offeredEnd) mergeInto(known *peerpb.BackupEnd) *peerpb.BackupEnd {
+	earlier, later := getEndMark(known), getEndMark(o.BackupEnd)
+	hasAdvanced, witnesses := later.isAfter(earlier.position), o.Witnesses
+	if known == nil || known.EnableTime != o.EnableTime {
+		// A listing takes its EnableTime from a routing map, which can be outdated.
+		if known != nil && o.EnableTime < known.EnableTime && (o.isListed || !hasAdvanced) {
+			return known
+		}
+		if o.isListed {
+			witnesses = nil
+		}
+		return newBackupEnd(o.EnableTime, later, witnesses)
+	}
+	if o.isListed && (!hasAdvanced || len(known.Witnesses) > 0) {
+		witnesses = known.Witnesses
+	}
+	if !hasAdvanced {
+		earlier, later = later, earlier
+	}
+	return newBackupEnd(o.EnableTime, mergeMarks([]mark{earlier, later}), witnesses)
 }
 
 // endStore holds the latest end that the node knows of each cell's backup. It is safe for concurrent use.
 type endStore struct {
 	file atomicfile.ChecksummedFile
-	// writeSlot serializes the changes of table, which equals the content of file.
-	writeSlot *semaphore.Weighted
-	table     atomic.Pointer[peerpb.BackupEndTable]
+	// mutex serializes the changes of table, which answers queries even if file cannot be written.
+	mutex sync.Mutex
+	table atomic.Pointer[peerpb.BackupEndTable]
+	// writeSlot guards file and storedTable, which is its content.
+	writeSlot   *semaphore.Weighted
+	storedTable *peerpb.BackupEndTable
 }
 
 // openEndStore returns an empty store together with an error if file is unreadable.
 func openEndStore(file atomicfile.ChecksummedFile) (*endStore, error) {
-	store, table := &endStore{file: file, writeSlot: semaphore.NewWeighted(1)}, &peerpb.BackupEndTable{}
+	table := &peerpb.BackupEndTable{}
+	store := &endStore{file: file, writeSlot: semaphore.NewWeighted(1), storedTable: table}
 	store.table.Store(table)
 	content, err := file.ReadContent()
 	if errors.Is(err, os.ErrNotExist) {
@@ -67,22 +106,26 @@ func openEndStore(file atomicfile.ChecksummedFile) (*endStore, error) {
 	return store, errors.Join(err, table.UnmarshalVT(content))
 }
 
-// addEnds durably stores each of ends that has a later position or a later backup than the record of its cell.
-func (s *endStore) addEnds(ctx context.Context, ends map[uint32]*peerpb.BackupEnd) error {
+func (s *endStore) mergeEnds(ends map[uint32]offeredEnd) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	next := &peerpb.BackupEndTable{Ends: map[uint32]*peerpb.BackupEnd{}}
+	maps.Copy(next.Ends, s.table.Load().Ends)
+	for id, end := range ends {
+		next.Ends[id] = end.mergeInto(next.Ends[id])
+	}
+	s.table.Store(next)
+}
+
+// addEnds merges each of ends into the record of its cell. The records are durable if it returns nil.
+func (s *endStore) addEnds(ctx context.Context, ends map[uint32]offeredEnd) error {
+	s.mergeEnds(ends)
 	if err := s.writeSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer s.writeSlot.Release(1)
-	current := s.table.Load()
-	next := &peerpb.BackupEndTable{Ends: map[uint32]*peerpb.BackupEnd{}}
-	maps.Copy(next.Ends, current.Ends)
-	for id, end := range ends {
-		known := current.Ends[id]
-		if getEndPosition(end).isAfter(getEndPosition(known)) || end.EnableTime > known.GetEnableTime() {
-			next.Ends[id] = end
-		}
-	}
-	if maps.Equal(next.Ends, current.Ends) {
+	next := s.table.Load()
+	if next.EqualVT(s.storedTable) {
 		return nil
 	}
 	content, err := next.MarshalVT()
@@ -90,7 +133,7 @@ func (s *endStore) addEnds(ctx context.Context, ends map[uint32]*peerpb.BackupEn
 		err = s.file.WriteContent(content)
 	}
 	if err == nil {
-		s.table.Store(next)
+		s.storedTable = next
 	}
 	return err
 }
@@ -103,7 +146,7 @@ func (s *Service) ExchangeBackupEnd(
 		return nil, status.Errorf(codes.FailedPrecondition, "region ID is %q, expected %q", request.RegionId, actual)
 	}
 	if request.End != nil {
-		if err := s.ends.addEnds(ctx, map[uint32]*peerpb.BackupEnd{request.CellId: request.End}); err != nil {
+		if err := s.ends.addEnds(ctx, map[uint32]offeredEnd{request.CellId: {BackupEnd: request.End}}); err != nil {
 			return nil, status.Error(codes.Unavailable, err.Error())
 		}
 	}
@@ -138,24 +181,33 @@ func (s *Service) recordStoredEnds(
 		return err
 	}
 	defer stored.Close()
-	isSelf := func(node routing.Node) bool { return node.Name == s.config.NodeName }
-	ends, selector := map[uint32]*peerpb.BackupEnd{}, newEndWitnessSelector(routingMap)
+	ends, selector := map[uint32]offeredEnd{}, newEndWitnessSelector(routingMap)
 	for _, witnessed := range routingMap.DataCells() {
-		if !slices.ContainsFunc(selector.SelectWitnesses(witnessed.ID), isSelf) {
+		witnesses := listNodeNames(selector.SelectWitnesses(witnessed.ID))
+		if !slices.Contains(witnesses, s.config.NodeName) {
 			continue
 		}
 		listingContext, cancel := context.WithTimeout(ctx, markListingTimeout)
 		marks, listingErr := stored.openCell(witnessed.ID).listMarks(listingContext)
 		cancel()
 		if err = errors.Join(err, listingErr); len(marks) > 0 {
-			ends[uint32(witnessed.ID)] = newBackupEnd(settings, mergeMarks(marks).position)
+			end := newBackupEnd(getEnableUnixTime(settings), mergeMarks(marks), witnesses)
+			ends[uint32(witnessed.ID)] = offeredEnd{BackupEnd: end, isListed: true}
 		}
 	}
 	return errors.Join(err, s.ends.addEnds(ctx, ends))
 }
 
-func newBackupEnd(settings *cellindexv1.RetentionSettings, marked position) *peerpb.BackupEnd {
+func newBackupEnd(enableTime int64, marked mark, witnesses []string) *peerpb.BackupEnd {
 	return &peerpb.BackupEnd{
-		EnableTime: getEnableUnixTime(settings), Incarnation: marked.incarnation, Index: marked.index,
+		EnableTime: enableTime, Incarnation: marked.incarnation, Index: marked.index, Witnesses: witnesses,
+		ReleasedCellTime: int64(marked.releasedCellTime), ReleasedTime: int64(marked.releasedTime),
 	}
+}
+
+func listNodeNames(nodes []routing.Node) (names []string) {
+	for _, node := range nodes {
+		names = append(names, node.Name)
+	}
+	return names
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 func TestWitnessStoresOnlyALaterEnd(t *testing.T) {
@@ -27,13 +28,54 @@ func TestWitnessStoresOnlyALaterEnd(t *testing.T) {
 		file := atomicfile.ChecksummedFile{FS: vfs.NewMem(), Path: "/backup-ends"}
 		store, err := openEndStore(file)
 		require.NoError(t, err)
-		require.NoError(t, store.addEnds(t.Context(), map[uint32]*peerpb.BackupEnd{1: known}))
-		require.NoError(t, store.addEnds(t.Context(), map[uint32]*peerpb.BackupEnd{1: test.offered}))
+		require.NoError(t, store.addEnds(t.Context(), map[uint32]offeredEnd{1: {BackupEnd: known}}))
+		require.NoError(t, store.addEnds(t.Context(), map[uint32]offeredEnd{1: {BackupEnd: test.offered}}))
 		reopened, err := openEndStore(file)
 		require.NoError(t, err)
 		require.Equal(t, test.isLater, reopened.table.Load().Ends[1].EqualVT(test.offered), name)
 		require.Equal(t, !test.isLater, reopened.table.Load().Ends[1].EqualVT(known), name)
 	}
+}
+
+func TestOnlyALeaderLowersTheEnableTimeOfARecord(t *testing.T) {
+	known := &peerpb.BackupEnd{EnableTime: 5, Incarnation: 2, Index: 10}
+	offered := &peerpb.BackupEnd{EnableTime: 4, Incarnation: 2, Index: 11}
+	require.EqualValues(t, 5, offeredEnd{BackupEnd: offered, isListed: true}.mergeInto(known).EnableTime)
+	// The clock can have gone back between the two backups.
+	require.EqualValues(t, 4, offeredEnd{BackupEnd: offered}.mergeInto(known).EnableTime)
+}
+
+func TestListingCountsAsWitnessedOnlyIfItHasAdvanced(t *testing.T) {
+	var record *peerpb.BackupEnd
+	for _, index := range []uint64{10, 10, 9, 11} {
+		listed := &peerpb.BackupEnd{Incarnation: 1, Index: index, Witnesses: []string{"node"}}
+		record = offeredEnd{BackupEnd: listed, isListed: true}.mergeInto(record)
+		require.Equal(t, index == 11, len(record.Witnesses) > 0)
+	}
+}
+
+func TestWitnessAnswersWithAnEndThatItCannotStore(t *testing.T) {
+	file := atomicfile.ChecksummedFile{FS: vfs.NewMem(), Path: "/missing/backup-ends"}
+	store, err := openEndStore(file)
+	require.NoError(t, err)
+	ends := map[uint32]offeredEnd{1: {BackupEnd: &peerpb.BackupEnd{Incarnation: 1, Index: 10}}}
+	require.Error(t, store.addEnds(t.Context(), ends))
+	require.EqualValues(t, 10, store.table.Load().Ends[1].GetIndex())
+
+	require.NoError(t, file.FS.MkdirAll("/missing", 0o750))
+	require.NoError(t, store.addEnds(t.Context(), ends))
+	reopened, err := openEndStore(file)
+	require.NoError(t, err)
+	require.EqualValues(t, 10, reopened.table.Load().Ends[1].GetIndex())
+}
+
+func TestNewWitnessesNeedTheirPredecessors(t *testing.T) {
+	exchange := endExchange{witnesses: []routing.Node{{Name: "d"}, {Name: "e"}, {Name: "f"}}}
+	listed, reported := &peerpb.BackupEnd{Index: 10}, &peerpb.BackupEnd{Index: 10, Witnesses: []string{"a", "b", "c"}}
+	records := map[string]*peerpb.BackupEnd{"a": reported, "d": listed, "e": listed, "f": listed}
+	require.Equal(t, []string{"b", "c"}, exchange.listMissingWitnesses(records))
+	records["b"] = reported
+	require.Empty(t, exchange.listMissingWitnesses(records))
 }
 
 func TestOnlyAReportedMarkReleasesGarbage(t *testing.T) {

@@ -31,6 +31,8 @@ type End struct {
 	// mark merges those of marks that the last incarnation has written.
 	mark  mark
 	marks []mark
+	// recordedMarks are the records of the nodes, which survive a rollback of the store.
+	recordedMarks []mark
 	// witnessErr is set if the store can have lost later marks unnoticed.
 	witnessErr error
 }

@@ -75,7 +75,7 @@ func (e *End) AddSpanLoss(id routing.CellID, span routing.Span) {
 // AddRollbackLoss records a loss if the store has had a later mark than it has now.
 // The lost marks can have released any garbage, so the state counts as one without a mark.
 func (e *End) AddRollbackLoss(recorded RecordedEnd) {
-	e.witnessErr = recorded.checkWitnessed()
+	e.recordedMarks, e.witnessErr = recorded.marks, recorded.checkWitnessed()
 	rollback := recorded.checkReached(position{e.Point.Incarnation, e.Point.LastIndex})
 	if rollback == nil || recorded.checkReached(e.mark.position) == nil {
 		return
@@ -107,8 +107,11 @@ func (e End) CheckGarbage(state kv.Batch, newest *cellindexv1.RetentionSettings)
 			(unmarkedDuration > 0 && e.Time.Before(newest.GetEarliestRestoreTime().AsTime()))
 	}
 	// A later incarnation that has released garbage can have started from a state before the restored one.
-	isReleased := (e.mark.incarnation > e.Point.Incarnation && e.mark.releasedCellTime > 0) ||
-		slices.ContainsFunc(e.marks, func(m mark) bool { return m.hasReleasedAfter(e.Point.Incarnation, restored) })
+	isLaterRelease := func(m mark) bool { return m.incarnation > e.Point.Incarnation && m.releasedCellTime > 0 }
+	isReleased := isLaterRelease(e.mark) || slices.ContainsFunc(e.recordedMarks, isLaterRelease) ||
+		slices.ContainsFunc(slices.Concat(e.marks, e.recordedMarks), func(m mark) bool {
+			return m.hasReleasedAfter(e.Point.Incarnation, restored)
+		})
 	switch {
 	case e.Loss != nil && (isReleased || precedesWindow(e.Loss.unmarkedDuration)):
 		return fmt.Errorf("the state at %s may precede the restore window of %v, and %w",

@@ -169,7 +169,7 @@ func (s *shipper) writeMark(ctx context.Context, uploaded *segment) error {
 	replaced := slices.DeleteFunc(w.stored, func(m mark) bool { return m == next })
 	w.last, w.stored, w.isPaused = next, []mark{next}, settings.GarbagePaused
 	s.progress.updateState(func(state *progressState) {
-		state.releasedCellTime, state.marked = releasedCellTime, next.position
+		state.releasedCellTime, state.marked = releasedCellTime, next
 	})
 	s.endReportRequests.addRequest()
 	select {

@@ -29,8 +29,8 @@ type progressState struct {
 	maxTime wallTime
 	// releasedCellTime is the cell.BackupProgress.ReleasedTime that the last mark in the store covers.
 	releasedCellTime *time.Duration
-	// marked is the position of that mark.
-	marked position
+	// marked is that mark.
+	marked mark
 	// reportedCellTime is the releasedCellTime of the last mark that was offered to the witnesses.
 	reportedCellTime *time.Duration
 	// lagStart stands in for the end of the backup until that is known.

@@ -170,7 +170,7 @@ func TestKnownIssueCellRestoreMissesARollbackThatNoOtherNodeHasWitnessed(t *test
 	})
 }
 
-func TestKnownIssueCellRestoreMissesARollbackAfterTheWitnessesHaveLostTheirDisks(t *testing.T) {
+func TestCellRestoreDoesNotCountWitnessesThatHaveLostTheirDisks(t *testing.T) {
 	Run(t, Config{CellCount: 1, NodeCount: 9}, func(t *testing.T, region *Region) {
 		p := startRestoreProbe(region, restoreWindow)
 		wiped := append(p.listWitnesses(), p.WaitForVoters(p.source)...)
@@ -181,9 +181,7 @@ func TestKnownIssueCellRestoreMissesARollbackAfterTheWitnessesHaveLostTheirDisks
 		})
 		p.ConnectToControl()
 		time.Sleep(10 * time.Second) // The witnesses list the marks of the rolled-back store.
-		require.NoError(t, p.restoreWithAcceptedLoss())
-		p.WaitForCell(p.source)
-		knownissue.ExpectFailure(t, "store-rollback", p.fetchLocation() == "freed")
+		require.ErrorContains(t, p.restoreWithAcceptedLoss(), "--accept-freed-locations")
 	})
 }
 
