@@ -21,7 +21,9 @@ calls count as use, like gRPC calls. A call stream has no such count, but a Go c
 Three parts of the first fix were undone. The limit by heap size and that of the HTTP port closed connections while
 descriptors were free. The smaller cache of table files had no test of its eviction.
 
-**Cost.** After a burst has used all but the reserve, a new connection waits until others have been idle for 10 s.
+**Cost.** After a burst has used all but the reserve, a new connection waits until others have been idle for 10 s. Active
+clients that need more descriptors therefore still see failures. On a loaded machine, 851 of about 42,000 PUTs failed with
+800 TLS clients, and 196 with 700 and a paused leader. Without a limiter, 31,990 and 20,850 failed.
 
 **Tests.** `TestServer_EvictsOnlyIdleClientsNearTheDescriptorLimit` and `TestConnectionLimiter_KeepsAnHTTPCallInProgress`.
 

@@ -28,6 +28,9 @@ can still expire: 1,359 of 120,000 ended with `OUTCOME_UNKNOWN`. In four alterna
 - Writes still collapsed at 2 Mbit/s. The stream's 128 KiB and the kernel's send buffer took longer than the quarter of
   its timeout with which a call was still sent.
 
+After the undo, no GET failed in the pauses in three of four runs, and 193 failed in the fourth, on an overloaded machine.
+At 2 Mbit/s, most GETs failed in 5 of 10 runs on that machine, and in 3 of 9 with the code from before the attempt.
+
 A pause of a leader is an ordinary fault, while the bug needs a load beyond the link's capacity. A further attempt must let
 object reads bypass the queue, and derive the time that a call needs from the route's latency.
 
