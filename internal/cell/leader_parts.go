@@ -23,7 +23,9 @@ type proposeFunc func(evaluate func(kv.Transaction, *entry) error) *Proposal
 
 func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Duration) leaderParts {
 	store := l.cell.config.Store
-	retention := &Retention{cell: l.cell.config.ID, store: store, proposeEntry: l.proposeEntry}
+	retention := &Retention{
+		cell: l.cell.config.ID, store: store, proposeEntry: l.proposeEntry, updateSlot: make(chan struct{}, 1),
+	}
 	retention.initialize(settings, loggedTime)
 	contents := &ContentScanner{store: store, getOwnership: l.applied.Load, readClock: l.readClock}
 	return leaderParts{

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -36,10 +35,11 @@ type Retention struct {
 	store        *storage.Store
 	proposeEntry proposeFunc
 
-	// settings holds committed settings only. updateMutex serializes their changes.
-	settings    atomic.Pointer[peerpb.CellSettings]
-	updateMutex sync.Mutex
-	backup      atomic.Pointer[BackupProgress]
+	// settings holds committed settings only. updateSlot serializes their changes. It is held during a
+	// proposal, and a wait for a mutex would stop the simulated clock.
+	settings   atomic.Pointer[peerpb.CellSettings]
+	updateSlot chan struct{}
+	backup     atomic.Pointer[BackupProgress]
 	// stoppedRestores is nil until SetStoppedRestores is called.
 	stoppedRestores atomic.Pointer[[]*cellindexv1.RestoreBucketRequest]
 	// settingsTime is when settings was stored. The lag of a backup without any progress starts then.
@@ -203,8 +203,8 @@ func (r *Retention) GetIncarnationStartTime() int64 { return r.settings.Load().I
 func (r *Retention) UpdateSettings(
 	term context.Context, settings *cellindexv1.RetentionSettings, baseRevision uint64,
 ) error {
-	r.updateMutex.Lock()
-	defer r.updateMutex.Unlock()
+	r.updateSlot <- struct{}{}
+	defer func() { <-r.updateSlot }()
 	current := r.Settings()
 	if current.GetRevision() > baseRevision && current.GetRevision() != settings.GetRevision() {
 		return ErrRetentionChanged
