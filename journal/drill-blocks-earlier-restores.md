@@ -20,7 +20,8 @@ looks like discarded replicas behind a partition, and the start exists to exclud
 
 **Limit.** A copy's start remains if the operator ignores the problem, and the original's recovery then skips that
 incarnation number, as after a failed attempt. It looks like the start of a real incarnation that was lost in turn, so
-the times between the two starts are refused.
+the times between the two starts are refused. The store holds the same files in both cases, so no check can tell them
+apart. The known issue is `skipped-incarnation`, with `TestKnownIssueRecoveryInACopyDatesASkippedIncarnation`.
 
 **Cost.** One more listing per check.
 

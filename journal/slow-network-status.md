@@ -7,15 +7,15 @@ An independent tester of the core delayed all round trips between nodes to 2.4 s
 
 **Cause.** A node had 2 s for its report, while a cell keeps its leader with round trips of up to 5 s.
 
-**Fix.** If a cell seems not to serve and one of its voters has not answered, the observer asks the silent nodes again, for 5 s or half of
+**Attempt, undone.** If a cell seems not to serve and one of its voters has not answered, the observer asked the silent nodes again, for 5 s or half of
 the caller's remaining time. The control leader's own rounds keep their 2 s.
 
-**Cost.** `status` takes up to 7 s instead of 2 s while a cell is down and a node is silent, which is within the console's 8 s. A node whose
-connection is known to have failed adds no wait.
+That fixed the case, but a real outage then took 7 s instead of 2 s to report. A second tester showed two regressions. With two voters paused, the
+scrape of the region's metrics timed out, so `CellindexCellUnavailable` did not fire (`region-scrape-times-out`). During a failover, `status` merged reports
+that were 7 s apart, and printed a state that never existed (`status-stale-after-failover`). A missing alert is worse than a false one above 2 s.
 
 **Options, not built.** A longer first timeout would slow every `status` during the pause of one node. Reading the observer's own report
 locally leaves the other voters missing. The round trip that the observer's replicas measure is unknown on a spare node.
 
-**Limit.** A node cannot open a connection whose round trip exceeds 2 s, so the observer needs open ones.
-
-**Test.** `TestStatusWaitsForSlowNodesBeforeItCallsACellUnavailable`.
+**Tests.** `TestKnownIssueStatusCallsACellOnASlowNetworkUnavailable`, and `TestStatusReportsASilentCellWithinTheReportTimeout`, which failed with the
+attempt.

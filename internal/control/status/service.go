@@ -5,8 +5,6 @@ package status
 import (
 	"context"
 	"fmt"
-	"maps"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -22,11 +20,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-const (
-	reportTimeout = 2 * time.Second
-	// slowReportTimeout is the longest round trip with which a cell keeps its leader.
-	slowReportTimeout = 5 * time.Second
-)
+const reportTimeout = 2 * time.Second
 
 // Service implements cellindexv1.StatusServiceServer.
 type Service struct {
@@ -50,30 +44,10 @@ func (s *Service) observeNodes(ctx context.Context) (Snapshot, error) {
 		return Snapshot{}, grpcstatus.Errorf(codes.FailedPrecondition,
 			"node %s is not part of a region: run cellindex init, or start it with --join", s.NodeName)
 	}
-	request := &peerpb.GetNodeReportRequest{IncludeCalls: true}
-	reports := requestReports(ctx, s.Pool, routingMap, routingMap.Nodes(), request, reportTimeout)
+	reports := requestReports(ctx, s.Pool, routingMap, &peerpb.GetNodeReportRequest{IncludeCalls: true})
 	region := Evaluate(routingMap, reports)
-	if hasUnavailableCellWithSilentVoter(region, reports) {
-		timeout := slowReportTimeout
-		if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-			timeout = min(timeout, time.Until(deadline)/2)
-		}
-		hasReport := func(node routing.Node) bool { return reports[node.Name] != nil }
-		silentNodes := slices.DeleteFunc(routingMap.Nodes(), hasReport)
-		maps.Copy(reports, requestReports(ctx, s.Pool, routingMap, silentNodes, request, timeout))
-		region = Evaluate(routingMap, reports)
-	}
 	region.Observer = s.NodeName
 	return Snapshot{Time: time.Now(), Map: routingMap, Reports: reports, Status: region}, ctx.Err()
-}
-
-// hasUnavailableCellWithSilentVoter reports whether a slow network can explain a cell that seems not to serve.
-func hasUnavailableCellWithSilentVoter(region *cellindexv1.RegionStatus, reports Reports) bool {
-	isSilent := func(node string) bool { return reports[node] == nil }
-	isUndecided := func(cell *cellindexv1.CellStatus) bool {
-		return !cell.GetServing() && slices.ContainsFunc(cell.GetVoters(), isSilent)
-	}
-	return isUndecided(region.Control) || slices.ContainsFunc(region.Cells, isUndecided)
 }
 
 // Reports holds the report of each reachable node by name.
@@ -82,14 +56,13 @@ type Reports map[string]*peerpb.NodeReport
 // CollectReports asks every node in routingMap for its report. A process that
 // answers under another name or for another region does not count.
 func CollectReports(ctx context.Context, pool *transport.Pool, routingMap *routing.Map) Reports {
-	return requestReports(ctx, pool, routingMap, routingMap.Nodes(), &peerpb.GetNodeReportRequest{}, reportTimeout)
+	return requestReports(ctx, pool, routingMap, &peerpb.GetNodeReportRequest{})
 }
 
 func requestReports(
-	ctx context.Context, pool *transport.Pool, routingMap *routing.Map, nodes []routing.Node,
-	request *peerpb.GetNodeReportRequest, timeout time.Duration,
+	ctx context.Context, pool *transport.Pool, routingMap *routing.Map, request *peerpb.GetNodeReportRequest,
 ) Reports {
-	return peer.CallAll(ctx, pool, nodes, timeout,
+	return peer.CallAll(ctx, pool, routingMap.Nodes(), reportTimeout,
 		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
 			report, err := peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, request)
 			if err == nil &&

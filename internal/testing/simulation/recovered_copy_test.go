@@ -5,12 +5,15 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // recordRecoveryOfCopy stores what a first recovery of the source writes in a copy of the region.
@@ -64,5 +67,36 @@ func TestRecoveryInACopyDoesNotDateALaterRecoveryOfItsOriginal(t *testing.T) {
 		p.waitForOperations()
 		require.NoError(t, p.restoreBucket(instant))
 		p.requireETag("after the drill")
+	})
+}
+
+func TestKnownIssueRecoveryInACopyDatesASkippedIncarnation(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		p.recordRecoveryOfCopy(time.Now())
+		instant := p.putETag("after the drill")
+		p.putETag("latest")
+		time.Sleep(backupDelay)
+		voters := region.WaitForVoters(p.source)
+		for _, machine := range voters[1:] {
+			machine.WipeDisk()
+		}
+		region.StartAll()
+		// A failed attempt leaves its fence.
+		service := peerpb.NewNodeServiceClient(region.Connect(voters[0]))
+		report, err := service.GetNodeReport(t.Context(), &peerpb.GetNodeReportRequest{})
+		require.NoError(t, err)
+		_, err = service.ExchangeFences(t.Context(), &peerpb.ExchangeFencesRequest{
+			RegionId: report.RegionId, Node: report.Name,
+			Fences: []*peerpb.Fence{{CellId: uint32(p.source), Incarnation: 2}},
+		})
+		require.NoError(t, err)
+		p.recoverCell(p.source)
+		region.WaitUntilHealthy()
+		p.waitForBackup()
+		p.reconnect()
+		err = p.restoreBucket(instant)
+		isRefused := err != nil && strings.Contains(err.Error(), "was recovered at")
+		knownissue.ExpectFailure(t, "skipped-incarnation", isRefused)
 	})
 }
