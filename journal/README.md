@@ -428,3 +428,49 @@ in the list of the bugs that were known at 2a452cb.
 | [witness-roles](witness-roles.md) | The witness quorum confused node roles |
 | [witnessed-marks](witnessed-marks.md) | A rollback in place lost writes although a witness was reachable |
 | [write-queue-expiry](write-queue-expiry.md) | A leader executed writes whose timeout had ended in its queue |
+| [adapted-reproductions](adapted-reproductions.md) | Eleven reproductions gave no verdict after the fixes |
+| [authority-with-byte-order-mark](authority-with-byte-order-mark.md) | An appended authority was skipped silently |
+| [backup-end-lacked-release](backup-end-lacked-release.md) | The record of a backup's end lacked the release |
+| [blocked-leader-port](blocked-leader-port.md) | An open call stream delayed the transfer from a leader with a blocked port |
+| [connections-stop-all-cells](connections-stop-all-cells.md) | One process's idle connections stopped every cell |
+| [corrupt-read-reported-as-loss](corrupt-read-reported-as-loss.md) | One corrupted download was reported as the loss of a cell |
+| [corrupt-read-restores-older-map](corrupt-read-restores-older-map.md) | One corrupted download restored an earlier routing map |
+| [drained-mark-witnesses](drained-mark-witnesses.md) | Drained nodes displaced the witnesses of log marks |
+| [drill-blocks-earlier-restores](drill-blocks-earlier-restores.md) | A recovery in a copy dated a later recovery of its original |
+| [empty-page-counts-as-upload](empty-page-counts-as-upload.md) | An empty page with an ETag counted as a stored upload |
+| [endpoints-with-spaces](endpoints-with-spaces.md) | A list with spaces used only its first address |
+| [erased-resume-time](erased-resume-time.md) | A leader of the previous release erased the resume time of a recovered span |
+| [eviction-closes-active-connections](eviction-closes-active-connections.md) | The first limit on connections closed active ones |
+| [export-archive-discarded-writes](export-archive-discarded-writes.md) | The export of an archive had writes that a later leader had discarded |
+| [export-dev-stdout](export-dev-stdout.md) | An export to /dev/stdout replaced the redirected file |
+| [failed-deletes-stall-log](failed-deletes-stall-log.md) | Failed deletions stopped the log of the next leader |
+| [gateway-cuts-slow-download](gateway-cuts-slow-download.md) | The gateway cut a slow download that made progress |
+| [gateway-idle-connections](gateway-idle-connections.md) | Idle connections filled the gateway |
+| [gateway-rate-limit-starves-puts](gateway-rate-limit-starves-puts.md) | Above a rate limit, the gateway completed almost no PUT |
+| [gateway-retries-hold-connections](gateway-retries-hold-connections.md) | Retries for a lost cell filled the gateway |
+| [hung-control-leader](hung-control-leader.md) | A control leader that accepted no connection kept leading |
+| [hung-listener-keeps-leader](hung-listener-keeps-leader.md) | A leader whose address accepted connections and never answered kept its leadership |
+| [hung-slow-leader](hung-slow-leader.md) | A slow or distant leader that accepted no connection kept leading |
+| [import-duplicate-version-id](import-duplicate-version-id.md) | A write after an import repeated an imported version ID |
+| [import-large-version-slow-link](import-large-version-slow-link.md) | A large version could not be imported over a slow link |
+| [import-slow-link](import-slow-link.md) | An import over a slow link never finished |
+| [learner-added-in-joint-configuration](learner-added-in-joint-configuration.md) | A learner that was added during a promotion never caught up |
+| [lost-cell-marks-ignored](lost-cell-marks-ignored.md) | A region restore ignored what a lost cell had released |
+| [lost-proxy-delay](lost-proxy-delay.md) | A lost proxy delayed the writes of another cell by 0.33 s |
+| [new-witness-counted-as-evidence](new-witness-counted-as-evidence.md) | A witness that could not have the lost marks counted as evidence |
+| [outdated-map-relabeled-backup-end](outdated-map-relabeled-backup-end.md) | An outdated routing map relabeled the record of a backup's end |
+| [previous-command-no-jump](previous-command-no-jump.md) | A command of the previous release recovered an upgraded cell without a jump |
+| [provisional-backup](provisional-backup.md) | A backup that silent nodes cannot learn of is provisional |
+| [proxy-page-cached-as-region](proxy-page-cached-as-region.md) | A proxy's page was cached as the bucket's region |
+| [proxy-page-counts-as-upload](proxy-page-counts-as-upload.md) | A proxy's page counted as a stored upload |
+| [retention-mutex-hung-simulation](retention-mutex-hung-simulation.md) | Concurrent changes of the retention settings hung a simulation |
+| [rollback-under-previous-release](rollback-under-previous-release.md) | A rollback of the store was missed under a leader of the previous release |
+| [rollback-without-control-record](rollback-without-control-record.md) | A rollback of the store was missed without a record of the control cell |
+| [saturated-link-collapse](saturated-link-collapse.md) | On a saturated client link, no write succeeded |
+| [silence-after-an-answer](silence-after-an-answer.md) | A peer that was lost after an answer was never pinged again |
+| [slow-network-status](slow-network-status.md) | `status` called a cell on a slow network unavailable |
+| [stale-retirement-report](stale-retirement-report.md) | `backup enable` printed the retirement that it had just ended |
+| [unlogged-accept-failure](unlogged-accept-failure.md) | A failed accept left no log record |
+| [unreadable-ambiguous-successor](unreadable-ambiguous-successor.md) | An unreadable store passed for that of a promoted copy |
+| [upgrade-shortens-window](upgrade-shortens-window.md) | A recovery during an upgrade shortens the restore window |
+| [v4-state-on-previous-nodes](v4-state-on-previous-nodes.md) | A state of protocol version 4 was recovered as version 3 |

@@ -91,6 +91,7 @@ func TestKnownIssueRecoveryInACopyDatesASkippedIncarnation(t *testing.T) {
 			Fences: []*peerpb.Fence{{CellId: uint32(p.source), Incarnation: 2}},
 		})
 		require.NoError(t, err)
+		p.acceptsFreedLocations = true
 		p.recoverCell(p.source)
 		region.WaitUntilHealthy()
 		p.waitForBackup()
