@@ -212,7 +212,7 @@ func TestKnownIssueStatusCallsACellOnASlowNetworkUnavailable(t *testing.T) {
 	})
 }
 
-// A scrape of the region's metrics would otherwise time out, and no alert would name the cell.
+// A scrape of the region's metrics would otherwise time out, which delays the alert for the cell.
 func TestStatusReportsASilentCellWithinTheReportTimeout(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
 		observer := region.ControlMachines()[0]
