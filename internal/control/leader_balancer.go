@@ -28,6 +28,8 @@ const (
 	minLeadershipAge = 10 * time.Second
 	// minHotLeadershipAge replaces it for a hot cell that has a stronger voter.
 	minHotLeadershipAge = 2 * time.Second
+	// destinationProbeTimeout is short, because commands wait for the round.
+	destinationProbeTimeout = time.Second
 	// A round transfers one leader per nodesPerTransfer nodes, and at least minTransferLimit.
 	nodesPerTransfer = 4
 	minTransferLimit = 8
@@ -41,6 +43,8 @@ type leaderBalancer struct {
 	formerLeaders backoff[cellNode]
 	// refusedNodes are the destinations of failed transfers.
 	refusedNodes backoff[string]
+	// declinedNodes have declined the leadership, and have not answered a new connection since.
+	declinedNodes map[string]bool
 }
 
 type cellTerm struct {
@@ -58,6 +62,7 @@ func newLeaderBalancer(region *region) *leaderBalancer {
 		region:        region,
 		formerLeaders: newBackoff[cellNode](minTransferDelay, maxTransferDelay),
 		refusedNodes:  newBackoff[string](minTransferDelay, maxTransferDelay),
+		declinedNodes: map[string]bool{},
 	}
 }
 
@@ -91,16 +96,51 @@ func (b *leaderBalancer) evacuateLeaders(ctx context.Context) error {
 // spreadLeaders evens out the load of the nodes.
 func (b *leaderBalancer) spreadLeaders(ctx context.Context) error {
 	b.recordTerms()
+	for name, report := range b.reports {
+		if declinesLeadership(report) {
+			b.declinedNodes[name] = true
+		}
+	}
 	if b.isPaused() {
 		return nil
 	}
 	transfers := placement.PlanLeaderTransfers(b.describeLeaderships(), b.costs.GetNodeCost)
 	transfers = transfers[:min(len(transfers), max(minTransferLimit, len(b.reports)/nodesPerTransfer))]
+	transfers = b.dropSilentDestinations(ctx, transfers)
 	for _, transfer := range transfers {
 		b.formerLeaders.recordAction(cellNode{transfer.Cell, transfer.From})
 	}
 	b.transferLeaders(ctx, transfers)
 	return nil
+}
+
+// dropSilentDestinations probes the declinedNodes among the destinations. One that accepts no connection
+// still reports over an open one, and a cell would leave it again after stalling its calls.
+func (b *leaderBalancer) dropSilentDestinations(
+	ctx context.Context, transfers []placement.LeaderTransfer,
+) []placement.LeaderTransfer {
+	ctx, cancel := context.WithTimeout(ctx, destinationProbeTimeout)
+	defer cancel()
+	isSilent := make([]bool, len(transfers))
+	var probes sync.WaitGroup
+	for i, transfer := range transfers {
+		if b.declinedNodes[transfer.To] {
+			address := b.reports[transfer.To].GetAddress()
+			probes.Go(func() { isSilent[i] = !b.Pool.ProbeAddress(ctx, address) })
+		}
+	}
+	probes.Wait()
+	var kept []placement.LeaderTransfer
+	for i, transfer := range transfers {
+		if !isSilent[i] {
+			delete(b.declinedNodes, transfer.To)
+			kept = append(kept, transfer)
+		} else if !b.refusedNodes.isDelayed(transfer.To) {
+			b.Logger.Warn("a node answers no new connection, and gets no leader", "node", transfer.To)
+			b.refusedNodes.recordAction(transfer.To)
+		}
+	}
+	return kept
 }
 
 func (b *leaderBalancer) recordTerms() {

@@ -28,3 +28,8 @@ type probeReceiver struct{}
 
 func (probeReceiver) Receive(*Stream, [][]byte) error { return nil }
 func (probeReceiver) Closed(*Stream, error)           {}
+
+// ProbeAddress is Dialer.ProbeAddress with the dialer of p.
+func (p *Pool) ProbeAddress(ctx context.Context, address string) bool {
+	return p.dialer.ProbeAddress(ctx, address)
+}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"context"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -154,5 +155,30 @@ func TestControlLeaderStaysIfNoNodeAcceptsAConnection(t *testing.T) {
 			machine.process.endpoint.InjectPortFault(0)
 		}
 		require.Equal(t, term, region.waitForControlCell().Term)
+	})
+}
+
+func TestBalancerReturnsLeadersOnlyToANodeThatAcceptsConnections(t *testing.T) {
+	Run(t, Config{CellCount: 3, NodeCount: 3}, func(t *testing.T, region *Region) {
+		writer := newBulkWriter(region)
+		time.Sleep(time.Minute)
+		hung := region.WaitForVoters(writer.client.Locate(bulkName, bulkName))[0]
+		isHungNodeLeading := func() bool {
+			status, err := region.fetchStatus()
+			require.NoError(t, err)
+			return slices.ContainsFunc(status.Cells, func(cell *cellindexv1.CellStatus) bool {
+				return cell.Leader == hung.Name
+			})
+		}
+		hung.process.endpoint.InjectPortFault(faultnet.AcceptStalled)
+		region.Network.ResetConnections(hung.Name, []string{bulkName})
+		writer.countFailedPuts(10, time.Second, 5*time.Second)
+		for range 90 {
+			require.False(t, isHungNodeLeading())
+			time.Sleep(time.Second)
+		}
+
+		hung.process.endpoint.InjectPortFault(0)
+		require.Eventually(t, isHungNodeLeading, 3*time.Minute, time.Second)
 	})
 }
