@@ -13,6 +13,8 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
+const stagingName = "staged"
+
 // staging is the state of the files in which a store assembles kv.TableChunk
 // values, which only nodes of protocol version 1 log. Only Apply uses it.
 //
@@ -29,7 +31,7 @@ type staging struct {
 }
 
 func (s *Store) getStagingDirectory() string {
-	return s.engine.config.FS.PathJoin(s.directory, "staged")
+	return s.engine.config.FS.PathJoin(s.directory, stagingName)
 }
 
 func (s *Store) getStagedPath(tableKey []byte) string {

@@ -97,7 +97,9 @@ func (s *Store) open() (err error) {
 	if s.db, err = pebble.Open(s.directory, s.options); err != nil {
 		return err
 	}
-	if err := errors.Join(s.loadState(), s.removeObsoleteStagedFiles()); err != nil {
+	// Until Pebble has locked the directory, another process can be using its scratch copy.
+	err = errors.Join(s.loadState(), s.removeObsoleteStagedFiles(), fs.RemoveAll(s.getScratchDirectory()))
+	if err != nil {
 		return errors.Join(err, s.db.Close())
 	}
 	s.sweeper, s.reclaimer = newSweeper(s), &reclaimer{store: s}

@@ -22,6 +22,8 @@ import (
 // tableReservationPeriod is how long a file waits for a log entry to name it.
 const tableReservationPeriod = 5 * time.Minute
 
+const tablesSuffix = ".tables"
+
 // TableFiles holds the file of each kv.Table that a replica's log names or is about to
 // name. The store ingests a second link to the file, so keeping it costs no space
 // until a compaction rewrites the keys. It is safe for concurrent use.
@@ -52,7 +54,7 @@ func (s *Store) Tables() *TableFiles { return &s.tables }
 
 // open uses a sibling of storeDirectory, because a snapshot replaces that directory.
 func (t *TableFiles) open(fs vfs.FS, storeDirectory string) error {
-	t.fs, t.directory, t.byName = fs, storeDirectory+".tables", map[string]*tableFile{}
+	t.fs, t.directory, t.byName = fs, storeDirectory+tablesSuffix, map[string]*tableFile{}
 	names, err := fs.List(t.directory)
 	if errors.Is(err, os.ErrNotExist) {
 		return nil

@@ -5,10 +5,13 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -47,7 +50,20 @@ func TestExportOfAnArchiveOmitsTheWriteThatASuccessorDiscarded(t *testing.T) {
 	}
 	ctx, cancel := context.WithTimeout(t.Context(), 2*time.Second)
 	defer cancel()
+	// The large writes exceed a memtable, so a store that applies them flushes.
+	var largeWrites sync.WaitGroup
+	for index := range 600 {
+		largeWrites.Go(func() {
+			_, err := regionClient.PutObject(ctx, &cellindexv1.PutObjectRequest{
+				Account: "acme", Bucket: "photos", Key: strconv.Itoa(index), Etag: "discarded",
+				Location:     []byte(strconv.Itoa(index)),
+				UserMetadata: map[string]string{"padding": strings.Repeat("x", 1500)},
+			})
+			assert.Error(t, err)
+		})
+	}
 	require.Error(t, putETag(ctx, "discarded"))
+	largeWrites.Wait()
 	leader.Kill()
 	for _, follower := range followers {
 		require.NoError(t, follower.Start())

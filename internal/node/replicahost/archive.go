@@ -136,8 +136,8 @@ func linkFiles(fs vfs.FS, checkpoint *storage.Checkpoint, directory string) erro
 // unreadable. uncommittedKeyspaces are those of replica.Inspection.
 type TermStartFetcher func(owner *peerpb.HostTarget, uncommittedKeyspaces []byte) ([]*peerpb.TermStart, error)
 
-// ReadArchive applies the log of the archived replica at path as a recovery would, and calls read with its store.
-// It needs no running node.
+// ReadArchive applies the log of the archived replica at path as a recovery would, and calls read with the result.
+// It needs no running node. It uses a copy of the store, because an applied entry counts as committed.
 func ReadArchive(fs vfs.FS, path string, fetchTermStarts TermStartFetcher, read func(kv.Reader) error) error {
 	if fs.PathBase(fs.PathDir(path)) == datadir.ReplicasName {
 		return fmt.Errorf("%s is a replica that its node may still use, expected a directory in archive/", path)
@@ -151,12 +151,14 @@ func ReadArchive(fs vfs.FS, path string, fetchTermStarts TermStartFetcher, read 
 	if err != nil {
 		return err
 	}
-	err = applyArchivedLog(fs, path, files, fetchTermStarts)
-	if err == nil {
-		view := files.store.NewView()
-		err = read(view)
-		view.Close()
-	}
+	err = files.store.WithScratchCopy(func(scratch *storage.Store) error {
+		if err := applyArchivedLog(fs, path, &replicaFiles{files.log, scratch}, fetchTermStarts); err != nil {
+			return err
+		}
+		view := scratch.NewView()
+		defer view.Close()
+		return read(view)
+	})
 	return errors.Join(err, files.close())
 }
 
