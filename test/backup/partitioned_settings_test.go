@@ -55,7 +55,7 @@ func TestBackupThatAnotherPartitionReplacesIsRetiredBeforeItsGarbageIsReleased(t
 	require.NoError(t, err)
 	defer stored.Close()
 	_, err = stored.FindFirstRestorableRevision(t.Context())
-	require.ErrorIs(t, err, backup.ErrRetired)
+	require.ErrorContains(t, err, "has retired its backup")
 	// A minority has enabled the current backup, so it is provisional until the control cell has heard every node.
 	f.waitUntil(func() bool { return !strings.Contains(f.RunCLI("backup", "verify").Stderr, "is provisional") })
 	f.RequireCLI("backup", "verify")

@@ -20,7 +20,7 @@ func TestRetirementAndForkOutliveTheirDirectories(t *testing.T) {
 		require.NoError(t, os.RemoveAll(filepath.Join(b.store.root, name)))
 	}
 	_, err := region.FindFirstRestorableRevision(t.Context())
-	require.ErrorIs(t, err, ErrRetired)
+	require.ErrorContains(t, err, "has retired its backup")
 	require.ErrorContains(t, region.CheckForks(t.Context()), "two copies")
 	require.NoError(t, region.DeleteForks(t.Context()))
 	require.NoError(t, region.CheckForks(t.Context()))

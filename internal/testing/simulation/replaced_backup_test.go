@@ -175,7 +175,7 @@ func TestAbandonedStoreDoesNotHideAnotherSuccessor(t *testing.T) {
 		request.AbandonStore = true
 		require.NoError(t, p.updateRetention(request))
 		_, err = p.openBackup(successor).FindFirstRestorableRevision(t.Context())
-		require.ErrorIs(t, err, backup.ErrRetired)
+		require.ErrorContains(t, err, "has retired its backup")
 	})
 }
 
