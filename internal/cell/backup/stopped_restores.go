@@ -24,11 +24,12 @@ type restoreScan struct {
 	restores []index.UnfinishedRestore
 }
 
-// updateRestores reads every bucket record, if a backup was ever replaced and the last scan is outdated.
+// updateRestores reads every bucket record, if the cell has settings and the last scan is outdated. The settings do not
+// show every replacement: the previous release records none, nor does a merge of two enable times of one URL.
 func (s *restoreScan) updateRestores(t *term) {
 	settings := t.leader.Retention.Settings()
 	state, _ := t.leader.Ownership()
-	if len(settings.GetReplacedBackups()) == 0 || (state == s.state && settings.Revision == s.revision) {
+	if settings.GetRevision() == 0 || (state == s.state && settings.Revision == s.revision) {
 		return
 	}
 	view := t.store.NewBackgroundView()
