@@ -33,9 +33,13 @@ func (r *region) markIfProvisional(
 ) error {
 	silentNodes := r.listSilentNodes()
 	mayBeDiscarded := settings.BackupUrl != previous.BackupUrl && 2*len(silentNodes) > r.routingMap.NodeCount()
-	if len(silentNodes) == 0 ||
-		(!mayBeDiscarded && !hasFailedRetirement && r.isReplacementRecorded(ctx, previous, settings)) {
+	if len(silentNodes) == 0 {
 		return nil
+	}
+	if !mayBeDiscarded && !hasFailedRetirement {
+		if isRecorded, err := r.isReplacementRecorded(ctx, previous, settings); isRecorded || err != nil {
+			return err
+		}
 	}
 	record := func(ctx context.Context, stored *backup.Region) error {
 		return stored.RecordProvisional(ctx, settings, silentNodes)
@@ -45,10 +49,13 @@ func (r *region) markIfProvisional(
 
 // isReplacementRecorded reports whether the last backup of previous names that of settings, and shows no other
 // side of a partition. It is true for the first backup, which must be restorable although a node is down.
-func (r *region) isReplacementRecorded(ctx context.Context, previous, settings *cellindexv1.RetentionSettings) bool {
+// It fails only if settings keep the URL and its store is unreadable, because the update can then be repeated.
+func (r *region) isReplacementRecorded(
+	ctx context.Context, previous, settings *cellindexv1.RetentionSettings,
+) (bool, error) {
 	lastURL := cmp.Or(previous.BackupUrl, previous.DisabledBackupUrl)
 	if lastURL == "" {
-		return len(previous.ReplacedBackups) == 0
+		return len(previous.ReplacedBackups) == 0, nil
 	}
 	checkStore := func(ctx context.Context, stored *backup.Region) error {
 		if err := stored.CheckSoleRetirement(ctx, previous, settings); err != nil {
@@ -59,7 +66,11 @@ func (r *region) isReplacementRecorded(ctx context.Context, previous, settings *
 		}
 		return stored.CheckNotProvisional(ctx)
 	}
-	return updateStore(ctx, lastURL, r.routingMap.RegionID(), checkStore) == nil
+	err := updateStore(ctx, lastURL, r.routingMap.RegionID(), checkStore)
+	if settings.BackupUrl == previous.BackupUrl && !errors.Is(err, backup.ErrRetirementCount) {
+		return err == nil, err
+	}
+	return err == nil, nil
 }
 
 // confirmProvisionalBackup fails while stored, the backup of settings, must stay provisional. A recovered cell that
@@ -100,7 +111,7 @@ func (r *region) describeMapProblem(
 	if problem == backup.ErrInactive.Error() && stored.CheckActive(ctx, settings) == nil {
 		problem = ""
 	}
-	if problem == "" && len(r.listSilentNodes()) > 0 {
+	if problem == "" {
 		if err := stored.CheckNotProvisional(ctx); errors.Is(err, backup.ErrProvisional) {
 			return err.Error()
 		}

@@ -43,6 +43,8 @@ type cellRestoration struct {
 	isStaged    bool
 	// risksFreedLocations is set if the plan needs AcceptFreedLocations.
 	risksFreedLocations bool
+	// provisionalErr is nil if the backup was not provisional before source was read.
+	provisionalErr error
 }
 
 // RestoreCell implements cellindexv1.BackupServiceServer.
@@ -79,6 +81,7 @@ func (s BackupService) restoreCellFrom(
 	ctx context.Context, stored *backup.Region, restoration *cellRestoration,
 ) (_ *cellindexv1.CellRecoveryPlan, err error) {
 	request := restoration.request
+	restoration.provisionalErr = stored.CheckNotProvisional(ctx)
 	restoration.source, err = s.Backups.ReadLastState(ctx, stored, restoration.id)
 	if errors.Is(err, backup.ErrNotRestorable) {
 		return nil, newUnrestorableRefusal(restoration.id, err.Error())
@@ -188,10 +191,18 @@ func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellin
 
 func (c *cellRestoration) planRestart(ctx context.Context, l *leader) (recovery.Restart, error) {
 	restart, err := l.newRecoveryRegion().PlanRestoration(ctx, c.source)
-	if err == nil {
-		err = recovery.CheckAcceptance(restart.Summary, c.request.AcceptFreedLocations)
+	if err != nil {
+		return restart, err
 	}
-	return restart, err
+	if restart.IsSuperseded && c.provisionalErr != nil {
+		if !errors.Is(c.provisionalErr, backup.ErrProvisional) {
+			return restart, grpcstatus.Error(codes.Unknown, c.provisionalErr.Error())
+		}
+		c.risksFreedLocations = true
+		restart.Summary.FreedLocationRisk = fmt.Sprintf("%v, and a recovery has replaced its incarnation %d of %v",
+			backup.ErrProvisional, c.source.Point.GetIncarnation(), c.id)
+	}
+	return restart, recovery.CheckAcceptance(restart.Summary, c.request.AcceptFreedLocations)
 }
 
 // stageStores has each voter read the backup, so that the cell starts fully replicated.

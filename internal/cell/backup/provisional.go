@@ -53,6 +53,9 @@ func (r *Region) DeleteProvisionalRecords(ctx context.Context, silentNodes []str
 	return err
 }
 
+// ErrRetirementCount is wrapped by the error of CheckSoleRetirement for a retirement by another update.
+var ErrRetirementCount = errors.New("the backup has an unexpected number of retirements")
+
 // CheckSoleRetirement fails unless r was retired, since its last activation, by exactly the updates that lead through
 // previous to settings. r is the last backup of previous.
 func (r *Region) CheckSoleRetirement(ctx context.Context, previous, settings *cellindexv1.RetentionSettings) error {
@@ -70,7 +73,7 @@ func (r *Region) CheckSoleRetirement(ctx context.Context, previous, settings *ce
 		}
 	}
 	if len(retirements) != expectedCount {
-		return fmt.Errorf("the backup has %d retirements, expected %d", len(retirements), expectedCount)
+		return fmt.Errorf("%w: %d, expected %d", ErrRetirementCount, len(retirements), expectedCount)
 	}
 	return nil
 }

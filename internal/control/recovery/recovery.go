@@ -111,9 +111,11 @@ type Restart struct {
 	// Summary lacks the incarnation and the voters.
 	Summary *cellindexv1.CellRecoveryPlan
 	// Effects correct the ownership of the initial state.
-	Effects   kv.Batch
-	inventory cellInventory
-	fork      *peerpb.Fork
+	Effects kv.Batch
+	// IsSuperseded is set by PlanRestoration if a later incarnation than the restored one can have served.
+	IsSuperseded bool
+	inventory    cellInventory
+	fork         *peerpb.Fork
 }
 
 // PlanRecreation checks request. The initial state is the result of cell.InitialEffects.

@@ -21,7 +21,8 @@ func (r Region) PlanRestoration(ctx context.Context, source *backup.PastState) (
 	}
 	restart.inventory.isBackupV3 = source.ProtocolVersion < peerpb.ProtocolV4
 	restart.Summary.BackupTime, restart.Summary.AffectedBuckets = timestamppb.New(source.Time), source.Buckets
-	if source.Buckets != nil && restart.inventory.isSuperseded(source.Point.GetIncarnation()) {
+	restart.IsSuperseded = restart.inventory.isSuperseded(source.Point.GetIncarnation())
+	if source.Buckets != nil && restart.IsSuperseded {
 		restart.Summary.AffectedBuckets = source.Buckets.CloneVT()
 		restart.Summary.AffectedBuckets.Since = nil
 	}

@@ -3,6 +3,7 @@ package simulation
 import (
 	"fmt"
 	"os"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -223,5 +224,68 @@ func TestFirstBackupIsRestorableWhileANodeIsDown(t *testing.T) {
 		location, err := p.restoreIntoEmptyRegion(p.store)
 		require.NoError(t, err)
 		require.Equal(t, "current", location)
+	})
+}
+
+// wipeMachines replaces the disks of machines, calls heal, and starts every machine.
+func (p *restoreProbe) wipeMachines(machines []*Machine, heal func()) {
+	for _, machine := range machines {
+		machine.WipeDisk()
+	}
+	heal()
+	p.StartAll()
+	p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
+}
+
+// recordProvisional makes the current backup provisional until the next check of the control cell.
+func (p restoreProbe) recordProvisional(silentNodes ...string) {
+	settings := &cellindexv1.RetentionSettings{Revision: uint64(time.Now().UnixMicro())}
+	require.NoError(p.t, p.openBackup(p.store).RecordProvisional(p.t.Context(), settings, silentNodes))
+}
+
+func TestCellRestoreFromTheProvisionalBackupOfADiscardedSideNeedsTheFlag(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := newRestoreProbe(newBackupRun(region))
+		p.putETag("freed")
+		voters := p.WaitForVoters(p.source)
+		others := p.WaitForVoters(p.destination)
+		heal := p.Partition(ListHosts(voters[0], voters[1], others[0], others[1]),
+			ListHosts(slices.Concat(p.ControlMachines(), voters[2:], others[2:])...))
+		time.Sleep(5 * time.Second)
+		p.acceptsFreedLocations = true
+		p.recoverCell(p.source)
+		time.Sleep(5 * time.Second)
+		_, err := cellindexv1.NewBackupServiceClient(p.Connect(voters[0])).UpdateRetention(t.Context(),
+			newEnableRequest(p.store, false))
+		require.NoError(t, err)
+		time.Sleep(15 * time.Second)
+		p.wipeMachines(append(slices.Clone(voters), others[2]), heal)
+		time.Sleep(15 * time.Second)
+
+		require.ErrorContains(t, p.restoreWithAcceptedLoss(), provisionalProblem)
+		_, err = p.connectToBackups().RestoreCell(t.Context(),
+			&cellindexv1.RestoreCellRequest{Cell: p.source.String(), AcceptFreedLocations: true})
+		require.NoError(t, err)
+	})
+}
+
+func TestCellRestoreFromAProvisionalBackupNeedsNoFlagWithoutARecovery(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		p.putETag("current")
+		p.waitForBackup()
+		p.wipeMachines(p.WaitForVoters(p.source), func() {})
+		p.recordProvisional()
+		require.NoError(t, p.restoreWithAcceptedLoss())
+		require.ErrorIs(t, p.openBackup(p.store).CheckNotProvisional(t.Context()), backup.ErrProvisional)
+	})
+}
+
+func TestBackupStatusNamesAProvisionalBackupThatTheControlCellHasNotChecked(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Second)
+		time.Sleep(5 * time.Second)
+		p.recordProvisional()
+		require.Contains(t, p.fetchRoutingMapProblem(p.Machines[0]), provisionalProblem)
 	})
 }
