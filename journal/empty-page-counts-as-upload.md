@@ -17,3 +17,6 @@ so such a response is also confirmed if it has `Last-Modified`, as a static file
 
 **Tests.** `TestUploadThatOnlyAProxyHasAnsweredFails`, `TestBucketBehindAProxyThatChangesETags` and the new cases of
 `TestPageOfAProxyIsNeitherAnEmptyListingNorAStoredUpload` failed without the fix.
+
+A second tester noticed that the changed `TestPageOfAProxyIsNeitherAnEmptyListingNorAStoredUpload` passed without the check of an upload's body. It
+now names the error of each case, and fails without that check.

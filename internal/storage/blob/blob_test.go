@@ -216,9 +216,13 @@ func TestPageOfAProxyIsNeitherAnEmptyListingNorAStoredUpload(t *testing.T) {
 			}))
 			defer proxy.Close()
 			store := openStore(t, "s3://backups?region=us-east-1&endpoint="+proxy.URL)
+			expectedError := "expected no body"
+			if reply.body == "" {
+				expectedError = "expected a ListBucketResult" // A listing confirms a doubtful upload.
+			}
 			for _, content := range []string{"1", ""} {
 				err := store.Put(t.Context(), "a/1", blob.NewContent([]byte(content)))
-				require.ErrorContains(t, err, "the response starts")
+				require.ErrorContains(t, err, expectedError)
 			}
 			_, err := store.List(t.Context(), "a", "")
 			require.ErrorContains(t, err, "expected a ListBucketResult")
