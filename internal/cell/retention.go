@@ -177,10 +177,21 @@ func WriteRetention(writer kv.Writer, settings *cellindexv1.RetentionSettings) e
 }
 
 // WriteRecoveredRetention is WriteRetention for an incarnation that serves no call before startTime.
+// startTime takes effect only with BindIncarnationStart.
 func WriteRecoveredRetention(writer kv.Writer, settings *cellindexv1.RetentionSettings, startTime time.Time) error {
 	recovered := newCellSettings(settings)
 	recovered.IncarnationStartTime = startTime.UnixNano()
 	return writeMessage(writer, settingsKey, recovered)
+}
+
+// BindIncarnationStart appends to effects that their WriteRecoveredRetention, if any, dates incarnation.
+func BindIncarnationStart(effects *kv.Batch, incarnation uint64) error {
+	settings, err := ParseSettings(*effects)
+	if err != nil || settings.IncarnationStartTime == 0 {
+		return err
+	}
+	settings.DatedIncarnation = incarnation
+	return writeMessage(effects, settingsKey, settings)
 }
 
 // ParseSettings decodes writes that reproduce the OwnershipKeyspaces of a replica.
@@ -195,8 +206,13 @@ func (r *Retention) Settings() *cellindexv1.RetentionSettings {
 	return r.settings.Load().Retention
 }
 
-// GetIncarnationStartTime returns peerpb.CellSettings.IncarnationStartTime.
-func (r *Retention) GetIncarnationStartTime() int64 { return r.settings.Load().IncarnationStartTime }
+// GetIncarnationStartTime returns peerpb.CellSettings.IncarnationStartTime, or 0 unless that dates incarnation.
+func (r *Retention) GetIncarnationStartTime(incarnation uint64) int64 {
+	if settings := r.settings.Load(); settings.DatedIncarnation == incarnation {
+		return settings.IncarnationStartTime
+	}
+	return 0
+}
 
 // UpdateSettings commits each of settings of which the cell has an earlier revision. term
 // must end only with the leadership, or the leader could miss that they have committed.
@@ -212,8 +228,8 @@ func (r *Retention) UpdateSettings(
 	if settings = MergeRetention(current, settings); settings == current {
 		return nil
 	}
-	next := newCellSettings(settings)
-	next.IncarnationStartTime = r.GetIncarnationStartTime()
+	next, previous := newCellSettings(settings), r.settings.Load()
+	next.IncarnationStartTime, next.DatedIncarnation = previous.IncarnationStartTime, previous.DatedIncarnation
 	write := func(transaction kv.Transaction, _ *entry) error { return writeMessage(transaction, settingsKey, next) }
 	if err := r.proposeEntry(write).Wait(term); err != nil {
 		return err

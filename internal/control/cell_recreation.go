@@ -76,19 +76,22 @@ func (l *leader) placeLostCell(ctx context.Context, id routing.CellID, protocolV
 // because an old replica that returns finds the new incarnation through the map.
 func (l *leader) startIncarnation(
 	ctx context.Context, restart recovery.Restart,
-	cell routing.Cell, stagedStore *peerpb.RestorePoint, effects kv.Batch,
+	placed routing.Cell, stagedStore *peerpb.RestorePoint, effects kv.Batch,
 ) (incarnation uint64, err error) {
-	// The guard knows the nodes of cell only once they are published.
-	if len(subtract(cell.Nodes, l.listAcceptingDataNodes())) > 0 {
+	// The guard knows the nodes of placed only once they are published.
+	if len(subtract(placed.Nodes, l.listAcceptingDataNodes())) > 0 {
 		return 0, errPlacementOutdated
 	}
-	incarnation = deriveIncarnation(l.routingMap.Version().Next(), l.Fences.GetIncarnation(cell.ID))
+	incarnation = deriveIncarnation(l.routingMap.Version().Next(), l.Fences.GetIncarnation(placed.ID))
+	if err := cell.BindIncarnationStart(&effects, incarnation); err != nil {
+		return 0, err
+	}
 	restart.Effects = effects
 	if err := l.newRecoveryRegion().FenceRestart(ctx, restart, incarnation); err != nil {
 		return 0, err
 	}
 	err = l.updateState(ctx, func(_ *peerpb.ControlState, change *routing.Change) {
-		change.SetCells = []routing.Cell{cell}
+		change.SetCells = []routing.Cell{placed}
 	})
 	if err != nil {
 		return 0, err
@@ -97,8 +100,8 @@ func (l *leader) startIncarnation(
 		return 0, err
 	}
 	l.Logger.Warn("an operator is restarting a cell that lost every replica",
-		"cell", cell.ID, "nodes", cell.Nodes, "incarnation", incarnation, "from_backup", stagedStore != nil)
-	return incarnation, l.createReplicasFrom(ctx, cell, incarnation, stagedStore, effects)
+		"cell", placed.ID, "nodes", placed.Nodes, "incarnation", incarnation, "from_backup", stagedStore != nil)
+	return incarnation, l.createReplicasFrom(ctx, placed, incarnation, stagedStore, effects)
 }
 
 // deriveIncarnation returns an incarnation above fence, and above all that a cell had before version.

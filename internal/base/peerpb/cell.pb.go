@@ -79,10 +79,12 @@ type CellSettings struct {
 	GarbageGracePeriod int64                  `protobuf:"varint,1,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
 	// Absent until an operator changes them.
 	Retention *v1.RetentionSettings `protobuf:"bytes,2,opt,name=retention,proto3" json:"retention,omitempty"`
-	// The Unix time in nanoseconds at which the incarnation was ordered, or 0 if an earlier release ordered it.
+	// The Unix time in nanoseconds at which dated_incarnation was ordered, or 0.
 	IncarnationStartTime int64 `protobuf:"varint,61,opt,name=incarnation_start_time,json=incarnationStartTime,proto3" json:"incarnation_start_time,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Not the current incarnation after a recovery by an earlier release, which can keep both fields.
+	DatedIncarnation uint64 `protobuf:"varint,62,opt,name=dated_incarnation,json=datedIncarnation,proto3" json:"dated_incarnation,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *CellSettings) Reset() {
@@ -132,6 +134,13 @@ func (x *CellSettings) GetRetention() *v1.RetentionSettings {
 func (x *CellSettings) GetIncarnationStartTime() int64 {
 	if x != nil {
 		return x.IncarnationStartTime
+	}
+	return 0
+}
+
+func (x *CellSettings) GetDatedIncarnation() uint64 {
+	if x != nil {
+		return x.DatedIncarnation
 	}
 	return 0
 }
@@ -1578,11 +1587,12 @@ var File_internal_base_peerpb_cell_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/cell.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xbb\x01\n" +
+	"\x1finternal/base/peerpb/cell.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xe8\x01\n" +
 	"\fCellSettings\x120\n" +
 	"\x14garbage_grace_period\x18\x01 \x01(\x03R\x12garbageGracePeriod\x12=\n" +
 	"\tretention\x18\x02 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x124\n" +
-	"\x16incarnation_start_time\x18= \x01(\x03R\x14incarnationStartTimeJ\x04\b<\x10=\"\xbf\x02\n" +
+	"\x16incarnation_start_time\x18= \x01(\x03R\x14incarnationStartTime\x12+\n" +
+	"\x11dated_incarnation\x18> \x01(\x04R\x10datedIncarnationJ\x04\b<\x10=\"\xbf\x02\n" +
 	"\tOwnership\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x127\n" +
 	"\arecords\x18\x02 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\x12;\n" +

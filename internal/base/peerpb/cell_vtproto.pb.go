@@ -29,6 +29,7 @@ func (m *CellSettings) CloneVT() *CellSettings {
 	r := new(CellSettings)
 	r.GarbageGracePeriod = m.GarbageGracePeriod
 	r.IncarnationStartTime = m.IncarnationStartTime
+	r.DatedIncarnation = m.DatedIncarnation
 	if rhs := m.Retention; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RetentionSettings }); ok {
 			r.Retention = vtpb.CloneVT()
@@ -601,6 +602,9 @@ func (this *CellSettings) EqualVT(that *CellSettings) bool {
 		return false
 	}
 	if this.IncarnationStartTime != that.IncarnationStartTime {
+		return false
+	}
+	if this.DatedIncarnation != that.DatedIncarnation {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1493,6 +1497,13 @@ func (m *CellSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.DatedIncarnation != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DatedIncarnation))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.IncarnationStartTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IncarnationStartTime))
@@ -2964,6 +2975,9 @@ func (m *CellSettings) SizeVT() (n int) {
 	if m.IncarnationStartTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.IncarnationStartTime))
 	}
+	if m.DatedIncarnation != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.DatedIncarnation))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3666,6 +3680,25 @@ func (m *CellSettings) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IncarnationStartTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field DatedIncarnation", wireType)
+			}
+			m.DatedIncarnation = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.DatedIncarnation |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

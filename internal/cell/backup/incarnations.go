@@ -73,7 +73,8 @@ func (t *term) readStarts() (starts []incarnationStart, _ error) {
 		isUndated := slices.Contains(stored.UndatedIncarnations, incarnation)
 		starts = append(starts, incarnationStart{incarnation, startTime, isUndated})
 	}
-	own, orderTime := t.getIncarnation(), wallTime(t.leader.Retention.GetIncarnationStartTime())
+	own := t.getIncarnation()
+	orderTime := wallTime(t.leader.Retention.GetIncarnationStartTime(own))
 	if _, isStored := stored.StartTimeByIncarnation[own]; !isStored && own != cell.FirstIncarnation {
 		starts = append(starts, incarnationStart{own, cmp.Or(orderTime, t.startTime), orderTime == 0})
 	}

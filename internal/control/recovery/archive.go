@@ -45,6 +45,9 @@ func (r Region) recoverArchive(
 			id, grpcstatus.Convert(err).Message())
 	}
 	recovery.descriptor.Incarnation, recovery.summary.Incarnation = incarnation, incarnation
+	if err := cell.BindIncarnationStart(&recovery.effects, incarnation); err != nil {
+		return nil, err
+	}
 	return r.startIncarnation(ctx, recovery)
 }
 

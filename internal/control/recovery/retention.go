@@ -34,6 +34,9 @@ func (r Region) protectLocations(
 			return err
 		}
 	}
+	if err := cell.BindIncarnationStart(&recovery.effects, recovery.descriptor.Incarnation); err != nil {
+		return err
+	}
 	incarnation := recovery.source.Manifest.Cell.Incarnation
 	source := backup.EarlierState{
 		RegionID:    r.Map.RegionID(),
