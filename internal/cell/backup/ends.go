@@ -81,7 +81,7 @@ func (r *Region) FindEnds(ctx context.Context, routingMap *routing.Map) ([]End, 
 	findEnd := func(ctx context.Context, i int, listed routing.Cell) error {
 		newest, err := r.openCell(listed.ID).findLastChain(ctx)
 		switch hasNoSnapshot := errors.Is(err, ErrNotRestorable); {
-		case hasNoSnapshot && !hasRoute[listed.ID]:
+		case hasNoSnapshot && !hasRoute[listed.ID] && !slices.ContainsFunc(newest.listedMarks, mark.provesSnapshot):
 			// A new cell holds the only copy of nothing, and ownership.RecoverAll refuses any other.
 		case hasNoSnapshot || errors.Is(err, ErrDamaged):
 			ends[i] = describeLostCell(listed.ID, newest, err)

@@ -105,12 +105,13 @@ func (r *Region) ReadNewestMap(ctx context.Context) (*routing.Map, error) {
 	}
 	var addition routing.Change
 	for _, id := range unlisted {
-		snapshots, err := r.openCell(id).listSnapshots(ctx)
-		if err != nil {
+		snapshots, snapshotErr := r.openCell(id).listSnapshots(ctx)
+		marks, markErr := r.openCell(id).listMarks(ctx)
+		if err := errors.Join(snapshotErr, markErr); err != nil {
 			return nil, err
 		}
 		// An expired cell leaves empty directories, and no move into a cell finishes before its first snapshot.
-		if len(snapshots) > 0 {
+		if len(snapshots) > 0 || slices.ContainsFunc(marks, mark.provesSnapshot) {
 			addition.SetCells = append(addition.SetCells, routing.Cell{ID: id, Nodes: newest.DataCells()[0].Nodes})
 		}
 	}

@@ -61,6 +61,9 @@ func (m mark) hasReleasedAfter(incarnation uint64, entryTime cell.EntryTime) boo
 		(m.incarnation > incarnation && m.releasedTime > newWallTime(entryTime.Wall))
 }
 
+// provesSnapshot reports whether the cell had stored a snapshot before m, which every release requires.
+func (m mark) provesSnapshot() bool { return m.releasedTime != 0 }
+
 func getLaterVersion(a, b routing.Version) routing.Version {
 	return slices.MaxFunc([]routing.Version{a, b}, routing.Version.Compare)
 }

@@ -1,0 +1,135 @@
+package simulation
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
+)
+
+var singleCellWithSpareNodes = Config{CellCount: 1, NodeCount: 6}
+
+// refuseUploadsOf fails the uploads of the machines for which isSelected is true, until accept is called.
+func (p restoreProbe) refuseUploadsOf(isSelected func(*Machine) bool) (accept func()) {
+	for _, machine := range p.Machines {
+		machine.isStoreFull.Store(isSelected(machine))
+	}
+	return func() { p.refuseUploadsOf(func(*Machine) bool { return false }) }
+}
+
+func (p restoreProbe) addDestination() {
+	_, err := cellindexv1.NewAdminServiceClient(p.ConnectToControl()).StartOperation(p.t.Context(),
+		&cellindexv1.StartOperationRequest{Id: "add-cell", Kind: cellindexv1.Operation_ADD_CELLS, CellCount: 1})
+	require.NoError(p.t, err)
+	p.WaitUntil("the cell exists", func(status *cellindexv1.RegionStatus) bool { return len(status.Cells) == 2 })
+	p.WaitForCell(p.destination)
+}
+
+// loseUnmappedDestination moves the bucket to a cell that no stored map lists, which delivers the location "replaced".
+// It then destroys the region and the named directories of that cell's backup.
+func (p restoreProbe) loseUnmappedDestination(
+	isSourceStalled bool, directories ...string,
+) *cellindexv1.InitializeRegionRequest {
+	p.putETag("replaced")
+	p.waitForBackup()
+	acceptUploads := p.refuseUploadsOf(func(machine *Machine) bool { return machine.isControlOnly })
+	if isSourceStalled {
+		p.applyToVoters(p.source, (*Machine).RefuseUploads)
+	}
+	p.addDestination()
+	p.reconnect()
+	if p.writer.client.Locate(bulkName, bulkName) == p.source {
+		p.startMove()
+	}
+	p.putETag("current")
+	time.Sleep(3 * restoreWindow)
+	require.Equal(p.t, 1, p.countGarbage())
+	p.wipeRegion()
+	acceptUploads()
+	for _, directory := range directories {
+		require.NoError(p.t, os.RemoveAll(p.listBlobs(p.destination.String(), directory)[0]))
+	}
+	p.pool = p.newPool(p.newEndpoint("operator"))
+	return &cellindexv1.InitializeRegionRequest{Addresses: p.listAddresses(), BackupUrl: p.store.getURL()}
+}
+
+// initializeWithNamedLosses accepts in request the losses that a first attempt names.
+func (p restoreProbe) initializeWithNamedLosses(request *cellindexv1.InitializeRegionRequest) error {
+	err := p.initializeFromBackup(request)
+	if _, names, hasLoss := strings.Cut(fmt.Sprint(err), "--accept-loss "); hasLoss {
+		request.AcceptedLosses = strings.Split(names, ",")
+		return p.initializeFromBackup(request)
+	}
+	return err
+}
+
+func TestRegionRestoreConsidersWhatAnUnmappedCellHasReleased(t *testing.T) {
+	Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		request := p.loseUnmappedDestination(true, "snapshots")
+		require.ErrorContains(t, p.initializeWithNamedLosses(request), "--accept-freed-locations")
+		require.Contains(t, request.AcceptedLosses, "cell-002:0")
+
+		request.AcceptFreedLocations = true
+		require.NoError(t, p.initializeFromBackup(request))
+		p.requireETag("replaced")
+	})
+}
+
+func TestRegionRestoreAcceptsTheLossOfTheOnlyCopyInAnUnmappedCell(t *testing.T) {
+	Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		request := p.loseUnmappedDestination(false, "snapshots")
+		require.NoError(t, p.initializeWithNamedLosses(request))
+		require.Contains(t, request.AcceptedLosses, "cell-002:0")
+	})
+}
+
+func TestNewCellWithoutASnapshotIsNoLoss(t *testing.T) {
+	Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		p.putETag("current")
+		p.refuseUploadsOf(func(machine *Machine) bool { return !machine.isControlOnly })
+		p.applyToVoters(p.source, (*Machine).RefuseUploads)()
+		p.addDestination()
+		time.Sleep(3 * restoreWindow)
+		require.Empty(t, p.listBlobs(p.destination.String(), "snapshots", "*"))
+		p.wipeRegion()
+		p.refuseUploadsOf(func(*Machine) bool { return false })
+		// A leader can store marks before its first snapshot. They release nothing.
+		marks := p.listBlobs()[0] + "/" + p.destination.String() + "/marks"
+		require.NoError(t, os.MkdirAll(marks, 0o750))
+		name := fmt.Sprintf("%020d-%020d-%d-0-0-0.0", 1, 1, time.Now().UnixNano())
+		require.NoError(t, os.WriteFile(marks+"/"+name, nil, 0o600))
+		p.pool = p.newPool(p.newEndpoint("operator"))
+		require.NoError(t, p.initializeFromBackup(
+			&cellindexv1.InitializeRegionRequest{Addresses: p.listAddresses(), BackupUrl: p.store.getURL()}))
+		p.requireETag("current")
+	})
+}
+
+func TestKnownIssueUnmappedCellWithoutMarksIsIgnored(t *testing.T) {
+	t.Run("old copy", func(t *testing.T) {
+		Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
+			p := startRestoreProbe(region, restoreWindow)
+			err := p.initializeFromBackup(p.loseUnmappedDestination(true, "snapshots", "marks"))
+			knownissue.ExpectFailure(t, "unmapped-cell-lost", err == nil)
+			p.requireETag("replaced")
+		})
+	})
+	t.Run("no copy", func(t *testing.T) {
+		Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
+			p := startRestoreProbe(region, restoreWindow)
+			request := p.loseUnmappedDestination(false, "snapshots", "marks")
+			message := fmt.Sprint(p.initializeWithNamedLosses(request))
+			knownissue.ExpectFailure(t, "unmapped-cell-lost",
+				strings.Contains(message, "no cell has a complete copy") && !strings.Contains(message, "--accept-loss"))
+		})
+	})
+}
