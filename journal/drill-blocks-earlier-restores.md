@@ -23,6 +23,11 @@ incarnation number, as after a failed attempt. It looks like the start of a real
 the times between the two starts are refused. The store holds the same files in both cases, so no check can tell them
 apart. The known issue is `skipped-incarnation`, with `TestKnownIssueRecoveryInACopyDatesASkippedIncarnation`.
 
+Another tester of backups reached the same limit with `cell restore` before the repair (`drill-before-cell-restore`).
+A restore skips to a much higher incarnation, so the copy's start is neither contradicted nor after the newest snapshot.
+`backup enable URL --confirm` and `backup verify` then succeed, and the times stay refused. The manual gives the order,
+and `TestKnownIssueRepairAfterACellRestoreKeepsTheStartOfACopy` shows the result.
+
 **Cost.** One more listing per check.
 
 **Tests.** `TestRecoveryInACopyIsReportedUntilItIsRepaired`, `TestRecoveryInACopyDoesNotDateALaterRecoveryOfItsOriginal`.

@@ -101,3 +101,29 @@ func TestKnownIssueRecoveryInACopyDatesASkippedIncarnation(t *testing.T) {
 		knownissue.ExpectFailure(t, "skipped-incarnation", isRefused)
 	})
 }
+
+// A restore never continues with the next incarnation number, and the repair deletes only later starts.
+func TestKnownIssueRepairAfterACellRestoreKeepsTheStartOfACopy(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, time.Hour)
+		p.recordRecoveryOfCopy(time.Now())
+		instant := p.putETag("after the drill")
+		p.putETag("latest")
+		time.Sleep(backupDelay)
+		for _, machine := range region.WaitForVoters(p.source) {
+			machine.WipeDisk()
+		}
+		region.StartAll()
+		p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
+		require.NoError(t, p.restoreWithAcceptedLoss())
+		region.WaitUntilHealthy()
+		p.waitForBackup()
+		require.NoError(t, region.updateRetention(
+			&cellindexv1.UpdateRetentionRequest{BackupUrl: new(p.store.getURL()), Confirmed: true}))
+		p.waitForBackup()
+		p.reconnect()
+		err := p.restoreBucket(instant)
+		isRefused := err != nil && strings.Contains(err.Error(), "was recovered at")
+		knownissue.ExpectFailure(t, "skipped-incarnation", isRefused)
+	})
+}
