@@ -113,9 +113,10 @@ func (x endExchange) reportEnd(ctx context.Context, end *peerpb.BackupEnd) {
 	x.callNodes(ctx, sample, end)
 }
 
-// runEndReports reports a mark before the garbage that it releases is delivered.
+// runEndReports reports a mark before the garbage that it releases is delivered. It also reports the
+// first one without a release, which shows the witnesses that the cell runs and can be an idle cell's last.
 func (s *shipper) runEndReports(ctx context.Context) {
-	for {
+	for hasReported := false; ; {
 		select {
 		case <-ctx.Done():
 			return
@@ -123,15 +124,16 @@ func (s *shipper) runEndReports(ctx context.Context) {
 		}
 		settings, state := s.leader.Retention.Settings(), s.progress.getState()
 		released, reported := state.releasedCellTime, state.reportedCellTime
-		if !s.isCurrent(ctx) || released == nil ||
-			(reported != nil && *released-*reported < GetEndRecordInterval(settings)) {
+		isDue := released != nil && (reported == nil || *released-*reported >= GetEndRecordInterval(settings))
+		if !s.isCurrent(ctx) || (!isDue && (hasReported || released != nil)) {
 			continue
 		}
 		if routingMap := s.service.config.GetMap(); routingMap != nil {
 			exchange := newEndExchange(s.service.config.Pool, routingMap, s.cell, settings)
 			exchange.reportEnd(ctx, newBackupEnd(exchange.enableTime, state.marked, listNodeNames(exchange.witnesses)))
+			hasReported = true
 		}
-		if ctx.Err() == nil {
+		if ctx.Err() == nil && released != nil {
 			s.progress.updateState(func(state *progressState) { state.reportedCellTime = released })
 		}
 	}
