@@ -13,6 +13,10 @@ nothing for 485 s and gave no warning (`import-retries-without-end`). Three slow
 (`slow-imports-block-other-accounts`), and two outages of 65 s in one batch still added up (`import-outages-accumulate`). All four reproductions and their
 controls pass now.
 
+**Completed later.** A third tester showed that results were still reported only after 32 MiB. A resumed import sent its stored versions again, so three
+runs of 55 s never finished one of 72 s (`slow-import-resends-stored-versions`), and a refused import kept sending (`refused-import-keeps-sending`). Each
+batch is now reported at once, and stored segments are dropped. `TestInterruptedSlowImportContinuesAfterItsStoredVersions` failed without that.
+
 **Cost.** More and smaller batches below about 13 Mbit/s.
 
 **Tests.** `TestImportOverASlowLinkCommitsBetweenFailovers` failed without a fix, and with the first attempt. `TestImportWithoutProgressEnds` checks that the

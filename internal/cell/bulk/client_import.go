@@ -61,13 +61,16 @@ func (c *Client) Import(
 	})
 	tasks.Go(func() error {
 		for segments := range batches {
-			results, err := c.sendSegments(ctx, segments)
-			for _, result := range results {
-				builder.lastResult.Store(result)
-				err = errors.Join(err, report(result))
-			}
-			if err != nil {
-				return err
+			for len(segments) > 0 {
+				results, sentCount, err := c.sendSegments(ctx, segments)
+				for _, result := range results {
+					builder.lastResult.Store(result)
+					err = errors.Join(err, report(result))
+				}
+				if err != nil {
+					return err
+				}
+				segments = builder.dropStoredSegments(segments[sentCount:])
 			}
 		}
 		return nil
@@ -75,28 +78,26 @@ func (c *Client) Import(
 	return tasks.Wait()
 }
 
-// sendSegments sends each run of segments that belong to the same cell in one or more batches.
+// sendSegments commits one batch with the first sentCount of segments, which belong to the same cell.
 func (c *Client) sendSegments(
 	ctx context.Context, segments []*cellindexv1.ImportSegment,
-) (results []*cellindexv1.ImportResult, err error) {
+) (results []*cellindexv1.ImportResult, sentCount int, _ error) {
 	sendRun := func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error {
 		count := 1
 		for count < len(segments) && c.router.Locate(segments[count].Account, segments[count].Bucket) == cell {
 			count++
 		}
 		segments[0].Cell = uint32(cell)
-		response, sentCount, err := sendBatch(ctx, service, segments[:count])
+		response, committedCount, err := sendBatch(ctx, service, segments[:count])
 		if err == nil {
-			results, segments = append(results, response.Results...), segments[sentCount:]
+			results, sentCount = response.Results, committedCount
 		}
 		return err
 	}
-	for len(segments) > 0 && err == nil {
-		batchContext, transferTime := announceSegmentSize(ctx, segments)
-		timeout := attemptTimeout + transferTime + time.Duration(segments[0].Offset)*timeoutPerVersion
-		err = c.callLeader(batchContext, segments[0].Account, segments[0].Bucket, timeout, sendRun)
-	}
-	return results, err
+	ctx, transferTime := announceSegmentSize(ctx, segments)
+	timeout := attemptTimeout + transferTime + time.Duration(segments[0].Offset)*timeoutPerVersion
+	err := c.callLeader(ctx, segments[0].Account, segments[0].Bucket, timeout, sendRun)
+	return results, sentCount, err
 }
 
 // sendBatch commits the first sentCount of segments.
@@ -168,6 +169,15 @@ func (b *batchBuilder) countStoredVersions(source Source) int64 {
 		return result.GetVersionCount()
 	}
 	return 0
+}
+
+// dropStoredSegments removes the leading segments that an earlier import has stored. It keeps a bucket's last.
+func (b *batchBuilder) dropStoredSegments(segments []*cellindexv1.ImportSegment) []*cellindexv1.ImportSegment {
+	for len(segments) > 1 && !segments[0].IsLast &&
+		segments[1].Offset <= b.countStoredVersions(Source{Account: segments[0].Account, Bucket: segments[0].Bucket}) {
+		segments = segments[1:]
+	}
+	return segments
 }
 
 func (b *batchBuilder) encodeVersion(version *cellindexv1.ObjectVersion) error {

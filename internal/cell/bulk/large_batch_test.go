@@ -100,8 +100,9 @@ func TestLargeBatchCommitsAllOrNothing(t *testing.T) {
 		}))
 		requireNothingStored("a change of leader")
 
-		results, err := r.client.sendSegments(t.Context(), segments)
+		results, sentCount, err := r.client.sendSegments(t.Context(), segments)
 		require.NoError(t, err)
+		require.Equal(t, len(segments), sentCount)
 		require.Len(t, results, 1)
 		require.EqualValues(t, largeSegmentCount, results[0].AddedVersionCount)
 		require.True(t, results[0].CompletedByRequest)

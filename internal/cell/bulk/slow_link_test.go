@@ -72,6 +72,33 @@ func TestImportOverASlowLinkCommitsBetweenFailovers(t *testing.T) {
 	})
 }
 
+func TestInterruptedSlowImportContinuesAfterItsStoredVersions(t *testing.T) {
+	const largeVersionCount = 40_000
+	runInRegion(t, func(t *testing.T, r *region) {
+		direct := r.client
+		r.client = r.newDelayedClient(10 * time.Second)
+		storedCount := int64(0)
+		for runIndex := range 3 {
+			batchCount := 0
+			addedCount, err := r.importBucket(largeVersionCount, func() error {
+				if batchCount++; batchCount == 2 {
+					return errInterrupted
+				}
+				return nil
+			})
+			require.ErrorIs(t, err, errInterrupted)
+			require.Positive(t, addedCount, "run %d", runIndex)
+			storedCount += addedCount
+			require.Less(t, storedCount, int64(largeVersionCount), "the import must stop at the error")
+		}
+		addedCount, err := r.importBucket(largeVersionCount, continueImport)
+		require.NoError(t, err)
+		require.EqualValues(t, largeVersionCount, storedCount+addedCount)
+		r.client = direct
+		r.requireVersions(bucket, largeVersionCount)
+	})
+}
+
 // A version is one message, however many parts it has.
 func TestImportOfALargeVersionGetsTimeForItsSize(t *testing.T) {
 	version := &cellindexv1.ObjectVersion{Key: formatKey(0), Etag: "etag"}
