@@ -9,7 +9,7 @@ needed `--accept-freed-locations`.
 **Cause.** A leader reported only a mark that released garbage. The first mark precedes the snapshot and releases none, and an idle cell wrote no other.
 A wrong guess was a race with the test's kill; the test also failed with a pause of 2 s.
 
-**Fix.** Each leader also reports its first mark without a release.
+**Fix.** Each leader also reports its first mark, with or without a release.
 
 **Cost.** At most one more report per term.
 

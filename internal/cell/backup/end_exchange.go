@@ -30,13 +30,25 @@ type endExchange struct {
 	cell       routing.CellID
 	enableTime int64
 	witnesses  []routing.Node
+	// members are the nodes of the cell.
+	members []string
 }
 
 func newEndExchange(
 	pool *transport.Pool, routingMap *routing.Map, id routing.CellID, settings *cellindexv1.RetentionSettings,
 ) endExchange {
 	witnesses := newEndWitnessSelector(routingMap).SelectWitnesses(id)
-	return endExchange{pool, routingMap, id, getEnableUnixTime(settings), witnesses}
+	members := listNodeNames(routingMap.CellNodes(id))
+	return endExchange{pool, routingMap, id, getEnableUnixTime(settings), witnesses, members}
+}
+
+// listRecordKeepers returns the BackupEnd.Witnesses of a report. It names the members if there is no witness,
+// because an empty list means that a node has not seen the cell run.
+func (x endExchange) listRecordKeepers() []string {
+	if len(x.witnesses) == 0 {
+		return x.members
+	}
+	return listNodeNames(x.witnesses)
 }
 
 // callNodes offers end, which can be nil. It returns the records by node name, with nil for a node that
@@ -86,12 +98,15 @@ func (x endExchange) listMissingWitnesses(records map[string]*peerpb.BackupEnd) 
 		}
 	}
 	if latest != nil {
+		isOutside := func(name string) bool { return !slices.Contains(x.members, name) }
+		if !slices.ContainsFunc(latest.Witnesses, isOutside) {
+			return nil // The cell had no witness.
+		}
 		return listMissingMajority(latest.Witnesses, hasSeenCell)
 	}
-	members := listNodeNames(x.routingMap.CellNodes(x.cell))
 	unreachable := slices.DeleteFunc(listNodeNames(x.routingMap.Nodes()), func(name string) bool {
 		_, hasAnswered := records[name]
-		return hasAnswered || slices.Contains(members, name)
+		return hasAnswered || slices.Contains(x.members, name)
 	})
 	if len(unreachable) > 0 {
 		return unreachable
@@ -113,27 +128,31 @@ func (x endExchange) reportEnd(ctx context.Context, end *peerpb.BackupEnd) {
 	x.callNodes(ctx, sample, end)
 }
 
-// runEndReports reports a mark before the garbage that it releases is delivered. It also reports the
-// first one without a release, which shows the witnesses that the cell runs and can be an idle cell's last.
+// runEndReports reports a mark before the garbage that it releases is delivered. It also reports the first mark
+// with each set of witnesses, which shows them that the cell runs, even if it is idle or its garbage is paused.
 func (s *shipper) runEndReports(ctx context.Context) {
-	for hasReported := false; ; {
+	var exchange endExchange
+	var reportedKeepers []string
+	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-s.endReportRequests:
 		}
 		settings, state := s.leader.Retention.Settings(), s.progress.getState()
-		released, reported := state.releasedCellTime, state.reportedCellTime
-		isDue := released != nil && (reported == nil || *released-*reported >= GetEndRecordInterval(settings))
-		if !s.isCurrent(ctx) || (!isDue && (hasReported || released != nil)) {
+		if !s.isCurrent(ctx) {
 			continue
 		}
-		if routingMap := s.service.config.GetMap(); routingMap != nil {
-			exchange := newEndExchange(s.service.config.Pool, routingMap, s.cell, settings)
-			exchange.reportEnd(ctx, newBackupEnd(exchange.enableTime, state.marked, listNodeNames(exchange.witnesses)))
-			hasReported = true
+		released, reported := state.releasedCellTime, state.reportedCellTime
+		isDue := released != nil && (reported == nil || *released-*reported >= GetEndRecordInterval(settings))
+		if routingMap := s.service.config.GetMap(); routingMap != nil && (isDue || routingMap != exchange.routingMap) {
+			exchange = newEndExchange(s.service.config.Pool, routingMap, s.cell, settings)
+			if keepers := exchange.listRecordKeepers(); isDue || !slices.Equal(keepers, reportedKeepers) {
+				exchange.reportEnd(ctx, newBackupEnd(exchange.enableTime, state.marked, keepers))
+				reportedKeepers = keepers
+			}
 		}
-		if ctx.Err() == nil && released != nil {
+		if isDue && ctx.Err() == nil {
 			s.progress.updateState(func(state *progressState) { state.reportedCellTime = released })
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func TestWitnessStoresOnlyALaterEnd(t *testing.T) {
@@ -87,4 +88,23 @@ func TestOnlyAReportedMarkReleasesGarbage(t *testing.T) {
 	require.Equal(t, new(time.Second), state.getReleasedTime())
 	state.releasedCellTime = nil // The garbage is paused.
 	require.Nil(t, state.getReleasedTime())
+}
+
+func TestKnownIssueFormerWitnessesHideTheirSilentSuccessors(t *testing.T) {
+	// d, e and f have replaced a, b and c, and have recorded a later mark. They are silent, and new nodes have joined.
+	exchange := endExchange{witnesses: []routing.Node{{Name: "g"}, {Name: "h"}, {Name: "i"}}}
+	listed, former := &peerpb.BackupEnd{Index: 10}, &peerpb.BackupEnd{Index: 5, Witnesses: []string{"a", "b", "c"}}
+	records := map[string]*peerpb.BackupEnd{
+		"a": former, "b": former, "c": former, "g": listed, "h": listed, "i": listed,
+	}
+	knownissue.ExpectFailure(t, "store-rollback", len(exchange.listMissingWitnesses(records)) == 0)
+}
+
+func TestNewWitnessesOfACellThatHadNoneNeedNoPredecessors(t *testing.T) {
+	exchange := endExchange{members: []string{"a", "b", "c"}}
+	reported := &peerpb.BackupEnd{Index: 10, Witnesses: exchange.listRecordKeepers()}
+	listed := &peerpb.BackupEnd{Index: 10}
+	exchange.witnesses = []routing.Node{{Name: "d"}, {Name: "e"}}
+	records := map[string]*peerpb.BackupEnd{"a": reported, "b": nil, "c": nil, "d": listed, "e": listed}
+	require.Empty(t, exchange.listMissingWitnesses(records))
 }

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
@@ -194,5 +195,27 @@ func TestKnownIssueCellRestoreMissesARollbackThatOnlyOneSilentWitnessHasRecorded
 		require.NoError(t, p.restoreWithAcceptedLoss())
 		p.WaitForCell(p.source)
 		knownissue.ExpectFailure(t, "store-rollback", p.fetchLocation() == "freed")
+	})
+}
+
+func TestRecordOfAPausedCellNamesItsCurrentWitnesses(t *testing.T) {
+	Run(t, Config{CellCount: 1, NodeCount: 9}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		require.NoError(t, region.updateRetention(&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(true)}))
+		time.Sleep(10 * time.Second)
+		witnesses := p.listWitnesses()
+		region.requireOperation(cellindexv1.Operation_REMOVE, witnesses[0])
+		p.waitForOperations()
+		time.Sleep(5 * time.Second)
+		p.putETag("later")
+		time.Sleep(5 * time.Second)
+
+		routingMap, err := p.openBackup(p.store).ReadNewestMap(t.Context())
+		require.NoError(t, err)
+		response, err := peerpb.NewCellBackupServiceClient(region.Connect(witnesses[1])).ExchangeBackupEnd(t.Context(),
+			&peerpb.ExchangeBackupEndRequest{RegionId: routingMap.RegionID(), CellId: uint32(p.source)})
+		require.NoError(t, err)
+		require.Len(t, response.End.Witnesses, len(witnesses))
+		require.NotContains(t, response.End.Witnesses, witnesses[0].Name)
 	})
 }
