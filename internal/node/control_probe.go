@@ -19,6 +19,8 @@ const (
 	// After maxControlSilence the leader leaves, unless its load or distance explains the silence.
 	// That takes one probe that times out, or two that fail at once.
 	maxControlSilence = 2 * controlProbeInterval
+	// controlConfirmationTimeout is short, because commands wait meanwhile. A distant leader explains its silence.
+	controlConfirmationTimeout = 500 * time.Millisecond
 )
 
 // probeControlLeader reports a leader that answers no new connection, until ctx ends.
@@ -40,6 +42,14 @@ func (n *Node) probeControlLeader(ctx context.Context, running *replica.Replica)
 		probeDuration := min(time.Since(startTime), transport.MaxRoundTrip) // This process can have been paused.
 		// The reporter becomes the leader, so a fault of its own connections must not count.
 		if !n.probeOtherNode(ctx, address) || running.TermState().Term != term {
+			continue
+		}
+		// Such a fault can have ended during the first probe.
+		confirmation, cancel := context.WithTimeout(ctx, controlConfirmationTimeout)
+		hasAnswered := n.dialer.ProbeAddress(confirmation, address)
+		cancel()
+		if hasAnswered {
+			silence = 0
 			continue
 		}
 		switch silence += controlProbeInterval + probeDuration; {

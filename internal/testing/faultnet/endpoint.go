@@ -125,6 +125,7 @@ func (e *Endpoint) tryConnect(host, address string) (net.Conn, error) {
 		return nil, newOperationError("dial", address, net.ErrClosed)
 	}
 	if !e.network.canRoundTripLocked(Link{From: e.host, To: host}) ||
+		e.network.conditions[Link{From: e.host, To: host}].DialsBlocked ||
 		e.network.endpoints[host].portFault == PortBlocked {
 		return nil, nil
 	}

@@ -26,6 +26,8 @@ func (l Link) Reverse() Link { return Link{From: l.To, To: l.From} }
 type Conditions struct {
 	// Blocked holds all bytes, including those already in flight.
 	Blocked bool
+	// DialsBlocked answers no dial, and leaves open connections alone.
+	DialsBlocked bool
 	// Delay is a fixed addition to each write's latency.
 	Delay time.Duration
 	// Jitter is the upper bound of a random addition to each write's latency.

@@ -14,6 +14,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 type portFaultCase struct {
@@ -180,5 +181,37 @@ func TestBalancerReturnsLeadersOnlyToANodeThatAcceptsConnections(t *testing.T) {
 
 		hung.process.endpoint.InjectPortFault(0)
 		require.Eventually(t, isHungNodeLeading, 3*time.Minute, time.Second)
+	})
+}
+
+func TestControlLeaderStaysAfterAnOutageOfAFollower(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		before := region.waitForControlCell()
+		followers := slices.DeleteFunc(slices.Clone(region.ControlMachines()), func(machine *Machine) bool {
+			return machine.Name == before.Leader
+		})
+		others := slices.DeleteFunc(ListHosts(region.Machines...), func(host string) bool {
+			return host == followers[0].Name
+		})
+		for duration := 5 * time.Second; duration < 10*time.Second; duration += 250 * time.Millisecond {
+			heal := region.Partition(ListHosts(followers[0]), others)
+			time.Sleep(duration)
+			heal()
+			time.Sleep(10 * time.Second)
+			require.Equal(t, before.Term, region.waitForControlCell().Term, "after an outage of %v", duration)
+		}
+	})
+}
+
+func TestKnownIssueControlNodesThatCannotDialEachOtherExchangeTheLeadership(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		before := region.waitForControlCell()
+		followers := slices.DeleteFunc(slices.Clone(region.ControlMachines()), func(machine *Machine) bool {
+			return machine.Name == before.Leader
+		})
+		pair := []string{before.Leader, followers[0].Name}
+		region.DegradeLinks(ListLinks(pair, pair), faultnet.Conditions{DialsBlocked: true})
+		time.Sleep(150 * time.Second)
+		knownissue.ExpectFailure(t, "control-leadership-exchange", region.waitForControlCell().Term > before.Term+1)
 	})
 }
