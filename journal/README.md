@@ -474,3 +474,17 @@ in the list of the bugs that were known at 2a452cb.
 | [unreadable-ambiguous-successor](unreadable-ambiguous-successor.md) | An unreadable store passed for that of a promoted copy |
 | [upgrade-shortens-window](upgrade-shortens-window.md) | A recovery during an upgrade shortens the restore window |
 | [v4-state-on-previous-nodes](v4-state-on-previous-nodes.md) | A state of protocol version 4 was recovered as version 3 |
+| [balancer-returns-to-hung-node](balancer-returns-to-hung-node.md) | The balancer returned leaders to a node that accepted no connection |
+| [cell-restore-provisional](cell-restore-provisional.md) | `cell restore` returned freed locations from a provisional backup |
+| [descriptor-limit](descriptor-limit.md) | Active clients still use up the file descriptors |
+| [export-rewrites-archive](export-rewrites-archive.md) | An export stored discarded writes in the archive |
+| [failed-listing-makes-provisional](failed-listing-makes-provisional.md) | One failed listing made an established backup provisional |
+| [follower-outage-moves-control-leader](follower-outage-moves-control-leader.md) | A control follower's own outage made it the leader |
+| [former-witness-counts](former-witness-counts.md) | A former witness counts as evidence |
+| [idle-cell-reports-no-end](idle-cell-reports-no-end.md) | An idle cell had not reported to the witnesses of its backup |
+| [provisional-masks-retirement](provisional-masks-retirement.md) | A provisional backup passed a test of retirement |
+| [provisional-unreported](provisional-unreported.md) | No status named a provisional backup during an upgrade |
+| [same-url-hides-restore](same-url-hides-restore.md) | Two enable times of one URL hid an unfinished restore |
+| [stale-incarnation-start](stale-incarnation-start.md) | A recovery by the previous release inherited the start time of an earlier incarnation |
+| [unmapped-cell-marks-ignored](unmapped-cell-marks-ignored.md) | A region restore ignored a lost cell that no stored map listed |
+| [witness-list-blocks-recovery](witness-list-blocks-recovery.md) | The witnesses in a record blocked a legal recovery |

@@ -37,3 +37,15 @@ A third series used 8d003b3. No call failed.
 
 At saturation the median is again 3% fewer calls, with 3% more CPU per call. The first run of 2a452cb was the slowest in all three series, so a cost of a few
 percent is likely.
+
+A fourth series used 30e43d9. No call failed.
+
+| Measure | 2a452cb | 30e43d9 |
+|---|---|---|
+| Saturation, calls/s | 263,054, 271,736, 305,218 | 238,641, 272,664, 297,730 |
+| Saturation, CPU per call | 41.3, 39.2, 36.2 µs | 42.9, 40.2, 36.6 µs |
+| Unbatched, CPU per call | 180, 186, 170 µs | 176, 190, 183 µs |
+| Unbatched, GET p99 | 5.0, 5.0, 4.2 ms | 3.8, 4.9, 4.1 ms |
+| Unbatched, PUT p99 | 8.0, 8.4, 7.1 ms | 7.1, 8.4, 7.4 ms |
+
+At saturation the median rate is the same, with 3% more CPU per call. The ranges overlap.

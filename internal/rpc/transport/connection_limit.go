@@ -65,6 +65,9 @@ func (l limitedListener) Accept() (net.Conn, error) {
 		for _, evicted := range l.limiter.chooseEvictions() {
 			evicted.Close()
 		}
+		if source, isLogging := l.Listener.(*loggingListener); isLogging {
+			source.logFailure(descriptorReserveError{})
+		}
 		return nil, descriptorReserveError{}
 	}
 	source, err := l.Listener.Accept()

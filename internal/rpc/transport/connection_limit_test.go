@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // blockingRoutingService answers a call once it has sent two values to steps.
@@ -111,5 +112,36 @@ func TestConnectionLimiter_KeepsAnHTTPCallInProgress(t *testing.T) {
 		response, _ := io.ReadAll(conn) // It ends with the eviction.
 		require.Contains(t, string(response), "200 OK")
 		require.InDelta(t, 4*minIdleDuration+time.Second, time.Since(start), float64(time.Second))
+	})
+}
+
+func TestKnownIssueActiveClientsKeepPeersOutNearTheDescriptorLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const peerProtocol = "peer"
+		config, network, dialer := newObservedConfig(t, func() {})
+		server, err := Listen(ServerConfig{Network: network, Address: "127.0.0.1:1", TLS: config})
+		require.NoError(t, err)
+		defer server.Stop()
+		var isNearLimit atomic.Bool
+		server.connections.isNearLimit = isNearLimit.Load
+		server.HandleCalls(testProtocol, MaxMessageSize, newEchoReceiver().acceptStream)
+		server.Handle(peerProtocol, newEchoReceiver().acceptStream)
+		server.Serve()
+		synctest.Wait()
+		isNearLimit.Store(true)
+		client, clientReceiver := openTestStream(t, dialer, server.Address()) // An Accept was in progress.
+		require.NoError(t, client.Send(textMessage("a")))
+		receiveValue(t, clientReceiver.messages)
+
+		peerReceiver := newTestReceiver()
+		peerStream := dialer.OpenStream(server.Address(), peerProtocol, peerReceiver)
+		defer peerStream.Close()
+		require.NoError(t, peerStream.Send(textMessage("a")))
+		for range 10 {
+			time.Sleep(minIdleDuration / 2)
+			require.NoError(t, client.Send(textMessage("a")))
+			receiveValue(t, clientReceiver.messages)
+		}
+		knownissue.ExpectFailure(t, "descriptor-limit", len(peerReceiver.messages) == 0)
 	})
 }

@@ -57,9 +57,13 @@ func newLoggingListener(source net.Listener, logger *slog.Logger) net.Listener {
 func (l *loggingListener) Accept() (net.Conn, error) {
 	conn, err := l.Listener.Accept()
 	if err != nil && !errors.Is(err, net.ErrClosed) {
-		l.failureLog.Do(func() { l.logger.Warn("failed to accept a connection", "error", err) })
+		l.logFailure(err)
 	}
 	return conn, err
+}
+
+func (l *loggingListener) logFailure(err error) {
+	l.failureLog.Do(func() { l.logger.Warn("failed to accept a connection", "error", err) })
 }
 
 func networkOrDefault(network Network) Network {

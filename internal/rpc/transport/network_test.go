@@ -32,3 +32,13 @@ func TestLoggingListener_LogsFailedAcceptsAtALimitedRate(t *testing.T) {
 		})
 	}
 }
+
+func TestLimitedListener_LogsThatItRefusesConnections(t *testing.T) {
+	var output strings.Builder
+	limiter := NewConnectionLimiter()
+	limiter.isNearLimit = func() bool { return true }
+	source := newLoggingListener(acceptErrorListener{}, slog.New(slog.NewTextHandler(&output, nil)))
+	_, err := limiter.LimitListener(source).Accept()
+	require.Error(t, err)
+	require.Contains(t, output.String(), "ulimit -Hn")
+}
