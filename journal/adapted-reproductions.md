@@ -21,3 +21,8 @@ With the fixes, all eleven passed, and so did their controls, in one run of the 
 
 **A race.** With its one collector at 100 ms, `archive-undoes-pause` passed on 2a452cb in its only run: the bug lasts only until the control cell's next
 round. With eight collectors it showed in 5 of 5 runs. Each other result above is from one run.
+
+## A race in `restore-on-reserved-nodes`
+
+The case is inconclusive if its `maintenance begin` comes after the restored cell has its voters, because the guard then rightly refuses it. That happened in
+both runs of all cases on a loaded machine. Run alone, it passed 8 of 8 times on 4067338, and 5 of 8 on f1a6553, with 3 such refusals.

@@ -6,7 +6,7 @@
 
 **Cause.** The follower's probe of the leader timed out during the outage, and its probe of another node succeeded after it.
 
-**Fix.** It probes the leader again, for 0.5 s, after the other node has answered.
+**Fix.** It probes the leader again, for 0.5 s, after the other node has answered. The reproduction then had no transfer in 20 outages, like its control.
 
 **Cost.** A hung control leader leaves 0.5 s later.
 
