@@ -46,13 +46,13 @@ test-unit:
 	go test $(TEST_FLAGS) -race -timeout 30m $(UNIT_PACKAGES)
 
 test-synctest:
-	go test -race -timeout 30m -cpu 1 $(filter-out $(SIMULATION_PACKAGE),$(SYNCTEST_PACKAGES))
+	go test -count 1 -race -timeout 30m -cpu 1 $(filter-out $(SIMULATION_PACKAGE),$(SYNCTEST_PACKAGES))
 
 # Each test gets a process, because a simulation keeps few cores busy.
 test-simulation:
 	go test $(SIMULATION_FLAGS) -run '^$$' $(SIMULATION_PACKAGE)
 	go test $(SIMULATION_FLAGS) -list '^Test' $(SIMULATION_PACKAGE) | grep '^Test' | GOGC=400 \
-		xargs -P $(CORE_COUNT) -I NAME go test $(SIMULATION_FLAGS) -timeout 30m -run '^NAME$$' $(SIMULATION_PACKAGE)
+		xargs -P $(CORE_COUNT) -I NAME go test -count 1 $(SIMULATION_FLAGS) -timeout 30m -run '^NAME$$' $(SIMULATION_PACKAGE)
 
 test-mutation:
 	go test -count 1 -tags long -timeout 1h -parallel $(shell expr 1 + $(CORE_COUNT) / 2) ./test/mutation
