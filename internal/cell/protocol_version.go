@@ -14,12 +14,13 @@ var protocolKey = append([]byte{stateKeyspace}, "protocol"...)
 
 // SupportsProtocol reports whether every present and future member of the cell
 // understands version. It does not block, and once true it stays true.
-func (c *Cell) SupportsProtocol(version uint32) bool {
-	var descriptor *peerpb.CellDescriptor
+func (c *Cell) SupportsProtocol(version uint32) bool { return c.getProtocolVersion() >= version }
+
+func (c *Cell) getProtocolVersion() uint32 {
 	if running := c.replica.Load(); running != nil {
-		descriptor = running.Descriptor()
+		return running.Descriptor().GetProtocolVersion()
 	}
-	return descriptor.SupportsProtocol(version)
+	return 0
 }
 
 // SupportsProtocol calls Cell.SupportsProtocol.
@@ -27,9 +28,10 @@ func (l *Leader) SupportsProtocol(version uint32) bool { return l.cell.SupportsP
 
 // recordProtocolVersion follows the commands of an entry, so the record is in the first entry that can need it.
 func (l *Leader) recordProtocolVersion(writer kv.Writer) {
-	if l.entry.storedProtocolVersion < peerpb.ProtocolV4 && l.SupportsProtocol(peerpb.ProtocolV4) {
-		l.entry.storedProtocolVersion = peerpb.ProtocolV4
-		writer.Set(protocolKey, binary.BigEndian.AppendUint32(nil, peerpb.ProtocolV4))
+	version := l.cell.getProtocolVersion()
+	if version >= peerpb.ProtocolV4 && version > l.entry.storedProtocolVersion {
+		l.entry.storedProtocolVersion = version
+		writer.Set(protocolKey, binary.BigEndian.AppendUint32(nil, version))
 	}
 }
 

@@ -63,6 +63,7 @@ func computeResumedIdentifier(spanTime time.Duration) uint64 {
 func (l *Leader) setWriteFields(scope *index.Scope, wallTime time.Time) {
 	descriptor := l.getReplica().Descriptor()
 	scope.WallTime, scope.SupportsProtocolV4 = wallTime, descriptor.SupportsProtocol(peerpb.ProtocolV4)
+	scope.ProtocolVersion = descriptor.GetProtocolVersion()
 	if scope.Time < ownership.MinResumeTime {
 		scope.MinIdentifier = uint64(max(wallTime.UnixMicro(), scope.Time.Microseconds(), 0))
 		return

@@ -41,7 +41,7 @@ func TestDataFormatIsRaisedBeforeTheProtocol(t *testing.T) {
 		}()
 		r.initialize(1)
 		r.waitUntil("the protocol version is raised", func() bool { return len(disks) == 1 })
-		requireFormatVersion(t, <-disks, "3")
+		requireFormatVersion(t, <-disks, "4")
 	})
 }
 
@@ -80,6 +80,6 @@ func TestDataFormatIsRaisedBeforeAReplicaOfTheCurrentProtocolExists(t *testing.T
 
 		r.w.disk.fault.Store(nil)
 		require.NoError(t, r.w.node.host.BootstrapReplica(t.Context(), descriptor, effects))
-		requireFormatVersion(t, r.w.disk.copySyncedData(), "3")
+		requireFormatVersion(t, r.w.disk.copySyncedData(), "4")
 	})
 }

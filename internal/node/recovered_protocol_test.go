@@ -20,7 +20,7 @@ func TestRecoveryKeepsTheProtocolVersionOfItsSource(t *testing.T) {
 			return response.Replicas[0]
 		}
 		r.waitUntil("protocol version 4", func() bool {
-			return inspectSource().Manifest.Cell.SupportsProtocol(peerpb.ProtocolV4)
+			return inspectSource().Manifest.Cell.SupportsProtocol(peerpb.CurrentProtocol)
 		})
 		r.a.powerOff()
 		r.b.powerOff()
@@ -29,11 +29,11 @@ func TestRecoveryKeepsTheProtocolVersionOfItsSource(t *testing.T) {
 		source := inspectSource()
 		descriptor := replica.NewDescriptor(testCell, source.Manifest.Cell.FindMember(source.Manifest.ReplicaId))
 		descriptor.Members[0].ReplicaId, descriptor.NextReplicaId = source.Manifest.ReplicaId, 4
-		descriptor.Incarnation, descriptor.ProtocolVersion = 2, peerpb.ProtocolV3
+		descriptor.Incarnation, descriptor.ProtocolVersion = 2, peerpb.ProtocolV4
 		_, err := host.RecoverReplica(t.Context(), &peerpb.RecoverReplicaRequest{
 			Target: target, Sequence: source.Sequence, LastIndex: source.LastIndex, Cell: descriptor,
 		})
 		require.NoError(t, err)
-		require.EqualValues(t, peerpb.ProtocolV4, inspectSource().Manifest.Cell.ProtocolVersion)
+		require.EqualValues(t, peerpb.CurrentProtocol, inspectSource().Manifest.Cell.ProtocolVersion)
 	})
 }

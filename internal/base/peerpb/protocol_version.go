@@ -6,12 +6,42 @@ const (
 	ProtocolV2 uint32 = 2
 	ProtocolV3 uint32 = 3
 	ProtocolV4 uint32 = 4
+	ProtocolV5 uint32 = 5
 
 	// MinProtocol is the oldest version of a node with which this build can share a region.
 	MinProtocol = ProtocolV2
 	// CurrentProtocol is the version of this build.
-	CurrentProtocol = ProtocolV4
+	CurrentProtocol = ProtocolV5
 )
+
+// StoredFormats are the labels of the data of a cell with one protocol version. Each release refuses a label above
+// those of its own version, and so never reads a state that it would misinterpret.
+type StoredFormats struct {
+	Protocol uint32
+	// Directory is the lowest format version of a data directory that holds a replica of the cell.
+	Directory int
+	// Backup is the format version of the cell's snapshots and segments.
+	Backup byte
+}
+
+// versions has a row for each protocol version, in ascending order. Package cell has the migrations of a state.
+var versions = [...]StoredFormats{
+	{Protocol: ProtocolV2, Directory: 2, Backup: 1},
+	{Protocol: ProtocolV3, Directory: 2, Backup: 1},
+	{Protocol: ProtocolV4, Directory: 3, Backup: 2},
+	{Protocol: ProtocolV5, Directory: 4, Backup: 3},
+}
+
+// FindStoredFormats returns the row of protocol, or the nearest one.
+func FindStoredFormats(protocol uint32) StoredFormats {
+	found := versions[0]
+	for _, row := range versions {
+		if row.Protocol <= protocol {
+			found = row
+		}
+	}
+	return found
+}
 
 // SupportsProtocol reports whether every present and future member of the cell
 // understands version. Once true, it stays true.

@@ -205,7 +205,7 @@ func TestOldRestoresAndExpiryDoNotListTheLaterLog(t *testing.T) {
 }
 
 func TestNewerFormatIsRefused(t *testing.T) {
-	encoded := append([]byte(magic), protocolV4FormatVersion+1)
+	encoded := append([]byte(magic), 4)
 	encoded = binary.BigEndian.AppendUint32(encoded, crc32.Checksum(encoded, checksumTable))
-	require.ErrorContains(t, decodeMessage(encoded, &peerpb.BackupSegment{}), "format version is 3, expected 1 or 2")
+	require.ErrorContains(t, decodeMessage(encoded, &peerpb.BackupSegment{}), "format version is 4, expected 1 to 3")
 }

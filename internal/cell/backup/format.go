@@ -12,13 +12,10 @@ import (
 )
 
 // A stored message is magic ‖ format version (1) ‖ S2-compressed protobuf ‖ CRC-32C of all that (4).
+// All format versions have that encoding, and differ in the protocol version of the state.
 const (
-	magic         = "cellindex-backup"
-	formatVersion = 1
-	// protocolV4FormatVersion has the same encoding. Releases before that protocol version refuse it, and so cannot
-	// restore a state that they would misread.
-	protocolV4FormatVersion = 2
-	headerSize              = len(magic) + 1
+	magic      = "cellindex-backup"
+	headerSize = len(magic) + 1
 )
 
 var (
@@ -32,11 +29,11 @@ type message interface {
 }
 
 func selectFormatVersion(stored message) byte {
-	versioned, hasVersion := stored.(interface{ GetProtocolVersion() uint32 })
-	if hasVersion && versioned.GetProtocolVersion() >= peerpb.ProtocolV4 {
-		return protocolV4FormatVersion
+	protocol := peerpb.MinProtocol
+	if versioned, hasVersion := stored.(interface{ GetProtocolVersion() uint32 }); hasVersion {
+		protocol = max(protocol, versioned.GetProtocolVersion())
 	}
-	return formatVersion
+	return peerpb.FindStoredFormats(protocol).Backup
 }
 
 func encodeMessage(stored message) ([]byte, error) {
@@ -59,9 +56,9 @@ func decodeMessage(encoded []byte, stored message) error {
 	if actual != expected {
 		return fmt.Errorf("checksum is %#x, expected %#x", actual, expected)
 	}
-	if version := encoded[len(magic)]; version != formatVersion && version != protocolV4FormatVersion {
-		return fmt.Errorf("format version is %d, expected %d or %d: %w",
-			version, formatVersion, protocolV4FormatVersion, errUnknownFormat)
+	version, maxVersion := encoded[len(magic)], peerpb.FindStoredFormats(peerpb.CurrentProtocol).Backup
+	if version == 0 || version > maxVersion {
+		return fmt.Errorf("format version is %d, expected 1 to %d: %w", version, maxVersion, errUnknownFormat)
 	}
 	payload, err := s2.Decode(nil, encoded[headerSize:end])
 	if err != nil {

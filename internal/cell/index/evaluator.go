@@ -140,6 +140,7 @@ type bucketWriter struct {
 	minIdentifier      uint64
 	identifierClass    IdentifierClass
 	supportsProtocolV4 bool
+	protocolVersion    uint32
 	offers             *OfferLog
 	// Evaluate sets lookahead, which is then not nil, and for a deletion also histories.
 	lookahead *Lookahead
@@ -162,6 +163,7 @@ func (b *bucketWriter) setScope(scope Scope) {
 	b.spanTime = scope.Time - scope.SkippedTime
 	b.wallTimeMs, b.minIdentifier = scope.WallTime.UnixMilli(), scope.MinIdentifier
 	b.identifierClass, b.supportsProtocolV4 = scope.IdentifierClass, scope.SupportsProtocolV4
+	b.protocolVersion = scope.ProtocolVersion
 }
 
 // set writes a value that was appended to valueBuffer.

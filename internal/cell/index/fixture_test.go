@@ -15,6 +15,7 @@ import (
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/kv/kvtest"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index/indextest"
 )
@@ -50,6 +51,7 @@ func newEmptyFixture(t require.TestingT) *fixture {
 			Offers:   new(OfferLog),
 
 			SupportsProtocolV4: true,
+			ProtocolVersion:    peerpb.CurrentProtocol,
 		},
 	}
 }

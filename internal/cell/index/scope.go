@@ -33,6 +33,8 @@ type Scope struct {
 	RecoveryIdentifier uint64
 	// DeliveryLossTimeMs is when a recovery of the span last accepted freed locations, or 0. Only an import reads it.
 	DeliveryLossTimeMs int64
+	// ProtocolVersion is that of the cell. A write uses no encoding of a later one. It is 0 for a read.
+	ProtocolVersion uint32
 	// SupportsProtocolV4 permits the encodings of that protocol version. Reads ignore it.
 	SupportsProtocolV4 bool
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
@@ -52,3 +54,6 @@ type Scope struct {
 	// Revision is the one that a mutation creates, or that ListBuckets or FetchGarbage reads.
 	Revision Revision
 }
+
+// SupportsProtocol reports whether a write may use the encodings of version.
+func (s *Scope) SupportsProtocol(version uint32) bool { return s.ProtocolVersion >= version }

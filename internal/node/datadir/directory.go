@@ -20,13 +20,14 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
-const (
-	// FormatVersion is the newest layout that this build reads. A directory has it after RaiseFormatVersion.
-	FormatVersion = 3
-	// initialFormatVersion is the layout of any other directory, which the previous release can open.
-	initialFormatVersion = 2
+var (
+	// maxFormatVersion is the newest layout that this build reads.
+	maxFormatVersion = peerpb.FindStoredFormats(peerpb.CurrentProtocol).Directory
+	// initialFormatVersion is the layout of a directory before RaiseFormatVersion, which the previous release can open.
+	initialFormatVersion = peerpb.FindStoredFormats(peerpb.MinProtocol).Directory
 )
 
 // The identity is stored twice, because no peer can restore it.
@@ -80,11 +81,11 @@ func (d *Directory) loadIdentity(nodeName string) error {
 		return err
 	case stored == nil:
 		return d.createIdentity(nodeName)
-	case stored.FormatVersion > FormatVersion:
+	case stored.FormatVersion > maxFormatVersion:
 		return fmt.Errorf(
 			"format version is %d, but this build reads at most %d: run a newer cellindex",
 			stored.FormatVersion,
-			FormatVersion,
+			maxFormatVersion,
 		)
 	case stored.NodeName != nodeName:
 		return fmt.Errorf("it belongs to node %q, but this node is %q", stored.NodeName, nodeName)
@@ -182,17 +183,21 @@ func (d *Directory) BindRegion(ctx context.Context, regionID string) error {
 	return fmt.Errorf("node %s belongs to region %q, not to region %q", next.NodeName, next.RegionID, regionID)
 }
 
-// RaiseFormatVersion durably makes earlier releases refuse the directory. It is idempotent.
-func (d *Directory) RaiseFormatVersion(ctx context.Context) error {
+// RaiseFormatVersion durably makes the releases before protocol refuse the directory. It is idempotent.
+func (d *Directory) RaiseFormatVersion(ctx context.Context, protocol uint32) error {
+	version := peerpb.FindStoredFormats(protocol).Directory
+	if d.identity.Load().FormatVersion >= version {
+		return nil
+	}
 	if err := d.bindSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
 	defer d.bindSlot.Release(1)
 	next := *d.identity.Load()
-	if next.FormatVersion == FormatVersion {
+	if next.FormatVersion >= version {
 		return nil
 	}
-	next.FormatVersion = FormatVersion
+	next.FormatVersion = version
 	return d.writeIdentity(next)
 }
 

@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 // damageInodes returns fs with files that can be neither opened nor replaced.
@@ -40,12 +42,12 @@ func TestIdentityChangesBesideADamagedInodeAreKept(t *testing.T) {
 			useDirectory(t, fs, func(*Directory) {})
 			useDirectory(t, damageInodes(fs, name), func(directory *Directory) {
 				require.NoError(t, directory.BindRegion(t.Context(), "region"))
-				require.NoError(t, directory.RaiseFormatVersion(t.Context()))
+				require.NoError(t, directory.RaiseFormatVersion(t.Context(), peerpb.CurrentProtocol))
 			})
 			// The second damage needs the spare. In the intact fs, the outdated copy is readable again.
 			for _, later := range []vfs.FS{damageInodes(fs, "identity.0", "identity.1"), fs} {
 				useDirectory(t, later, func(directory *Directory) {
-					require.Equal(t, identity{FormatVersion, "node", "region"}, *directory.identity.Load())
+					require.Equal(t, identity{maxFormatVersion, "node", "region"}, *directory.identity.Load())
 				})
 			}
 		})

@@ -62,7 +62,7 @@ func writeManifest(fs vfs.FS, replicaPath string, manifest *peerpb.ReplicaManife
 
 // registerReplica lets the complete files at replicaPath run as the replica of manifest, whose StorageId it sets.
 func (h *Host) registerReplica(replicaPath string, manifest *peerpb.ReplicaManifest) error {
-	if err := h.excludeEarlierReleases(h.ctx, manifest.Cell.ProtocolVersion); err != nil {
+	if err := h.config.Directory.RaiseFormatVersion(h.ctx, manifest.Cell.ProtocolVersion); err != nil {
 		return err
 	}
 	storageID, err := h.createStorageID(replicaPath)
@@ -138,7 +138,7 @@ func (r *hostedReplica) markSuspectOrLog(suspicion *peerpb.Suspicion) {
 // process knows its witnesses before it opens the store.
 func (r *hostedReplica) recordMembers(descriptor *peerpb.CellDescriptor) {
 	// A learner that a former leader creates on an emptied node can miss the preparation.
-	if err := r.host.excludeEarlierReleases(r.host.ctx, descriptor.ProtocolVersion); err != nil {
+	if err := r.host.config.Directory.RaiseFormatVersion(r.host.ctx, descriptor.ProtocolVersion); err != nil {
 		r.logger.Warn("failed to raise the format version", "error", err)
 	}
 	recorded := r.getManifest().Cell

@@ -68,7 +68,7 @@ func (i *instance) prepareMembers(descriptor *peerpb.CellDescriptor, version uin
 			return fmt.Errorf("%s: %w", peer.node.Name, err)
 		}
 	}
-	return i.host.excludeEarlierReleases(ctx, version)
+	return i.host.config.Directory.RaiseFormatVersion(ctx, version)
 }
 
 // PrepareProtocol implements peerpb.HostServiceServer.
@@ -82,16 +82,7 @@ func (h *Host) PrepareProtocol(
 		return nil, status.Errorf(codes.FailedPrecondition,
 			"protocol version is %d, expected at most %d", request.ProtocolVersion, peerpb.CurrentProtocol)
 	}
-	return &peerpb.PrepareProtocolResponse{}, h.excludeEarlierReleases(ctx, request.ProtocolVersion)
-}
-
-// excludeEarlierReleases prevents a rollback of the node if a cell is to use this release's protocol version.
-// Earlier releases check only the format version, and would run the replica.
-func (h *Host) excludeEarlierReleases(ctx context.Context, version uint32) error {
-	if version < peerpb.CurrentProtocol {
-		return nil
-	}
-	return h.config.Directory.RaiseFormatVersion(ctx)
+	return &peerpb.PrepareProtocolResponse{}, h.config.Directory.RaiseFormatVersion(ctx, request.ProtocolVersion)
 }
 
 func (h *Host) hasAllVoters(descriptor *peerpb.CellDescriptor) bool {
