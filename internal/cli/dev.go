@@ -46,6 +46,7 @@ and command. A process that dies is not restarted; run its command to do so.`,
 	flags.StringVar(&config.DataDirectory, "data-dir", "cellindex-data", "`DIR` for the data and logs of all processes")
 	flags.IntVar(&config.NodeCount, "nodes", config.NodeCount, "`COUNT` of data nodes")
 	flags.IntVar(&config.RackCount, "racks", config.RackCount, "`COUNT` of racks")
+	flags.IntVar(&config.ZoneCount, "zones", 0, "`COUNT` of availability zones, over which the racks are spread")
 	flags.IntVar(&config.CellCount, "cells", config.CellCount, "`COUNT` of data cells")
 	flags.IntVar(
 		&config.BasePort,
@@ -72,9 +73,13 @@ and command. A process that dies is not restarted; run its command to do so.`,
 // inheritLayout replaces the defaults of unset flags by the values of an existing region.
 func inheritLayout(config *devcluster.Config, isSet func(flag string) bool) error {
 	stored, found, err := devcluster.LoadLayout(config.DataDirectory)
+	if !isSet("racks") {
+		config.RackCount = max(config.RackCount, config.ZoneCount)
+	}
 	for flag, inherit := range map[string]func(){
 		"nodes":                func() { config.NodeCount = stored.NodeCount },
 		"racks":                func() { config.RackCount = stored.RackCount },
+		"zones":                func() { config.ZoneCount = stored.ZoneCount },
 		"cells":                func() { config.CellCount = stored.CellCount },
 		"base-port":            func() { config.BasePort = stored.BasePort },
 		"garbage-grace-period": func() { config.GarbageGracePeriod = stored.GarbageGracePeriod },

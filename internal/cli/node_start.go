@@ -57,6 +57,7 @@ its leaderships before it exits.`,
 	flags := command.Flags()
 	flags.StringVar(&config.Name, "name", "", "`NAME` of the node, unique in its region")
 	flags.StringVar(&config.Rack, "rack", "", "`RACK` or other failure domain of the node")
+	flags.StringVar(&config.Zone, "zone", "", "Availability `ZONE` of the rack (default: none)")
 	flags.StringVar(&config.DataDirectory, "data-dir", "", "`DIR` for the node's replicas; created if missing")
 	flags.StringVar(&config.ListenAddress, "listen", "127.0.0.1:7001", "`HOST:PORT` for peers and clients")
 	flags.StringVar(&config.AdvertiseAddress, "advertise", "",

@@ -7,7 +7,6 @@ import (
 
 	"google.golang.org/grpc"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -58,10 +57,7 @@ func isListed(routingMap *routing.Map, node routing.Node) bool {
 func (c *Controller) registerNode(
 	ctx context.Context, caller *peer.Caller, self routing.Node, routingMap *routing.Map, joinAddresses []string,
 ) (err error) {
-	request := &peerpb.RegisterNodeRequest{
-		Node:  &cellindexv1.RoutingNode{Name: self.Name, Rack: self.Rack, Address: self.Address},
-		IsNew: routingMap == nil,
-	}
+	request := &peerpb.RegisterNodeRequest{Node: self.Proto(), IsNew: routingMap == nil}
 	// The control cell may have moved since the node stored its map.
 	routingMap, err = c.fetchNewerMap(ctx, routingMap, joinAddresses)
 	if routingMap == nil {

@@ -31,7 +31,7 @@ func selectNodes(routingMap *routing.Map, selector *cellindexv1.NodeSelector) ([
 
 func listNodesInRacks(routingMap *routing.Map, racks ...string) (names []string) {
 	for _, node := range routingMap.Nodes() {
-		if slices.ContainsFunc(racks, func(rack string) bool { return routing.IsSameRack(rack, node.Rack) }) {
+		if slices.ContainsFunc(racks, func(rack string) bool { return routing.IsSameDomain(rack, node.Rack) }) {
 			names = append(names, node.Name)
 		}
 	}

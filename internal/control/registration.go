@@ -31,7 +31,7 @@ type registration struct {
 func (c *Controller) RegisterNode(
 	ctx context.Context, request *peerpb.RegisterNodeRequest,
 ) (*peerpb.RegisterNodeResponse, error) {
-	node := routing.Node{Name: request.Node.GetName(), Rack: request.Node.GetRack(), Address: request.Node.GetAddress()}
+	node := routing.ParseNode(request.Node)
 	if node.Name == "" || node.Rack == "" || node.Address == "" {
 		return nil, grpcstatus.Errorf(codes.InvalidArgument,
 			"node has name %q, rack %q and address %q, expected all three", node.Name, node.Rack, node.Address)
@@ -111,7 +111,7 @@ func appendWaiting(batch []registration, queue <-chan registration) []registrati
 func checkRegistration(r *region, call registration) error {
 	node := call.node
 	listed, found := r.routingMap.Node(node.Name)
-	changesRack := found && !routing.IsSameRack(listed.Rack, node.Rack)
+	changesRack := found && !routing.IsSameDomain(listed.Rack, node.Rack)
 	// Of two running processes, the one with more of the node's voters gets the name. The cells
 	// then move the other's voters to it, so the result is stable.
 	running := r.reports[node.Name]

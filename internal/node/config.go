@@ -22,6 +22,8 @@ import (
 type Config struct {
 	Name string
 	Rack string
+	// Zone is the availability zone of Rack. It is empty in a region without zones.
+	Zone string
 	// ListenAddress is the HOST:PORT for peers and clients.
 	ListenAddress string
 	// AdvertiseAddress is the address that others dial. It defaults to the bound address.
@@ -82,6 +84,9 @@ func (c Config) Validate() error {
 		validateName("node name", c.Name),
 		validateName("rack", c.Rack),
 		validateDialAddress("advertised address", cmp.Or(c.AdvertiseAddress, c.ListenAddress)),
+	}
+	if c.Zone != "" {
+		errs = append(errs, validateName("zone", c.Zone))
 	}
 	for _, address := range c.JoinAddresses {
 		errs = append(errs, validateDialAddress("join address", address))

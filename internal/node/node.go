@@ -117,6 +117,7 @@ func Start(config Config) (*Node, error) {
 		"node started",
 		"address", n.self.Address,
 		"rack", n.self.Rack,
+		"zone", n.self.Zone,
 		"region", n.directory.RegionID(),
 		"cache_size_bytes", n.config.CacheSizeBytes,
 	)
@@ -230,6 +231,7 @@ func (n *Node) openNetwork() error {
 	n.self = routing.Node{
 		Name:    n.config.Name,
 		Rack:    n.config.Rack,
+		Zone:    n.config.Zone,
 		Address: cmp.Or(n.config.AdvertiseAddress, n.server.Address()),
 	}
 	n.dialer = transport.Dialer{Network: n.config.Network, TLS: n.config.Credentials.ClientConfig, Loop: n.loop}

@@ -24,6 +24,7 @@ func (n *Node) Report() *peerpb.NodeReport {
 	report := &peerpb.NodeReport{
 		Name:              n.self.Name,
 		Rack:              n.self.Rack,
+		Zone:              n.self.Zone,
 		Address:           n.self.Address,
 		HttpAddress:       n.getHTTPAddress(),
 		RegionId:          n.directory.RegionID(),

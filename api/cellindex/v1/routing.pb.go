@@ -289,10 +289,12 @@ func (x *RoutingMap) GetControlBackup() []byte {
 }
 
 type RoutingNode struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Rack          string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
-	Address       string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Rack    string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
+	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// The availability zone of the rack. Empty in a region without zones.
+	Zone          string `protobuf:"bytes,4,opt,name=zone,proto3" json:"zone,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -344,6 +346,13 @@ func (x *RoutingNode) GetRack() string {
 func (x *RoutingNode) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *RoutingNode) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -799,11 +808,12 @@ const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\x05nodes\x18\x05 \x03(\v2\x19.cellindex.v1.RoutingNodeR\x05nodes\x12/\n" +
 	"\x05cells\x18\x06 \x03(\v2\x19.cellindex.v1.RoutingCellR\x05cells\x124\n" +
 	"\aentries\x18\a \x03(\v2\x1a.cellindex.v1.RoutingEntryR\aentries\x12%\n" +
-	"\x0econtrol_backup\x18\b \x01(\fR\rcontrolBackup\"O\n" +
+	"\x0econtrol_backup\x18\b \x01(\fR\rcontrolBackup\"c\n" +
 	"\vRoutingNode\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\"3\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18\x04 \x01(\tR\x04zone\"3\n" +
 	"\vRoutingCell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
 	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"y\n" +

@@ -878,11 +878,13 @@ func (x *CellReplicaStatus) GetUnflushedBytes() uint64 {
 }
 
 type NodeStatus struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Name      string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Rack      string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
-	Address   string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	Reachable bool                   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Rack    string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
+	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	// Empty in a region without zones.
+	Zone      string `protobuf:"bytes,40,opt,name=zone,proto3" json:"zone,omitempty"`
+	Reachable bool   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	// The remaining fields, except replica_count and drained, are zero for an unreachable node.
 	ReplicaCount       uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount        uint32 `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
@@ -962,6 +964,13 @@ func (x *NodeStatus) GetRack() string {
 func (x *NodeStatus) GetAddress() string {
 	if x != nil {
 		return x.Address
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -1305,12 +1314,13 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\x12'\n" +
-	"\x0funflushed_bytes\x18\t \x01(\x04R\x0eunflushedBytes\"\xc5\x06\n" +
+	"\x0funflushed_bytes\x18\t \x01(\x04R\x0eunflushedBytes\"\xd9\x06\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
-	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1c\n" +
+	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12(\n" +

@@ -133,10 +133,12 @@ func (x *GetNodeReportRequest) GetIncludeInitialPlacement() bool {
 }
 
 type NodeReport struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Rack    string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
-	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Rack  string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
+	// Empty if the node has none.
+	Zone    string `protobuf:"bytes,100,opt,name=zone,proto3" json:"zone,omitempty"`
+	Address string `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
 	// Empty until the node is initialized or has joined a region.
 	RegionId    string `protobuf:"bytes,4,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
 	ControlOnly bool   `protobuf:"varint,5,opt,name=control_only,json=controlOnly,proto3" json:"control_only,omitempty"`
@@ -207,6 +209,13 @@ func (x *NodeReport) GetName() string {
 func (x *NodeReport) GetRack() string {
 	if x != nil {
 		return x.Rack
+	}
+	return ""
+}
+
+func (x *NodeReport) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -2408,11 +2417,12 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a!internal/base/peerpb/backup.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\"w\n" +
 	"\x14GetNodeReportRequest\x12#\n" +
 	"\rinclude_calls\x18\x01 \x01(\bR\fincludeCalls\x12:\n" +
-	"\x19include_initial_placement\x18\x14 \x01(\bR\x17includeInitialPlacement\"\xc1\x06\n" +
+	"\x19include_initial_placement\x18\x14 \x01(\bR\x17includeInitialPlacement\"\xd5\x06\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
-	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
+	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x12\n" +
+	"\x04zone\x18d \x01(\tR\x04zone\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x1b\n" +
 	"\tregion_id\x18\x04 \x01(\tR\bregionId\x12!\n" +
 	"\fcontrol_only\x18\x05 \x01(\bR\vcontrolOnly\x12O\n" +

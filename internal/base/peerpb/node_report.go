@@ -41,3 +41,8 @@ func (r *NodeReport) countUnreplacedVoters(
 func (r *ReplicaReport) mayBeVoter() bool {
 	return r.State != ReplicaReport_SUSPECT && (r.Status == nil || r.Status.Cell.FindMember(r.ReplicaId).IsVoter())
 }
+
+// ToRoutingNode returns the node as its own settings describe it.
+func (r *NodeReport) ToRoutingNode() routing.Node {
+	return routing.Node{Name: r.GetName(), Rack: r.GetRack(), Zone: r.GetZone(), Address: r.GetAddress()}
+}

@@ -14,6 +14,8 @@ func ParseCellID(text string) (CellID, error) { return cellindexv1.ParseCellID(t
 // Node is a process that hosts replicas.
 type Node struct {
 	Name, Rack, Address string
+	// Zone is the availability zone of Rack. It is empty in a region without zones.
+	Zone string
 }
 
 // Cell names the nodes that host a cell's replicas.

@@ -116,16 +116,26 @@ func (m *Map) ApplyDelta(delta *cellindexv1.RoutingMapDelta) (*Map, error) {
 	return m.applyChange(ParseVersion(delta.Version), change)
 }
 
+// ParseNode converts the wire form of a node. nil is the zero Node.
+func ParseNode(message *cellindexv1.RoutingNode) Node {
+	return Node{Name: message.GetName(), Rack: message.GetRack(), Address: message.GetAddress(), Zone: message.GetZone()}
+}
+
+// Proto returns the wire form of n.
+func (n Node) Proto() *cellindexv1.RoutingNode {
+	return &cellindexv1.RoutingNode{Name: n.Name, Rack: n.Rack, Address: n.Address, Zone: n.Zone}
+}
+
 func parseNodes(messages []*cellindexv1.RoutingNode) (nodes []Node) {
 	for _, message := range messages {
-		nodes = append(nodes, Node{Name: message.GetName(), Rack: message.GetRack(), Address: message.GetAddress()})
+		nodes = append(nodes, ParseNode(message))
 	}
 	return nodes
 }
 
 func encodeNodes(nodes []Node) (messages []*cellindexv1.RoutingNode) {
 	for _, node := range nodes {
-		messages = append(messages, &cellindexv1.RoutingNode{Name: node.Name, Rack: node.Rack, Address: node.Address})
+		messages = append(messages, node.Proto())
 	}
 	return messages
 }

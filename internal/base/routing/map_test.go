@@ -15,8 +15,12 @@ func newTestMap(t require.TestingT, cellCount int) *Map {
 		RegionID: "region",
 		Version:  Version{ControlEpoch: 1, Sequence: 1},
 		Hasher:   newTestHasher(t, 2),
-		Nodes:    []Node{{"node-1", "rack-1", "a:1"}, {"node-2", "rack-2", "b:1"}, {"node-3", "rack-3", "c:1"}},
-		Routes:   InitialRoutes(cellCount),
+		Nodes: []Node{
+			{Name: "node-1", Rack: "rack-1", Zone: "zone-1", Address: "a:1"},
+			{Name: "node-2", Rack: "rack-2", Zone: "zone-2", Address: "b:1"},
+			{Name: "node-3", Rack: "rack-3", Zone: "zone-3", Address: "c:1"},
+		},
+		Routes: InitialRoutes(cellCount),
 	}
 	for id := range cellCount + 1 {
 		config.Cells = append(config.Cells, Cell{ID: CellID(id), Nodes: []string{"node-1", "node-2", "node-3"}})
@@ -70,7 +74,7 @@ func TestMapApplyMatchesModel(t *testing.T) {
 func TestMapDeltaCarriesNodesAndCells(t *testing.T) {
 	base := newTestMap(t, 2)
 	next, err := base.Apply(Change{
-		SetNodes:     []Node{{"node-4", "rack-3", "d:1"}},
+		SetNodes:     []Node{{Name: "node-4", Rack: "rack-3", Zone: "zone-2", Address: "d:1"}},
 		RemovedNodes: []string{"node-3"},
 		SetCells:     []Cell{{ControlCell, []string{"node-1"}}, {1, []string{"node-2", "node-4"}}},
 		RemovedCells: []CellID{2},

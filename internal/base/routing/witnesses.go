@@ -27,7 +27,7 @@ func (m *Map) NewWitnessSelector(fallbackNodes []Node) WitnessSelector {
 	selector := WitnessSelector{routingMap: m}
 	for _, node := range m.Nodes() {
 		selector.candidates = append(selector.candidates, witnessCandidate{
-			node: node, rack: NormalizeRack(node.Rack), isFallback: slices.Contains(fallbackNodes, node),
+			node: node, rack: NormalizeDomainName(node.Rack), isFallback: slices.Contains(fallbackNodes, node),
 		})
 	}
 	return selector

@@ -103,7 +103,7 @@ func newRoutingMap(
 			return nil, fmt.Errorf("the nodes at %s and %s are both named %q",
 				nodes[i-1].Address, node.Address, node.Name)
 		}
-		config.Nodes = append(config.Nodes, routing.Node{Name: node.Name, Rack: node.Rack, Address: node.Address})
+		config.Nodes = append(config.Nodes, node.ToRoutingNode())
 	}
 	if config.Cells, err = choosePlacement(request, nodes); err != nil {
 		return nil, err

@@ -84,7 +84,7 @@ func PlanWaves(cells []CellHealth, nodes []Node) (waves [][]string, blocked []st
 	index, random := newVoteIndex(cells), newSeededRandom()
 	var order []string
 	compareRacks := func(a, b Node) int {
-		return cmp.Compare(routing.NormalizeRack(a.Rack), routing.NormalizeRack(b.Rack))
+		return cmp.Compare(routing.NormalizeDomainName(a.Rack), routing.NormalizeDomainName(b.Rack))
 	}
 	for _, node := range slices.SortedStableFunc(slices.Values(nodes), compareRacks) {
 		order = append(order, node.Name)

@@ -99,7 +99,7 @@ func NewLayout(nodes []Node, cells []CellPlacement, replicaCount int) *Layout {
 	}
 	rackIDs := make(map[string]int)
 	for _, node := range nodes {
-		rack := routing.NormalizeRack(node.Rack)
+		rack := routing.NormalizeDomainName(node.Rack)
 		if _, found := rackIDs[rack]; !found {
 			rackIDs[rack] = l.allocateRackID()
 		}

@@ -59,11 +59,11 @@ func addFailureImpacts(region *cellindexv1.RegionStatus, routingMap *routing.Map
 	region.WorstNodeFailure = findWorstFailure(serving, shares, func(node string) string { return node })
 	rackNames := map[string]string{}
 	for _, node := range routingMap.Nodes() {
-		rackNames[routing.NormalizeRack(node.Rack)] = node.Rack
+		rackNames[routing.NormalizeDomainName(node.Rack)] = node.Rack
 	}
 	region.WorstRackFailure = findWorstFailure(serving, shares, func(name string) string {
 		node, _ := routingMap.Node(name)
-		return rackNames[routing.NormalizeRack(node.Rack)]
+		return rackNames[routing.NormalizeDomainName(node.Rack)]
 	})
 }
 

@@ -46,6 +46,7 @@ func evaluateNode(node routing.Node, report *peerpb.NodeReport, observed nodeObs
 	status := &cellindexv1.NodeStatus{
 		Name:               node.Name,
 		Rack:               node.Rack,
+		Zone:               node.Zone,
 		Address:            node.Address,
 		AdvertisedAddress:  report.GetAddress(),
 		HttpAddress:        report.GetHttpAddress(),

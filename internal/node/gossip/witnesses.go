@@ -32,13 +32,13 @@ func addWitnesses(self routing.Node, witnesses []routing.Node, routingMap *routi
 	maps.Copy(isExcluded, roles.isDrained)
 	for _, node := range witnesses {
 		isExcluded[node.Name] = true
-		countByRack[routing.NormalizeRack(node.Rack)]++
+		countByRack[routing.NormalizeDomainName(node.Rack)]++
 	}
 	nodes := routingMap.Nodes()
 	start := max(0, slices.IndexFunc(nodes, func(node routing.Node) bool { return node.Name > self.Name }))
 	for _, node := range slices.Concat(nodes[start:], nodes[:start]) {
-		rack := routing.NormalizeRack(node.Rack)
-		isNeeded := len(witnesses) < minWitnessCount || rack == routing.NormalizeRack(self.Rack)
+		rack := routing.NormalizeDomainName(node.Rack)
+		isNeeded := len(witnesses) < minWitnessCount || rack == routing.NormalizeDomainName(self.Rack)
 		if isNeeded && !isExcluded[node.Name] && countByRack[rack] < witnessesPerRack {
 			witnesses = append(witnesses, node)
 			countByRack[rack]++
@@ -74,9 +74,9 @@ func (p *witnessPoll) hasQuorum() bool {
 		isSkipped[node.Name] = p.isControlOnly[node.Name] && !p.hasAccepted(node)
 	}
 	// A rack's margin is its accepting witnesses minus its silent ones.
-	marginByRack := map[string]int{routing.NormalizeRack(p.self.Rack): 0}
+	marginByRack := map[string]int{routing.NormalizeDomainName(p.self.Rack): 0}
 	for _, node := range p.witnesses {
-		switch rack := routing.NormalizeRack(node.Rack); {
+		switch rack := routing.NormalizeDomainName(node.Rack); {
 		case isSkipped[node.Name]:
 		case p.hasAccepted(node):
 			marginByRack[rack]++

@@ -94,11 +94,11 @@ func checkPlacement(descriptor *peerpb.CellDescriptor, learner *peerpb.Member) e
 			return fmt.Errorf("%w: %s already has replica %d", ErrRefused, member.Node, member.ReplicaId)
 		}
 		memberCount++
-		if routing.IsSameRack(member.Rack, learner.Rack) {
+		if routing.IsSameDomain(member.Rack, learner.Rack) {
 			rackCount++
 		}
 	}
-	if outgoing != nil && !routing.IsSameRack(outgoing.Rack, learner.Rack) && rackCount > max(memberCount/2, 1) {
+	if outgoing != nil && !routing.IsSameDomain(outgoing.Rack, learner.Rack) && rackCount > max(memberCount/2, 1) {
 		return fmt.Errorf("%w: rack %s would hold %d of %d voters", ErrRefused, learner.Rack, rackCount, memberCount)
 	}
 	return nil

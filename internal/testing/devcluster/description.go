@@ -25,6 +25,7 @@ type routerDescription struct {
 type nodeDescription struct {
 	Name          string `json:"name"`
 	Rack          string `json:"rack"`
+	Zone          string `json:"zone"`
 	Address       string `json:"address"`
 	HTTPURL       string `json:"http_url"`
 	DataDirectory string `json:"data_dir"`
@@ -45,7 +46,8 @@ func (r *Region) writeDescription() error {
 	for _, node := range r.Nodes {
 		description.Nodes = append(description.Nodes,
 			nodeDescription{
-				node.Name, node.Rack, node.Address, node.HTTPURL, node.DataDirectory, node.ControlOnly, node.describe(),
+				node.Name, node.Rack, node.Zone, node.Address, node.HTTPURL, node.DataDirectory, node.ControlOnly,
+				node.describe(),
 			})
 	}
 	return writeJSON(r.getPath(DescriptionFile), description)

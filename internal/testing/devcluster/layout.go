@@ -27,6 +27,8 @@ type Layout struct {
 	// NodeCount excludes the control-only nodes.
 	NodeCount int `json:"nodes"`
 	RackCount int `json:"racks"`
+	// ZoneCount is 0 for a region without zones.
+	ZoneCount int `json:"zones"`
 	CellCount int `json:"cells"`
 	// BasePort is the router's port; each node takes the next two. 0 selects
 	// the region's previous ports, or free ones.
@@ -65,6 +67,8 @@ func (l Layout) Validate() error {
 		return fmt.Errorf("node count is %d, expected 3 to %d", l.NodeCount, maxNodeCount)
 	case l.RackCount < 1 || l.RackCount > l.NodeCount:
 		return fmt.Errorf("rack count is %d, expected 1 to the node count, %d", l.RackCount, l.NodeCount)
+	case l.ZoneCount < 0 || l.ZoneCount > l.RackCount:
+		return fmt.Errorf("zone count is %d, expected 0 to the rack count, %d", l.ZoneCount, l.RackCount)
 	case l.CellCount < 1:
 		return fmt.Errorf("cell count is %d, expected at least 1", l.CellCount)
 	case l.BasePort < 0 || l.BasePort > maxBasePort:
@@ -74,9 +78,18 @@ func (l Layout) Validate() error {
 	}
 }
 
+// FindZone returns the zone of the rack named rack-N. The racks are assigned to the zones round-robin.
+func (l Layout) FindZone(rack string) string {
+	var number int
+	if _, err := fmt.Sscanf(rack, "rack-%d", &number); err != nil || l.ZoneCount == 0 {
+		return ""
+	}
+	return fmt.Sprint("zone-", (number-1)%l.ZoneCount+1)
+}
+
 func (l Layout) countPorts() int { return 1 + 2*(l.NodeCount+controlNodeCount) }
 
 func (l Layout) String() string {
-	return fmt.Sprintf("%d nodes, %d racks, %d cells, base port %d and garbage grace period %v",
-		l.NodeCount, l.RackCount, l.CellCount, l.BasePort, l.GarbageGracePeriod)
+	return fmt.Sprintf("%d nodes, %d racks, %d zones, %d cells, base port %d and garbage grace period %v",
+		l.NodeCount, l.RackCount, l.ZoneCount, l.CellCount, l.BasePort, l.GarbageGracePeriod)
 }

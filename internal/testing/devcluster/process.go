@@ -25,11 +25,11 @@ const (
 // methods are safe for concurrent use.
 type Process struct {
 	Name string
-	// Rack and DataDirectory are empty for the router.
-	Rack, DataDirectory string
-	Address, HTTPURL    string
-	ControlOnly         bool
-	LogFile             string
+	// Rack, Zone and DataDirectory are empty for the router.
+	Rack, Zone, DataDirectory string
+	Address, HTTPURL          string
+	ControlOnly               bool
+	LogFile                   string
 	// Command may be changed before a call of Start.
 	Command []string
 

@@ -180,6 +180,9 @@ func (r *Region) startNode(node *Process, port int) error {
 		"--listen", node.Address, "--http-listen", formatAddress(port + 1),
 		"--join", strings.Join(joinAddresses, ","), "--cache-size", fmt.Sprint(cacheSize),
 	}
+	if node.Zone = r.config.FindZone(node.Rack); node.Zone != "" {
+		arguments = append(arguments, "--zone", node.Zone)
+	}
 	if node.ControlOnly {
 		arguments = append(arguments, "--control-only")
 	}

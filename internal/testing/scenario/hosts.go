@@ -89,7 +89,7 @@ func (h Hosts) filterByRole(roles ...Role) Hosts {
 // groupDataNodesByRack orders the racks by their first line.
 func (h Hosts) groupDataNodesByRack() (racks []Hosts) {
 	for _, host := range h.filterByRole(roleData) {
-		index := slices.IndexFunc(racks, func(rack Hosts) bool { return routing.IsSameRack(rack[0].Rack, host.Rack) })
+		index := slices.IndexFunc(racks, func(rack Hosts) bool { return routing.IsSameDomain(rack[0].Rack, host.Rack) })
 		if index < 0 {
 			index, racks = len(racks), append(racks, nil)
 		}
