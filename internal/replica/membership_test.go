@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -179,7 +180,11 @@ func TestVoterThatIsAddedDuringAPromotionIsPromoted(t *testing.T) {
 		time.Sleep(200 * time.Millisecond)
 		_, err := r.ReplaceMember(newContext(t), replica.NoControlEpoch, 0, second.Member())
 		assert.ErrorIs(t, err, replica.ErrChangeInProgress)
+		assert.ErrorContains(t, err, "descriptor version 3 is a joint configuration")
 
+		// Every order is refused until the leader has proposed the exit, which this one then waits for.
+		synctest.Wait()
+		require.EqualValues(t, 3, r.Descriptor().Version)
 		g.SetFilter(nil)
 		startReplacement(t, leader, 0, second)
 		waitForMembers(g, 1, 2, 3, 4, 5)
