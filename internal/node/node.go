@@ -314,7 +314,6 @@ func (n *Node) openHost() (err error) {
 		InspectedKeyspaces:  cell.OwnershipKeyspaces,
 		DescribeContent:     cell.DescribeContent,
 		ContentKeyspaces:    cell.ContentKeyspaces,
-		RequestTimeJump:     cell.RequestTimeJump,
 		Logger:              n.config.Logger,
 		DiskReserveBytes:    n.config.DiskReserveBytes,
 		ScrubBytesPerSecond: n.config.ScrubBytesPerSecond,

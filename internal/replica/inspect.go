@@ -63,32 +63,6 @@ func Inspect(
 	return inspection, err
 }
 
-// ReadProtocolVersion returns the protocol version of a stopped replica as of lastIndex, which is from its Inspection.
-func ReadProtocolVersion(log *raftlog.Log, store *storage.Store, lastIndex uint64) (uint32, error) {
-	view := store.NewView()
-	defer view.Close()
-	descriptor, err := ReadDescriptor(view)
-	if err != nil {
-		return 0, err
-	}
-	version := descriptor.ProtocolVersion
-	appliedIndex, _ := store.Applied()
-	err = scanLog(log, appliedIndex+1, lastIndex, func(entries []*raftpb.Entry) error {
-		for _, entry := range entries {
-			if !isSystemEntry(entry) {
-				continue
-			}
-			system, err := parseSystemEntry(entry)
-			if err != nil {
-				return err
-			}
-			version = max(version, system.GetCell().GetProtocolVersion())
-		}
-		return nil
-	})
-	return version, err
-}
-
 // findLastKeptIndex returns the index before the first entry of log that one of termStarts has discarded.
 func findLastKeptIndex(log *raftlog.Log, commitIndex uint64, termStarts []*peerpb.TermStart) (uint64, error) {
 	lastIndex := log.LastIndex()

@@ -147,20 +147,6 @@ func TestRecoverStartsNewIncarnationFromUncommittedTail(t *testing.T) {
 	})
 }
 
-func TestProtocolVersionIncludesTheLog(t *testing.T) {
-	runGroup(t, replicatest.Options{ProtocolVersion: peerpb.ProtocolV3}, func(t *testing.T, g *group, leader *node) {
-		survivor := g.ListOthers(leader)[0]
-		previousIndex := leader.Replica().Status().LastIndex
-		getNodeVersion := func(string) uint32 { return peerpb.ProtocolV4 }
-		require.NoError(t, leader.Replica().RaiseProtocol(t.Context(), getNodeVersion))
-		time.Sleep(50 * time.Millisecond)
-		lastIndex := survivor.Replica().Status().LastIndex
-		survivor.Crash()
-		require.EqualValues(t, peerpb.ProtocolV3, survivor.ReadProtocolVersion(previousIndex))
-		require.EqualValues(t, peerpb.ProtocolV4, survivor.ReadProtocolVersion(lastIndex))
-	})
-}
-
 func TestDigestsRevealDivergence(t *testing.T) {
 	runGroup(t, replicatest.Options{VoterCount: 5}, func(t *testing.T, g *group, leader *node) {
 		g.RequireEqualDigests()

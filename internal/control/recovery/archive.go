@@ -87,9 +87,6 @@ func (r Region) planArchiveRecovery(
 		return plan{}, newRefusal("%s has no readable archive %q on %s",
 			id, archive, cmp.Or(node, "any reachable node"))
 	}
-	if err := s.checkDiscardedEntries(source); err != nil {
-		return plan{}, newRefusal("%v", err)
-	}
 	recovery := s.newPlan(source)
 	if err := r.checkLoss(ctx, s, recovery.summary); err != nil {
 		return plan{}, err

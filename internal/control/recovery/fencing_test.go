@@ -21,12 +21,11 @@ import (
 type scriptedHost struct {
 	peerpb.UnimplementedHostServiceServer
 	peerpb.UnimplementedNodeServiceServer
-	mutex              sync.Mutex
-	replicas, archives []*peerpb.ReplicaInspection
-	beforeInspection   func()
-	hasFence           bool
-	archiveErr         error
-	recovered          *peerpb.RecoverReplicaRequest
+	mutex            sync.Mutex
+	replicas         []*peerpb.ReplicaInspection
+	beforeInspection func()
+	hasFence         bool
+	recovered        *peerpb.RecoverReplicaRequest
 }
 
 func (h *scriptedHost) InspectReplicas(context.Context, *peerpb.HostTarget) (*peerpb.InspectReplicasResponse, error) {
@@ -34,22 +33,6 @@ func (h *scriptedHost) InspectReplicas(context.Context, *peerpb.HostTarget) (*pe
 	defer h.mutex.Unlock()
 	h.beforeInspection()
 	return (&peerpb.InspectReplicasResponse{Replicas: h.replicas}).CloneVT(), nil
-}
-
-func (h *scriptedHost) InspectArchives(context.Context, *peerpb.HostTarget) (*peerpb.InspectReplicasResponse, error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	return &peerpb.InspectReplicasResponse{Replicas: h.archives}, nil
-}
-
-func (h *scriptedHost) ArchiveReplicas(context.Context, *peerpb.HostTarget) (*peerpb.ArchiveReplicasResponse, error) {
-	h.mutex.Lock()
-	defer h.mutex.Unlock()
-	if h.archiveErr == nil {
-		h.replicas[0].Sequence, h.replicas[0].Archive = 2, "cell-001.2"
-		h.replicas, h.archives = nil, append(h.archives, h.replicas...)
-	}
-	return &peerpb.ArchiveReplicasResponse{}, h.archiveErr
 }
 
 func (h *scriptedHost) ExchangeFences(
@@ -154,44 +137,11 @@ func TestRestorationYieldsToAFenceThatRoseDuringItsInspection(t *testing.T) {
 	require.EqualValues(t, 2, region.Fences.GetIncarnation(1))
 }
 
-// startFencedMajority returns a cell that appends an entry before each inspection, although it is fenced.
-func startFencedMajority(t *testing.T) (*scriptedHost, Region) {
-	host := &scriptedHost{replicas: newInspection(t, 1, 10, 1), archives: newInspection(t, 1, 5, 1)}
-	host.archives[0].Sequence, host.archives[0].Archive = 1, "cell-001.1"
-	host.beforeInspection = func() {
-		for _, replica := range host.replicas {
-			replica.LastIndex++
-		}
-	}
+// Its nodes have not stored the fence yet, so it can be serving.
+func TestRecoveryDiscardsNoIntactMajorityBelowTheFence(t *testing.T) {
+	host := &scriptedHost{replicas: newInspection(t, 1, 10, 1), beforeInspection: func() {}}
 	region := startRegion(t, host)
 	region.Fences.Merge(t.Context(), &peerpb.Fence{CellId: 1, Incarnation: 2})
-	return host, region
-}
-
-func TestRecoveryKeepsEveryWriteOfAMajorityThatIgnoresItsFence(t *testing.T) {
-	host, region := startFencedMajority(t)
-	require.NoError(t, recoverTestCell(t.Context(), region))
-	require.True(t, host.recovered.FromArchive)
-	require.Equal(t, host.archives[1].LastIndex, host.recovered.LastIndex)
-	require.EqualValues(t, 3, host.recovered.Cell.Incarnation)
-}
-
-func TestRecoveryFailsUnlessTheFencedMajorityHasStopped(t *testing.T) {
-	host, region := startFencedMajority(t)
-	host.archiveErr = context.DeadlineExceeded
-	require.ErrorContains(t, recoverTestCell(t.Context(), region), "node-1 has no readable archive")
+	require.ErrorContains(t, recoverTestCell(t.Context(), region), "needs no recovery")
 	require.Nil(t, host.recovered)
-}
-
-// A node archives a replica under the next free sequence if an earlier archive has that of the replica.
-func TestRecoveryOfAFencedMajorityIgnoresAnEarlierArchiveWithItsSequence(t *testing.T) {
-	host, region := startFencedMajority(t)
-	host.replicas[0].Sequence = 1
-	require.NoError(t, recoverTestCell(t.Context(), region))
-	require.Equal(t, host.archives[1].LastIndex, host.recovered.LastIndex)
-	require.EqualValues(t, 2, host.recovered.Sequence)
-
-	host, region = startFencedMajority(t)
-	host.replicas[0].Sequence, host.archiveErr = 1, context.DeadlineExceeded
-	require.ErrorContains(t, recoverTestCell(t.Context(), region), "node-1 has no readable archive")
 }

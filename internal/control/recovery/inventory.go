@@ -2,7 +2,6 @@ package recovery
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"slices"
 	"time"
@@ -42,8 +41,6 @@ type cellInventory struct {
 	backupEnd *peerpb.RestorePoint
 	// isBackupV3 is set if the state at backupEnd precedes protocol version 4.
 	isBackupV3 bool
-	// termStarts are those of all reachable nodes.
-	termStarts []*peerpb.TermStart
 }
 
 func (s cellInventory) isFenced(c replicaCopy) bool {
@@ -143,7 +140,6 @@ func (r Region) inspectDirectories(
 	mapped, _ := r.Map.Cell(cell)
 	result := cellInventory{
 		cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}, fence: fence,
-		termStarts: termStarts,
 	}
 	for _, node := range nodes {
 		response, usedStarts := inspections[node.Name], []*peerpb.TermStart(nil)
@@ -178,15 +174,10 @@ func (r Region) ListTermStarts(ctx context.Context, cell routing.CellID) ([]*pee
 	return mergeTermStarts(inspections), nil
 }
 
-// hasDiscardedEntries is false for a node of protocol version 3, which refuses a target with termStarts.
 func hasDiscardedEntries(response *peerpb.InspectReplicasResponse, termStarts []*peerpb.TermStart) bool {
 	return slices.ContainsFunc(response.GetReplicas(), func(inspected *peerpb.ReplicaInspection) bool {
-		return !isInspectedByV3(inspected) && endsInDiscardedEntry(inspected, termStarts)
+		return endsInDiscardedEntry(inspected, termStarts)
 	})
-}
-
-func isInspectedByV3(inspected *peerpb.ReplicaInspection) bool {
-	return inspected.CommittedStateSize == 0
 }
 
 func endsInDiscardedEntry(inspected *peerpb.ReplicaInspection, termStarts []*peerpb.TermStart) bool {
@@ -194,16 +185,6 @@ func endsInDiscardedEntry(inspected *peerpb.ReplicaInspection, termStarts []*pee
 		return inspected.Manifest.GetCell().GetIncarnation() == start.Incarnation &&
 			inspected.LastTerm < start.Term && inspected.LastIndex >= start.FirstIndex
 	})
-}
-
-// checkDiscardedEntries fails if source would commit an entry that a later leader has discarded.
-func (s cellInventory) checkDiscardedEntries(source replicaCopy) error {
-	if !isInspectedByV3(source.ReplicaInspection) || !endsInDiscardedEntry(source.ReplicaInspection, s.termStarts) {
-		return nil
-	}
-	return fmt.Errorf("a later leader of %s has discarded entry %d of the replica on %s, whose older build "+
-		"would commit it: restart %[3]s with this build, and repeat the command",
-		s.cell, source.LastIndex, source.node.Name)
 }
 
 // waitUntilStarted keeps a cell that was just recovered from counting as unreachable in the recovery

@@ -8,7 +8,6 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 )
 
-// getCommittedState is empty for a node of protocol version 3.
 func (c replicaCopy) getCommittedState() kv.Batch { return c.State[:c.CommittedStateSize] }
 
 // describeAffectedBuckets dates the loss by the last committed entry of source. A replaced

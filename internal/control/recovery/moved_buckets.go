@@ -7,8 +7,6 @@ import (
 	"slices"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -54,13 +52,7 @@ func (r Region) addStoredBuckets(
 		host peerpb.HostServiceClient, ctx context.Context, target *peerpb.HostTarget, options ...grpc.CallOption,
 	) (*peerpb.InspectReplicasResponse, error) {
 		target.ContentSpan = span.Proto()
-		response, err := host.InspectReplicas(ctx, target, options...)
-		if grpcstatus.Code(err) == codes.FailedPrecondition {
-			// A node of the second release refuses content_span, and lists the buckets of the whole cell.
-			target.ContentSpan = nil
-			return host.InspectReplicas(ctx, target, options...)
-		}
-		return response, err
+		return host.InspectReplicas(ctx, target, options...)
 	}
 	nodes, completeNodes := r.Map.CellNodes(id), map[string]bool{}
 	for _, inspected := range r.inspectDirectories(ctx, id, nodes, inspectSpan).copies {

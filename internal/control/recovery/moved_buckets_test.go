@@ -1,29 +1,14 @@
 package recovery
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
-
-// secondReleaseHost refuses content_span.
-type secondReleaseHost struct{ fakeHost }
-
-func (h secondReleaseHost) InspectReplicas(
-	ctx context.Context, target *peerpb.HostTarget,
-) (*peerpb.InspectReplicasResponse, error) {
-	if target.ContentSpan != nil {
-		return nil, grpcstatus.Error(codes.FailedPrecondition, "call is for another target")
-	}
-	return h.fakeHost.InspectReplicas(ctx, target)
-}
 
 func TestPlanNamesMovedBucketsOrIsMarkedIncomplete(t *testing.T) {
 	accounts := []*cellindexv1.AffectedBuckets_Account{{Name: "acme", Buckets: []string{"moved", "other"}}}
@@ -39,7 +24,7 @@ func TestPlanNamesMovedBucketsOrIsMarkedIncomplete(t *testing.T) {
 		"unreadable": {nil, outdated, 0, true},
 		"no copy":    {&cellindexv1.AffectedBuckets{}, cellindexv1.SpanRecovery_EMPTY, 0, true},
 	} {
-		region := startRegion(t, secondReleaseHost{fakeHost{replica: &peerpb.ReplicaInspection{Content: test.content}}})
+		region := startRegion(t, fakeHost{replica: &peerpb.ReplicaInspection{Content: test.content}})
 		span := routing.SingleKeySpan(region.Map.Hasher().Key("acme", "moved"))
 		plan := &cellindexv1.CellRecoveryPlan{
 			AffectedBuckets: &cellindexv1.AffectedBuckets{},

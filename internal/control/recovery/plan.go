@@ -92,7 +92,7 @@ func (s cellInventory) planRecovery(sourceNode string) (plan, error) {
 	if err != nil {
 		return plan{}, err
 	}
-	if s.hasIntactMajority() && !s.hasFencedMajority() {
+	if s.hasIntactMajority() {
 		current := s.findNewestDescriptor()
 		return plan{}, fmt.Errorf(
 			"%s needs no recovery: the replicas on %s are a majority of its %d voters, and none is suspect",
@@ -101,7 +101,7 @@ func (s cellInventory) planRecovery(sourceNode string) (plan, error) {
 			len(current.ListVoters()),
 		)
 	}
-	return s.newPlan(source), s.checkDiscardedEntries(source)
+	return s.newPlan(source), nil
 }
 
 func (s cellInventory) newPlan(source replicaCopy) plan {
@@ -211,7 +211,7 @@ func (s cellInventory) newIncarnation(current *peerpb.CellDescriptor, source rep
 		Version:         current.Version + 1,
 		NextReplicaId:   max(current.NextReplicaId, source.Manifest.ReplicaId+1),
 		ControlEpoch:    current.ControlEpoch,
-		ProtocolVersion: current.ProtocolVersion,
+		ProtocolVersion: peerpb.CurrentProtocol,
 		Members:         []*peerpb.Member{newMember(source.Manifest.ReplicaId, source.node, peerpb.Member_VOTER)},
 	}
 	voters := current.ListVoters()

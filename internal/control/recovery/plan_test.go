@@ -56,9 +56,11 @@ func TestPlanKeepsTheSurvivorAndAddsLearnersOnReachableNodes(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(
 		t,
-		&peerpb.CellDescriptor{CellId: 7, Incarnation: 2, Version: 2, NextReplicaId: 5, Members: []*peerpb.Member{
-			{ReplicaId: 3, Node: "node-3"}, {ReplicaId: 4, Node: "node-1", Role: peerpb.Member_LEARNER},
-		}},
+		&peerpb.CellDescriptor{
+			CellId: 7, Incarnation: 2, Version: 2, NextReplicaId: 5, ProtocolVersion: peerpb.CurrentProtocol,
+			Members: []*peerpb.Member{
+				{ReplicaId: 3, Node: "node-3"}, {ReplicaId: 4, Node: "node-1", Role: peerpb.Member_LEARNER},
+			}},
 		actual.descriptor,
 	)
 	require.Equal(t, []string{"node-1", "node-2"}, actual.summary.DiscardedNodes)

@@ -56,9 +56,6 @@ func (r Region) RecoverCell(
 	if err := r.addEffects(ctx, &recovery, request); err != nil || request.DryRun {
 		return recovery.summary, err
 	}
-	if s.hasFencedMajority() {
-		return r.recoverFencedMajority(ctx, recovery, request)
-	}
 	if err := checkDiscardedNodes(recovery.summary, request.DiscardedNodes); err != nil {
 		return nil, err
 	}

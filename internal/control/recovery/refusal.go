@@ -63,9 +63,6 @@ const leaderExpiryTimeout = 5 * time.Second
 // checkLeaderless refuses while a reachable replica has a leader. That shows a running
 // majority, even one that accepts no connection at any known address.
 func (r Region) checkLeaderless(ctx context.Context, s cellInventory) error {
-	if s.hasFencedMajority() {
-		return nil
-	}
 	deadline := time.Now().Add(leaderExpiryTimeout)
 	for _, c := range s.copies {
 		for leader := r.fetchLeader(ctx, c.node, s.cell); leader != nil; leader = r.fetchLeader(ctx, c.node, s.cell) {

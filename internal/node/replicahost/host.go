@@ -90,8 +90,6 @@ type Config struct {
 	// DescribeContent tells an operator what a recovery affects. It reads only ContentKeyspaces.
 	DescribeContent  func(kv.Reader, routing.Span) (*cellindexv1.AffectedBuckets, error)
 	ContentKeyspaces []byte
-	// RequestTimeJump, if set, completes the effects that recover a data cell of protocol version 4.
-	RequestTimeJump func(*kv.Batch)
 
 	// Zero selects a default for each of the following.
 	DiskReserveBytes    int64

@@ -194,7 +194,6 @@ func (r *hostedReplica) rewriteFiles(manifest *peerpb.ReplicaManifest, request *
 }
 
 // startIncarnation refuses effects that were computed for another end of the log.
-// It raises the protocol version of request.Cell to that of the log, which the manifest can lag.
 func (r *hostedReplica) startIncarnation(
 	f *replicaFiles, request *peerpb.RecoverReplicaRequest, termStarts []*peerpb.TermStart,
 ) error {
@@ -209,18 +208,6 @@ func (r *hostedReplica) startIncarnation(
 			inspection.LastIndex,
 			request.LastIndex,
 		)
-	}
-	if !request.Cell.SupportsProtocol(peerpb.CurrentProtocol) {
-		version, err := replica.ReadProtocolVersion(f.log, f.store, request.LastIndex)
-		if err != nil {
-			return err
-		}
-		request.Cell.ProtocolVersion = max(request.Cell.ProtocolVersion, version)
-	}
-	isUpgradedDataCell := r.name.Cell != routing.ControlCell && request.Cell.SupportsProtocol(peerpb.ProtocolV4)
-	if isUpgradedDataCell && r.host.config.RequestTimeJump != nil {
-		// A command of the previous release does not request it.
-		r.host.config.RequestTimeJump((*kv.Batch)(&request.Effects))
 	}
 	return replica.Recover(f.log, f.store, request.Cell, request.Effects, termStarts...)
 }

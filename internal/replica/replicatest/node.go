@@ -123,15 +123,6 @@ func (n *Node) Recover(descriptor *peerpb.CellDescriptor) {
 	n.startProcess()
 }
 
-// ReadProtocolVersion calls replica.ReadProtocolVersion for the files of a node that is down.
-func (n *Node) ReadProtocolVersion(lastIndex uint64) (version uint32) {
-	n.editFiles(func(files replicaFiles) (err error) {
-		version, err = replica.ReadProtocolVersion(files.log, files.store, lastIndex)
-		return err
-	})
-	return version
-}
-
 func (n *Node) createFiles(replicaID uint64, descriptor *peerpb.CellDescriptor) {
 	n.replicaID, n.descriptor, n.disk = replicaID, descriptor, faultfs.New(replicaID)
 	log, err := raftlog.Create(n.disk, logDirectory)
