@@ -147,6 +147,7 @@ type CreateBucketRequest struct {
 	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Must be empty: the cell assigns the ID.
 	BucketId      string `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -211,6 +212,13 @@ func (x *CreateBucketRequest) GetCommitDeadline() int64 {
 	return 0
 }
 
+func (x *CreateBucketRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
 func (x *CreateBucketRequest) GetBucketId() string {
 	if x != nil {
 		return x.BucketId
@@ -268,6 +276,7 @@ type DeleteBucketRequest struct {
 	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
@@ -327,6 +336,13 @@ func (x *DeleteBucketRequest) GetRequestId() string {
 func (x *DeleteBucketRequest) GetCommitDeadline() int64 {
 	if x != nil {
 		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *DeleteBucketRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -439,7 +455,10 @@ type GetBucketResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Bucket *Bucket                `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	// The bucket's span time, from which a caller can derive a commit_deadline.
-	SpanTime      int64 `protobuf:"varint,2,opt,name=span_time,json=spanTime,proto3" json:"span_time,omitempty"`
+	SpanTime int64 `protobuf:"varint,2,opt,name=span_time,json=spanTime,proto3" json:"span_time,omitempty"`
+	// The history to which span_time belongs. It is 0 until the first recovery, restore or
+	// recreation of the bucket's cell, and each of those replaces it with a random value.
+	HistoryId     uint64 `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -488,12 +507,20 @@ func (x *GetBucketResponse) GetSpanTime() int64 {
 	return 0
 }
 
+func (x *GetBucketResponse) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
 type PutBucketVersioningRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Account        string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// True enables versioning and false suspends it.
 	Enabled       bool `protobuf:"varint,6,opt,name=enabled,proto3" json:"enabled,omitempty"`
@@ -555,6 +582,13 @@ func (x *PutBucketVersioningRequest) GetRequestId() string {
 func (x *PutBucketVersioningRequest) GetCommitDeadline() int64 {
 	if x != nil {
 		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *PutBucketVersioningRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -968,37 +1002,45 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"Versioning\x12\x0f\n" +
 	"\vUNVERSIONED\x10\x00\x12\v\n" +
 	"\aENABLED\x10\x01\x12\r\n" +
-	"\tSUSPENDED\x10\x02\"\xac\x01\n" +
+	"\tSUSPENDED\x10\x02\"\xcb\x01\n" +
 	"\x13CreateBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\"3\n" +
 	"\x14CreateBucketResponse\x12\x1b\n" +
-	"\tbucket_id\x18\x01 \x01(\tR\bbucketId\"\xac\x01\n" +
+	"\tbucket_id\x18\x01 \x01(\tR\bbucketId\"\xcb\x01\n" +
 	"\x13DeleteBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\"\x16\n" +
 	"\x14DeleteBucketResponse\"j\n" +
 	"\x10GetBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12$\n" +
-	"\x0eomit_span_time\x18\x03 \x01(\bR\fomitSpanTime\"^\n" +
+	"\x0eomit_span_time\x18\x03 \x01(\bR\fomitSpanTime\"}\n" +
 	"\x11GetBucketResponse\x12,\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x14.cellindex.v1.BucketR\x06bucket\x12\x1b\n" +
-	"\tspan_time\x18\x02 \x01(\x03R\bspanTime\"\xcd\x01\n" +
+	"\tspan_time\x18\x02 \x01(\x03R\bspanTime\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x03 \x01(\x06R\thistoryId\"\xec\x01\n" +
 	"\x1aPutBucketVersioningRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x18\n" +
 	"\aenabled\x18\x06 \x01(\bR\aenabled\"\x1d\n" +
 	"\x1bPutBucketVersioningResponse\"I\n" +

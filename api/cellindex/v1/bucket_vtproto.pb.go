@@ -5,6 +5,7 @@
 package cellindexv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -48,6 +49,7 @@ func (m *CreateBucketRequest) CloneVT() *CreateBucketRequest {
 	r.Bucket = m.Bucket
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -86,6 +88,7 @@ func (m *DeleteBucketRequest) CloneVT() *DeleteBucketRequest {
 	r.Bucket = m.Bucket
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -140,6 +143,7 @@ func (m *GetBucketResponse) CloneVT() *GetBucketResponse {
 	r := new(GetBucketResponse)
 	r.Bucket = m.Bucket.CloneVT()
 	r.SpanTime = m.SpanTime
+	r.HistoryId = m.HistoryId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -160,6 +164,7 @@ func (m *PutBucketVersioningRequest) CloneVT() *PutBucketVersioningRequest {
 	r.Bucket = m.Bucket
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	r.Enabled = m.Enabled
 	if len(m.unknownFields) > 0 {
@@ -331,6 +336,9 @@ func (this *CreateBucketRequest) EqualVT(that *CreateBucketRequest) bool {
 	if this.BucketId != that.BucketId {
 		return false
 	}
+	if this.HistoryId != that.HistoryId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -379,6 +387,9 @@ func (this *DeleteBucketRequest) EqualVT(that *DeleteBucketRequest) bool {
 		return false
 	}
 	if this.BucketId != that.BucketId {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -444,6 +455,9 @@ func (this *GetBucketResponse) EqualVT(that *GetBucketResponse) bool {
 	if this.SpanTime != that.SpanTime {
 		return false
 	}
+	if this.HistoryId != that.HistoryId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -476,6 +490,9 @@ func (this *PutBucketVersioningRequest) EqualVT(that *PutBucketVersioningRequest
 		return false
 	}
 	if this.Enabled != that.Enabled {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -738,6 +755,14 @@ func (m *CreateBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
 	if len(m.BucketId) > 0 {
 		i -= len(m.BucketId)
 		copy(dAtA[i:], m.BucketId)
@@ -843,6 +868,14 @@ func (m *DeleteBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
 	}
 	if len(m.BucketId) > 0 {
 		i -= len(m.BucketId)
@@ -1000,6 +1033,12 @@ func (m *GetBucketResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x19
+	}
 	if m.SpanTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SpanTime))
 		i--
@@ -1047,6 +1086,14 @@ func (m *PutBucketVersioningRequest) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.Enabled {
 		i--
@@ -1464,6 +1511,9 @@ func (m *CreateBucketRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HistoryId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1506,6 +1556,9 @@ func (m *DeleteBucketRequest) SizeVT() (n int) {
 	l = len(m.BucketId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HistoryId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1555,6 +1608,9 @@ func (m *GetBucketResponse) SizeVT() (n int) {
 	if m.SpanTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.SpanTime))
 	}
+	if m.HistoryId != 0 {
+		n += 9
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1586,6 +1642,9 @@ func (m *PutBucketVersioningRequest) SizeVT() (n int) {
 	}
 	if m.Enabled {
 		n += 2
+	}
+	if m.HistoryId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2051,6 +2110,16 @@ func (m *CreateBucketRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BucketId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2332,6 +2401,16 @@ func (m *DeleteBucketRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BucketId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2624,6 +2703,16 @@ func (m *GetBucketResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 3:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -2842,6 +2931,16 @@ func (m *PutBucketVersioningRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Enabled = bool(v != 0)
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

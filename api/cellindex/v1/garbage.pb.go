@@ -90,8 +90,10 @@ type GarbageRecord struct {
 	Size     int64  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	// Unix time in milliseconds at which the reference was removed.
 	CreationTimeMs int64 `protobuf:"varint,5,opt,name=creation_time_ms,json=creationTimeMs,proto3" json:"creation_time_ms,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The key that released the location. Empty only in a record from data format 1.
+	Key           string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GarbageRecord) Reset() {
@@ -157,6 +159,13 @@ func (x *GarbageRecord) GetCreationTimeMs() int64 {
 		return x.CreationTimeMs
 	}
 	return 0
+}
+
+func (x *GarbageRecord) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
 }
 
 type FetchGarbageRequest struct {
@@ -284,6 +293,7 @@ type AcknowledgeGarbageRequest struct {
 	RecordIds      [][]byte `protobuf:"bytes,1,rep,name=record_ids,json=recordIds,proto3" json:"record_ids,omitempty"`
 	RequestId      string   `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64    `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64   `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -335,6 +345,13 @@ func (x *AcknowledgeGarbageRequest) GetRequestId() string {
 func (x *AcknowledgeGarbageRequest) GetCommitDeadline() int64 {
 	if x != nil {
 		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *AcknowledgeGarbageRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -397,6 +414,8 @@ type ResolveLocationRequest struct {
 	Location []byte                 `protobuf:"bytes,5,opt,name=location,proto3" json:"location,omitempty"`
 	// The commit_deadline of the PutObject, UploadPart or UpdateObjectLocation call.
 	WriteDeadline int64 `protobuf:"varint,6,opt,name=write_deadline,json=writeDeadline,proto3" json:"write_deadline,omitempty"`
+	// The history_id of that call.
+	HistoryId     uint64 `protobuf:"fixed64,7,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -473,6 +492,13 @@ func (x *ResolveLocationRequest) GetWriteDeadline() int64 {
 	return 0
 }
 
+func (x *ResolveLocationRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
 type ResolveLocationResponse struct {
 	state         protoimpl.MessageState        `protogen:"open.v1"`
 	State         ResolveLocationResponse_State `protobuf:"varint,1,opt,name=state,proto3,enum=cellindex.v1.ResolveLocationResponse_State" json:"state,omitempty"`
@@ -521,13 +547,14 @@ var File_api_cellindex_v1_garbage_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_garbage_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/cellindex/v1/garbage.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\xa3\x01\n" +
+	"\x1eapi/cellindex/v1/garbage.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\xb5\x01\n" +
 	"\rGarbageRecord\x12\x1b\n" +
 	"\trecord_id\x18\x01 \x01(\fR\brecordId\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\tR\bbucketId\x12\x1a\n" +
 	"\blocation\x18\x03 \x01(\fR\blocation\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x03R\x04size\x12(\n" +
-	"\x10creation_time_ms\x18\x05 \x01(\x03R\x0ecreationTimeMs\"v\n" +
+	"\x10creation_time_ms\x18\x05 \x01(\x03R\x0ecreationTimeMs\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\"v\n" +
 	"\x13FetchGarbageRequest\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +
@@ -536,22 +563,26 @@ const file_api_cellindex_v1_garbage_proto_rawDesc = "" +
 	"\x14FetchGarbageResponse\x125\n" +
 	"\arecords\x18\x01 \x03(\v2\x1b.cellindex.v1.GarbageRecordR\arecords\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor\"\x82\x01\n" +
+	"nextCursor\"\xa1\x01\n" +
 	"\x19AcknowledgeGarbageRequest\x12\x1d\n" +
 	"\n" +
 	"record_ids\x18\x01 \x03(\fR\trecordIds\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\"E\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\"E\n" +
 	"\x1aAcknowledgeGarbageResponse\x12'\n" +
-	"\x0fprocessed_count\x18\x01 \x01(\x05R\x0eprocessedCount\"\xbc\x01\n" +
+	"\x0fprocessed_count\x18\x01 \x01(\x05R\x0eprocessedCount\"\xdb\x01\n" +
 	"\x16ResolveLocationRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1b\n" +
 	"\tbucket_id\x18\x03 \x01(\tR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x04 \x01(\tR\x03key\x12\x1a\n" +
 	"\blocation\x18\x05 \x01(\fR\blocation\x12%\n" +
-	"\x0ewrite_deadline\x18\x06 \x01(\x03R\rwriteDeadline\"\xa1\x01\n" +
+	"\x0ewrite_deadline\x18\x06 \x01(\x03R\rwriteDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\a \x01(\x06R\thistoryId\"\xa1\x01\n" +
 	"\x17ResolveLocationResponse\x12A\n" +
 	"\x05state\x18\x01 \x01(\x0e2+.cellindex.v1.ResolveLocationResponse.StateR\x05state\"C\n" +
 	"\x05State\x12\v\n" +

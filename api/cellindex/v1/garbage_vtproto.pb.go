@@ -5,6 +5,7 @@
 package cellindexv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -27,6 +28,7 @@ func (m *GarbageRecord) CloneVT() *GarbageRecord {
 	r.BucketId = m.BucketId
 	r.Size = m.Size
 	r.CreationTimeMs = m.CreationTimeMs
+	r.Key = m.Key
 	if rhs := m.RecordId; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -106,6 +108,7 @@ func (m *AcknowledgeGarbageRequest) CloneVT() *AcknowledgeGarbageRequest {
 	r := new(AcknowledgeGarbageRequest)
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	if rhs := m.RecordIds; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -153,6 +156,7 @@ func (m *ResolveLocationRequest) CloneVT() *ResolveLocationRequest {
 	r.BucketId = m.BucketId
 	r.Key = m.Key
 	r.WriteDeadline = m.WriteDeadline
+	r.HistoryId = m.HistoryId
 	if rhs := m.Location; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -205,6 +209,9 @@ func (this *GarbageRecord) EqualVT(that *GarbageRecord) bool {
 		return false
 	}
 	if this.CreationTimeMs != that.CreationTimeMs {
+		return false
+	}
+	if this.Key != that.Key {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -299,6 +306,9 @@ func (this *AcknowledgeGarbageRequest) EqualVT(that *AcknowledgeGarbageRequest) 
 	if this.CommitDeadline != that.CommitDeadline {
 		return false
 	}
+	if this.HistoryId != that.HistoryId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -350,6 +360,9 @@ func (this *ResolveLocationRequest) EqualVT(that *ResolveLocationRequest) bool {
 		return false
 	}
 	if this.WriteDeadline != that.WriteDeadline {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -410,6 +423,13 @@ func (m *GarbageRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Key) > 0 {
+		i -= len(m.Key)
+		copy(dAtA[i:], m.Key)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Key)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if m.CreationTimeMs != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CreationTimeMs))
@@ -582,6 +602,14 @@ func (m *AcknowledgeGarbageRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.CommitDeadline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitDeadline))
 		i--
@@ -673,6 +701,12 @@ func (m *ResolveLocationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x39
 	}
 	if m.WriteDeadline != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteDeadline))
@@ -779,6 +813,10 @@ func (m *GarbageRecord) SizeVT() (n int) {
 	if m.CreationTimeMs != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CreationTimeMs))
 	}
+	l = len(m.Key)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -843,6 +881,9 @@ func (m *AcknowledgeGarbageRequest) SizeVT() (n int) {
 	if m.CommitDeadline != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitDeadline))
 	}
+	if m.HistoryId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -888,6 +929,9 @@ func (m *ResolveLocationRequest) SizeVT() (n int) {
 	}
 	if m.WriteDeadline != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteDeadline))
+	}
+	if m.HistoryId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1073,6 +1117,38 @@ func (m *GarbageRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Key", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Key = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1466,6 +1542,16 @@ func (m *AcknowledgeGarbageRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1768,6 +1854,16 @@ func (m *ResolveLocationRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -53,13 +53,16 @@ const (
 // named by account and bucket. Every call on a bucket is linearizable.
 // ListBuckets merges separate answers of the account's cells.
 //
-// Mutations share three optional fields:
+// Mutations share four optional fields:
 //
 //   - request_id identifies the mutation. A retry with the same request_id and
 //     commit_deadline returns the first result and changes nothing.
 //   - commit_deadline is the span time after which the mutation never commits.
 //     Span time is a clock in nanoseconds that advances through the cell's log
 //     and moves with the bucket. It is unrelated to wall time.
+//   - history_id is the value that GetBucket returned with the span time from which
+//     commit_deadline derives. The mutation never commits in another history. It is
+//     ignored without commit_deadline.
 //   - bucket_id makes the call fail with NO_SUCH_BUCKET if the bucket has been
 //     deleted and recreated since the caller read that ID.
 //
@@ -374,13 +377,16 @@ func (c *indexServiceClient) ResolveLocation(ctx context.Context, in *ResolveLoc
 // named by account and bucket. Every call on a bucket is linearizable.
 // ListBuckets merges separate answers of the account's cells.
 //
-// Mutations share three optional fields:
+// Mutations share four optional fields:
 //
 //   - request_id identifies the mutation. A retry with the same request_id and
 //     commit_deadline returns the first result and changes nothing.
 //   - commit_deadline is the span time after which the mutation never commits.
 //     Span time is a clock in nanoseconds that advances through the cell's log
 //     and moves with the bucket. It is unrelated to wall time.
+//   - history_id is the value that GetBucket returned with the span time from which
+//     commit_deadline derives. The mutation never commits in another history. It is
+//     ignored without commit_deadline.
 //   - bucket_id makes the call fail with NO_SUCH_BUCKET if the bucket has been
 //     deleted and recreated since the caller read that ID.
 //

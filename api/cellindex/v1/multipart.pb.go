@@ -27,6 +27,7 @@ type CreateMultipartUploadRequest struct {
 	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	// The attributes of the completed object.
@@ -92,6 +93,13 @@ func (x *CreateMultipartUploadRequest) GetRequestId() string {
 func (x *CreateMultipartUploadRequest) GetCommitDeadline() int64 {
 	if x != nil {
 		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *CreateMultipartUploadRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -189,6 +197,7 @@ type UploadPartRequest struct {
 	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	UploadId       string                 `protobuf:"bytes,7,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
@@ -258,6 +267,13 @@ func (x *UploadPartRequest) GetRequestId() string {
 func (x *UploadPartRequest) GetCommitDeadline() int64 {
 	if x != nil {
 		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *UploadPartRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -412,6 +428,7 @@ type CompleteMultipartUploadRequest struct {
 	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	UploadId       string                 `protobuf:"bytes,7,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
@@ -480,6 +497,13 @@ func (x *CompleteMultipartUploadRequest) GetRequestId() string {
 func (x *CompleteMultipartUploadRequest) GetCommitDeadline() int64 {
 	if x != nil {
 		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *CompleteMultipartUploadRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -599,6 +623,7 @@ type AbortMultipartUploadRequest struct {
 	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	UploadId       string                 `protobuf:"bytes,7,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
@@ -660,6 +685,13 @@ func (x *AbortMultipartUploadRequest) GetRequestId() string {
 func (x *AbortMultipartUploadRequest) GetCommitDeadline() int64 {
 	if x != nil {
 		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *AbortMultipartUploadRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -1119,13 +1151,15 @@ var File_api_cellindex_v1_multipart_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\n" +
-	" api/cellindex/v1/multipart.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/object.proto\"\xfc\x03\n" +
+	" api/cellindex/v1/multipart.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/object.proto\"\x9b\x04\n" +
 	"\x1cCreateMultipartUploadRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12!\n" +
 	"\fcontent_type\x18\a \x01(\tR\vcontentType\x12E\n" +
@@ -1137,13 +1171,15 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"<\n" +
 	"\x1dCreateMultipartUploadResponse\x12\x1b\n" +
-	"\tupload_id\x18\x01 \x01(\tR\buploadId\"\xda\x02\n" +
+	"\tupload_id\x18\x01 \x01(\tR\buploadId\"\xf9\x02\n" +
 	"\x11UploadPartRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1b\n" +
 	"\tupload_id\x18\a \x01(\tR\buploadId\x12\x1f\n" +
@@ -1158,13 +1194,15 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\rCompletedPart\x12\x1f\n" +
 	"\vpart_number\x18\x01 \x01(\x05R\n" +
 	"partNumber\x12\x12\n" +
-	"\x04etag\x18\x02 \x01(\tR\x04etag\"\xf4\x02\n" +
+	"\x04etag\x18\x02 \x01(\tR\x04etag\"\x93\x03\n" +
 	"\x1eCompleteMultipartUploadRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1b\n" +
 	"\tupload_id\x18\a \x01(\tR\buploadId\x121\n" +
@@ -1177,13 +1215,15 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\xe3\x01\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\"\x82\x02\n" +
 	"\x1bAbortMultipartUploadRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1b\n" +
 	"\tupload_id\x18\a \x01(\tR\buploadId\"\x1e\n" +

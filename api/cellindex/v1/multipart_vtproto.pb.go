@@ -5,6 +5,7 @@
 package cellindexv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -28,6 +29,7 @@ func (m *CreateMultipartUploadRequest) CloneVT() *CreateMultipartUploadRequest {
 	r.Bucket = m.Bucket
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	r.Key = m.Key
 	r.ContentType = m.ContentType
@@ -83,6 +85,7 @@ func (m *UploadPartRequest) CloneVT() *UploadPartRequest {
 	r.Bucket = m.Bucket
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	r.Key = m.Key
 	r.UploadId = m.UploadId
@@ -149,6 +152,7 @@ func (m *CompleteMultipartUploadRequest) CloneVT() *CompleteMultipartUploadReque
 	r.Bucket = m.Bucket
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	r.Key = m.Key
 	r.UploadId = m.UploadId
@@ -201,6 +205,7 @@ func (m *AbortMultipartUploadRequest) CloneVT() *AbortMultipartUploadRequest {
 	r.Bucket = m.Bucket
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	r.Key = m.Key
 	r.UploadId = m.UploadId
@@ -418,6 +423,9 @@ func (this *CreateMultipartUploadRequest) EqualVT(that *CreateMultipartUploadReq
 			}
 		}
 	}
+	if this.HistoryId != that.HistoryId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -487,6 +495,9 @@ func (this *UploadPartRequest) EqualVT(that *UploadPartRequest) bool {
 		return false
 	}
 	if this.Checksum != that.Checksum {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -590,6 +601,9 @@ func (this *CompleteMultipartUploadRequest) EqualVT(that *CompleteMultipartUploa
 	if this.Checksum != that.Checksum {
 		return false
 	}
+	if this.HistoryId != that.HistoryId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -650,6 +664,9 @@ func (this *AbortMultipartUploadRequest) EqualVT(that *AbortMultipartUploadReque
 		return false
 	}
 	if this.UploadId != that.UploadId {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -900,6 +917,14 @@ func (m *CreateMultipartUploadRequest) MarshalToSizedBufferVT(dAtA []byte) (int,
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
 	if len(m.Tags) > 0 {
 		for iNdEx := len(m.Tags) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Tags[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1060,6 +1085,14 @@ func (m *UploadPartRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
 	}
 	if len(m.Checksum) > 0 {
 		i -= len(m.Checksum)
@@ -1250,6 +1283,14 @@ func (m *CompleteMultipartUploadRequest) MarshalToSizedBufferVT(dAtA []byte) (in
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
 	if len(m.Checksum) > 0 {
 		i -= len(m.Checksum)
 		copy(dAtA[i:], m.Checksum)
@@ -1414,6 +1455,14 @@ func (m *AbortMultipartUploadRequest) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
 	}
 	if len(m.UploadId) > 0 {
 		i -= len(m.UploadId)
@@ -1904,6 +1953,9 @@ func (m *CreateMultipartUploadRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HistoryId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1972,6 +2024,9 @@ func (m *UploadPartRequest) SizeVT() (n int) {
 	l = len(m.Checksum)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HistoryId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2055,6 +2110,9 @@ func (m *CompleteMultipartUploadRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HistoryId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2112,6 +2170,9 @@ func (m *AbortMultipartUploadRequest) SizeVT() (n int) {
 	l = len(m.UploadId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.HistoryId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2717,6 +2778,16 @@ func (m *CreateMultipartUploadRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3198,6 +3269,16 @@ func (m *UploadPartRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3743,6 +3824,16 @@ func (m *CompleteMultipartUploadRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Checksum = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4139,6 +4230,16 @@ func (m *AbortMultipartUploadRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UploadId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -534,6 +534,7 @@ type PutObjectRequest struct {
 	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	Size           int64                  `protobuf:"varint,7,opt,name=size,proto3" json:"size,omitempty"`
@@ -614,6 +615,13 @@ func (x *PutObjectRequest) GetRequestId() string {
 func (x *PutObjectRequest) GetCommitDeadline() int64 {
 	if x != nil {
 		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *PutObjectRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -1037,6 +1045,7 @@ type DeleteObjectRequest struct {
 	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	// Permanently removes this version or delete marker.
@@ -1106,6 +1115,13 @@ func (x *DeleteObjectRequest) GetRequestId() string {
 func (x *DeleteObjectRequest) GetCommitDeadline() int64 {
 	if x != nil {
 		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *DeleteObjectRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -1219,6 +1235,7 @@ type DeleteObjectsRequest struct {
 	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	// 1 to 1,000 entries, applied in order. Each succeeds or fails by itself.
 	Objects []*ObjectIdentifier `protobuf:"bytes,6,rep,name=objects,proto3" json:"objects,omitempty"`
@@ -1282,6 +1299,13 @@ func (x *DeleteObjectsRequest) GetRequestId() string {
 func (x *DeleteObjectsRequest) GetCommitDeadline() int64 {
 	if x != nil {
 		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *DeleteObjectsRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -1522,6 +1546,7 @@ type PutObjectTaggingRequest struct {
 	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	VersionId      string                 `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
@@ -1585,6 +1610,13 @@ func (x *PutObjectTaggingRequest) GetRequestId() string {
 func (x *PutObjectTaggingRequest) GetCommitDeadline() int64 {
 	if x != nil {
 		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *PutObjectTaggingRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -1787,6 +1819,7 @@ type UpdateObjectLocationRequest struct {
 	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	// Empty selects the current version.
@@ -1859,6 +1892,13 @@ func (x *UpdateObjectLocationRequest) GetRequestId() string {
 func (x *UpdateObjectLocationRequest) GetCommitDeadline() int64 {
 	if x != nil {
 		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *UpdateObjectLocationRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -2357,13 +2397,15 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\tis_latest\x18\b \x01(\bR\bisLatest\x12#\n" +
 	"\rdelete_marker\x18\t \x01(\bR\fdeleteMarker\x12\x19\n" +
 	"\bwrite_id\x18\n" +
-	" \x01(\x03R\awriteId\"\x98\x06\n" +
+	" \x01(\x03R\awriteId\"\xb7\x06\n" +
 	"\x10PutObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x12\n" +
 	"\x04size\x18\a \x01(\x03R\x04size\x12\x12\n" +
@@ -2406,13 +2448,15 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x05range\x18\b \x01(\v2\x17.cellindex.v1.ByteRangeR\x05range\"k\n" +
 	"\x11GetObjectResponse\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.cellindex.v1.ObjectR\x06object\x12(\n" +
-	"\x05parts\x18\x02 \x03(\v2\x12.cellindex.v1.PartR\x05parts\"\xd6\x03\n" +
+	"\x05parts\x18\x02 \x03(\v2\x12.cellindex.v1.PartR\x05parts\"\xf5\x03\n" +
 	"\x13DeleteObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2428,13 +2472,15 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x14DeleteObjectResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12#\n" +
-	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\"\xfd\x01\n" +
+	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\"\x9c\x02\n" +
 	"\x14DeleteObjectsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x128\n" +
 	"\aobjects\x18\x06 \x03(\v2\x1e.cellindex.v1.ObjectIdentifierR\aobjects\x12\x14\n" +
 	"\x05quiet\x18\a \x01(\bR\x05quiet\"\xbc\x02\n" +
@@ -2457,13 +2503,15 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"version_id\x18\x02 \x01(\tR\tversionId\x12#\n" +
 	"\rdelete_marker\x18\x03 \x01(\bR\fdeleteMarker\x127\n" +
 	"\x18delete_marker_version_id\x18\x04 \x01(\tR\x15deleteMarkerVersionId\x12)\n" +
-	"\x05error\x18\x05 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\"\x88\x02\n" +
+	"\x05error\x18\x05 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\"\xa7\x02\n" +
 	"\x17PutObjectTaggingRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2481,13 +2529,15 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x18GetObjectTaggingResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12%\n" +
-	"\x04tags\x18\x02 \x03(\v2\x11.cellindex.v1.TagR\x04tags\"\xf4\x02\n" +
+	"\x04tags\x18\x02 \x03(\v2\x11.cellindex.v1.TagR\x04tags\"\x93\x03\n" +
 	"\x1bUpdateObjectLocationRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
-	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1b\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +

@@ -5,6 +5,7 @@
 package cellindexv1
 
 import (
+	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
 	proto "google.golang.org/protobuf/proto"
@@ -167,6 +168,7 @@ func (m *PutObjectRequest) CloneVT() *PutObjectRequest {
 	r.Bucket = m.Bucket
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	r.Key = m.Key
 	r.Size = m.Size
@@ -328,6 +330,7 @@ func (m *DeleteObjectRequest) CloneVT() *DeleteObjectRequest {
 	r.Bucket = m.Bucket
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	r.Key = m.Key
 	r.VersionId = m.VersionId
@@ -382,6 +385,7 @@ func (m *DeleteObjectsRequest) CloneVT() *DeleteObjectsRequest {
 	r.Bucket = m.Bucket
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	r.Quiet = m.Quiet
 	if rhs := m.Objects; rhs != nil {
@@ -486,6 +490,7 @@ func (m *PutObjectTaggingRequest) CloneVT() *PutObjectTaggingRequest {
 	r.Bucket = m.Bucket
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	r.Key = m.Key
 	r.VersionId = m.VersionId
@@ -577,6 +582,7 @@ func (m *UpdateObjectLocationRequest) CloneVT() *UpdateObjectLocationRequest {
 	r.Bucket = m.Bucket
 	r.RequestId = m.RequestId
 	r.CommitDeadline = m.CommitDeadline
+	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	r.Key = m.Key
 	r.VersionId = m.VersionId
@@ -1037,6 +1043,9 @@ func (this *PutObjectRequest) EqualVT(that *PutObjectRequest) bool {
 	if this.ComparedVersionId != that.ComparedVersionId {
 		return false
 	}
+	if this.HistoryId != that.HistoryId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1242,6 +1251,9 @@ func (this *DeleteObjectRequest) EqualVT(that *DeleteObjectRequest) bool {
 	if p, q := this.IfMatchWriteId, that.IfMatchWriteId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.HistoryId != that.HistoryId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1313,6 +1325,9 @@ func (this *DeleteObjectsRequest) EqualVT(that *DeleteObjectsRequest) bool {
 		}
 	}
 	if this.Quiet != that.Quiet {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1467,6 +1482,9 @@ func (this *PutObjectTaggingRequest) EqualVT(that *PutObjectTaggingRequest) bool
 			}
 		}
 	}
+	if this.HistoryId != that.HistoryId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1597,6 +1615,9 @@ func (this *UpdateObjectLocationRequest) EqualVT(that *UpdateObjectLocationReque
 		return false
 	}
 	if this.PartNumber != that.PartNumber {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2276,6 +2297,14 @@ func (m *PutObjectRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
 	if len(m.ComparedVersionId) > 0 {
 		i -= len(m.ComparedVersionId)
 		copy(dAtA[i:], m.ComparedVersionId)
@@ -2741,6 +2770,14 @@ func (m *DeleteObjectRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
 	if m.IfMatchWriteId != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfMatchWriteId))
 		i--
@@ -2892,6 +2929,14 @@ func (m *DeleteObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.Quiet {
 		i--
@@ -3169,6 +3214,14 @@ func (m *PutObjectTaggingRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
+	}
 	if len(m.Tags) > 0 {
 		for iNdEx := len(m.Tags) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Tags[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3413,6 +3466,14 @@ func (m *UpdateObjectLocationRequest) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf1
 	}
 	if m.PartNumber != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartNumber))
@@ -4126,6 +4187,9 @@ func (m *PutObjectRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.HistoryId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4289,6 +4353,9 @@ func (m *DeleteObjectRequest) SizeVT() (n int) {
 	if m.IfMatchWriteId != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfMatchWriteId))
 	}
+	if m.HistoryId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4343,6 +4410,9 @@ func (m *DeleteObjectsRequest) SizeVT() (n int) {
 	}
 	if m.Quiet {
 		n += 2
+	}
+	if m.HistoryId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4463,6 +4533,9 @@ func (m *PutObjectTaggingRequest) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.HistoryId != 0 {
+		n += 10
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4574,6 +4647,9 @@ func (m *UpdateObjectLocationRequest) SizeVT() (n int) {
 	}
 	if m.PartNumber != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.PartNumber))
+	}
+	if m.HistoryId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6848,6 +6924,16 @@ func (m *PutObjectRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ComparedVersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7916,6 +8002,16 @@ func (m *DeleteObjectRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfMatchWriteId = &v
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8271,6 +8367,16 @@ func (m *DeleteObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Quiet = bool(v != 0)
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9062,6 +9168,16 @@ func (m *PutObjectTaggingRequest) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9822,6 +9938,16 @@ func (m *UpdateObjectLocationRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 30:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -19,7 +19,7 @@ type Identity struct {
 	key routing.Key
 	// requestHash covers key and the request ID.
 	requestHash [2]uint64
-	// fingerprint covers every field except the commit deadline. It exposes a
+	// fingerprint covers every field except the commit deadline and its history ID. It exposes a
 	// request ID that is reused for a different request.
 	fingerprint uint64
 	// locationHash is 0 if the request offers no location.
@@ -63,7 +63,7 @@ func Identify(key routing.Key, request *cellindexv1.Request) Identity {
 
 // methodLayout names the fields of a request message that are not hashed in order.
 type methodLayout struct {
-	deadlineField protowire.Number
+	deadlineField, historyField protowire.Number
 	// mapFields are encoded in random order.
 	mapFields []protowire.Number
 }
@@ -80,6 +80,8 @@ var methodLayouts = sync.OnceValue(func() map[protowire.Number]methodLayout {
 				layout.mapFields = append(layout.mapFields, field.Number())
 			} else if field.Name() == "commit_deadline" {
 				layout.deadlineField = field.Number()
+			} else if field.Name() == "history_id" {
+				layout.historyField = field.Number()
 			}
 		}
 		layouts[methods.Get(i).Number()] = layout
@@ -100,7 +102,7 @@ func computeFingerprint(envelope []byte) uint64 {
 			return ordered + unordered
 		case slices.Contains(layout.mapFields, number):
 			unordered += xxhash.Sum64(fields[:size])
-		case number != layout.deadlineField:
+		case number != layout.deadlineField && number != layout.historyField:
 			ordered = bits.RotateLeft64(ordered*oddMultiplier, 31) + xxhash.Sum64(fields[:size])
 		}
 		fields = fields[size:]

@@ -205,6 +205,7 @@ func (f *garbageFetch) addChunk(first recordID, chunk *garbageChunk) error {
 			f.records = append(f.records, &dueRecord{id: id, key: key, message: &cellindexv1.GarbageRecord{
 				RecordId:       id.encode(),
 				BucketId:       f.ownerText,
+				Key:            key,
 				Location:       bytes.Clone(location),
 				Size:           size,
 				CreationTimeMs: chunk.wallTimeMs,

@@ -20,6 +20,7 @@ func TestEachRemovedReferenceHasItsOwnRecord(t *testing.T) {
 	requireEqualMessages(t, &pb.GarbageRecord{
 		RecordId:       records[1].RecordId,
 		BucketId:       h.bucketID,
+		Key:            "k",
 		Location:       []byte("BB"),
 		Size:           2,
 		CreationTimeMs: h.scope.WallTime.UnixMilli(),

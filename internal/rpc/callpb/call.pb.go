@@ -368,8 +368,10 @@ type Reply struct {
 	SpanTime int64 `protobuf:"varint,5,opt,name=span_time,json=spanTime,proto3" json:"span_time,omitempty"`
 	// Identifies a period in which the span's time advances without a pause or a jump.
 	// It is 0 without span_time, and before protocol version 4.
-	ClockId uint64   `protobuf:"fixed64,16,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
-	Span    *v1.Span `protobuf:"bytes,6,opt,name=span,proto3" json:"span,omitempty"`
+	ClockId uint64 `protobuf:"fixed64,16,opt,name=clock_id,json=clockId,proto3" json:"clock_id,omitempty"`
+	// The history of span_time. It is the same in all replies with one clock_id.
+	HistoryId uint64   `protobuf:"fixed64,18,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Span      *v1.Span `protobuf:"bytes,6,opt,name=span,proto3" json:"span,omitempty"`
 	// The replica is short of CPU. The client spreads the reads of a hot leader over
 	// all replicas, and keeps its proxy for a replica only while that is hot.
 	Hot bool `protobuf:"varint,9,opt,name=hot,proto3" json:"hot,omitempty"`
@@ -459,6 +461,13 @@ func (x *Reply) GetSpanTime() int64 {
 func (x *Reply) GetClockId() uint64 {
 	if x != nil {
 		return x.ClockId
+	}
+	return 0
+}
+
+func (x *Reply) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -661,14 +670,16 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\aEXECUTE\x10\x00\x12\t\n" +
 	"\x05PROBE\x10\x01\x12\b\n" +
 	"\x04PING\x10\x02J\x04\b\n" +
-	"\x10\v\"\xc2\x04\n" +
+	"\x10\v\"\xe1\x04\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x122\n" +
 	"\bresponse\x18\x03 \x01(\v2\x16.cellindex.v1.ResponseR\bresponse\x12)\n" +
 	"\x05error\x18\x04 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\x12\x1b\n" +
 	"\tspan_time\x18\x05 \x01(\x03R\bspanTime\x12\x19\n" +
-	"\bclock_id\x18\x10 \x01(\x06R\aclockId\x12&\n" +
+	"\bclock_id\x18\x10 \x01(\x06R\aclockId\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x12 \x01(\x06R\thistoryId\x12&\n" +
 	"\x04span\x18\x06 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x10\n" +
 	"\x03hot\x18\t \x01(\bR\x03hot\x12#\n" +
 	"\rproxy_address\x18\f \x01(\tR\fproxyAddress\x12\x1f\n" +

@@ -91,6 +91,7 @@ func (m *Reply) CloneVT() *Reply {
 	r.Cell = m.Cell
 	r.SpanTime = m.SpanTime
 	r.ClockId = m.ClockId
+	r.HistoryId = m.HistoryId
 	r.Hot = m.Hot
 	r.ProxyAddress = m.ProxyAddress
 	r.LeaveProxy = m.LeaveProxy
@@ -328,6 +329,9 @@ func (this *Reply) EqualVT(that *Reply) bool {
 		return false
 	}
 	if this.AccountRateLimited != that.AccountRateLimited {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -678,6 +682,14 @@ func (m *Reply) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x91
 	}
 	if m.AccountRateLimited {
 		i--
@@ -1109,6 +1121,9 @@ func (m *Reply) SizeVT() (n int) {
 	}
 	if m.AccountRateLimited {
 		n += 3
+	}
+	if m.HistoryId != 0 {
+		n += 10
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2290,6 +2305,16 @@ func (m *Reply) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AccountRateLimited = bool(v != 0)
+		case 18:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
