@@ -26,7 +26,6 @@ type Importer struct {
 	config           *Config
 	log              tableLog
 	getOwnership     func() *ownership.State
-	getSettings      func() *cellindexv1.RetentionSettings
 	readClock        func() time.Duration
 	setWriteFields   func(*index.Scope, time.Time)
 	newRedirect      func(*ownership.State, routing.Key) Result
@@ -39,7 +38,6 @@ func NewImporter(leader *Leader) *Importer {
 		config:           &leader.cell.config,
 		log:              leader,
 		getOwnership:     leader.applied.Load,
-		getSettings:      leader.Retention.Settings,
 		readClock:        leader.readClock,
 		setWriteFields:   leader.setWriteFields,
 		newRedirect:      leader.cell.newRedirect,
@@ -101,18 +99,8 @@ func (i *Importer) checkImportable(state *ownership.State, key routing.Key) erro
 
 func (i *Importer) newScope(key routing.Key) index.Scope {
 	scope := index.Scope{Key: key}
-	state := i.getOwnership()
-	if i.config.ListV3Recoveries != nil {
-		state = state.MergeRecoveryTimes(i.config.ListV3Recoveries())
-	}
-	if record := state.FindOwned(key); record != nil {
-		scope.Time = i.readClock() + record.TimeOffset
-		scope.SkippedTime = record.SkippedTime
-		scope.DeliveryLossTimeMs = max(record.DeliveryLossTimeMs, i.getSettings().GetDeliveryLossTimeMs())
-		scope.RecoveryIdentifier = uint64(time.UnixMilli(record.V3RecoveryTimeMs).UnixMicro())
-		if record.ResumeTime >= ownership.MinResumeTime {
-			scope.RecoveryIdentifier = computeResumedIdentifier(record.ResumeTime)
-		}
+	if record := i.getOwnership().FindOwned(key); record != nil {
+		scope.Time, scope.SkippedTime = i.readClock()+record.TimeOffset, record.SkippedTime
 	}
 	i.setWriteFields(&scope, i.config.WallClock())
 	return scope

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/resumeclock"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -30,8 +29,6 @@ type Config struct {
 	IsAnyDiskFull func() bool
 	// ListMappedNodes, if set, returns the nodes of the cell in the node's routing map. It must not block.
 	ListMappedNodes func() []string
-	// ListV3Recoveries, if set, returns peerpb.Fence.V3Recoveries of all cells. It must not block.
-	ListV3Recoveries func() []*peerpb.SpanRecord
 	// WallClock supplies displayed times and the floor of new IDs. It orders nothing.
 	WallClock func() time.Time
 	// ResumeClock is that of the node. A recovered span resumes above it.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -67,15 +66,6 @@ func ParseRecoveredOwnership(effects kv.Batch) (*ownership.State, error) {
 	return readOwnership(values)
 }
 
-// MarkDeliveryLoss appends ownership.State.MarkDeliveryLoss to effects, which include a result of RecoveryEffects.
-func MarkDeliveryLoss(effects *kv.Batch, wallTime time.Time) error {
-	state, err := ParseRecoveredOwnership(*effects)
-	if err != nil {
-		return err
-	}
-	return writeMessage(effects, ownershipKey, state.MarkDeliveryLoss(wallTime).Proto())
-}
-
 // hasUnrecordedRemoval reports whether the routing map lists a node that has left the cell. A recovery
 // from its replica would assume that every leader has waited for it.
 func (l *Leader) hasUnrecordedRemoval() bool {
@@ -113,32 +103,9 @@ func (t Transitions) Resolve(dispute ownership.Dispute, peer *ownership.State, o
 	})
 }
 
-// MarkDeliveryLoss proposes ownership.State.MarkDeliveryLoss with the time of its entry.
-func (t Transitions) MarkDeliveryLoss() *Proposal {
-	return t.proposeTransition(func(e *entry) (*ownership.State, error) {
-		return e.state.MarkDeliveryLoss(e.wallTime), nil
-	})
-}
-
-// MergeRecoveryTimes proposes ownership.State.MergeRecoveryTimes.
-func (t Transitions) MergeRecoveryTimes(recoveries []*peerpb.SpanRecord) *Proposal {
-	return t.proposeTransition(func(e *entry) (*ownership.State, error) {
-		return e.state.MergeRecoveryTimes(recoveries), nil
-	})
-}
-
-// Assign proposes ownership.State.Assign. A span that the cell gains can lack its latest state, and so its deliveries.
+// Assign proposes ownership.State.Assign.
 func (t Transitions) Assign(assignment ownership.Assignment) *Proposal {
-	return t.proposeTransition(func(e *entry) (*ownership.State, error) {
-		next, err := e.state.Assign(assignment)
-		isKept := slices.ContainsFunc(e.state.ListOwned(), func(owned ownership.Record) bool {
-			return owned.Span.Overlaps(assignment.Span)
-		})
-		if err != nil || assignment.Cell != next.Cell || isKept {
-			return next, err
-		}
-		return next.MarkSpanDeliveryLoss(assignment.Span, e.wallTime), nil
-	})
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Assign(assignment) })
 }
 
 // valueMap is a kv.Writer and a valueReader for a few keys.

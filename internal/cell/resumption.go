@@ -41,7 +41,7 @@ func (l *Leader) finishRecovery() error {
 		transaction.Delete(recoveryKey)
 		recovered := e.state
 		if !e.supportsProtocolV4 && !l.startWallTime.IsZero() {
-			recovered = recovered.SkipLostTime(e.time, e.wallTime.Sub(l.startWallTime)).MarkV3Recovery(e.wallTime)
+			recovered = recovered.SkipLostTime(e.time, e.wallTime.Sub(l.startWallTime))
 		}
 		return e.setState(transaction, e.resumeSpans(ownership.NewState(recovered.Cell), recovered))
 	}).Wait(l.term)

@@ -45,8 +45,7 @@ func MergeRetention(first, second *cellindexv1.RetentionSettings) *cellindexv1.R
 		merged.BackupEnableTime, merged.ConfirmedRevision = older.BackupEnableTime, older.ConfirmedRevision
 	}
 	AddReplacedBackups(merged, slices.Concat(winner.ReplacedBackups, listReplacedBackups(loser, winner))...)
-	merged.DeliveryLossTimeMs = max(newer.DeliveryLossTimeMs, older.DeliveryLossTimeMs)
-	if revisions.EqualVT(initialRevisions) && merged.DeliveryLossTimeMs == newer.DeliveryLossTimeMs &&
+	if revisions.EqualVT(initialRevisions) &&
 		slices.EqualFunc(merged.ReplacedBackups, newer.ReplacedBackups, (*cellindexv1.ReplacedBackup).EqualVT) {
 		return newer
 	}

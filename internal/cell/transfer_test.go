@@ -373,7 +373,7 @@ func TestImportBatchIsRefusedOnceAMoveHasStarted(t *testing.T) {
 		defer batch.Close()
 		require.NoError(t, batch.AddSegment(t.Context(), key, &cellindexv1.ImportSegment{
 			Account: account, Bucket: "other", ImportId: "input", IsLast: true,
-			Versions: []*cellindexv1.ObjectVersion{{Key: "a"}},
+			Versions: []*cellindexv1.ObjectVersion{{Key: "a", BucketVersionCount: new(int64(1))}},
 		}))
 		require.NoError(t, leader.Transitions.StartMove(move).Wait(t.Context()))
 		require.NoError(t, leader.Transitions.Fence(move).Wait(t.Context()))

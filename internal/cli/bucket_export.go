@@ -3,13 +3,15 @@ package cli
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"os"
 	"path/filepath"
-	"regexp"
+	"strconv"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cli/bucketfile"
@@ -63,17 +65,53 @@ func isPathOf(path string, output io.Writer) bool {
 	return openedErr == nil && namedErr == nil && os.SameFile(opened, named)
 }
 
-// descriptorPathPattern matches the paths of inherited file descriptors, whose files the caller has opened.
-var descriptorPathPattern = regexp.MustCompile(`^/(dev/std(out|err)|(dev|proc/self)/fd/\d+)$`)
+// maxLinkCount is the number of symbolic links that Linux follows in one path.
+const maxLinkCount = 40
 
-// replaceFile is atomic, but appends to a pipe, a device or a file descriptor. It replaces the target of a link.
-func replaceFile(path string, write func(io.Writer) error) error {
-	if info, err := os.Stat(path); err == nil && (!info.Mode().IsRegular() || descriptorPathPattern.MatchString(path)) {
-		file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
-		if err != nil {
-			return err
+// findDescriptor returns the file descriptor that path names, as /dev/fd/3 and /dev/stderr do.
+func findDescriptor(path string) (descriptor int, isFound bool) {
+	descriptorDirectory, err := filepath.EvalSymlinks("/dev/fd")
+	for linkCount := 0; err == nil && linkCount <= maxLinkCount; linkCount++ {
+		directory, _ := filepath.EvalSymlinks(filepath.Dir(path)) // If this fails, so does the later open.
+		if directory == descriptorDirectory {
+			descriptor, err := strconv.Atoi(filepath.Base(path))
+			return descriptor, err == nil
 		}
-		return errors.Join(write(file), file.Close())
+		if path, err = os.Readlink(path); !filepath.IsAbs(path) {
+			path = filepath.Join(directory, path)
+		}
+	}
+	return 0, false
+}
+
+// openStream returns nil unless path names a file descriptor, a pipe or a device.
+func openStream(path string) (*os.File, error) {
+	descriptor, isDescriptor := findDescriptor(path)
+	if !isDescriptor {
+		if info, err := os.Stat(path); err == nil && !info.Mode().IsRegular() {
+			return os.OpenFile(path, os.O_WRONLY|os.O_APPEND, 0)
+		}
+		return nil, nil
+	}
+	// The descriptors of the process itself, such as its connections, have FD_CLOEXEC.
+	if flags, err := unix.FcntlInt(uintptr(descriptor), unix.F_GETFD, 0); err != nil || flags&unix.FD_CLOEXEC != 0 {
+		return nil, fmt.Errorf("%s is file descriptor %d, which the command has not inherited", path, descriptor)
+	}
+	// A duplicate shares the caller's offset, whereas opening path would start a new one.
+	duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+	if err != nil {
+		return nil, fmt.Errorf("duplicate %s: %w", path, err)
+	}
+	return os.NewFile(uintptr(duplicate), path), nil
+}
+
+// replaceFile is atomic, except for the paths of openStream. It replaces the target of a link.
+func replaceFile(path string, write func(io.Writer) error) error {
+	switch stream, err := openStream(path); {
+	case err != nil:
+		return err
+	case stream != nil:
+		return errors.Join(write(stream), stream.Close())
 	}
 	if _, err := os.Lstat(path); err == nil {
 		if path, err = filepath.EvalSymlinks(path); err != nil {

@@ -10,6 +10,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -55,17 +56,32 @@ func TestExportToThePathOfStandardOutputAppendsOnlyData(t *testing.T) {
 	require.Equal(t, expected.String(), string(content))
 }
 
-func TestExportToAFileDescriptorKeepsTheEarlierContent(t *testing.T) {
+func writeExportLine(output io.Writer) error {
+	_, err := io.WriteString(output, "export\n")
+	return err
+}
+
+func TestExportToAFileDescriptorSharesItsOffset(t *testing.T) {
 	file, err := os.Create(filepath.Join(t.TempDir(), "all.jsonl"))
 	require.NoError(t, err)
 	defer file.Close()
-	for _, line := range []string{"first\n", "second\n"} {
-		require.NoError(t, replaceFile(fmt.Sprintf("/dev/fd/%d", file.Fd()), func(output io.Writer) error {
-			_, err := io.WriteString(output, line)
-			return err
-		}))
+	_, err = unix.FcntlInt(file.Fd(), unix.F_SETFD, 0) // An inherited descriptor lacks FD_CLOEXEC.
+	require.NoError(t, err)
+	path, link := fmt.Sprintf("/dev/fd/%d", file.Fd()), filepath.Join(t.TempDir(), "link")
+	require.NoError(t, os.Symlink(path, link))
+	for _, outputPath := range []string{path, link} {
+		require.NoError(t, replaceFile(outputPath, writeExportLine))
+		_, err = file.WriteString("caller\n")
+		require.NoError(t, err)
 	}
 	content, err := os.ReadFile(file.Name())
 	require.NoError(t, err)
-	require.Equal(t, "first\nsecond\n", string(content))
+	require.Equal(t, "export\ncaller\nexport\ncaller\n", string(content))
+}
+
+func TestExportRefusesAFileDescriptorOfTheProcessItself(t *testing.T) {
+	file, err := os.Create(filepath.Join(t.TempDir(), "own"))
+	require.NoError(t, err)
+	defer file.Close()
+	require.ErrorContains(t, replaceFile(fmt.Sprintf("/dev/fd/%d", file.Fd()), writeExportLine), "has not inherited")
 }

@@ -23,25 +23,27 @@ func newBucketImportCommand(env *environment) *cobra.Command {
 		Short: "Create a bucket from versions in JSON Lines",
 		Long: `Create a bucket, or fill an empty one, from the output of 'bucket export' or from
 another system's versions in that format. - is the standard input. The lines may be
-in any order, and are sorted in TMPDIR. A truncated export is refused, and so are a
-key without its latest version, and locations that are shared or may have been freed.
-A refused import leaves nothing behind.
+in any order, and are sorted in TMPDIR. A refused import leaves nothing behind.
+
+An import copies references, not bytes. If the input has locations, first check that
+their bytes exist and that no other bucket references them, and then pass
+--accept-unverified-locations. An input without bucketVersionCount needs --confirm-count.
 
 The bucket appears only once it is complete. If the command is interrupted, run it
 again with the same input to continue, or run 'bucket cancel-import'.`,
-		Example: "  cellindex bucket import acme/photos photos.jsonl",
+		Example: "  cellindex bucket import acme/photos photos.jsonl --accept-unverified-locations",
 		Args:    cobra.ExactArgs(2),
 		RunE:    newBulkRunner(env, importBucket),
 	}
 	flags := command.Flags()
-	flags.Func("confirm-count", "Import a filtered or edited export, which must have `COUNT` versions",
+	flags.Func("confirm-count", "The `COUNT` of versions and delete markers according to the input's source",
 		newOptionalIntegerSetter(&options.ConfirmedVersionCount))
 	flags.BoolVar(&options.AllowSharedLocations, "allow-shared-locations", false,
 		"Accept one location under several keys; the data plane must count references")
 	flags.BoolVar(&options.AllowMissingLocations, "allow-missing-locations", false,
 		"Accept versions that have a size and no location")
-	flags.BoolVar(&options.ConfirmBytesExist, "confirm-bytes-exist", false,
-		"Accept versions that are older than the bucket's collected garbage")
+	addUnverifiedLocationsFlag(command, &options.AcceptUnverifiedLocations)
+	addFreedLocationsFlag(command, &options.AcceptFreedLocations)
 	return command
 }
 
@@ -60,6 +62,10 @@ func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.Imp
 		return err
 	}
 	file, err := c.readInput(ctx, options)
+	if _, isRefused := errors.AsType[*bucketfile.RefusalError](err); isRefused {
+		return withExitCode(exitRefused,
+			fmt.Errorf("import of %s refused. Nothing was changed.\n%w", c.formatBucket(), err))
+	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w. Nothing was changed", c.path, err)
 	}
@@ -96,10 +102,12 @@ func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.Imp
 // handleImportError cancels an import that the cell has refused, and adds the remedy to err.
 func handleImportError(err error, addedCount int64, cancelImport func() error) error {
 	switch {
-	case errors.Is(err, cellindexv1.Error_LOCATION_COLLECTED), errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT):
+	case errors.Is(err, cellindexv1.Error_LOCATION_COLLECTED):
+		return withExitCode(exitRefused, cancelRefusedImport(err, cancelImport))
+	case errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT):
 		return cancelRefusedImport(err, cancelImport)
 	case errors.Is(err, cellindexv1.Error_NOT_IMPLEMENTED):
-		// A node of the second release, which lacks the checks, refuses line_number.
+		// A node refuses an option that it does not know.
 		return fmt.Errorf("%w. Upgrade the nodes of its cell, and run the same command again",
 			cancelRefusedImport(err, cancelImport))
 	case addedCount > 0:

@@ -26,11 +26,6 @@ func addAbandonStoreFlag(command *cobra.Command, request *cellindexv1.UpdateRete
 		"Proceed if the previous backup store is not writable, and so cannot refuse later restores")
 }
 
-func addFreedLocationsFlag(command *cobra.Command, isAccepted *bool) {
-	command.Flags().BoolVar(isAccepted, "accept-freed-locations", false,
-		"Return to a state whose objects can reference bytes that were freed or reused")
-}
-
 // updateRetention prints the plan of an update that lacks its confirmation.
 func updateRetention(
 	ctx context.Context, env *environment, request *cellindexv1.UpdateRetentionRequest,

@@ -140,11 +140,8 @@ func (s BackupService) attemptUpdate(
 	if len(losses) > 0 && !request.Confirmed {
 		return nil, newConfirmationRefusal(previous, settings, losses)
 	}
-	if risk := r.checkPromotion(ctx, previous, settings); risk != nil {
-		if !request.AcceptFreedLocations {
-			return nil, risk
-		}
-		settings.DeliveryLossTimeMs = max(settings.DeliveryLossTimeMs, s.WallClock().UnixMilli())
+	if risk := r.checkPromotion(ctx, previous, settings); risk != nil && !request.AcceptFreedLocations {
+		return nil, risk
 	}
 	if err := s.updateStores(ctx, r, request, previous, settings); err != nil {
 		return nil, err

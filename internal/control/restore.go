@@ -41,8 +41,6 @@ type cellRestoration struct {
 	recordedEnd backup.RecordedEnd
 	voters      []string
 	isStaged    bool
-	// risksFreedLocations is set if the plan needs AcceptFreedLocations.
-	risksFreedLocations bool
 	// provisionalErr is nil if the backup was not provisional before source was read.
 	provisionalErr error
 }
@@ -173,7 +171,6 @@ func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellin
 	if risk != nil && !c.request.AcceptFreedLocations {
 		return nil, newRefusal(risk.Error(), nil)
 	}
-	c.risksFreedLocations = risk != nil || c.source.Time.Before(enableTime)
 	restart, err := c.planRestart(ctx, l)
 	if err != nil {
 		return nil, err
@@ -198,7 +195,6 @@ func (c *cellRestoration) planRestart(ctx context.Context, l *leader) (recovery.
 		if !errors.Is(c.provisionalErr, backup.ErrProvisional) {
 			return restart, grpcstatus.Error(codes.Unknown, c.provisionalErr.Error())
 		}
-		c.risksFreedLocations = true
 		restart.Summary.FreedLocationRisk = fmt.Sprintf("%v, and a recovery has replaced its incarnation %d of %v",
 			backup.ErrProvisional, c.source.Point.GetIncarnation(), c.id)
 	}
@@ -233,11 +229,6 @@ func (c *cellRestoration) startCell(ctx context.Context, l *leader) (*cellindexv
 	plan, effects := restart.Summary, restart.Effects
 	if err := cell.WriteRecoveredRetention(&effects, l.findRetention(), c.wallClock()); err != nil {
 		return nil, err
-	}
-	if c.risksFreedLocations {
-		if err := cell.MarkDeliveryLoss(&effects, c.wallClock()); err != nil {
-			return nil, err
-		}
 	}
 	plan.Voters, plan.Applied = c.voters, true
 	placed := routing.Cell{ID: c.id, Nodes: c.voters}

@@ -29,8 +29,7 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		Lead:          func(ctx context.Context, leader *cell.Leader) { n.leadCell(ctx, leader, environment.Store) },
 		Logger:        environment.Logger,
 
-		ListMappedNodes:  func() []string { return n.listMappedNodes(environment.Cell) },
-		ListV3Recoveries: n.fences.ListV3Recoveries,
+		ListMappedNodes: func() []string { return n.listMappedNodes(environment.Cell) },
 	})}
 }
 

@@ -104,7 +104,7 @@ func TestImportedVersionsAreRestoredFromBeforeACellRestore(t *testing.T) {
 		}
 		path := filepath.Join(t.TempDir(), "versions.jsonl")
 		require.NoError(t, os.WriteFile(path, lines, 0o600))
-		f.RequireCLI("bucket", "import", "acme/photos", path)
+		f.RequireCLI("bucket", "import", "acme/photos", path, fmt.Sprint("--confirm-count=", len(versionIDs)))
 	}
 	importVersions("second", "first")
 	expected, importTime := f.RequireCLI("bucket", "export", "acme/photos", "-"), formatNow()

@@ -17,17 +17,16 @@ func TestImportRefusesALocationWhoseDeliveryARecoveryCanHaveLost(t *testing.T) {
 		f.RequireCLI("object", "delete", name+"/key")
 		return []string{"bucket", "import", name, path}
 	}
-	earlierBucket, laterBucket := f.createBucketIn(lostCell, "earlier"), f.createBucketIn(lostCell, "later")
+	earlierBucket := f.createBucketIn(lostCell, "earlier")
 	earlierImport := exportAndDelete(earlierBucket)
 	survivor, lostVoters := f.killFollower()
 	f.waitUntil(func() bool { return len(f.fetchGarbage()) == 1 })
 	f.RequireCLI(append(f.loseMajority(survivor, lostVoters), "--accept-freed-locations")...)
 	f.WaitForCell(lostCell)
 
-	require.Contains(t, f.RunCLI(earlierImport...).Stderr, "can have lost its delivery")
+	f.requireFailure(3, "--accept-unverified-locations", earlierImport...)
 	require.Empty(t, f.listKeys(earlierBucket))
-	f.RequireCLI(append(earlierImport, "--confirm-bytes-exist")...)
-	f.RequireCLI(exportAndDelete(laterBucket)...)
+	f.RequireCLI(append(earlierImport, "--accept-unverified-locations")...)
 }
 
 func TestImportRefusesALostWriteAfterARecoveryThatAcceptedFreedLocations(t *testing.T) {
@@ -45,11 +44,11 @@ func TestImportRefusesALostWriteAfterARecoveryThatAcceptedFreedLocations(t *test
 	f.RequireCLI(append(f.loseMajority(survivor, lostVoters), "--accept-freed-locations")...)
 	f.WaitForCell(lostCell)
 
-	require.Contains(t, f.RunCLI("bucket", "import", name, path).Stderr, "can have lost its delivery")
+	f.requireFailure(3, "--accept-unverified-locations", "bucket", "import", name, path)
 	f.RequireCLI("bucket", "move", name)
-	require.Contains(t, f.RunCLI("bucket", "import", name, path).Stderr, "can have lost its delivery")
+	f.requireFailure(3, "--accept-unverified-locations", "bucket", "import", name, path)
 	require.Empty(t, f.listKeys(bucket))
-	f.RequireCLI("bucket", "import", name, path, "--confirm-bytes-exist")
+	f.RequireCLI("bucket", "import", name, path, "--accept-unverified-locations")
 	f.RequireCLI("bucket", "create", newName)
-	require.Contains(t, f.RunCLI("bucket", "import", newName, path).Stderr, "can have lost its delivery")
+	f.requireFailure(3, "--accept-unverified-locations", "bucket", "import", newName, path)
 }

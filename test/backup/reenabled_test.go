@@ -49,7 +49,7 @@ func TestBackupStartsAnewIfAMemberHasAnEntryWithoutItsTable(t *testing.T) {
 			index, base64.StdEncoding.EncodeToString(location))
 	}
 	require.NoError(t, os.WriteFile(path, lines, 0o600))
-	f.RequireCLI("bucket", "import", "acme/imported", path)
+	f.RequireCLI("bucket", "import", "acme/imported", path, "--confirm-count=1000", "--accept-unverified-locations")
 	pattern := filepath.Join(filepath.Dir(f.Nodes[0].DataDirectory), "node-*/*/cell-001*/store.tables/*.sst")
 	countTables := func() int {
 		tables, err := filepath.Glob(pattern)

@@ -35,7 +35,7 @@ func BenchmarkImportUnderLoad(b *testing.B) {
 	run.SleepUntilOffset(baselineDuration)
 	r.RequireCLIWithoutTimeout("bucket", "export", benchtest.SingleBucket, path)
 	exportEnd := time.Since(run.StartTime)
-	r.RequireCLIWithoutTimeout("bucket", "import", "imported/bucket", path)
+	r.RequireCLIWithoutTimeout("bucket", "import", "imported/bucket", path, "--accept-unverified-locations")
 	importEnd := time.Since(run.StartTime)
 	require.Less(b, importEnd, *loadDuration, "the load ended before the import; raise -load-duration")
 

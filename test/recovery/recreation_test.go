@@ -100,7 +100,7 @@ func TestReplicasThatReturnAfterARecreationNeverAnswer(t *testing.T) {
 	archive := filepath.Join(source.DataDirectory, "archive", "cell-001.1")
 	exported := filepath.Join(t.TempDir(), "lost")
 	region.RequireCLI("cell", "export-archive", archive, "acme/lost", exported)
-	region.RequireCLI("bucket", "import", "acme/imported", exported, "--confirm-bytes-exist")
+	region.RequireCLI("bucket", "import", "acme/imported", exported, "--accept-unverified-locations")
 	region.RequireCLI("object", "get", "acme/imported/key")
 
 	require.Contains(t, region.RequireCLI(plan...), "Affected buckets: 1.")

@@ -56,8 +56,6 @@ type RetentionSettings struct {
 	ReplacedBackups []*ReplacedBackup `protobuf:"bytes,63,rep,name=replaced_backups,json=replacedBackups,proto3" json:"replaced_backups,omitempty"`
 	// The bucket restores that were unfinished when this region was restored, or when backup_url changed.
 	InheritedRestores []*InheritedRestore `protobuf:"bytes,65,rep,name=inherited_restores,json=inheritedRestores,proto3" json:"inherited_restores,omitempty"`
-	// The Unix time of the last promotion that needed accept_freed_locations, or 0. It applies to every span.
-	DeliveryLossTimeMs int64 `protobuf:"varint,66,opt,name=delivery_loss_time_ms,json=deliveryLossTimeMs,proto3" json:"delivery_loss_time_ms,omitempty"`
 	// The last backup_url, while backup is disabled. Empty if that store was abandoned.
 	DisabledBackupUrl string `protobuf:"bytes,67,opt,name=disabled_backup_url,json=disabledBackupUrl,proto3" json:"disabled_backup_url,omitempty"`
 	// Set only in the stored record of a provisional backup: the nodes that did not answer its update.
@@ -213,13 +211,6 @@ func (x *RetentionSettings) GetInheritedRestores() []*InheritedRestore {
 		return x.InheritedRestores
 	}
 	return nil
-}
-
-func (x *RetentionSettings) GetDeliveryLossTimeMs() int64 {
-	if x != nil {
-		return x.DeliveryLossTimeMs
-	}
-	return 0
 }
 
 func (x *RetentionSettings) GetDisabledBackupUrl() string {
@@ -1279,7 +1270,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x91\t\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe4\b\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
 	"\n" +
@@ -1298,10 +1289,9 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x11setting_revisions\x18< \x01(\v2\x1e.cellindex.v1.SettingRevisionsR\x10settingRevisions\x12,\n" +
 	"\x12retiring_region_id\x18> \x01(\tR\x10retiringRegionId\x12G\n" +
 	"\x10replaced_backups\x18? \x03(\v2\x1c.cellindex.v1.ReplacedBackupR\x0freplacedBackups\x12M\n" +
-	"\x12inherited_restores\x18A \x03(\v2\x1e.cellindex.v1.InheritedRestoreR\x11inheritedRestores\x121\n" +
-	"\x15delivery_loss_time_ms\x18B \x01(\x03R\x12deliveryLossTimeMs\x12.\n" +
+	"\x12inherited_restores\x18A \x03(\v2\x1e.cellindex.v1.InheritedRestoreR\x11inheritedRestores\x12.\n" +
 	"\x13disabled_backup_url\x18C \x01(\tR\x11disabledBackupUrl\x12!\n" +
-	"\fsilent_nodes\x18P \x03(\tR\vsilentNodesJ\x04\b@\x10A\"\x8d\x01\n" +
+	"\fsilent_nodes\x18P \x03(\tR\vsilentNodesJ\x04\b@\x10AJ\x04\bB\x10C\"\x8d\x01\n" +
 	"\x10InheritedRestore\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +
 	"routingKey\x12.\n" +

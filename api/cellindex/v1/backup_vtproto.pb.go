@@ -42,7 +42,6 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 	r.ConfirmedRevision = m.ConfirmedRevision
 	r.SettingRevisions = m.SettingRevisions.CloneVT()
 	r.RetiringRegionId = m.RetiringRegionId
-	r.DeliveryLossTimeMs = m.DeliveryLossTimeMs
 	r.DisabledBackupUrl = m.DisabledBackupUrl
 	if rhs := m.EarlierSources; rhs != nil {
 		tmpContainer := make([]*SourceBackup, len(rhs))
@@ -505,9 +504,6 @@ func (this *RetentionSettings) EqualVT(that *RetentionSettings) bool {
 				return false
 			}
 		}
-	}
-	if this.DeliveryLossTimeMs != that.DeliveryLossTimeMs {
-		return false
 	}
 	if this.DisabledBackupUrl != that.DisabledBackupUrl {
 		return false
@@ -1026,13 +1022,6 @@ func (m *RetentionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0x9a
-	}
-	if m.DeliveryLossTimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryLossTimeMs))
-		i--
-		dAtA[i] = 0x4
-		i--
-		dAtA[i] = 0x90
 	}
 	if len(m.InheritedRestores) > 0 {
 		for iNdEx := len(m.InheritedRestores) - 1; iNdEx >= 0; iNdEx-- {
@@ -2281,9 +2270,6 @@ func (m *RetentionSettings) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.DeliveryLossTimeMs != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.DeliveryLossTimeMs))
-	}
 	l = len(m.DisabledBackupUrl)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3235,25 +3221,6 @@ func (m *RetentionSettings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 66:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryLossTimeMs", wireType)
-			}
-			m.DeliveryLossTimeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DeliveryLossTimeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 67:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field DisabledBackupUrl", wireType)

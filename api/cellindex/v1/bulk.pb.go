@@ -464,17 +464,21 @@ func (x *ImportSegment) GetRequestId() string {
 type ImportOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The number of versions that the import must have. It replaces the checks for
-	// missing versions, except that of each key's latest version.
+	// missing versions, except that of each key's latest version. It is required unless a version
+	// has bucket_version_count.
 	ConfirmedVersionCount *int64 `protobuf:"varint,1,opt,name=confirmed_version_count,json=confirmedVersionCount,proto3,oneof" json:"confirmed_version_count,omitempty"`
 	// Accepts one location under several keys.
 	AllowSharedLocations bool `protobuf:"varint,2,opt,name=allow_shared_locations,json=allowSharedLocations,proto3" json:"allow_shared_locations,omitempty"`
 	// Accepts a version with a size, no location and no parts.
 	AllowMissingLocations bool `protobuf:"varint,3,opt,name=allow_missing_locations,json=allowMissingLocations,proto3" json:"allow_missing_locations,omitempty"`
 	// Accepts a version that is older than garbage which the bucket has delivered, although
-	// its location has no garbage record any more.
-	ConfirmBytesExist bool `protobuf:"varint,4,opt,name=confirm_bytes_exist,json=confirmBytesExist,proto3" json:"confirm_bytes_exist,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// its location has no garbage record any more. It implies accept_unverified_locations.
+	AcceptFreedLocations bool `protobuf:"varint,4,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
+	// Required if a version has a location or parts. The caller has checked that the bytes exist, and that
+	// no other bucket references them or has them as garbage.
+	AcceptUnverifiedLocations bool `protobuf:"varint,5,opt,name=accept_unverified_locations,json=acceptUnverifiedLocations,proto3" json:"accept_unverified_locations,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *ImportOptions) Reset() {
@@ -528,9 +532,16 @@ func (x *ImportOptions) GetAllowMissingLocations() bool {
 	return false
 }
 
-func (x *ImportOptions) GetConfirmBytesExist() bool {
+func (x *ImportOptions) GetAcceptFreedLocations() bool {
 	if x != nil {
-		return x.ConfirmBytesExist
+		return x.AcceptFreedLocations
+	}
+	return false
+}
+
+func (x *ImportOptions) GetAcceptUnverifiedLocations() bool {
+	if x != nil {
+		return x.AcceptUnverifiedLocations
 	}
 	return false
 }
@@ -838,12 +849,13 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\aoptions\x18\t \x01(\v2\x1b.cellindex.v1.ImportOptionsR\aoptions\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
-	" \x01(\tR\trequestId\"\x86\x02\n" +
+	" \x01(\tR\trequestId\"\xcc\x02\n" +
 	"\rImportOptions\x12;\n" +
 	"\x17confirmed_version_count\x18\x01 \x01(\x03H\x00R\x15confirmedVersionCount\x88\x01\x01\x124\n" +
 	"\x16allow_shared_locations\x18\x02 \x01(\bR\x14allowSharedLocations\x126\n" +
-	"\x17allow_missing_locations\x18\x03 \x01(\bR\x15allowMissingLocations\x12.\n" +
-	"\x13confirm_bytes_exist\x18\x04 \x01(\bR\x11confirmBytesExistB\x1a\n" +
+	"\x17allow_missing_locations\x18\x03 \x01(\bR\x15allowMissingLocations\x124\n" +
+	"\x16accept_freed_locations\x18\x04 \x01(\bR\x14acceptFreedLocations\x12>\n" +
+	"\x1baccept_unverified_locations\x18\x05 \x01(\bR\x19acceptUnverifiedLocationsB\x1a\n" +
 	"\x18_confirmed_version_count\"K\n" +
 	"\x13ImportBatchResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.cellindex.v1.ImportResultR\aresults\"\xf2\x01\n" +

@@ -164,7 +164,8 @@ func (m *ImportOptions) CloneVT() *ImportOptions {
 	r := new(ImportOptions)
 	r.AllowSharedLocations = m.AllowSharedLocations
 	r.AllowMissingLocations = m.AllowMissingLocations
-	r.ConfirmBytesExist = m.ConfirmBytesExist
+	r.AcceptFreedLocations = m.AcceptFreedLocations
+	r.AcceptUnverifiedLocations = m.AcceptUnverifiedLocations
 	if rhs := m.ConfirmedVersionCount; rhs != nil {
 		tmpVal := *rhs
 		r.ConfirmedVersionCount = &tmpVal
@@ -508,7 +509,10 @@ func (this *ImportOptions) EqualVT(that *ImportOptions) bool {
 	if this.AllowMissingLocations != that.AllowMissingLocations {
 		return false
 	}
-	if this.ConfirmBytesExist != that.ConfirmBytesExist {
+	if this.AcceptFreedLocations != that.AcceptFreedLocations {
+		return false
+	}
+	if this.AcceptUnverifiedLocations != that.AcceptUnverifiedLocations {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1062,9 +1066,19 @@ func (m *ImportOptions) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.ConfirmBytesExist {
+	if m.AcceptUnverifiedLocations {
 		i--
-		if m.ConfirmBytesExist {
+		if m.AcceptUnverifiedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
+	if m.AcceptFreedLocations {
+		i--
+		if m.AcceptFreedLocations {
 			dAtA[i] = 1
 		} else {
 			dAtA[i] = 0
@@ -1511,7 +1525,10 @@ func (m *ImportOptions) SizeVT() (n int) {
 	if m.AllowMissingLocations {
 		n += 2
 	}
-	if m.ConfirmBytesExist {
+	if m.AcceptFreedLocations {
+		n += 2
+	}
+	if m.AcceptUnverifiedLocations {
 		n += 2
 	}
 	n += len(m.unknownFields)
@@ -2896,7 +2913,7 @@ func (m *ImportOptions) UnmarshalVT(dAtA []byte) error {
 			m.AllowMissingLocations = bool(v != 0)
 		case 4:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmBytesExist", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptFreedLocations", wireType)
 			}
 			var v int
 			for shift := uint(0); ; shift += 7 {
@@ -2913,7 +2930,27 @@ func (m *ImportOptions) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-			m.ConfirmBytesExist = bool(v != 0)
+			m.AcceptFreedLocations = bool(v != 0)
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptUnverifiedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptUnverifiedLocations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -280,94 +280,6 @@ func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4}
 }
 
-type MarkDeliveryLossRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionId      string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	CellId        uint32                 `protobuf:"varint,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MarkDeliveryLossRequest) Reset() {
-	*x = MarkDeliveryLossRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MarkDeliveryLossRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MarkDeliveryLossRequest) ProtoMessage() {}
-
-func (x *MarkDeliveryLossRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MarkDeliveryLossRequest.ProtoReflect.Descriptor instead.
-func (*MarkDeliveryLossRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5}
-}
-
-func (x *MarkDeliveryLossRequest) GetRegionId() string {
-	if x != nil {
-		return x.RegionId
-	}
-	return ""
-}
-
-func (x *MarkDeliveryLossRequest) GetCellId() uint32 {
-	if x != nil {
-		return x.CellId
-	}
-	return 0
-}
-
-type MarkDeliveryLossResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *MarkDeliveryLossResponse) Reset() {
-	*x = MarkDeliveryLossResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *MarkDeliveryLossResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*MarkDeliveryLossResponse) ProtoMessage() {}
-
-func (x *MarkDeliveryLossResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use MarkDeliveryLossResponse.ProtoReflect.Descriptor instead.
-func (*MarkDeliveryLossResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6}
-}
-
 // CellLog identifies the log of one incarnation of a cell.
 type CellLog struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -380,7 +292,7 @@ type CellLog struct {
 
 func (x *CellLog) Reset() {
 	*x = CellLog{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -392,7 +304,7 @@ func (x *CellLog) String() string {
 func (*CellLog) ProtoMessage() {}
 
 func (x *CellLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -405,7 +317,7 @@ func (x *CellLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLog.ProtoReflect.Descriptor instead.
 func (*CellLog) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CellLog) GetRegionId() string {
@@ -443,7 +355,7 @@ type MemberDescription struct {
 
 func (x *MemberDescription) Reset() {
 	*x = MemberDescription{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -455,7 +367,7 @@ func (x *MemberDescription) String() string {
 func (*MemberDescription) ProtoMessage() {}
 
 func (x *MemberDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -468,7 +380,7 @@ func (x *MemberDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberDescription.ProtoReflect.Descriptor instead.
 func (*MemberDescription) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *MemberDescription) GetFirstIndex() uint64 {
@@ -515,7 +427,7 @@ type ShipSegmentRequest struct {
 
 func (x *ShipSegmentRequest) Reset() {
 	*x = ShipSegmentRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -527,7 +439,7 @@ func (x *ShipSegmentRequest) String() string {
 func (*ShipSegmentRequest) ProtoMessage() {}
 
 func (x *ShipSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -540,7 +452,7 @@ func (x *ShipSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ShipSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ShipSegmentRequest) GetLog() *CellLog {
@@ -595,7 +507,7 @@ type ShipSegmentResponse struct {
 
 func (x *ShipSegmentResponse) Reset() {
 	*x = ShipSegmentResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -607,7 +519,7 @@ func (x *ShipSegmentResponse) String() string {
 func (*ShipSegmentResponse) ProtoMessage() {}
 
 func (x *ShipSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -620,7 +532,7 @@ func (x *ShipSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipSegmentResponse.ProtoReflect.Descriptor instead.
 func (*ShipSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *ShipSegmentResponse) GetSegment() string {
@@ -644,7 +556,7 @@ type BackupWriters struct {
 
 func (x *BackupWriters) Reset() {
 	*x = BackupWriters{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -656,7 +568,7 @@ func (x *BackupWriters) String() string {
 func (*BackupWriters) ProtoMessage() {}
 
 func (x *BackupWriters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -669,7 +581,7 @@ func (x *BackupWriters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupWriters.ProtoReflect.Descriptor instead.
 func (*BackupWriters) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BackupWriters) GetWriters() []*BackupWriters_Writer {
@@ -704,7 +616,7 @@ type PendingRestoreHolds struct {
 
 func (x *PendingRestoreHolds) Reset() {
 	*x = PendingRestoreHolds{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -716,7 +628,7 @@ func (x *PendingRestoreHolds) String() string {
 func (*PendingRestoreHolds) ProtoMessage() {}
 
 func (x *PendingRestoreHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -729,7 +641,7 @@ func (x *PendingRestoreHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRestoreHolds.ProtoReflect.Descriptor instead.
 func (*PendingRestoreHolds) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PendingRestoreHolds) GetRequestByName() map[string]*v1.RestoreBucketRequest {
@@ -755,7 +667,7 @@ type RestorePoint struct {
 
 func (x *RestorePoint) Reset() {
 	*x = RestorePoint{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -767,7 +679,7 @@ func (x *RestorePoint) String() string {
 func (*RestorePoint) ProtoMessage() {}
 
 func (x *RestorePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -780,7 +692,7 @@ func (x *RestorePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePoint.ProtoReflect.Descriptor instead.
 func (*RestorePoint) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *RestorePoint) GetBackupUrl() string {
@@ -837,7 +749,7 @@ type StageRestoreResponse struct {
 
 func (x *StageRestoreResponse) Reset() {
 	*x = StageRestoreResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -849,7 +761,7 @@ func (x *StageRestoreResponse) String() string {
 func (*StageRestoreResponse) ProtoMessage() {}
 
 func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -862,7 +774,7 @@ func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRestoreResponse.ProtoReflect.Descriptor instead.
 func (*StageRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *StageRestoreResponse) GetState() []byte {
@@ -893,7 +805,7 @@ type RestoreBucketInCellRequest struct {
 
 func (x *RestoreBucketInCellRequest) Reset() {
 	*x = RestoreBucketInCellRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +817,7 @@ func (x *RestoreBucketInCellRequest) String() string {
 func (*RestoreBucketInCellRequest) ProtoMessage() {}
 
 func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +830,7 @@ func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketInCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketInCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *RestoreBucketInCellRequest) GetRegionId() string {
@@ -975,7 +887,7 @@ type BackupSnapshot struct {
 
 func (x *BackupSnapshot) Reset() {
 	*x = BackupSnapshot{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -987,7 +899,7 @@ func (x *BackupSnapshot) String() string {
 func (*BackupSnapshot) ProtoMessage() {}
 
 func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1000,7 +912,7 @@ func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *BackupSnapshot) GetFiles() []*BackupSnapshot_File {
@@ -1033,7 +945,7 @@ type BackupSegment struct {
 
 func (x *BackupSegment) Reset() {
 	*x = BackupSegment{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1045,7 +957,7 @@ func (x *BackupSegment) String() string {
 func (*BackupSegment) ProtoMessage() {}
 
 func (x *BackupSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1058,7 +970,7 @@ func (x *BackupSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSegment.ProtoReflect.Descriptor instead.
 func (*BackupSegment) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *BackupSegment) GetFirstIndex() uint64 {
@@ -1107,7 +1019,7 @@ type BackupWriters_Writer struct {
 
 func (x *BackupWriters_Writer) Reset() {
 	*x = BackupWriters_Writer{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1119,7 +1031,7 @@ func (x *BackupWriters_Writer) String() string {
 func (*BackupWriters_Writer) ProtoMessage() {}
 
 func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1132,7 +1044,7 @@ func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupWriters_Writer.ProtoReflect.Descriptor instead.
 func (*BackupWriters_Writer) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *BackupWriters_Writer) GetTerm() uint64 {
@@ -1190,7 +1102,7 @@ type BackupSnapshot_File struct {
 
 func (x *BackupSnapshot_File) Reset() {
 	*x = BackupSnapshot_File{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1202,7 +1114,7 @@ func (x *BackupSnapshot_File) String() string {
 func (*BackupSnapshot_File) ProtoMessage() {}
 
 func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1215,7 +1127,7 @@ func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot_File.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot_File) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{16, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{14, 0}
 }
 
 func (x *BackupSnapshot_File) GetName() string {
@@ -1267,11 +1179,7 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12;\n" +
 	"\bsettings\x18\x03 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\bsettings\x12#\n" +
 	"\rbase_revision\x18\x04 \x01(\x04R\fbaseRevision\"\x16\n" +
-	"\x14SetRetentionResponse\"O\n" +
-	"\x17MarkDeliveryLossRequest\x12\x1b\n" +
-	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
-	"\acell_id\x18\x02 \x01(\rR\x06cellId\"\x1a\n" +
-	"\x18MarkDeliveryLossResponse\"a\n" +
+	"\x14SetRetentionResponse\"a\n" +
 	"\aCellLog\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12 \n" +
@@ -1352,10 +1260,9 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"firstIndex\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12*\n" +
 	"\x11part_entry_counts\x18\x03 \x03(\rR\x0fpartEntryCounts\x12)\n" +
-	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xab\x06\n" +
+	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xbe\x05\n" +
 	"\x11CellBackupService\x12_\n" +
-	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12k\n" +
-	"\x10MarkDeliveryLoss\x12*.cellindex.peer.v1.MarkDeliveryLossRequest\x1a+.cellindex.peer.v1.MarkDeliveryLossResponse\x12R\n" +
+	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12R\n" +
 	"\x0eDescribeMember\x12\x1a.cellindex.peer.v1.CellLog\x1a$.cellindex.peer.v1.MemberDescription\x12\\\n" +
 	"\vShipSegment\x12%.cellindex.peer.v1.ShipSegmentRequest\x1a&.cellindex.peer.v1.ShipSegmentResponse\x12X\n" +
 	"\fStageRestore\x12\x1f.cellindex.peer.v1.RestorePoint\x1a'.cellindex.peer.v1.StageRestoreResponse\x12_\n" +
@@ -1375,72 +1282,68 @@ func file_internal_base_peerpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_backup_proto_rawDescData
 }
 
-var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*ExchangeBackupEndRequest)(nil),     // 0: cellindex.peer.v1.ExchangeBackupEndRequest
 	(*ExchangeBackupEndResponse)(nil),    // 1: cellindex.peer.v1.ExchangeBackupEndResponse
 	(*BackupEndTable)(nil),               // 2: cellindex.peer.v1.BackupEndTable
 	(*SetRetentionRequest)(nil),          // 3: cellindex.peer.v1.SetRetentionRequest
 	(*SetRetentionResponse)(nil),         // 4: cellindex.peer.v1.SetRetentionResponse
-	(*MarkDeliveryLossRequest)(nil),      // 5: cellindex.peer.v1.MarkDeliveryLossRequest
-	(*MarkDeliveryLossResponse)(nil),     // 6: cellindex.peer.v1.MarkDeliveryLossResponse
-	(*CellLog)(nil),                      // 7: cellindex.peer.v1.CellLog
-	(*MemberDescription)(nil),            // 8: cellindex.peer.v1.MemberDescription
-	(*ShipSegmentRequest)(nil),           // 9: cellindex.peer.v1.ShipSegmentRequest
-	(*ShipSegmentResponse)(nil),          // 10: cellindex.peer.v1.ShipSegmentResponse
-	(*BackupWriters)(nil),                // 11: cellindex.peer.v1.BackupWriters
-	(*PendingRestoreHolds)(nil),          // 12: cellindex.peer.v1.PendingRestoreHolds
-	(*RestorePoint)(nil),                 // 13: cellindex.peer.v1.RestorePoint
-	(*StageRestoreResponse)(nil),         // 14: cellindex.peer.v1.StageRestoreResponse
-	(*RestoreBucketInCellRequest)(nil),   // 15: cellindex.peer.v1.RestoreBucketInCellRequest
-	(*BackupSnapshot)(nil),               // 16: cellindex.peer.v1.BackupSnapshot
-	(*BackupSegment)(nil),                // 17: cellindex.peer.v1.BackupSegment
-	nil,                                  // 18: cellindex.peer.v1.BackupEndTable.EndsEntry
-	(*BackupWriters_Writer)(nil),         // 19: cellindex.peer.v1.BackupWriters.Writer
-	nil,                                  // 20: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
-	nil,                                  // 21: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	nil,                                  // 22: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	(*BackupSnapshot_File)(nil),          // 23: cellindex.peer.v1.BackupSnapshot.File
-	(*BackupEnd)(nil),                    // 24: cellindex.peer.v1.BackupEnd
-	(*v1.RetentionSettings)(nil),         // 25: cellindex.v1.RetentionSettings
-	(*v1.RestoreBucketRequest)(nil),      // 26: cellindex.v1.RestoreBucketRequest
-	(*timestamppb.Timestamp)(nil),        // 27: google.protobuf.Timestamp
-	(*v1.BucketRestorePlan)(nil),         // 28: cellindex.v1.BucketRestorePlan
-	(*v1.AllocateRestoreIDResponse)(nil), // 29: cellindex.v1.AllocateRestoreIDResponse
+	(*CellLog)(nil),                      // 5: cellindex.peer.v1.CellLog
+	(*MemberDescription)(nil),            // 6: cellindex.peer.v1.MemberDescription
+	(*ShipSegmentRequest)(nil),           // 7: cellindex.peer.v1.ShipSegmentRequest
+	(*ShipSegmentResponse)(nil),          // 8: cellindex.peer.v1.ShipSegmentResponse
+	(*BackupWriters)(nil),                // 9: cellindex.peer.v1.BackupWriters
+	(*PendingRestoreHolds)(nil),          // 10: cellindex.peer.v1.PendingRestoreHolds
+	(*RestorePoint)(nil),                 // 11: cellindex.peer.v1.RestorePoint
+	(*StageRestoreResponse)(nil),         // 12: cellindex.peer.v1.StageRestoreResponse
+	(*RestoreBucketInCellRequest)(nil),   // 13: cellindex.peer.v1.RestoreBucketInCellRequest
+	(*BackupSnapshot)(nil),               // 14: cellindex.peer.v1.BackupSnapshot
+	(*BackupSegment)(nil),                // 15: cellindex.peer.v1.BackupSegment
+	nil,                                  // 16: cellindex.peer.v1.BackupEndTable.EndsEntry
+	(*BackupWriters_Writer)(nil),         // 17: cellindex.peer.v1.BackupWriters.Writer
+	nil,                                  // 18: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	nil,                                  // 19: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	nil,                                  // 20: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
+	(*BackupSnapshot_File)(nil),          // 21: cellindex.peer.v1.BackupSnapshot.File
+	(*BackupEnd)(nil),                    // 22: cellindex.peer.v1.BackupEnd
+	(*v1.RetentionSettings)(nil),         // 23: cellindex.v1.RetentionSettings
+	(*v1.RestoreBucketRequest)(nil),      // 24: cellindex.v1.RestoreBucketRequest
+	(*timestamppb.Timestamp)(nil),        // 25: google.protobuf.Timestamp
+	(*v1.BucketRestorePlan)(nil),         // 26: cellindex.v1.BucketRestorePlan
+	(*v1.AllocateRestoreIDResponse)(nil), // 27: cellindex.v1.AllocateRestoreIDResponse
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
-	24, // 0: cellindex.peer.v1.ExchangeBackupEndRequest.end:type_name -> cellindex.peer.v1.BackupEnd
-	24, // 1: cellindex.peer.v1.ExchangeBackupEndResponse.end:type_name -> cellindex.peer.v1.BackupEnd
-	18, // 2: cellindex.peer.v1.BackupEndTable.ends:type_name -> cellindex.peer.v1.BackupEndTable.EndsEntry
-	25, // 3: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
-	7,  // 4: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
-	19, // 5: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
-	20, // 6: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
-	22, // 7: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	26, // 8: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	27, // 9: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
-	23, // 10: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	24, // 11: cellindex.peer.v1.BackupEndTable.EndsEntry.value:type_name -> cellindex.peer.v1.BackupEnd
-	21, // 12: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	26, // 13: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
+	22, // 0: cellindex.peer.v1.ExchangeBackupEndRequest.end:type_name -> cellindex.peer.v1.BackupEnd
+	22, // 1: cellindex.peer.v1.ExchangeBackupEndResponse.end:type_name -> cellindex.peer.v1.BackupEnd
+	16, // 2: cellindex.peer.v1.BackupEndTable.ends:type_name -> cellindex.peer.v1.BackupEndTable.EndsEntry
+	23, // 3: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
+	5,  // 4: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
+	17, // 5: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
+	18, // 6: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	20, // 7: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
+	24, // 8: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	25, // 9: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
+	21, // 10: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
+	22, // 11: cellindex.peer.v1.BackupEndTable.EndsEntry.value:type_name -> cellindex.peer.v1.BackupEnd
+	19, // 12: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	24, // 13: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
 	3,  // 14: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	5,  // 15: cellindex.peer.v1.CellBackupService.MarkDeliveryLoss:input_type -> cellindex.peer.v1.MarkDeliveryLossRequest
-	7,  // 16: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
-	9,  // 17: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
-	13, // 18: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	15, // 19: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	15, // 20: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	0,  // 21: cellindex.peer.v1.CellBackupService.ExchangeBackupEnd:input_type -> cellindex.peer.v1.ExchangeBackupEndRequest
-	4,  // 22: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	6,  // 23: cellindex.peer.v1.CellBackupService.MarkDeliveryLoss:output_type -> cellindex.peer.v1.MarkDeliveryLossResponse
-	8,  // 24: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
-	10, // 25: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	14, // 26: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	28, // 27: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	29, // 28: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	1,  // 29: cellindex.peer.v1.CellBackupService.ExchangeBackupEnd:output_type -> cellindex.peer.v1.ExchangeBackupEndResponse
-	22, // [22:30] is the sub-list for method output_type
-	14, // [14:22] is the sub-list for method input_type
+	5,  // 15: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
+	7,  // 16: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	11, // 17: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	13, // 18: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	13, // 19: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	0,  // 20: cellindex.peer.v1.CellBackupService.ExchangeBackupEnd:input_type -> cellindex.peer.v1.ExchangeBackupEndRequest
+	4,  // 21: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	6,  // 22: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
+	8,  // 23: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	12, // 24: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	26, // 25: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	27, // 26: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	1,  // 27: cellindex.peer.v1.CellBackupService.ExchangeBackupEnd:output_type -> cellindex.peer.v1.ExchangeBackupEndResponse
+	21, // [21:28] is the sub-list for method output_type
+	14, // [14:21] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1458,7 +1361,7 @@ func file_internal_base_peerpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_backup_proto_rawDesc), len(file_internal_base_peerpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   24,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,7 +21,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	CellBackupService_SetRetention_FullMethodName      = "/cellindex.peer.v1.CellBackupService/SetRetention"
-	CellBackupService_MarkDeliveryLoss_FullMethodName  = "/cellindex.peer.v1.CellBackupService/MarkDeliveryLoss"
 	CellBackupService_DescribeMember_FullMethodName    = "/cellindex.peer.v1.CellBackupService/DescribeMember"
 	CellBackupService_ShipSegment_FullMethodName       = "/cellindex.peer.v1.CellBackupService/ShipSegment"
 	CellBackupService_StageRestore_FullMethodName      = "/cellindex.peer.v1.CellBackupService/StageRestore"
@@ -38,8 +37,6 @@ const (
 type CellBackupServiceClient interface {
 	// SetRetention commits settings unless the cell has a later revision. Only the leader accepts it.
 	SetRetention(ctx context.Context, in *SetRetentionRequest, opts ...grpc.CallOption) (*SetRetentionResponse, error)
-	// MarkDeliveryLoss commits that each span can have lost the deliveries until now. Only the leader accepts it.
-	MarkDeliveryLoss(ctx context.Context, in *MarkDeliveryLossRequest, opts ...grpc.CallOption) (*MarkDeliveryLossResponse, error)
 	DescribeMember(ctx context.Context, in *CellLog, opts ...grpc.CallOption) (*MemberDescription, error)
 	// ShipSegment has a member upload entries that its leader's log lacks. It fails if its own log lacks them too.
 	ShipSegment(ctx context.Context, in *ShipSegmentRequest, opts ...grpc.CallOption) (*ShipSegmentResponse, error)
@@ -66,16 +63,6 @@ func (c *cellBackupServiceClient) SetRetention(ctx context.Context, in *SetReten
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetRetentionResponse)
 	err := c.cc.Invoke(ctx, CellBackupService_SetRetention_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *cellBackupServiceClient) MarkDeliveryLoss(ctx context.Context, in *MarkDeliveryLossRequest, opts ...grpc.CallOption) (*MarkDeliveryLossResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(MarkDeliveryLossResponse)
-	err := c.cc.Invoke(ctx, CellBackupService_MarkDeliveryLoss_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -150,8 +137,6 @@ func (c *cellBackupServiceClient) ExchangeBackupEnd(ctx context.Context, in *Exc
 type CellBackupServiceServer interface {
 	// SetRetention commits settings unless the cell has a later revision. Only the leader accepts it.
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
-	// MarkDeliveryLoss commits that each span can have lost the deliveries until now. Only the leader accepts it.
-	MarkDeliveryLoss(context.Context, *MarkDeliveryLossRequest) (*MarkDeliveryLossResponse, error)
 	DescribeMember(context.Context, *CellLog) (*MemberDescription, error)
 	// ShipSegment has a member upload entries that its leader's log lacks. It fails if its own log lacks them too.
 	ShipSegment(context.Context, *ShipSegmentRequest) (*ShipSegmentResponse, error)
@@ -176,9 +161,6 @@ type UnimplementedCellBackupServiceServer struct{}
 
 func (UnimplementedCellBackupServiceServer) SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRetention not implemented")
-}
-func (UnimplementedCellBackupServiceServer) MarkDeliveryLoss(context.Context, *MarkDeliveryLossRequest) (*MarkDeliveryLossResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method MarkDeliveryLoss not implemented")
 }
 func (UnimplementedCellBackupServiceServer) DescribeMember(context.Context, *CellLog) (*MemberDescription, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribeMember not implemented")
@@ -233,24 +215,6 @@ func _CellBackupService_SetRetention_Handler(srv interface{}, ctx context.Contex
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CellBackupServiceServer).SetRetention(ctx, req.(*SetRetentionRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
-func _CellBackupService_MarkDeliveryLoss_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(MarkDeliveryLossRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(CellBackupServiceServer).MarkDeliveryLoss(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: CellBackupService_MarkDeliveryLoss_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CellBackupServiceServer).MarkDeliveryLoss(ctx, req.(*MarkDeliveryLossRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -373,10 +337,6 @@ var CellBackupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetRetention",
 			Handler:    _CellBackupService_SetRetention_Handler,
-		},
-		{
-			MethodName: "MarkDeliveryLoss",
-			Handler:    _CellBackupService_MarkDeliveryLoss_Handler,
 		},
 		{
 			MethodName: "DescribeMember",

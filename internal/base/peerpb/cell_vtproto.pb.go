@@ -153,8 +153,6 @@ func (m *SpanRecord) CloneVT() *SpanRecord {
 	r.TimeOffset = m.TimeOffset
 	r.SkippedTime = m.SkippedTime
 	r.ResumeTime = m.ResumeTime
-	r.V3RecoveryTimeMs = m.V3RecoveryTimeMs
-	r.DeliveryLossTimeMs = m.DeliveryLossTimeMs
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Span }); ok {
 			r.Span = vtpb.CloneVT()
@@ -812,12 +810,6 @@ func (this *SpanRecord) EqualVT(that *SpanRecord) bool {
 		return false
 	}
 	if this.ResumeTime != that.ResumeTime {
-		return false
-	}
-	if this.V3RecoveryTimeMs != that.V3RecoveryTimeMs {
-		return false
-	}
-	if this.DeliveryLossTimeMs != that.DeliveryLossTimeMs {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1815,16 +1807,6 @@ func (m *SpanRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.DeliveryLossTimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryLossTimeMs))
-		i--
-		dAtA[i] = 0x40
-	}
-	if m.V3RecoveryTimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.V3RecoveryTimeMs))
-		i--
-		dAtA[i] = 0x38
 	}
 	if m.ResumeTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTime))
@@ -3110,12 +3092,6 @@ func (m *SpanRecord) SizeVT() (n int) {
 	}
 	if m.ResumeTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeTime))
-	}
-	if m.V3RecoveryTimeMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.V3RecoveryTimeMs))
-	}
-	if m.DeliveryLossTimeMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveryLossTimeMs))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4479,44 +4455,6 @@ func (m *SpanRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.ResumeTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 7:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field V3RecoveryTimeMs", wireType)
-			}
-			m.V3RecoveryTimeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.V3RecoveryTimeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 8:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryLossTimeMs", wireType)
-			}
-			m.DeliveryLossTimeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DeliveryLossTimeMs |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -395,10 +395,6 @@ type InitialRestore struct {
 	Retention *v1.RetentionSettings `protobuf:"bytes,3,opt,name=retention,proto3" json:"retention,omitempty"`
 	// The losses that the current call reports.
 	UnacceptedLosses []string `protobuf:"bytes,4,rep,name=unaccepted_losses,json=unacceptedLosses,proto3" json:"unaccepted_losses,omitempty"`
-	// The Unix time at which the restore has accepted freed locations, or 0.
-	DeliveryLossTimeMs int64 `protobuf:"varint,5,opt,name=delivery_loss_time_ms,json=deliveryLossTimeMs,proto3" json:"delivery_loss_time_ms,omitempty"`
-	// The Unix time of the first call.
-	StartTimeMs int64 `protobuf:"varint,6,opt,name=start_time_ms,json=startTimeMs,proto3" json:"start_time_ms,omitempty"`
 	// The bucket restores within which the backup ends.
 	UnfinishedRestores []*v1.RestoreBucketRequest `protobuf:"bytes,7,rep,name=unfinished_restores,json=unfinishedRestores,proto3" json:"unfinished_restores,omitempty"`
 	unknownFields      protoimpl.UnknownFields
@@ -461,20 +457,6 @@ func (x *InitialRestore) GetUnacceptedLosses() []string {
 		return x.UnacceptedLosses
 	}
 	return nil
-}
-
-func (x *InitialRestore) GetDeliveryLossTimeMs() int64 {
-	if x != nil {
-		return x.DeliveryLossTimeMs
-	}
-	return 0
-}
-
-func (x *InitialRestore) GetStartTimeMs() int64 {
-	if x != nil {
-		return x.StartTimeMs
-	}
-	return 0
 }
 
 func (x *InitialRestore) GetUnfinishedRestores() []*v1.RestoreBucketRequest {
@@ -1246,10 +1228,7 @@ type Fence struct {
 	// The nodes of the cell in the routing map when the recovery began. Empty if unknown.
 	PreviousNodes []string `protobuf:"bytes,5,rep,name=previous_nodes,json=previousNodes,proto3" json:"previous_nodes,omitempty"`
 	// Those of the latest incarnations, oldest first.
-	Forks []*Fork `protobuf:"bytes,6,rep,name=forks,proto3" json:"forks,omitempty"`
-	// The spans with which incarnations before protocol version 4 have started. Only their recovery
-	// times are used, which a leader of version 3 erases from the cell's own records.
-	V3Recoveries  []*SpanRecord `protobuf:"bytes,7,rep,name=v3_recoveries,json=v3Recoveries,proto3" json:"v3_recoveries,omitempty"`
+	Forks         []*Fork `protobuf:"bytes,6,rep,name=forks,proto3" json:"forks,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1322,13 +1301,6 @@ func (x *Fence) GetPreviousNodes() []string {
 func (x *Fence) GetForks() []*Fork {
 	if x != nil {
 		return x.Forks
-	}
-	return nil
-}
-
-func (x *Fence) GetV3Recoveries() []*SpanRecord {
-	if x != nil {
-		return x.V3Recoveries
 	}
 	return nil
 }
@@ -2442,15 +2414,13 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x11initial_placement\x18F \x01(\v2#.cellindex.peer.v1.InitialPlacementR\x10initialPlacement\"\x80\x01\n" +
 	"\x10InitialPlacement\x12/\n" +
 	"\x05cells\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingCellR\x05cells\x12;\n" +
-	"\arestore\x18\x02 \x01(\v2!.cellindex.peer.v1.InitialRestoreR\arestore\"\x96\x06\n" +
+	"\arestore\x18\x02 \x01(\v2!.cellindex.peer.v1.InitialRestoreR\arestore\"\xcb\x05\n" +
 	"\x0eInitialRestore\x127\n" +
 	"\n" +
 	"source_map\x18\x01 \x01(\v2\x18.cellindex.v1.RoutingMapR\tsourceMap\x12<\n" +
 	"\x05cells\x18\x02 \x03(\v2&.cellindex.peer.v1.InitialRestore.CellR\x05cells\x12=\n" +
 	"\tretention\x18\x03 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x12+\n" +
-	"\x11unaccepted_losses\x18\x04 \x03(\tR\x10unacceptedLosses\x121\n" +
-	"\x15delivery_loss_time_ms\x18\x05 \x01(\x03R\x12deliveryLossTimeMs\x12\"\n" +
-	"\rstart_time_ms\x18\x06 \x01(\x03R\vstartTimeMs\x12S\n" +
+	"\x11unaccepted_losses\x18\x04 \x03(\tR\x10unacceptedLosses\x12S\n" +
 	"\x13unfinished_restores\x18\a \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\x1a\xda\x01\n" +
 	"\x04Cell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x125\n" +
@@ -2463,7 +2433,7 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12&\n" +
 	"\x0fis_last_segment\x18\x03 \x01(\bR\risLastSegment\x121\n" +
-	"\x14unmarked_nanoseconds\x18\x04 \x01(\x03R\x13unmarkedNanoseconds\"<\n" +
+	"\x14unmarked_nanoseconds\x18\x04 \x01(\x03R\x13unmarkedNanosecondsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"<\n" +
 	"\x1dDeleteInitialPlacementRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\" \n" +
 	"\x1eDeleteInitialPlacementResponse\"\x8e\x03\n" +
@@ -2542,15 +2512,14 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"unresolved\x18\x03 \x01(\bR\n" +
 	"unresolved\"S\n" +
 	"\x16PushRoutingMapResponse\x129\n" +
-	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\xa9\x02\n" +
+	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\xeb\x01\n" +
 	"\x05Fence\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x125\n" +
 	"\x06claims\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.SpanClaimsR\x06claims\x12%\n" +
 	"\x0eprevious_nodes\x18\x05 \x03(\tR\rpreviousNodes\x12-\n" +
-	"\x05forks\x18\x06 \x03(\v2\x17.cellindex.peer.v1.ForkR\x05forks\x12B\n" +
-	"\rv3_recoveries\x18\a \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\fv3Recoveries\"\xca\x01\n" +
+	"\x05forks\x18\x06 \x03(\v2\x17.cellindex.peer.v1.ForkR\x05forksJ\x04\b\a\x10\b\"\xca\x01\n" +
 	"\x04Fork\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
 	"\x14previous_incarnation\x18\x02 \x01(\x04R\x13previousIncarnation\x12.\n" +
@@ -2678,15 +2647,14 @@ var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(*v1.RestoreBucketRequest)(nil),              // 42: cellindex.v1.RestoreBucketRequest
 	(*ReplicaStatus)(nil),                        // 43: cellindex.peer.v1.ReplicaStatus
 	(*CellReport)(nil),                           // 44: cellindex.peer.v1.CellReport
-	(*SpanRecord)(nil),                           // 45: cellindex.peer.v1.SpanRecord
-	(*timestamppb.Timestamp)(nil),                // 46: google.protobuf.Timestamp
-	(*v1.Span)(nil),                              // 47: cellindex.v1.Span
-	(*CellDescriptor)(nil),                       // 48: cellindex.peer.v1.CellDescriptor
-	(*RestorePoint)(nil),                         // 49: cellindex.peer.v1.RestorePoint
-	(*Permit)(nil),                               // 50: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 51: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 52: cellindex.v1.RoutingMapUpdate
-	(*DigestReport)(nil),                         // 53: cellindex.peer.v1.DigestReport
+	(*timestamppb.Timestamp)(nil),                // 45: google.protobuf.Timestamp
+	(*v1.Span)(nil),                              // 46: cellindex.v1.Span
+	(*CellDescriptor)(nil),                       // 47: cellindex.peer.v1.CellDescriptor
+	(*RestorePoint)(nil),                         // 48: cellindex.peer.v1.RestorePoint
+	(*Permit)(nil),                               // 49: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 50: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 51: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 52: cellindex.peer.v1.DigestReport
 }
 var file_internal_base_peerpb_node_proto_depIdxs = []int32{
 	38, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
@@ -2713,48 +2681,47 @@ var file_internal_base_peerpb_node_proto_depIdxs = []int32{
 	38, // 21: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
 	18, // 22: cellindex.peer.v1.Fence.claims:type_name -> cellindex.peer.v1.SpanClaims
 	17, // 23: cellindex.peer.v1.Fence.forks:type_name -> cellindex.peer.v1.Fork
-	45, // 24: cellindex.peer.v1.Fence.v3_recoveries:type_name -> cellindex.peer.v1.SpanRecord
-	46, // 25: cellindex.peer.v1.Fork.time:type_name -> google.protobuf.Timestamp
-	41, // 26: cellindex.peer.v1.Fork.retention:type_name -> cellindex.v1.RetentionSettings
-	47, // 27: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
-	16, // 28: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
-	16, // 29: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
-	16, // 30: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
-	38, // 31: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
-	48, // 32: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	49, // 33: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
-	3,  // 34: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	33, // 35: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	34, // 36: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	50, // 37: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	35, // 38: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	36, // 39: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	37, // 40: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	49, // 41: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
-	29, // 42: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
-	9,  // 43: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
-	51, // 44: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 45: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	52, // 46: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	20, // 47: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
-	22, // 48: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	5,  // 49: cellindex.peer.v1.NodeService.DeleteInitialPlacement:input_type -> cellindex.peer.v1.DeleteInitialPlacementRequest
-	24, // 50: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	25, // 51: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	26, // 52: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
-	2,  // 53: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	15, // 54: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	21, // 55: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
-	23, // 56: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	6,  // 57: cellindex.peer.v1.NodeService.DeleteInitialPlacement:output_type -> cellindex.peer.v1.DeleteInitialPlacementResponse
-	48, // 58: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	53, // 59: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	27, // 60: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
-	53, // [53:61] is the sub-list for method output_type
-	45, // [45:53] is the sub-list for method input_type
-	45, // [45:45] is the sub-list for extension type_name
-	45, // [45:45] is the sub-list for extension extendee
-	0,  // [0:45] is the sub-list for field type_name
+	45, // 24: cellindex.peer.v1.Fork.time:type_name -> google.protobuf.Timestamp
+	41, // 25: cellindex.peer.v1.Fork.retention:type_name -> cellindex.v1.RetentionSettings
+	46, // 26: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
+	16, // 27: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
+	16, // 28: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
+	16, // 29: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
+	38, // 30: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	47, // 31: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	48, // 32: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
+	3,  // 33: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
+	33, // 34: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	34, // 35: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	49, // 36: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	35, // 37: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	36, // 38: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	37, // 39: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	48, // 40: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
+	29, // 41: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
+	9,  // 42: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
+	50, // 43: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 44: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	51, // 45: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	20, // 46: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
+	22, // 47: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	5,  // 48: cellindex.peer.v1.NodeService.DeleteInitialPlacement:input_type -> cellindex.peer.v1.DeleteInitialPlacementRequest
+	24, // 49: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	25, // 50: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	26, // 51: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
+	2,  // 52: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	15, // 53: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	21, // 54: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
+	23, // 55: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	6,  // 56: cellindex.peer.v1.NodeService.DeleteInitialPlacement:output_type -> cellindex.peer.v1.DeleteInitialPlacementResponse
+	47, // 57: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	52, // 58: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	27, // 59: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
+	52, // [52:60] is the sub-list for method output_type
+	44, // [44:52] is the sub-list for method input_type
+	44, // [44:44] is the sub-list for extension type_name
+	44, // [44:44] is the sub-list for extension extendee
+	0,  // [0:44] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_node_proto_init() }

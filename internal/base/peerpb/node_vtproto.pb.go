@@ -163,8 +163,6 @@ func (m *InitialRestore) CloneVT() *InitialRestore {
 		return (*InitialRestore)(nil)
 	}
 	r := new(InitialRestore)
-	r.DeliveryLossTimeMs = m.DeliveryLossTimeMs
-	r.StartTimeMs = m.StartTimeMs
 	if rhs := m.SourceMap; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMap }); ok {
 			r.SourceMap = vtpb.CloneVT()
@@ -482,13 +480,6 @@ func (m *Fence) CloneVT() *Fence {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Forks = tmpContainer
-	}
-	if rhs := m.V3Recoveries; rhs != nil {
-		tmpContainer := make([]*SpanRecord, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.V3Recoveries = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1150,12 +1141,6 @@ func (this *InitialRestore) EqualVT(that *InitialRestore) bool {
 			return false
 		}
 	}
-	if this.DeliveryLossTimeMs != that.DeliveryLossTimeMs {
-		return false
-	}
-	if this.StartTimeMs != that.StartTimeMs {
-		return false
-	}
 	if len(this.UnfinishedRestores) != len(that.UnfinishedRestores) {
 		return false
 	}
@@ -1581,23 +1566,6 @@ func (this *Fence) EqualVT(that *Fence) bool {
 			}
 			if q == nil {
 				q = &Fork{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
-	if len(this.V3Recoveries) != len(that.V3Recoveries) {
-		return false
-	}
-	for i, vx := range this.V3Recoveries {
-		vy := that.V3Recoveries[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &SpanRecord{}
-			}
-			if q == nil {
-				q = &SpanRecord{}
 			}
 			if !p.EqualVT(q) {
 				return false
@@ -2719,16 +2687,6 @@ func (m *InitialRestore) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 			dAtA[i] = 0x3a
 		}
 	}
-	if m.StartTimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimeMs))
-		i--
-		dAtA[i] = 0x30
-	}
-	if m.DeliveryLossTimeMs != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DeliveryLossTimeMs))
-		i--
-		dAtA[i] = 0x28
-	}
 	if len(m.UnacceptedLosses) > 0 {
 		for iNdEx := len(m.UnacceptedLosses) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.UnacceptedLosses[iNdEx])
@@ -3511,18 +3469,6 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
-	}
-	if len(m.V3Recoveries) > 0 {
-		for iNdEx := len(m.V3Recoveries) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.V3Recoveries[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x3a
-		}
 	}
 	if len(m.Forks) > 0 {
 		for iNdEx := len(m.Forks) - 1; iNdEx >= 0; iNdEx-- {
@@ -4713,12 +4659,6 @@ func (m *InitialRestore) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if m.DeliveryLossTimeMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.DeliveryLossTimeMs))
-	}
-	if m.StartTimeMs != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTimeMs))
-	}
 	if len(m.UnfinishedRestores) > 0 {
 		for _, e := range m.UnfinishedRestores {
 			if size, ok := interface{}(e).(interface {
@@ -5034,12 +4974,6 @@ func (m *Fence) SizeVT() (n int) {
 	}
 	if len(m.Forks) > 0 {
 		for _, e := range m.Forks {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.V3Recoveries) > 0 {
-		for _, e := range m.V3Recoveries {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -6783,44 +6717,6 @@ func (m *InitialRestore) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UnacceptedLosses = append(m.UnacceptedLosses, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DeliveryLossTimeMs", wireType)
-			}
-			m.DeliveryLossTimeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.DeliveryLossTimeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field StartTimeMs", wireType)
-			}
-			m.StartTimeMs = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.StartTimeMs |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 7:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UnfinishedRestores", wireType)
@@ -8803,40 +8699,6 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Forks = append(m.Forks, &Fork{})
 			if err := m.Forks[len(m.Forks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 7:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field V3Recoveries", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.V3Recoveries = append(m.V3Recoveries, &SpanRecord{})
-			if err := m.V3Recoveries[len(m.V3Recoveries)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 )
@@ -125,19 +124,4 @@ func (r *Region) listOwnersSince(ctx context.Context, key routing.Key, instant w
 	firstIndex, lastIndex := findMapIndex(names, instant), len(names)-1
 	bisectMaps(firstIndex, lastIndex, readRoute(firstIndex), readRoute(lastIndex))
 	return owners, err
-}
-
-// MarkDeliveryLoss implements peerpb.CellBackupServiceServer.
-func (s *Service) MarkDeliveryLoss(
-	ctx context.Context, request *peerpb.MarkDeliveryLossRequest,
-) (*peerpb.MarkDeliveryLossResponse, error) {
-	t, err := s.acquireTerm(request.RegionId, request.CellId)
-	if err != nil {
-		return nil, err
-	}
-	defer t.calls.Done()
-	if err := t.leader.Transitions.MarkDeliveryLoss().Wait(ctx); err != nil {
-		return nil, cell.ConvertError(err)
-	}
-	return &peerpb.MarkDeliveryLossResponse{}, nil
 }

@@ -123,7 +123,11 @@ func newSource(name string, count int) Source {
 			}
 		}
 	}
-	return Source{Account: account, Bucket: name, ID: "input", Versions: versions}
+	return Source{Account: account, Bucket: name, ID: "input", Versions: versions, Options: newOptions(count)}
+}
+
+func newOptions(count int) *cellindexv1.ImportOptions {
+	return &cellindexv1.ImportOptions{ConfirmedVersionCount: new(int64(count)), AcceptUnverifiedLocations: true}
 }
 
 // importBucket returns the number of versions that it has added.
@@ -211,6 +215,7 @@ func TestNewLeaderRefusesALocationOfAnEarlierBatch(t *testing.T) {
 			distinctVersions(yield)
 			yield(&cellindexv1.ObjectVersion{Key: "last", Location: []byte(formatKey(0))}, nil)
 		}
+		source.Options = newOptions(versionCount + 1)
 		ignoreResult := func(*cellindexv1.ImportResult) error { return nil }
 		err = r.client.Import(t.Context(), slices.Values([]Source{source}), ignoreResult)
 		require.ErrorContains(t, err, fmt.Sprintf("line %d: a location has another key in line 1.", versionCount+1))

@@ -50,7 +50,7 @@ func TestRefusedFirstBatchDoesNotHideTheBucket(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		r.createBucket(bucket)
 		source := newSource(bucket, 1)
-		source.Options = &cellindexv1.ImportOptions{ConfirmedVersionCount: new(int64(2))}
+		source.Options = newOptions(2)
 		ignoreResult := func(*cellindexv1.ImportResult) error { return nil }
 		err := r.client.Import(t.Context(), slices.Values([]Source{source}), ignoreResult)
 		require.ErrorIs(t, err, cellindexv1.Error_INVALID_ARGUMENT)

@@ -30,6 +30,7 @@ func newLargeSegments() (segments []*cellindexv1.ImportSegment) {
 		segments = append(segments, &cellindexv1.ImportSegment{
 			Account: account, Bucket: bucket, Cell: 1, ImportId: "input", Offset: int64(index),
 			Versions: []*cellindexv1.ObjectVersion{version}, IsLast: index == largeSegmentCount-1,
+			Options: newOptions(largeSegmentCount),
 		})
 	}
 	return segments

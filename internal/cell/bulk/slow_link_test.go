@@ -106,7 +106,7 @@ func TestImportOfALargeVersionGetsTimeForItsSize(t *testing.T) {
 		version.Parts = append(version.Parts,
 			&cellindexv1.Part{PartNumber: int32(index + 1), Location: fmt.Appendf(nil, "%0100d", index)})
 	}
-	source := newSource(bucket, 0)
+	source := newSource(bucket, 1)
 	source.Versions = func(yield func(*cellindexv1.ObjectVersion, error) bool) { yield(version, nil) }
 	runInRegion(t, func(t *testing.T, r *region) {
 		var addedCount int64

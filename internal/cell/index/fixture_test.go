@@ -38,6 +38,8 @@ type fixture struct {
 	scope      Scope
 	bucketID   string
 	isOverdue  bool
+	// omitsImportCount and omitsLocationAcceptance keep importSegment from adding those options.
+	omitsImportCount, omitsLocationAcceptance bool
 }
 
 func newEmptyFixture(t require.TestingT) *fixture {

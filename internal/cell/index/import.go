@@ -61,10 +61,7 @@ func OpenImport(
 		wallTimeMs:   scope.WallTime.UnixMilli(),
 	}
 	tally, err := bucket.readImportTally(next)
-	garbage := deliveryChecker{
-		bucket: bucket, recoveryIdentifier: scope.RecoveryIdentifier, deliveryLossTimeMs: scope.DeliveryLossTimeMs,
-	}
-	claims := claimSet{garbage: garbage, storedCount: tally.claimCount}
+	claims := claimSet{garbage: deliveryChecker{bucket: bucket}, storedCount: tally.claimCount}
 	return &BucketImport{
 		routingKey: scope.Key, account: segment.Account, name: segment.Bucket,
 		stored: stored, encoder: encoder, tally: tally, claims: claims,
@@ -158,6 +155,9 @@ func (i *BucketImport) addVersion(
 		return err
 	}
 	if err := i.tally.AddVersion(imported, i.encoder.cursorKey, options); err != nil {
+		return err
+	}
+	if err := CheckLocationsAccepted(imported, options); err != nil {
 		return err
 	}
 	if err := i.claims.addVersion(imported, lineNumber); err != nil {

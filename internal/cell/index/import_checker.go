@@ -12,8 +12,8 @@ type ImportChecker struct {
 	// newerCount is the number of versions that precede the last one in its key.
 	newerCount int64
 	// statedCount is the sum of bucket_version_count, so that exports can be concatenated.
-	statedCount                int64
-	hasStatedCount, hasWriteID bool
+	statedCount    int64
+	hasStatedCount bool
 }
 
 // AddVersion checks the version that follows one of previousKey.
@@ -25,15 +25,41 @@ func (c *ImportChecker) AddVersion(
 	if imported.Key != previousKey {
 		c.newerCount = 0
 	}
-	c.statedCount += imported.GetBucketVersionCount()
-	c.hasStatedCount = c.hasStatedCount || imported.BucketVersionCount != nil
-	c.hasWriteID = c.hasWriteID || imported.WriteId != 0
-	if imported.Size > 0 && len(imported.Location)+len(imported.Parts) == 0 && !options.GetAllowMissingLocations() {
+	c.AddStatedCount(imported)
+	if imported.Size > 0 && !hasLocation(imported) && !options.GetAllowMissingLocations() {
 		return newInvalidArgument("size is %d, but key %s has no location and no parts. "+
 			"Pass --allow-missing-locations only if the data plane needs none", imported.Size, quoteValue(imported.Key))
 	}
 	return c.checkHistory(imported, options)
 }
+
+// AddStatedCount is the part of AddVersion that also applies to the line of an empty bucket.
+func (c *ImportChecker) AddStatedCount(line *cellindexv1.ObjectVersion) {
+	c.statedCount += line.GetBucketVersionCount()
+	c.hasStatedCount = c.hasStatedCount || line.BucketVersionCount != nil
+}
+
+func hasLocation(imported *cellindexv1.ObjectVersion) bool {
+	return len(imported.Location)+len(imported.Parts) > 0
+}
+
+// CheckLocationsAccepted refuses a version with a location, unless options accept that no cell can verify one:
+// any bucket of any region can reference it, or can have released it.
+func CheckLocationsAccepted(imported *cellindexv1.ObjectVersion, options *cellindexv1.ImportOptions) error {
+	if !hasLocation(imported) || options.GetAcceptUnverifiedLocations() || options.GetAcceptFreedLocations() {
+		return nil
+	}
+	return newInvalidArgument("key %s has a location, which the index cannot verify. %s",
+		quoteValue(imported.Key), locationHint)
+}
+
+const locationHint = `An import copies references, not bytes.
+Check in the data plane that:
+  1. The bytes still exist. They are freed if the source has deleted or replaced a version since the export,
+     unless its garbage is paused.
+  2. No other bucket references them or has them as garbage, in this region or another. Otherwise a deletion in
+     one bucket frees what the other serves. For a copy beside its source, copy the bytes and rewrite the locations.
+Then pass --accept-unverified-locations`
 
 func (c *ImportChecker) checkHistory(imported *cellindexv1.ObjectVersion, options *cellindexv1.ImportOptions) error {
 	isNoncurrent := !imported.GetIsLatest() && (imported.IsLatest != nil || imported.NewerVersionCount > 0)
@@ -45,8 +71,7 @@ func (c *ImportChecker) checkHistory(imported *cellindexv1.ObjectVersion, option
 	case c.newerCount > 0 && imported.GetIsLatest():
 		return newInvalidArgument("isLatest is true, but key %s already has a latest version", quoteValue(imported.Key))
 	case int64(imported.NewerVersionCount) > c.newerCount && !hasConfirmedCount(options):
-		return newInvalidArgument("newerVersionCount is %d, but the input has %d newer versions of key %s. "+
-			"To import it as it is, pass --confirm-count with its number of versions",
+		return newInvalidArgument("newerVersionCount is %d, but the input has %d newer versions of key %s. "+countHint,
 			imported.NewerVersionCount, c.newerCount, quoteValue(imported.Key))
 	default:
 		return nil
@@ -57,22 +82,26 @@ func hasConfirmedCount(options *cellindexv1.ImportOptions) bool {
 	return options != nil && options.ConfirmedVersionCount != nil
 }
 
+// countHint names no number, because the count of a truncated input would confirm itself.
+const countHint = "Take the number of versions and delete markers from the input's source, not from the input, " +
+	"and pass it as --confirm-count"
+
 // CheckCompleteness follows the last version.
 func (c *ImportChecker) CheckCompleteness(options *cellindexv1.ImportOptions) error {
-	const hint = ". To import it as it is, pass --confirm-count %[1]d"
 	switch confirmedCount := options.GetConfirmedVersionCount(); {
 	case hasConfirmedCount(options) && confirmedCount != c.VersionCount:
 		return newInvalidArgument("the input has %d versions, but --confirm-count is %d",
 			c.VersionCount, confirmedCount)
 	case hasConfirmedCount(options):
 		return nil
-	case c.hasStatedCount && c.statedCount != c.VersionCount:
-		return newInvalidArgument(
-			"the export is truncated or edited: it has %d versions, but its bucketVersionCount is %d"+hint,
+	case !c.hasStatedCount && c.VersionCount == 0:
+		return newInvalidArgument("the input is empty, as after a failed export. " + countHint)
+	case !c.hasStatedCount:
+		return newInvalidArgument("the input can be truncated: no line has bucketVersionCount. " + countHint)
+	case c.statedCount != c.VersionCount:
+		return newInvalidArgument("the export is truncated or edited: it has %d versions, but its bucketVersionCount "+
+			"is %d. Repeat the export or, after an edit, pass the intended number as --confirm-count",
 			c.VersionCount, c.statedCount)
-	case c.hasWriteID && !c.hasStatedCount:
-		return newInvalidArgument(
-			"the export is incomplete: it has writeId, but lacks the line with bucketVersionCount"+hint, c.VersionCount)
 	default:
 		return nil
 	}
@@ -89,7 +118,8 @@ func encodeTallyKey(routingKey routing.Key) []byte { return append(encodeImportK
 
 func (t *importTally) encode(buffer []byte) []byte {
 	buffer = appendInteger(appendInteger(appendInteger(buffer, t.VersionCount), t.newerCount), t.statedCount)
-	return appendInteger(append(buffer, selectFlag(t.hasStatedCount, 1), selectFlag(t.hasWriteID, 1)), t.claimCount)
+	const reservedByte = 0
+	return appendInteger(append(buffer, selectFlag(t.hasStatedCount, 1), reservedByte), t.claimCount)
 }
 
 func (b *bucketReader) readImportTally(record importRecord) (tally importTally, _ error) {
@@ -100,9 +130,8 @@ func (b *bucketReader) readImportTally(record importRecord) (tally importTally, 
 	encoded, found, err := b.reader.Get(encodeTallyKey(b.routingKey))
 	if found {
 		d := decoder{remaining: encoded}
-		tally.ImportChecker = ImportChecker{
-			d.readInteger(), d.readInteger(), d.readInteger(), d.readByte() != 0, d.readByte() != 0,
-		}
+		tally.ImportChecker = ImportChecker{d.readInteger(), d.readInteger(), d.readInteger(), d.readByte() != 0}
+		d.readByte() // Reserved.
 		tally.claimCount = d.readInteger()
 		err = d.finish("import tally", encoded)
 	}

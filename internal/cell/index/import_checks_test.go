@@ -51,18 +51,24 @@ func TestImportChecksSpanItsBatches(t *testing.T) {
 		// accepting are the options that accept an invalid import.
 		accepting *pb.ImportOptions
 	}{
-		{versions{{Key: "a", Location: location}, {Key: "a", VersionId: "v1", Parts: parts}}, "", nil},
+		{
+			versions{{Key: "a", Location: location, BucketVersionCount: two}, {Key: "a", VersionId: "1", Parts: parts}},
+			"", nil,
+		},
 		{versions{{Key: "a", WriteId: 1, BucketVersionCount: two}, {Key: "b"}}, "", nil},
 		{
-			versions{{Key: "a", Location: location}, {Key: "b", Location: location}},
+			versions{{Key: "a", Location: location, BucketVersionCount: two}, {Key: "b", Location: location}},
 			"line 2: a location has another key in line 1", &pb.ImportOptions{AllowSharedLocations: true},
 		},
 		{
-			versions{{Key: "a", Parts: parts, LineNumber: 9}, {Key: "b", Location: location, LineNumber: 4}},
+			versions{
+				{Key: "a", Parts: parts, LineNumber: 9, BucketVersionCount: two},
+				{Key: "b", Location: location, LineNumber: 4},
+			},
 			"line 9: a location has another key in line 4", &pb.ImportOptions{AllowSharedLocations: true},
 		},
 		{
-			versions{{Key: "a"}, {Key: "b", Size: 1}},
+			versions{{Key: "a", BucketVersionCount: two}, {Key: "b", Size: 1}},
 			"has no location", &pb.ImportOptions{AllowMissingLocations: true},
 		},
 		{
@@ -70,8 +76,8 @@ func TestImportChecksSpanItsBatches(t *testing.T) {
 			"the export is truncated", &pb.ImportOptions{ConfirmedVersionCount: two},
 		},
 		{
-			versions{{Key: "a", WriteId: 1}, {Key: "b"}},
-			"the export is incomplete", &pb.ImportOptions{ConfirmedVersionCount: two},
+			versions{{Key: "a"}, {Key: "b"}},
+			"no line has bucketVersionCount", &pb.ImportOptions{ConfirmedVersionCount: two},
 		},
 		{
 			versions{{Key: "a"}, {Key: "a", VersionId: "v1", NewerVersionCount: 2}},
@@ -80,11 +86,42 @@ func TestImportChecksSpanItsBatches(t *testing.T) {
 	} {
 		for _, segmentLength := range []int{1, 2} {
 			f, segments := newEmptyFixture(t), splitIntoSegments(test.versions, segmentLength)
+			f.omitsImportCount = true
 			requireErrorText(t, test.expectedError, f.importSegments(nil, segments...))
 			require.NoError(t, f.importSegments(test.accepting, segments...))
 			require.Len(t, f.exportVersions(), 2)
 		}
 	}
+}
+
+func TestImportOfALocationNeedsAcceptance(t *testing.T) {
+	for name, steps := range map[string]func(*history){
+		"the source serves it": func(*history) {},
+		"the source has freed it": func(h *history) {
+			h.applySteps("delete")
+			h.acknowledgeGarbage(h.fetchGarbage(0)...)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			h := buildHistory(t, "put:A")
+			h.omitsLocationAcceptance = true
+			exported := h.exportVersions()[0]
+			steps(h)
+			for i, imported := range []*pb.ObjectVersion{exported, newMultipartVersion("k", "v1")} {
+				segment := newLastSegment(0, imported)
+				segment.Bucket = fmt.Sprint("copy-", i)
+				require.ErrorContains(t, h.importSegment(segment), "rewrite the locations")
+				h.requireRejection(pb.Error_NO_SUCH_BUCKET, &pb.GetBucketRequest{Bucket: segment.Bucket})
+				require.NoError(t, h.importSegments(&pb.ImportOptions{AcceptUnverifiedLocations: true}, segment))
+			}
+		})
+	}
+}
+
+func TestImportWithoutLocationsNeedsNoAcceptance(t *testing.T) {
+	f := newEmptyFixture(t)
+	f.omitsLocationAcceptance = true
+	require.NoError(t, f.importSegment(newLastSegment(0, &pb.ObjectVersion{Key: "a"})))
 }
 
 func TestImportNeedsExactlyTheConfirmedCount(t *testing.T) {

@@ -93,11 +93,6 @@ type claimSet struct {
 }
 
 func (s *claimSet) addVersion(imported *cellindexv1.ObjectVersion, lineNumber int64) error {
-	if s.garbage.mayHaveLostRelease(imported) && !s.options.GetConfirmBytesExist() {
-		return newInvalidArgument("a location may have been freed: the version precedes a recovery, restore or " +
-			"recreation of its cell, which can have lost its delivery. " +
-			"Pass --confirm-bytes-exist if the data plane has the bytes")
-	}
 	needsRecord := s.garbage.bucket.mayHaveCollected(imported)
 	if s.options.GetAllowSharedLocations() && !needsRecord && s.garbage.bucket.usage.garbage.count == 0 {
 		return nil // No check would read its claims.
@@ -163,14 +158,14 @@ func (p *claimPass) checkPartitions(ctx context.Context) error {
 	if err := cmp.Or(ctx.Err(), p.loadStoredClaims(), p.loadAddedClaims()); err != nil {
 		return err
 	}
-	if err := p.checkGarbage(ctx); err != nil || !p.needsRecords || p.options.GetConfirmBytesExist() {
+	if err := p.checkGarbage(ctx); err != nil || !p.needsRecords || p.options.GetAcceptFreedLocations() {
 		return err
 	}
 	for _, owner := range p.claimants {
 		if owner.needsRecord {
-			return newInvalidArgument("line %d: a location may have been freed: the bucket's garbage has been "+
-				"collected since the version was written. Pass --confirm-bytes-exist if you have restored or "+
-				"copied the bytes", owner.lineNumber)
+			return cellindexv1.Errorf(cellindexv1.Error_LOCATION_COLLECTED,
+				"line %d: a location may have been freed: the bucket's garbage has been collected since the version "+
+					"was written. Pass --accept-freed-locations if you have restored the bytes", owner.lineNumber)
 		}
 	}
 	return nil
@@ -268,10 +263,6 @@ func (p *claimPass) checkRecord(key, location []byte, record recordPosition) err
 	case len(key) > 0 && uint32(xxhash.Sum64(key)) != owner.keyHash && !p.options.GetAllowSharedLocations():
 		return newInvalidArgument("line %d: location %s is in a garbage record of another key, %s. %s",
 			owner.lineNumber, quoteValue(string(location)), quoteValue(string(key)), sharingHint)
-	case p.garbage.precedesRecovery(record) && !p.options.GetConfirmBytesExist():
-		return newInvalidArgument("line %d: location %s may have been freed: it was garbage before a recovery or "+
-			"restore, which can have lost its delivery. Pass --confirm-bytes-exist if the data plane has the bytes",
-			owner.lineNumber, quoteValue(string(location)))
 	}
 	owner.needsRecord = false
 	p.claimants[fingerprint] = owner

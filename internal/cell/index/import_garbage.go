@@ -23,23 +23,8 @@ func hasIncompleteImport(view kv.Reader, routingKey routing.Key) (bool, error) {
 
 // deliveryChecker applies the check for LOCATION_COLLECTED outside the log.
 type deliveryChecker struct {
-	bucket             bucketReader
-	deliveries         deliveryCache
-	recoveryIdentifier uint64
-	deliveryLossTimeMs int64
-}
-
-// mayHaveLostRelease reports whether a recovery can have lost the deletion of imported from a bucket of this name,
-// with the delivery of its locations. It can have lost that bucket too, so no record proves anything. An absent time
-// precedes the recovery.
-func (c *deliveryChecker) mayHaveLostRelease(imported *cellindexv1.ObjectVersion) bool {
-	return c.deliveryLossTimeMs != 0 && len(imported.Location)+len(imported.Parts) > 0 &&
-		imported.LastModifiedMs <= c.deliveryLossTimeMs
-}
-
-// precedesRecovery reports whether a recovery can have lost the delivery of record. identifierOffset never decreases.
-func (c *deliveryChecker) precedesRecovery(record recordPosition) bool {
-	return c.recoveryIdentifier != 0 && uint64(record.chunk) < c.recoveryIdentifier+c.bucket.identifierOffset
+	bucket     bucketReader
+	deliveries deliveryCache
 }
 
 func (c *deliveryChecker) checkLocation(key string, location []byte) error {

@@ -67,7 +67,7 @@ func TestImportedLocationsAreCheckedAgainstGarbage(t *testing.T) {
 		{delivered, "other", "A", 0, allowsSharing, `line 1: location "A" has been delivered as garbage`},
 		{delivered, "k", "B", 0, nil, ""},
 		{acknowledged, "k", "A", 0, nil, "line 1: a location may have been freed"},
-		{acknowledged, "k", "A", 0, &pb.ImportOptions{ConfirmBytesExist: true}, ""},
+		{acknowledged, "k", "A", 0, &pb.ImportOptions{AcceptFreedLocations: true}, ""},
 		{acknowledged, "k", "A", 100, nil, ""},
 		{acknowledged, "k", "B", 0, nil, ""},
 	} {

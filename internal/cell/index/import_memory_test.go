@@ -27,7 +27,7 @@ func TestImportMemoryIsProportionalToTheBatchSize(t *testing.T) {
 	f := newFixture(t) // Its empty bucket makes the import need a preparation.
 	f.evaluator.Flush(f.store)
 	initialHeapSize, rows := measureLiveHeap(), &rowCounter{}
-	segment := newSegment(0)
+	segment := f.addRoutineOptions(newSegment(0))
 	for index := range int64(versionCount) {
 		id := strconv.FormatInt(index, 36)
 		segment.Versions = append(segment.Versions, &pb.ObjectVersion{Key: "k", VersionId: id, Location: []byte(id)})

@@ -1,6 +1,7 @@
 package index
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -41,11 +42,24 @@ func newLastSegment(offset int, versions ...*pb.ObjectVersion) *pb.ImportSegment
 
 func (f *fixture) getBucketScope() Scope { return f.buildScope(addressRequest(&pb.GetBucketRequest{})) }
 
+func (f *fixture) addRoutineOptions(original *pb.ImportSegment) *pb.ImportSegment {
+	segment := copySegmentHeader(original)
+	segment.Versions, segment.Options = original.Versions, cmp.Or(original.Options.CloneVT(), &pb.ImportOptions{})
+	if segment.IsLast && !f.omitsImportCount && !hasConfirmedCount(segment.Options) {
+		segment.Options.ConfirmedVersionCount = new(segment.Offset + int64(len(segment.Versions)))
+	}
+	if !f.omitsLocationAcceptance {
+		segment.Options.AcceptUnverifiedLocations = true
+	}
+	return segment
+}
+
 // importSegment does what a cell does for a batch. It runs each of beforeCommit after the encoding.
 func (f *fixture) importSegment(segment *pb.ImportSegment, beforeCommit ...func()) error {
 	f.evaluator.Flush(f.store)
 	defer f.evaluator.Flush(f.store)
-	scope, rows := f.getBucketScope(), &sortedRows{t: f.t}
+	segment = f.addRoutineOptions(segment)
+	scope, rows := f.buildScope(addressRequest(&pb.GetBucketRequest{Bucket: segment.Bucket})), &sortedRows{t: f.t}
 	opened, err := OpenImport(f.store, scope, segment, rows)
 	if err != nil {
 		return err

@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"testing"
@@ -22,7 +21,7 @@ func TestImportRefusesAFreedLocationWithoutAWriteID(t *testing.T) {
 	}{
 		{deletionTimeMs, nil, "line 1: a location may have been freed"},
 		{0, nil, "line 1: a location may have been freed"},
-		{0, &pb.ImportOptions{ConfirmBytesExist: true}, ""},
+		{0, &pb.ImportOptions{AcceptFreedLocations: true}, ""},
 		{deletionTimeMs + 1, nil, ""},
 	} {
 		h := buildHistory(t, "put:A")
@@ -80,44 +79,4 @@ func TestKnownIssueAcknowledgedLocationIsAccepted(t *testing.T) {
 	h.acknowledgeGarbage(h.fetchGarbage(0)...)
 	_, err := h.tryRequest(newPut("k", "A"))
 	knownissue.ExpectFailure(t, "reused-location", err == nil)
-}
-
-func TestKnownIssueImportAcceptsAFreedLocationOfAnotherBucket(t *testing.T) {
-	h := buildHistory(t, "put:A")
-	segment := newLastSegment(0, h.exportVersions()...)
-	h.applySteps("delete")
-	h.acknowledgeGarbage(h.fetchGarbage(0)...)
-	h.evaluator.Flush(h.store)
-	segment.Bucket = "other"
-	scope := h.buildScope(addressRequest(&pb.GetBucketRequest{Bucket: segment.Bucket}))
-	opened, err := OpenImport(h.store, scope, segment, &sortedRows{t: t})
-	require.NoError(t, err)
-	knownissue.ExpectFailure(t, "unverifiable-import", opened.AddSegment(t.Context(), h.store, segment) == nil)
-}
-
-func TestImportAfterADeliveryLossRefusesOnlyEarlierVersions(t *testing.T) {
-	const lossTimeMs = 2_000_000_000_000
-	for name, test := range map[string]struct {
-		bucket         string
-		lastModifiedMs int64
-		expectedError  string
-	}{
-		"earlier version":        {"", lossTimeMs, "a location may have been freed"},
-		"version without a time": {"", 0, "a location may have been freed"},
-		"later version":          {"", lossTimeMs + 1, ""},
-		"lost bucket":            {"other", lossTimeMs, "a location may have been freed"},
-	} {
-		t.Run(name, func(t *testing.T) {
-			h := buildHistory(t, "put:A delete")
-			h.evaluator.Flush(h.store)
-			segment := newLastSegment(0,
-				&pb.ObjectVersion{Key: "k", Location: []byte("A"), LastModifiedMs: test.lastModifiedMs})
-			segment.Bucket = cmp.Or(test.bucket, segment.Bucket)
-			scope := h.buildScope(addressRequest(&pb.GetBucketRequest{Bucket: segment.Bucket}))
-			scope.DeliveryLossTimeMs = lossTimeMs
-			opened, err := OpenImport(h.store, scope, segment, &sortedRows{t: t})
-			require.NoError(t, err)
-			requireErrorText(t, test.expectedError, opened.AddSegment(t.Context(), h.store, segment))
-		})
-	}
 }

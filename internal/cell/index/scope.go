@@ -29,10 +29,6 @@ type Scope struct {
 	MinIdentifier uint64
 	// IdentifierClass separates those numbers from the ones of the cell's other incarnations.
 	IdentifierClass IdentifierClass
-	// RecoveryIdentifier was MinIdentifier when the span was last recovered, or is 0. Only an import reads it.
-	RecoveryIdentifier uint64
-	// DeliveryLossTimeMs is when a recovery of the span last accepted freed locations, or 0. Only an import reads it.
-	DeliveryLossTimeMs int64
 	// ProtocolVersion is that of the cell. A write uses no encoding of a later one. It is 0 for a read.
 	ProtocolVersion uint32
 	// SupportsProtocolV4 permits the encodings of that protocol version. Reads ignore it.

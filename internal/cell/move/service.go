@@ -69,7 +69,6 @@ func (s *Service) Lead(ctx context.Context, leader *cell.Leader) {
 	s.mutex.Unlock()
 
 	leader.Go(&t.tasks, t.publishClaims)
-	leader.Go(&t.tasks, t.storeRecoveryTimes)
 	t.superviseWorkers()
 
 	s.mutex.Lock()

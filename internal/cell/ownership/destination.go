@@ -56,7 +56,6 @@ func (r Receipt) applyTimes(record Record) (parts []Record) {
 			part := record
 			part.Span, part.TimeOffset = span, copied.TimeOffset
 			part.SkippedTime, part.ResumeTime = copied.SkippedTime, copied.ResumeTime
-			part.RecoveryTimes = copied.RecoveryTimes
 			parts = append(parts, part)
 		}
 	}

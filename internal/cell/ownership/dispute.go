@@ -56,7 +56,6 @@ func (s *State) Revoke(move Move, receipt Receipt, competitors ...Dispute) (*Sta
 		next.setRecord(record)
 	}
 	next.disputeSupersededHandoff(outgoing, receipt.SourceIncarnation, clipDisputes(competitors, move.Span))
-	next = next.adoptDeliveryLosses(clipDisputes(competitors, move.Span))
 	return next.Cancel(move.ID, fmt.Sprintf("%v was recovered without the activation", move.Destination))
 }
 
@@ -107,7 +106,7 @@ func (s *State) revokeIncoming(move Move, receipt Receipt, competitors []Dispute
 			}
 		}
 	}
-	return next.adoptDeliveryLosses(clipDisputes(competitors, move.Span)), nil
+	return next, nil
 }
 
 // Resolve decides dispute. peer is a state that dispute.Peer had after the recovery.

@@ -164,22 +164,18 @@ func encodeRecord(record Record) *peerpb.SpanRecord {
 		TimeOffset:  int64(record.TimeOffset),
 		SkippedTime: int64(record.SkippedTime),
 		ResumeTime:  int64(record.ResumeTime),
-
-		V3RecoveryTimeMs:   record.V3RecoveryTimeMs,
-		DeliveryLossTimeMs: record.DeliveryLossTimeMs,
 	}
 }
 
 func parseRecord(message *peerpb.SpanRecord) (Record, error) {
 	span, err := routing.ParseSpan(message.Span)
 	return Record{
-		Span:          span,
-		Cell:          routing.CellID(message.Cell),
-		Epoch:         routing.Epoch(message.Epoch),
-		TimeOffset:    time.Duration(message.TimeOffset),
-		SkippedTime:   time.Duration(message.SkippedTime),
-		ResumeTime:    time.Duration(message.ResumeTime),
-		RecoveryTimes: RecoveryTimes{message.V3RecoveryTimeMs, message.DeliveryLossTimeMs},
+		Span:        span,
+		Cell:        routing.CellID(message.Cell),
+		Epoch:       routing.Epoch(message.Epoch),
+		TimeOffset:  time.Duration(message.TimeOffset),
+		SkippedTime: time.Duration(message.SkippedTime),
+		ResumeTime:  time.Duration(message.ResumeTime),
 	}, err
 }
 

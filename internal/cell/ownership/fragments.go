@@ -80,7 +80,6 @@ func (t *fragmentTable) addSurvivor(survivor ReplicaState, records []Record) {
 		for _, copied := range receipt.Times.GetRecords() {
 			t.update(copied.Span, func(f *fragment) {
 				f.TimeOffset, f.SkippedTime, f.ResumeTime = copied.TimeOffset, copied.SkippedTime, copied.ResumeTime
-				f.RecoveryTimes = copied.RecoveryTimes
 			})
 		}
 	}

@@ -39,7 +39,6 @@ type Record struct {
 	SkippedTime time.Duration
 	// ResumeTime is the span time after the last jump of ResumeSpans, an upper bound of it, or 0.
 	ResumeTime time.Duration
-	RecoveryTimes
 }
 
 // GetElapsedTimeOffset returns the span's time without its jumps, minus its owner's cell time.

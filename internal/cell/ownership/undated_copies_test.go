@@ -20,17 +20,6 @@ func TestOnlyACopyThatNoCellServesReplacesALostCell(t *testing.T) {
 	require.Empty(t, listCopies(3, handedOff, accepted))
 }
 
-func TestCopyThatReplacesALostStateKeepsItsDeliveryLoss(t *testing.T) {
-	lost := Dispute{Record: Record{Span: firstMove.Span, Cell: 1, Epoch: 1}}
-	lost.DeliveryLossTimeMs = 7
-	source := mustCommit(handOff(NewState(1, routing.FullSpan), firstMove, 0).Revoke(firstMove, Receipt{}, lost))
-	require.EqualValues(t, 7, source.FindOwned(firstMove.Span.First).DeliveryLossTimeMs)
-
-	receipt := Receipt{Progress: completeCopy, Times: &CopyTimes{Records: []Record{{Span: firstMove.Span}}}}
-	destination := mustCommit(mustCommit(NewState(2).Accept(firstMove)).Revoke(firstMove, receipt, lost))
-	require.EqualValues(t, 7, destination.Disputes[0].DeliveryLossTimeMs)
-}
-
 func TestReplicaThatMissedAMoveReplacesALostCell(t *testing.T) {
 	lagging := ReplicaState{State: NewState(1, routing.FullSpan)}
 	epoch := lagging.Records[0].Epoch

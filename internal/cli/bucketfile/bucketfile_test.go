@@ -9,11 +9,18 @@ import (
 	"golang.org/x/text/encoding/unicode"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func readText(t *testing.T, text string) (*SortedFile, error) {
-	return readWithOptions(t, text, &cellindexv1.ImportOptions{})
+	return readWithOptions(t, text, &cellindexv1.ImportOptions{AcceptUnverifiedLocations: true})
+}
+
+// addCount gives the first object of text the number of objects with a key, unless text has a count.
+func addCount(text string) string {
+	if strings.Contains(text, "bucketVersionCount") {
+		return text
+	}
+	return strings.Replace(text, "{", fmt.Sprintf(`{"bucketVersionCount":%d,`, strings.Count(text, `"key"`)), 1)
 }
 
 func writeText(t *testing.T, versions ...*cellindexv1.ObjectVersion) string {
@@ -47,20 +54,20 @@ func listVersions(t *testing.T, text string) (names []string) {
 }
 
 func TestVersionsAreSortedNewestFirst(t *testing.T) {
-	require.Equal(t, []string{"a1", "a2", "a3", "b1", "b2", "b3", "b4"}, listVersions(t, `
+	require.Equal(t, []string{"a1", "a2", "a3", "b1", "b2", "b3", "b4"}, listVersions(t, addCount(`
 		{"key": "b", "versionId": "4", "lastModifiedMs": 1e11}
 		{"key": "b", "versionId": "2", "lastModifiedMs": 2e11}
 		{"key": "a", "versionId": "3", "lastModifiedMs": 9e11, "newerVersionCount": 2}
 		{"key": "b", "versionId": "3", "lastModifiedMs": 2e11}
 		{"key": "b", "version_id": "1", "last_modified_ms": "100000000000", "is_latest": true}
 		{"key": "a", "versionId": "2", "lastModifiedMs": 1e11, "newerVersionCount": 1}
-		{"key": "a", "versionId": "1", "lastModifiedMs": 1e11}`))
+		{"key": "a", "versionId": "1", "lastModifiedMs": 1e11}`)))
 }
 
 func TestRunsAreMergedAndTheFirstInvalidLineIsReported(t *testing.T) {
 	padding := strings.Repeat(" ", runSize)
 	require.Equal(t, []string{"a", "b", "c", "d"},
-		listVersions(t, `{"key":"d"}`+"\n"+`{"key":"b"}`+padding+"\n"+`{"key":"c"}`+"\n"+`{"key":"a"}`))
+		listVersions(t, addCount(`{"key":"d"}`+"\n"+`{"key":"b"}`+padding+"\n"+`{"key":"c"}`+"\n"+`{"key":"a"}`)))
 	_, err := readText(t, "\n{}"+padding+"\n{}")
 	require.ErrorContains(t, err, "line 2: key has 0 bytes")
 }
@@ -102,7 +109,7 @@ func TestVersioningFollowsFromTheLines(t *testing.T) {
 		`{"key":"a","deleteMarker":true}`:                            cellindexv1.Bucket_ENABLED,
 		`{"key":"a","versionId":"1","bucketVersioning":"SUSPENDED"}`: cellindexv1.Bucket_SUSPENDED,
 	} {
-		file, err := readText(t, text)
+		file, err := readText(t, addCount(text))
 		require.NoError(t, err)
 		require.Equal(t, expected, file.Versioning, text)
 	}
@@ -137,10 +144,11 @@ func TestMissingLinesNeedTheExactCount(t *testing.T) {
 		``:                                   0,
 		`{"key":"a","bucketVersionCount":2}`: 1,
 		`{"key":"a","writeId":1}`:            1,
+		`{"key":"a"}`:                        1,
 		`{"key":"a"}` + "\n" + `{"key":"a","versionId":"1","newerVersionCount":2}`: 2,
 	} {
 		_, err := readText(t, text)
-		require.Regexp(t, fmt.Sprintf("pass --confirm-count (%d$|with its number)", count), err)
+		require.Regexp(t, "--confirm-count$", err, "a suggested count would confirm a truncation")
 		options := &cellindexv1.ImportOptions{}
 		options.ConfirmedVersionCount = new(count + 1)
 		_, err = readWithOptions(t, text, options)
@@ -163,8 +171,8 @@ func TestLongestExportedLineCanBeRead(t *testing.T) {
 	require.Equal(t, []string{"a"}, listVersions(t, writeText(t, version)))
 }
 
-func TestKnownIssueTruncatedFileWithoutACountIsAccepted(t *testing.T) {
-	firstLine, _, _ := strings.Cut(`{"key":"a"}`+"\n"+`{"key":"b"}`, "\n")
-	_, err := readText(t, firstLine+"\n")
-	knownissue.ExpectFailure(t, "unverifiable-import", err == nil)
+func TestEveryMissingConfirmationIsReported(t *testing.T) {
+	_, err := readWithOptions(t, `{"key":"a","location":"bA"}`, &cellindexv1.ImportOptions{})
+	require.ErrorAs(t, err, new(*RefusalError))
+	require.Regexp(t, "(?s)--confirm-count.*--accept-unverified-locations", err)
 }

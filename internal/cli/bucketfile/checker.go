@@ -17,6 +17,8 @@ type checker struct {
 	// previous and versioningLine are nil until there is such a line.
 	previous, versioningLine *line
 	needsVersioning          bool
+	// locationRefusal is reported last, so that the operator confirms only a valid file.
+	locationRefusal error
 }
 
 func (c *checker) addLine(current *line) error {
@@ -31,19 +33,26 @@ func (c *checker) addLine(current *line) error {
 	previousKey := c.previous.GetKey()
 	c.previous = current
 	if isEmptyBucket(current) {
+		c.versions.AddStatedCount(current)
 		return nil
+	}
+	if c.locationRefusal == nil {
+		c.locationRefusal = index.CheckLocationsAccepted(current, c.options)
 	}
 	c.needsVersioning = c.needsVersioning || index.NeedsVersioning(current)
 	return c.versions.AddVersion(current, previousKey, c.options)
 }
 
-// checkCompleteness follows the last line.
-func (c *checker) checkCompleteness() error {
-	if c.previous == nil && c.options.ConfirmedVersionCount == nil {
-		return errors.New("the input is empty, as after a failed export. To import it as it is, pass --confirm-count 0")
+// checkConfirmations follows the last line. It reports all missing ones, because reading a file can take long.
+func (c *checker) checkConfirmations() error {
+	if err := errors.Join(c.versions.CheckCompleteness(c.options), c.locationRefusal); err != nil {
+		return &RefusalError{err}
 	}
-	return c.versions.CheckCompleteness(c.options)
+	return nil
 }
+
+// RefusalError is the error for valid lines that can lose objects or their bytes, unless an option accepts them.
+type RefusalError struct{ error }
 
 // getVersioning returns what a line states or, without one, what the versions need.
 func (c *checker) getVersioning() cellindexv1.Bucket_Versioning {

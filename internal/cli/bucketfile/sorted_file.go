@@ -55,7 +55,7 @@ func (f *SortedFile) checkLines(ctx context.Context, options *cellindexv1.Import
 		}
 	}
 	f.VersionCount, f.Versioning = lines.versions.VersionCount, lines.getVersioning()
-	return lines.checkCompleteness()
+	return lines.checkConfirmations()
 }
 
 // Versions is an iterator over the versions, by key and then newest first.

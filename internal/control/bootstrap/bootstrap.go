@@ -165,11 +165,7 @@ func (s *Service) createCells(
 			break
 		}
 	}
-	err = plan.createReplicas(ctx, nodes, isDataCell)
-	if err == nil && plan.needsDeliveryLossMark {
-		err = s.markDeliveryLoss(ctx, plan.routingMap)
-	}
-	if err != nil {
+	if err := plan.createReplicas(ctx, nodes, isDataCell); err != nil {
 		return nil, err
 	}
 	return plan, plan.createReplicas(ctx, nodes, isControlCell)

@@ -46,8 +46,6 @@ type regionPlan struct {
 	replicasByNode map[string][]*peerpb.BootstrapReplicaRequest
 	// restore is nil unless the region starts from a backup.
 	restore *peerpb.InitialRestore
-	// needsDeliveryLossMark means that a repeated call has accepted freed locations.
-	needsDeliveryLossMark bool
 }
 
 // planRegion requires nodes to be sorted by name.

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -32,13 +31,6 @@ type restoredCell struct {
 }
 
 func (c restoredCell) isLost() bool { return c.Point == nil && c.Loss != nil }
-
-// canLackRecoveryTimes reports whether a leader of protocol version 3 can have erased ownership.RecoveryTimes.
-// Only the fences keep them then, and a backup has none.
-func (c restoredCell) canLackRecoveryTimes() bool {
-	version, err := cell.ParseProtocolVersion(c.state)
-	return c.Point != nil && (err != nil || version < peerpb.ProtocolV4)
-}
 
 // setEnd gives a cell without a Point the state of a new cell.
 func (c *restoredCell) setEnd(end backup.End) (err error) {
@@ -83,12 +75,8 @@ func planRestoredRegion(
 		return nil, err
 	}
 	restore := encodeRestore(sourceMap, cells, retention, unacceptedLosses)
-	risk := checkNoFreedLocations(ctx, stored, cells, retention)
-	if risk != nil && !request.AcceptFreedLocations {
+	if risk := checkNoFreedLocations(ctx, stored, cells, retention); risk != nil && !request.AcceptFreedLocations {
 		return nil, risk
-	}
-	if risk != nil || slices.ContainsFunc(cells, restoredCell.canLackRecoveryTimes) {
-		restore.DeliveryLossTimeMs = time.Now().UnixMilli()
 	}
 	return newRestoredPlan(request, nodes, routingMap, sourceMap, cells, restore)
 }
@@ -203,10 +191,8 @@ func newRestoredEffects(
 	}
 	effectsByCell := map[routing.CellID]kv.Batch{}
 	for i, restored := range cells {
-		recoveries[i].State = recoveries[i].State.MarkDeliveryLoss(time.UnixMilli(initial.DeliveryLossTimeMs))
-		markErr := recoveries[i].MarkLostSpans(time.UnixMilli(initial.StartTimeMs))
 		effects, err := cell.RecoveryEffects(recoveries[i])
-		if err := errors.Join(markErr, err, cell.WriteRetention(&effects, initial.Retention)); err != nil {
+		if err := errors.Join(err, cell.WriteRetention(&effects, initial.Retention)); err != nil {
 			return nil, nil, err
 		}
 		cell.DeleteBackupRecords(&effects)

@@ -5,16 +5,11 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
-
-	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
-	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
 // The backup of a running region advances between two calls, and all replicas of a cell must start from
@@ -25,7 +20,6 @@ func encodeRestore(
 ) *peerpb.InitialRestore {
 	restore := &peerpb.InitialRestore{
 		SourceMap: source.Proto(), Retention: retention, UnacceptedLosses: unacceptedLosses,
-		StartTimeMs: time.Now().UnixMilli(),
 	}
 	for _, restored := range cells {
 		encoded := restored.Encode()
@@ -83,32 +77,7 @@ func resumeRestore(
 	if risk != nil && !request.AcceptFreedLocations {
 		return nil, risk
 	}
-	plan, err := newRestoredPlan(request, nodes, routingMap, sourceMap, cells, restore)
-	if err != nil {
-		return nil, err
-	}
-	plan.needsDeliveryLossMark = risk != nil
-	return plan, nil
-}
-
-// markDeliveryLoss records in each data cell's log what the state of the first call lacks. It precedes the
-// control cell, without whose map no node accepts an import, and without which the call can be repeated.
-func (s *Service) markDeliveryLoss(ctx context.Context, routingMap *routing.Map) error {
-	caller := peer.NewCaller(s.Pool)
-	markCell := func(ctx context.Context, _ int, listed routing.Cell) error {
-		ctx, cancel := context.WithTimeout(ctx, electionTimeout)
-		defer cancel()
-		request := &peerpb.MarkDeliveryLossRequest{RegionId: routingMap.RegionID(), CellId: uint32(listed.ID)}
-		call := func(ctx context.Context, connection *grpc.ClientConn) (*peerpb.MarkDeliveryLossResponse, error) {
-			return peerpb.NewCellBackupServiceClient(connection).MarkDeliveryLoss(ctx, request)
-		}
-		if _, err := peer.CallLeader(ctx, caller, peer.TargetIn(routingMap, listed.ID), call); err != nil {
-			return fmt.Errorf("record the accepted freed locations in %v: %w. Repeat the command, "+
-				"after emptying the data directories if it fails again", listed.ID, err)
-		}
-		return nil
-	}
-	return concurrent.ForEach(ctx, maxConcurrentNodes, routingMap.DataCells(), markCell)
+	return newRestoredPlan(request, nodes, routingMap, sourceMap, cells, restore)
 }
 
 func parseRestoredCells(restore *peerpb.InitialRestore, latest []restoredCell) ([]restoredCell, error) {

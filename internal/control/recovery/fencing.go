@@ -46,7 +46,6 @@ func (r Region) fenceCell(
 	proposed := &peerpb.Fence{
 		CellId: uint32(id), Incarnation: incarnation,
 		PreviousNodes: s.mappedNodes, Forks: s.appendFork(incarnation, fork),
-		V3Recoveries: r.appendV3Recoveries(s, state),
 	}
 	mapVersions := r.Fences.Raise(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), proposed, claims...)
 	if 2*len(mapVersions) <= r.Map.NodeCount() {

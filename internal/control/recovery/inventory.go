@@ -39,8 +39,6 @@ type cellInventory struct {
 	mayBeServing bool
 	// backupEnd is set if the cell is to be restored from its backup.
 	backupEnd *peerpb.RestorePoint
-	// isBackupV3 is set if the state at backupEnd precedes protocol version 4.
-	isBackupV3 bool
 }
 
 func (s cellInventory) isFenced(c replicaCopy) bool {

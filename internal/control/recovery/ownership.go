@@ -47,11 +47,8 @@ func (r Region) correctOwnership(
 	if err != nil {
 		return nil, err
 	}
-	if err := recovery.MarkLostSpans(r.WallClock()); err != nil {
-		return nil, err
-	}
 	summary.Spans = recovery.Spans
-	if summary.FreedLocationRisk, err = r.markUndatedCopies(survivor, evidence, &recovery); err != nil {
+	if summary.FreedLocationRisk, err = describeUndatedCopies(survivor, evidence, &recovery); err != nil {
 		return nil, err
 	}
 	if err := r.addMovedBuckets(ctx, summary, evidence.Serving); err != nil {

@@ -7,8 +7,6 @@ import (
 
 	"google.golang.org/protobuf/types/known/timestamppb"
 
-	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
@@ -19,7 +17,6 @@ func (r Region) PlanRestoration(ctx context.Context, source *backup.PastState) (
 	if err != nil {
 		return Restart{}, err
 	}
-	restart.inventory.isBackupV3 = source.ProtocolVersion < peerpb.ProtocolV4
 	restart.Summary.BackupTime, restart.Summary.AffectedBuckets = timestamppb.New(source.Time), source.Buckets
 	restart.IsSuperseded = restart.inventory.isSuperseded(source.Point.GetIncarnation())
 	if source.Buckets != nil && restart.IsSuperseded {
@@ -35,7 +32,6 @@ func (r Region) PlanRestoration(ctx context.Context, source *backup.PastState) (
 	if err == nil && source.Loss != nil && !isInWindow && r.hasMovedSpan(survivor.State) {
 		restart.Summary.FreedLocationRisk = "the backup ends before the restore window, and " +
 			backup.ErrMovedSpan.Error()
-		err = cell.MarkDeliveryLoss(&restart.Effects, r.WallClock())
 	}
 	return restart, err
 }

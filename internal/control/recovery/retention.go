@@ -64,7 +64,7 @@ func (r Region) protectLocations(
 		return CheckAcceptance(recovery.summary, isAccepted)
 	}
 	recovery.summary.FreedLocationRisk = risk.Error()
-	return cell.MarkDeliveryLoss(&recovery.effects, r.WallClock())
+	return nil
 }
 
 // fetchBackupEnd returns nil if the control cell does not answer, because a recovery must work without it.
@@ -92,9 +92,8 @@ func (r Region) findCommitTime(source replicaCopy) time.Time {
 	return lastEntry.Wall
 }
 
-// markUndatedCopies marks the delivery loss of the copies that the time of survivor does not date,
-// and returns their FreedLocationRisk.
-func (r Region) markUndatedCopies(
+// describeUndatedCopies returns the FreedLocationRisk of the copies that the time of survivor does not date.
+func describeUndatedCopies(
 	survivor ownership.ReplicaState, evidence ownership.Evidence, recovery *ownership.Recovery,
 ) (string, error) {
 	spans, err := recovery.ListOutdatedCopies(survivor.State)
@@ -103,9 +102,6 @@ func (r Region) markUndatedCopies(
 	}
 	if err != nil || len(spans) == 0 {
 		return "", err
-	}
-	for _, span := range spans {
-		recovery.State = recovery.State.MarkSpanDeliveryLoss(span, r.WallClock())
 	}
 	return fmt.Sprintf("span %v can be served from the copy of a move, "+
 		"and its last owner can since have delivered garbage", spans[0]), nil

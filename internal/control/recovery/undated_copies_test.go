@@ -66,9 +66,6 @@ func TestRecreationThatLeavesASpanToACopyNeedsTheFlag(t *testing.T) {
 			restart, err := region.PlanRecreation(t.Context(), 1, request)
 			require.NoError(t, err)
 			require.NotEmpty(t, restart.Summary.FreedLocationRisk)
-			state, err := cell.ParseRecoveredOwnership(restart.Effects)
-			require.NoError(t, err)
-			require.Positive(t, state.Disputes[0].DeliveryLossTimeMs)
 		})
 	}
 }

@@ -82,15 +82,7 @@ func (s *Store) GetFence(cell routing.CellID) *peerpb.Fence {
 	return s.current.Load().byCell[uint32(cell)]
 }
 
-// ListV3Recoveries returns peerpb.Fence.V3Recoveries of all cells. The caller must not modify the records.
-func (s *Store) ListV3Recoveries() (recoveries []*peerpb.SpanRecord) {
-	for _, fence := range s.current.Load().byCell {
-		recoveries = append(recoveries, fence.V3Recoveries...)
-	}
-	return recoveries
-}
-
-// GetDigest returns a hash of the cells, incarnations, claims and V3Recoveries, which is 0 without fences.
+// GetDigest returns a hash of the cells, incarnations and claims, which is 0 without fences.
 func (s *Store) GetDigest() uint64 { return s.current.Load().digest }
 
 // Merge adopts each of fences that is above the known one, and returns all fences.
@@ -132,8 +124,7 @@ func (s *Store) writeFile(ctx context.Context) error {
 	return err
 }
 
-// mergeFence returns the later of two fences of a cell, with the V3Recoveries of both, which a fence
-// from a leader lacks. Of equal incarnations, the first nonce stays. known may be nil.
+// mergeFence returns the later of two fences of a cell. Of equal incarnations, the first nonce stays. known may be nil.
 func mergeFence(known, received *peerpb.Fence) *peerpb.Fence {
 	merged := known.CloneVT()
 	switch {
@@ -143,15 +134,6 @@ func mergeFence(known, received *peerpb.Fence) *peerpb.Fence {
 		return nil
 	case received.Incarnation == known.Incarnation:
 		merged.Claims = mergeClaims(known.Claims, received.Claims)
-	}
-	recoveries := map[string]*peerpb.SpanRecord{}
-	for _, recovery := range slices.Concat(known.GetV3Recoveries(), received.V3Recoveries) {
-		encoded, _ := recovery.MarshalVT() // It fails for no message of this type.
-		recoveries[string(encoded)] = recovery
-	}
-	merged.V3Recoveries = nil
-	for _, encoded := range slices.Sorted(maps.Keys(recoveries)) {
-		merged.V3Recoveries = append(merged.V3Recoveries, recoveries[encoded])
 	}
 	return merged
 }
@@ -179,9 +161,7 @@ func (t *table) withFences(fences []*peerpb.Fence) *table {
 
 // hashFence omits the nonce, on which nodes need not agree.
 func hashFence(fence *peerpb.Fence) uint64 {
-	hashed := &peerpb.Fence{
-		CellId: fence.CellId, Incarnation: fence.Incarnation, Claims: fence.Claims, V3Recoveries: fence.V3Recoveries,
-	}
+	hashed := &peerpb.Fence{CellId: fence.CellId, Incarnation: fence.Incarnation, Claims: fence.Claims}
 	encoded, _ := hashed.MarshalVT() // It fails for no message of this type.
 	return xxhash.Sum64(encoded)
 }

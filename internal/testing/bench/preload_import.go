@@ -136,7 +136,10 @@ func (p *preloader) newSource(bucketIndex int) bulk.Source {
 		ID:       p.dataset.IdentifyContent(bucketIndex),
 		Versions: p.dataset.IterateVersions(bucketIndex),
 		// The locations of a data set are distinct, so the cell need not store and compare them.
-		Options: &cellindexv1.ImportOptions{AllowSharedLocations: true, ConfirmBytesExist: true},
+		Options: &cellindexv1.ImportOptions{
+			AllowSharedLocations: true, AcceptFreedLocations: true,
+			ConfirmedVersionCount: new(int64(bucket.ObjectCount)),
+		},
 	}
 	if bucket.IsVersioned {
 		source.Versioning = cellindexv1.Bucket_ENABLED

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -85,26 +84,5 @@ func TestResumedCellDeliversOnlyAfterItsNextMark(t *testing.T) {
 		p.waitForBackup()
 		require.Equal(t, 1, p.countGarbage())
 		require.ErrorContains(t, drill.promoteCopy(false), "has released the garbage")
-	})
-}
-
-func TestImportRefusesEarlierVersionsAfterAPromotionHasNeededFreedLocations(t *testing.T) {
-	Run(t, Config{CellCount: 1}, func(t *testing.T, source *Region) {
-		p := startRestoreProbe(source, time.Hour)
-		drill := p.startDrill()
-		writeTime := p.putETag("after the copy")
-		require.NoError(t, p.updateRetention(
-			&cellindexv1.UpdateRetentionRequest{RestoreWindow: durationpb.New(time.Second), Confirmed: true}))
-		time.Sleep(10 * time.Second)
-		require.NoError(t, drill.promoteCopy(true))
-		drill.requireDeliveryLoss(writeTime)
-	})
-}
-
-func TestUnneededAcceptanceOfFreedLocationsRefusesNoImport(t *testing.T) {
-	Run(t, Config{CellCount: 1}, func(t *testing.T, source *Region) {
-		drill, writeTime := startRestoreProbe(source, time.Hour).startDrill(), time.Now()
-		require.NoError(t, drill.promoteCopy(true))
-		require.NoError(t, drill.importVersion("earlier", writeTime, nil))
 	})
 }

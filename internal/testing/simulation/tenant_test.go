@@ -148,7 +148,9 @@ func (t *tenant) importBucket(ctx context.Context) error {
 		}
 	}
 	source := bulk.Source{Account: account, Bucket: bucket.name, ID: t.allocateID()}
-	source.Options = &cellindexv1.ImportOptions{ConfirmedVersionCount: new(int64(len(versions)))}
+	source.Options = &cellindexv1.ImportOptions{
+		ConfirmedVersionCount: new(int64(len(versions))), AcceptUnverifiedLocations: true,
+	}
 	source.Versioning = cellindexv1.Bucket_Versioning(t.random.IntN(len(cellindexv1.Bucket_Versioning_name)))
 	source.Versions = func(yield func(*cellindexv1.ObjectVersion, error) bool) {
 		for i := 0; i < len(versions) && yield(versions[i], nil); i++ {
