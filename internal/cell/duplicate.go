@@ -5,7 +5,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
@@ -46,12 +45,9 @@ func (k resultKeeper) retainResult(identity dedup.Identity, expiryTime time.Dura
 		ExpiryTime:    expiryTime,
 		TimeOffset:    k.record.GetElapsedTimeOffset(),
 		HasFullWindow: k.needsFullWindow(),
-		IsUndated:     !k.call.cell.SupportsProtocol(peerpb.ProtocolV4),
 	}
-	if !retention.IsUndated {
-		result.RemoveRequestFields(k.call.Request)
-		defer result.RestoreRequestFields(k.call.Request)
-	}
+	result.RemoveRequestFields(k.call.Request)
+	defer result.RestoreRequestFields(k.call.Request)
 	return k.entry.results.Add(identity, result, retention)
 }
 

@@ -2,8 +2,6 @@ package cell
 
 import (
 	"fmt"
-
-	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 // FirstIncarnation is that of a cell which has never been recovered, restored or recreated.
@@ -24,7 +22,7 @@ func (l *Leader) CheckCanHandOff() error {
 		return newError("a bucket restore")
 	}
 	incarnation := l.getReplica().Descriptor().Incarnation
-	if incarnation == FirstIncarnation || !l.SupportsProtocol(peerpb.ProtocolV3) {
+	if incarnation == FirstIncarnation {
 		return nil
 	}
 	view := l.cell.config.Store.NewView()

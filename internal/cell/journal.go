@@ -23,8 +23,6 @@ const journalPartSize = 256 << 10
 // It derives each record from the entry's effects, so no write can bypass it.
 type journal struct {
 	moves []journaledMove
-	// canSplitRecords needs protocol version 4.
-	canSplitRecords bool
 }
 
 type journaledMove struct {
@@ -81,7 +79,7 @@ func (j *journal) writeRecord(
 		if err := move.selectChange(&changes, operation); err != nil {
 			return err
 		}
-		if j.canSplitRecords && len(changes) >= journalPartSize {
+		if len(changes) >= journalPartSize {
 			writer.Set(key, changes)
 			changes, partCount = changes[:0], partCount+1
 			key = binary.BigEndian.AppendUint32(encodeJournalKey(move.Move, sequence), partCount)

@@ -38,8 +38,6 @@ type Leader struct {
 	// monotonic time since startTime. It stands still while the cell has no leader.
 	startCellTime time.Duration
 	startTime     time.Time
-	// startWallTime is that of the last entry before the term, or zero.
-	startWallTime time.Time
 	// clockSeed is random.
 	clockSeed ClockID
 
@@ -66,7 +64,6 @@ type Leader struct {
 // entry is the state after the last evaluated command, which may not commit.
 type entry struct {
 	head
-	supportsProtocolV4    bool
 	storedProtocolVersion uint32
 	// isOpen is true from an entry's first command until finishEntry.
 	isOpen      bool
@@ -104,7 +101,6 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 		cell:          c,
 		startCellTime: logged.time,
 		startTime:     time.Now(),
-		startWallTime: logged.wallTime,
 		clockSeed:     ClockID(rand.Uint64()),
 		entry:         entry{head: logged, state: state, results: results, storedProtocolVersion: protocolVersion},
 		changed:       make(chan struct{}),
@@ -116,7 +112,7 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	l.applied.Store(state)
 	l.needsTimeJump = isRecovering
 	lacksResumeTime := protocolVersion < peerpb.ProtocolV4 && state.RestoreResumeTimes(logged.time) != state
-	l.isRecovering.Store(isRecovering || lacksResumeTime)
+	l.isRecovering.Store(isRecovering || lacksResumeTime || !c.SupportsProtocol(peerpb.MinProtocol))
 	l.leaderParts = newLeaderParts(l, &settings, logged.time)
 	l.loggedTime.Store(int64(logged.time))
 	return l, nil
@@ -183,7 +179,6 @@ func (l *Leader) beginEntry() *entry {
 	e := &l.entry
 	if !e.isOpen {
 		e.isOpen, e.head = true, head{e.sequence + 1, l.readClock(), l.cell.config.WallClock()}
-		e.supportsProtocolV4 = l.SupportsProtocol(peerpb.ProtocolV4)
 		e.results.BeginEntry(uint64(e.sequence), e.time)
 	}
 	return e
@@ -197,8 +192,6 @@ func (l *Leader) finishEntry(transaction kv.Transaction) error {
 	e.results.Flush(transaction)
 	l.load.resultCount.Store(int64(e.results.Count()))
 	transaction.Set(headKey, e.encode(e.headBuffer[:0]))
-	l.recordProtocolVersion(transaction)
-	e.journal.canSplitRecords = e.supportsProtocolV4
 	return e.journal.flush(transaction, e.sequence)
 }
 

@@ -3,15 +3,12 @@ package cell_test
 import (
 	"fmt"
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
 	"github.com/vokara/cellindex/internal/cell/dedup"
@@ -145,21 +142,6 @@ func TestReusedRequestIDReleasesOnlyItsOwnLocationAfterAMove(t *testing.T) {
 			m.destination.requireFailure(reuse, cellindexv1.Error_INVALID_ARGUMENT)
 		}
 		m.destination.requireGarbageAfterGracePeriod(2)
-	})
-}
-
-func TestReusedRequestIDReleasesNothingIfTheResultHasNoLocationHash(t *testing.T) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		f := startIncarnation(t, celltest.Options{
-			ID: 1, Spans: []routing.Span{ownedSpan}, ProtocolVersion: peerpb.ProtocolV4 - 1,
-		})
-		f.createBucket(bucketKey)
-		put := f.newPut(bucketKey, "a")
-		f.requireSuccess(put)
-		put.Request.GetPutObject().Key = "b"
-		f.requireFailure(put, cellindexv1.Error_INVALID_ARGUMENT)
-		f.requireGarbageAfterGracePeriod(0)
 	})
 }
 

@@ -93,8 +93,8 @@ func (p *proposalCommand) Evaluate(transaction kv.Transaction) error {
 		return nil
 	}
 	entry := p.leader.beginEntry()
-	var err error
-	if p.evaluate != nil {
+	err := entry.migrateState(transaction, p.leader.cell.getProtocolVersion())
+	if err == nil && p.evaluate != nil {
 		err = p.evaluate(transaction, entry)
 	}
 	p.state, p.time = entry.state, entry.time

@@ -3,13 +3,16 @@ package cell
 import (
 	"encoding/binary"
 	"fmt"
+	"time"
 
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
-// protocolKey holds the protocol version that a reader of the state needs, because a backup has no descriptor.
-// It is absent before version 4.
+const raiseRetryInterval = 100 * time.Millisecond
+
+// protocolKey holds the protocol version to which the state has been migrated. It is absent before version 4.
 var protocolKey = append([]byte{stateKeyspace}, "protocol"...)
 
 // SupportsProtocol reports whether every present and future member of the cell
@@ -26,13 +29,47 @@ func (c *Cell) getProtocolVersion() uint32 {
 // SupportsProtocol calls Cell.SupportsProtocol.
 func (l *Leader) SupportsProtocol(version uint32) bool { return l.cell.SupportsProtocol(version) }
 
-// recordProtocolVersion follows the commands of an entry, so the record is in the first entry that can need it.
-func (l *Leader) recordProtocolVersion(writer kv.Writer) {
-	version := l.cell.getProtocolVersion()
-	if version >= peerpb.ProtocolV4 && version > l.entry.storedProtocolVersion {
-		l.entry.storedProtocolVersion = version
-		writer.Set(protocolKey, binary.BigEndian.AppendUint32(nil, version))
+// migrations convert a state to a protocol version, in ascending order. They run in the first proposal after the
+// descriptor has the version, which is at the latest the next tick. A new cell runs all of them.
+var migrations = [...]struct {
+	protocol uint32
+	migrate  func(*entry, kv.Transaction) error
+}{
+	{peerpb.ProtocolV4, func(e *entry, transaction kv.Transaction) error {
+		if restored := e.state.RestoreResumeTimes(e.time); restored != e.state {
+			return e.setState(transaction, restored)
+		}
+		return nil
+	}},
+}
+
+// migrateState runs the migrations up to version that the state has not had.
+func (e *entry) migrateState(transaction kv.Transaction, version uint32) error {
+	if version <= e.storedProtocolVersion {
+		return nil
 	}
+	for _, migration := range migrations {
+		if migration.protocol > e.storedProtocolVersion && migration.protocol <= version {
+			if err := migration.migrate(e, transaction); err != nil {
+				return err
+			}
+		}
+	}
+	e.storedProtocolVersion = version
+	transaction.Set(protocolKey, binary.BigEndian.AppendUint32(nil, version))
+	return nil
+}
+
+// raiseToMinProtocol returns once the descriptor has peerpb.MinProtocol, or the term has ended. It waits for no
+// member, because a node below that version receives no entry.
+func (l *Leader) raiseToMinProtocol() error {
+	getVersion := func(string) uint32 { return peerpb.MinProtocol }
+	for l.getReplica().RaiseProtocol(l.term, getVersion) != nil {
+		if !concurrent.Sleep(l.term, raiseRetryInterval) {
+			return l.term.Err()
+		}
+	}
+	return nil
 }
 
 func readProtocolVersion(reader valueReader) (uint32, error) {

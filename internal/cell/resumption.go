@@ -4,16 +4,12 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // resumeSpans makes the time jump in the spans that next has from a recovery.
 func (e *entry) resumeSpans(previous, next *ownership.State) *ownership.State {
-	if !e.supportsProtocolV4 {
-		return next.ResumeSpansByMargin(previous, e.time)
-	}
 	next = next.ResumeSpans(previous, e.time, max(ownership.ComputeResumeTime(e.wallTime), e.resumeClock.ReadTime()))
 	e.raiseResumeClock(next)
 	return next
@@ -29,21 +25,20 @@ func (e *entry) raiseResumeClock(state *ownership.State) {
 }
 
 // finishRecovery resumes all spans of a new incarnation, which answers no call as a leader until then.
-// After a leader of protocol version 3, it restores the resume times of an earlier recovery.
+// It also migrates a cell that has stopped below peerpb.MinProtocol.
 func (l *Leader) finishRecovery() error {
 	if !l.isRecovering.Load() {
 		return nil
 	}
+	if err := l.raiseToMinProtocol(); err != nil {
+		return err
+	}
 	err := l.proposeEntry(func(transaction kv.Transaction, e *entry) error {
 		if !l.needsTimeJump {
-			return e.setState(transaction, e.state.RestoreResumeTimes(e.time))
+			return nil
 		}
 		transaction.Delete(recoveryKey)
-		recovered := e.state
-		if !e.supportsProtocolV4 && !l.startWallTime.IsZero() {
-			recovered = recovered.SkipLostTime(e.time, e.wallTime.Sub(l.startWallTime))
-		}
-		return e.setState(transaction, e.resumeSpans(ownership.NewState(recovered.Cell), recovered))
+		return e.setState(transaction, e.resumeSpans(ownership.NewState(e.state.Cell), e.state))
 	}).Wait(l.term)
 	l.isRecovering.Store(err != nil)
 	return err
@@ -62,8 +57,7 @@ func computeResumedIdentifier(spanTime time.Duration) uint64 {
 // Span time can go back in a recovery with no resume clock and a wrong wall clock. IDs then differ by their class.
 func (l *Leader) setWriteFields(scope *index.Scope, wallTime time.Time) {
 	descriptor := l.getReplica().Descriptor()
-	scope.WallTime, scope.SupportsProtocolV4 = wallTime, descriptor.SupportsProtocol(peerpb.ProtocolV4)
-	scope.ProtocolVersion = descriptor.GetProtocolVersion()
+	scope.WallTime, scope.ProtocolVersion = wallTime, descriptor.GetProtocolVersion()
 	if scope.Time < ownership.MinResumeTime {
 		scope.MinIdentifier = uint64(max(wallTime.UnixMicro(), scope.Time.Microseconds(), 0))
 		return

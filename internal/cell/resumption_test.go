@@ -2,6 +2,7 @@ package cell_test
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -164,22 +165,20 @@ func (f *fixture) recoverBeforeProtocolV4(t *testing.T, clockOffset time.Duratio
 	}), put
 }
 
-func TestDeadlineStaysPassedAfterARecoveryBeforeProtocolV4(t *testing.T) {
-	runInCell(t, func(t *testing.T, f *fixture) {
-		f.addGarbage()
-		recovered, put := f.recoverBeforeProtocolV4(t, 0)
-		require.InDelta(t, f.getBucketTime()+ownership.MaxDeadlineRetention, recovered.getBucketTime(), 2e9)
-		recovered.requireFailure(put, cellindexv1.Error_OUTCOME_UNKNOWN)
-		recovered.addGarbage()
-		recovered.requireGarbageAfterGracePeriod(2)
-	})
-}
-
-func TestKnownIssueRecoveryBeforeProtocolV4WithAWrongClock(t *testing.T) {
-	runInCell(t, func(t *testing.T, f *fixture) {
-		recovered, put := f.recoverBeforeProtocolV4(t, -time.Hour)
-		knownissue.ExpectFailure(t, "recovery-during-upgrade", recovered.Do(put).Error == nil)
-	})
+func TestDeadlineStaysPassedAfterARecoveryOfAStateBeforeProtocolV4(t *testing.T) {
+	for _, clockOffset := range []time.Duration{0, -time.Hour} {
+		synctest.Test(t, func(t *testing.T) {
+			f := startIncarnation(t, celltest.Options{ID: 1, Spans: []routing.Span{ownedSpan}})
+			f.createBucket(bucketKey)
+			f.addGarbage()
+			recovered, put := f.recoverBeforeProtocolV4(t, clockOffset)
+			require.GreaterOrEqual(t, recovered.getBucketTime(), ownership.MinResumeTime)
+			require.True(t, recovered.WaitForLeader().Replica().Descriptor().SupportsProtocol(peerpb.MinProtocol))
+			recovered.requireFailure(put, cellindexv1.Error_OUTCOME_UNKNOWN)
+			recovered.addGarbage()
+			recovered.requireGarbageAfterGracePeriod(2)
+		})
+	}
 }
 
 func TestDeadlineStaysPassedWhenASpanReturnsToItsSource(t *testing.T) {

@@ -87,9 +87,6 @@ func requestBucketRestore(
 		}
 		allocated, err := backups.AllocateRestoreID(ctx,
 			&cellindexv1.AllocateRestoreIDRequest{Account: request.Account, Bucket: request.Bucket})
-		if status.Code(err) == codes.Unimplemented {
-			err = status.Error(codes.FailedPrecondition, "a node that is not upgraded could repeat the restore")
-		}
 		if err != nil {
 			return nil, err
 		}

@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -82,10 +80,6 @@ func (g *guard) probeLinks(ctx context.Context, links nodeLinks) nodeLinks {
 				request.Nodes = append(request.Nodes, &cellindexv1.RoutingNode{Name: name, Address: node.Address})
 			}
 			response, err := peerpb.NewHostServiceClient(connection).ProbePeers(ctx, request)
-			// A node of protocol version 3 cannot probe, and its upgrade needs a maintenance.
-			if grpcstatus.Code(err) == codes.Unimplemented {
-				return links[caller.Name], nil
-			}
 			return response.GetReachableNodes(), err
 		},
 	)

@@ -7,8 +7,6 @@ import (
 	"strings"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -23,12 +21,7 @@ func (r *region) findFailedDisks(ctx context.Context, names []string) (failedNod
 	})
 	responses := peer.CallAll(ctx, r.Pool, nodes, joinTimeout,
 		func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.ProbeDiskResponse, error) {
-			response, err := peerpb.NewHostServiceClient(connection).ProbeDisk(ctx, &peerpb.ProbeDiskRequest{})
-			// A node of protocol version 3 cannot probe. The creation of its replica reports a failure.
-			if grpcstatus.Code(err) == codes.Unimplemented {
-				return &peerpb.ProbeDiskResponse{}, nil
-			}
-			return response, err
+			return peerpb.NewHostServiceClient(connection).ProbeDisk(ctx, &peerpb.ProbeDiskRequest{})
 		},
 	)
 	for _, node := range nodes {

@@ -61,7 +61,7 @@ func TestCellKeepsItsProtocolWhileAMemberCanBeRolledBack(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.False(t, isRaised(), "c is stopped")
 		require.NoError(t, r.putObject(testCell, "key"))
-		requireFormatVersion(t, r.c.disk, "2")
+		requireFormatVersion(t, r.c.disk, "3")
 
 		r.c.start()
 		r.waitUntil("the protocol version is raised", isRaised)

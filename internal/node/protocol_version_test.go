@@ -14,7 +14,7 @@ import (
 
 func TestOnlyACompleteCellRaisesItsProtocolVersion(t *testing.T) {
 	for _, test := range []struct{ voterCount, replicaCount, expected uint32 }{
-		{1, 0, peerpb.ProtocolV3}, {2, 3, peerpb.ProtocolV3}, {3, 5, peerpb.ProtocolV3}, {3, 3, peerpb.CurrentProtocol},
+		{1, 0, peerpb.MinProtocol}, {2, 3, peerpb.MinProtocol}, {3, 5, peerpb.MinProtocol}, {3, 3, peerpb.CurrentProtocol},
 	} {
 		t.Run(fmt.Sprintf("%d of %d", test.voterCount, test.replicaCount), func(t *testing.T) {
 			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
@@ -24,7 +24,7 @@ func TestOnlyACompleteCellRaisesItsProtocolVersion(t *testing.T) {
 					members = append(members, &peerpb.Member{Node: node.Name, Rack: node.Rack, Address: node.Address})
 				}
 				descriptor := replica.NewDescriptor(destinationCell, members...)
-				descriptor.ProtocolVersion = peerpb.ProtocolV3
+				descriptor.ProtocolVersion = peerpb.MinProtocol
 				effects, err := cell.InitialEffects(destinationCell, time.Hour)
 				require.NoError(t, err)
 				for _, member := range members {

@@ -17,19 +17,9 @@ const (
 
 	// maxEntrySize bounds the buffer of a recipient. The largest entry of a valid request has about 64 MiB.
 	maxEntrySize = 256 << 20
-	// maxUnsplitEntrySize applies before protocol version 4. With its header, the entry fits in a message of 64 MiB.
-	maxUnsplitEntrySize = 64<<20 - 1<<10
 )
 
 func isLargeEntry(data []byte) bool { return len(data) > maxWholeEntrySize }
-
-// getMaxEntrySize returns the size of the largest entry that every member of descriptor can receive.
-func getMaxEntrySize(descriptor *peerpb.CellDescriptor) int {
-	if descriptor.SupportsProtocol(peerpb.ProtocolV4) {
-		return maxEntrySize
-	}
-	return maxUnsplitEntrySize
-}
 
 // entryPartSender sends a leader's large entries in parts. To raft, it is a network that delays appends, and
 // loses them if a transfer is abandoned.
@@ -64,8 +54,7 @@ func (s *entryPartSender) interceptAppend(recipient *peer, message *peerpb.RaftM
 	}
 	recipient.transfer = nil
 	// Raft adds no other entry to the append of one that exceeds maxAppendSize.
-	if len(message.Entries) != 1 || !isLargeEntry(message.Entries[0].Data) ||
-		!s.local.descriptor.Load().SupportsProtocol(peerpb.ProtocolV4) {
+	if len(message.Entries) != 1 || !isLargeEntry(message.Entries[0].Data) {
 		return false
 	}
 	recipient.transfer = &entryTransfer{

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica/replicatest"
 )
 
 func TestSlowLeaderLeavesWhileALaggingVoterReceivesParts(t *testing.T) {
@@ -17,7 +18,7 @@ func TestSlowLeaderLeavesWhileALaggingVoterReceivesParts(t *testing.T) {
 		"slow link": {messageDelay: 100 * time.Millisecond, timeout: 3 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
-			options := currentProtocolOptions
+			options := replicatest.Options{}
 			options.Latency = time.Millisecond
 			runGroup(t, options, func(t *testing.T, g *group, leader *node) {
 				lagging, limitBandwidth := g.ListOthers(leader)[0], newBandwidthFilter(mebibyte/2)

@@ -18,8 +18,6 @@ import (
 
 const mebibyte = 1 << 20
 
-var currentProtocolOptions = replicatest.Options{ProtocolVersion: peerpb.CurrentProtocol}
-
 // bulkValuesCommand writes valueCount values of 1 MiB, and takes valueDuration for each.
 type bulkValuesCommand struct {
 	valueCount    int
@@ -81,7 +79,7 @@ func requireSameTerm(t *testing.T, g *group, leader *node, term uint64) {
 }
 
 func TestLargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
-	runGroup(t, currentProtocolOptions, func(t *testing.T, g *group, leader *node) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		term := leader.Replica().TermState().Term
 		g.SetFilter(newBandwidthFilter(4 * mebibyte))
 		result := proposeBulkValues(leader, 10, 0)
@@ -97,7 +95,7 @@ func TestLargeEntryOnSlowLinksCausesNoElection(t *testing.T) {
 }
 
 func TestEntryAboveTheMessageLimitCommits(t *testing.T) {
-	runGroup(t, currentProtocolOptions, func(t *testing.T, g *group, leader *node) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		term := leader.Replica().TermState().Term
 		g.SetFilter(newBandwidthFilter(1000 * mebibyte))
 		require.NoError(t, waitForResult(t, proposeBulkValues(leader, transport.MaxMessageSize/mebibyte+1, 0)))
@@ -105,16 +103,9 @@ func TestEntryAboveTheMessageLimitCommits(t *testing.T) {
 	})
 }
 
-func TestEntryAboveTheMessageLimitIsRefusedBeforeProtocolVersion4(t *testing.T) {
-	runGroup(t, replicatest.Options{ProtocolVersion: peerpb.ProtocolV3}, func(t *testing.T, g *group, leader *node) {
-		bandwidthFilter := newBandwidthFilter(1000 * mebibyte)
-		g.SetFilter(func(from, to *node, message *peerpb.RaftMessage) deliveryRule {
-			if message.GetType() == peerpb.RaftMessage_APPEND_PART {
-				return deliveryRule{Drop: true}
-			}
-			return bandwidthFilter(from, to, message)
-		})
-		result := proposeBulkValues(leader, transport.MaxMessageSize/mebibyte+1, 0)
+func TestEntryAboveTheSizeLimitIsRefused(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		result := proposeBulkValues(leader, 257, 0)
 		require.ErrorIs(t, waitForResult(t, result), replica.ErrEntryTooLarge)
 		leader = g.WaitForLeader()
 		require.Empty(t, readLocalValue(t, leader, "value00"))
@@ -124,7 +115,7 @@ func TestEntryAboveTheMessageLimitIsRefusedBeforeProtocolVersion4(t *testing.T) 
 }
 
 func TestTransferOfALargeEntrySurvivesMessageFaults(t *testing.T) {
-	runGroup(t, currentProtocolOptions, func(t *testing.T, g *group, leader *node) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		term, random := leader.Replica().TermState().Term, rand.New(rand.NewPCG(1, 2))
 		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) deliveryRule {
 			if message.GetPart() == nil {
@@ -144,7 +135,7 @@ func TestTransferOfALargeEntrySurvivesMessageFaults(t *testing.T) {
 }
 
 func TestFollowerThatRestartsDuringATransferGetsTheEntryFromTheLog(t *testing.T) {
-	runGroup(t, currentProtocolOptions, func(t *testing.T, g *group, leader *node) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		term, follower := leader.Replica().TermState().Term, g.ListOthers(leader)[0]
 		g.SetFilter(newBandwidthFilter(4 * mebibyte))
 		result := proposeBulkValues(leader, 6, 0)
@@ -159,7 +150,7 @@ func TestFollowerThatRestartsDuringATransferGetsTheEntryFromTheLog(t *testing.T)
 }
 
 func TestSlowEvaluationOfALargeEntryIsNoStall(t *testing.T) {
-	runGroup(t, currentProtocolOptions, func(t *testing.T, g *group, leader *node) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		term := leader.Replica().TermState().Term
 		require.NoError(t, waitForResult(t, proposeBulkValues(leader, 10, 400*time.Millisecond)))
 		requireSameTerm(t, g, leader, term)
@@ -175,7 +166,7 @@ func (slowApplyMachine) Applied(_ uint64, effects kv.Batch) error {
 }
 
 func TestSlowApplyOfALargeEntryIsNoStall(t *testing.T) {
-	options := currentProtocolOptions
+	options := replicatest.Options{}
 	options.NewStateMachine = func(*node) replica.StateMachine { return slowApplyMachine{} }
 	runGroup(t, options, func(t *testing.T, g *group, leader *node) {
 		term := leader.Replica().TermState().Term
@@ -185,7 +176,7 @@ func TestSlowApplyOfALargeEntryIsNoStall(t *testing.T) {
 }
 
 func TestLogWriteOfALargeEntryCountsAsAStallLater(t *testing.T) {
-	runGroup(t, currentProtocolOptions, func(t *testing.T, g *group, leader *node) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		resume := leader.Disk().Stall()
 		defer resume()
 		proposeBulkValues(leader, 8, 0)

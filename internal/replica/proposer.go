@@ -107,11 +107,9 @@ func (p *proposer) canEvaluateLocked() bool {
 // fit in the entry return to the front of the queue.
 func (p *proposer) evaluateBatch(lead *leadership, commands []Command) {
 	effects, count := p.evaluateOrFail(commands)
-	descriptor := p.local.descriptor.Load()
-	if maxSize := getMaxEntrySize(descriptor); len(effects) > maxSize {
+	if len(effects) > maxEntrySize {
 		p.discardEntry(lead, commands, count-1, fmt.Errorf(
-			"%w: the effects have %d bytes, expected at most %d under protocol version %d",
-			ErrEntryTooLarge, len(effects), maxSize, descriptor.ProtocolVersion))
+			"%w: the effects have %d bytes, expected at most %d", ErrEntryTooLarge, len(effects), maxEntrySize))
 		return
 	}
 	accepted := false

@@ -20,7 +20,7 @@ import (
 
 var (
 	previousBinary = flag.String("previous-binary", "", "absolute path of the previous release (default: build it)")
-	previousCommit = flag.String("previous-commit", "2a452cb", "commit of the previous release")
+	previousCommit = flag.String("previous-commit", "6d4c551", "commit of the previous release")
 )
 
 func getPreviousBinary(t *testing.T) string {

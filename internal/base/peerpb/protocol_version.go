@@ -3,13 +3,11 @@ package peerpb
 // A protocol version names the log effects, stored encodings and peer calls that a
 // build understands.
 const (
-	ProtocolV2 uint32 = 2
-	ProtocolV3 uint32 = 3
 	ProtocolV4 uint32 = 4
 	ProtocolV5 uint32 = 5
 
 	// MinProtocol is the oldest version of a node with which this build can share a region.
-	MinProtocol = ProtocolV2
+	MinProtocol = ProtocolV4
 	// CurrentProtocol is the version of this build.
 	CurrentProtocol = ProtocolV5
 )
@@ -24,10 +22,8 @@ type StoredFormats struct {
 	Backup byte
 }
 
-// versions has a row for each protocol version, in ascending order. Package cell has the migrations of a state.
+// versions has a row for each version from MinProtocol, in ascending order. Package cell has the migrations.
 var versions = [...]StoredFormats{
-	{Protocol: ProtocolV2, Directory: 2, Backup: 1},
-	{Protocol: ProtocolV3, Directory: 2, Backup: 1},
 	{Protocol: ProtocolV4, Directory: 3, Backup: 2},
 	{Protocol: ProtocolV5, Directory: 4, Backup: 3},
 }

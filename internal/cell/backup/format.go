@@ -29,11 +29,10 @@ type message interface {
 }
 
 func selectFormatVersion(stored message) byte {
-	protocol := peerpb.MinProtocol
 	if versioned, hasVersion := stored.(interface{ GetProtocolVersion() uint32 }); hasVersion {
-		protocol = max(protocol, versioned.GetProtocolVersion())
+		return peerpb.FindStoredFormats(versioned.GetProtocolVersion()).Backup
 	}
-	return peerpb.FindStoredFormats(protocol).Backup
+	return peerpb.FindStoredFormats(peerpb.MinProtocol).Backup
 }
 
 func encodeMessage(stored message) ([]byte, error) {

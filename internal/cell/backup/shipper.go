@@ -155,9 +155,9 @@ func (s *shipper) estimateBackupEnd() time.Time {
 	return time.Time{}
 }
 
-// runAttempt continues from the state of the store, until an error or a change of the activation or the layout.
+// runAttempt continues from the state of the store, until an error or a change of the activation.
 func (s *shipper) runAttempt(ctx context.Context, checks *checker) error {
-	writer, deletions := s.getWriter(), make(chan []mark, 1)
+	writer, deletions := writerID{s.leadership.index, s.nonce}, make(chan []mark, 1)
 	s.marks.deletions = deletions
 	if err := s.resumeLog(ctx, writer); err != nil {
 		return err
@@ -167,7 +167,7 @@ func (s *shipper) runAttempt(ctx context.Context, checks *checker) error {
 	defer s.startTasks(ctx, s.runSnapshots,
 		func(ctx context.Context) { cancel(checks.run(ctx)) },
 		func(ctx context.Context) { s.runMarkDeletions(ctx, deletions) })()
-	for s.isCurrent(ctx) && writer == s.getWriter() {
+	for s.isCurrent(ctx) {
 		// A move waits for the backup of its activation.
 		_, ownershipChanged := s.leader.Ownership()
 		startTime := time.Now()

@@ -97,33 +97,22 @@ func (s *shipper) loadWriters(ctx context.Context) error {
 	}
 	revision := s.leader.Retention.Settings().Revision
 	writers := writerHistory(stored.Writers).endLastWriter(s.start.PreviousIndex, revision)
-	if len(writers) == 0 || s.getWriter() == layout1Writer {
+	if len(writers) == 0 {
 		writers = writers.addWriter(layout1Writer).endLastWriter(s.start.PreviousIndex, revision)
 	}
 	return s.saveWriters(ctx, writers)
 }
 
-// saveWriters commits nothing while a later leader could be of a release that writes without a record.
 func (s *shipper) saveWriters(ctx context.Context, writers writerHistory) error {
-	if s.getWriter() != layout1Writer {
-		starts, err := s.readStarts()
-		if err != nil {
-			return err
-		}
-		if err := s.leader.Retention.SetBackupWriters(ctx, newWritersRecord(writers, starts)); err != nil {
-			return err
-		}
+	starts, err := s.readStarts()
+	if err != nil {
+		return err
+	}
+	if err := s.leader.Retention.SetBackupWriters(ctx, newWritersRecord(writers, starts)); err != nil {
+		return err
 	}
 	s.writers.Store(&writers)
 	return nil
-}
-
-// getWriter returns layout1Writer until every member can read the current layout.
-func (s *shipper) getWriter() writerID {
-	if !s.leader.SupportsProtocol(peerpb.ProtocolV3) {
-		return layout1Writer
-	}
-	return writerID{s.leadership.index, s.nonce}
 }
 
 // claimBackup returns the chain of the newest snapshot, once this leader may extend it as writer.

@@ -42,19 +42,13 @@ type Retention struct {
 	TimeOffset time.Duration
 	// HasFullWindow marks the result of a caller that sets no deadline.
 	HasFullWindow bool
-	// IsUndated selects the encoding before protocol version 4, which expires only with its page.
-	IsUndated bool
 }
 
 func (r Retention) getFlags() outcomeFlags {
-	switch {
-	case r.IsUndated:
-		return 0
-	case r.HasFullWindow:
+	if r.HasFullWindow {
 		return flagDated | flagFullWindow
-	default:
-		return flagDated
 	}
+	return flagDated
 }
 
 // item is one encoded result of a page.
@@ -69,7 +63,7 @@ func appendItem(page []byte, identity Identity, result Result, retention Retenti
 	if result.Rejection != nil {
 		message, flags = result.Rejection, flags|flagRejection
 	}
-	if flags&flagDated != 0 && identity.locationHash != 0 {
+	if identity.locationHash != 0 {
 		flags |= flagLocation
 	}
 	size := message.SizeVT()
@@ -78,9 +72,7 @@ func appendItem(page []byte, identity Identity, result Result, retention Retenti
 	page = binary.LittleEndian.AppendUint64(page, identity.requestHash[1])
 	page = binary.LittleEndian.AppendUint64(page, identity.fingerprint)
 	page = append(protowire.AppendVarint(page, uint64(flags.getHeaderSize()+size)), byte(flags))
-	if flags&flagDated != 0 {
-		page = binary.LittleEndian.AppendUint64(page, uint64(retention.ExpiryTime+retention.TimeOffset))
-	}
+	page = binary.LittleEndian.AppendUint64(page, uint64(retention.ExpiryTime+retention.TimeOffset))
 	if flags&flagLocation != 0 {
 		page = binary.LittleEndian.AppendUint32(page, identity.locationHash)
 	}

@@ -2,11 +2,13 @@ package dedup
 
 import (
 	"fmt"
+	"slices"
 	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 	"pgregory.net/rapid"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -210,4 +212,33 @@ func BenchmarkLoad(b *testing.B) {
 	for b.Loop() {
 		mustLoad(b, store, 0)
 	}
+}
+
+// protocolV3Writer stores a page of one item as protocol version 3 did: without an expiry time and a location hash.
+type protocolV3Writer struct{ kv.Writer }
+
+func (w protocolV3Writer) Set(key, page []byte) {
+	undated := append([]byte{0}, item(page).decodeOutcome().message...)
+	w.Writer.Set(key, protowire.AppendBytes(slices.Clone(page[:identitySize]), undated))
+}
+
+func TestResultOfProtocolV3IsFoundAndMayShareAnyLocation(t *testing.T) {
+	identify := func(location string) Identity {
+		request := &cellindexv1.PutObjectRequest{RequestId: "1", Location: []byte(location)}
+		return Identify(routing.Key{}, request.Envelope())
+	}
+	store := kvtest.NewStore()
+	results := mustLoad(t, store, 0)
+	results.BeginEntry(1, 0)
+	require.NoError(t, results.Add(identify("a"), newResult(1), Retention{ExpiryTime: time.Minute}))
+	results.Flush(protocolV3Writer{store})
+
+	results = mustLoad(t, store, time.Second)
+	repeated, err := results.Find(store, identify("a"), 0)
+	require.NoError(t, err)
+	require.Equal(t, newResult(1), repeated.Result)
+	reused, err := results.Find(store, identify("b"), 0)
+	require.NoError(t, err)
+	require.True(t, reused.IsReused)
+	require.True(t, reused.MayShareLocation)
 }

@@ -16,9 +16,7 @@ func (b *bucketWriter) raiseCollectedTime(timeMs int64) {
 		// Garbage from before protocol version 4 has had no recordReleaseTime, but this ID exceeds its versions'.
 		timeMs = max(timeMs, b.lastSequence.toMilliseconds())
 	}
-	// A restore during an upgrade can put a record with the field into a cell of protocol version 3.
-	canStoreTime := b.supportsProtocolV4 || b.collectedTimeMs != 0
-	if next := max(b.getCollectedTimeMs(), timeMs); canStoreTime && next != b.collectedTimeMs {
+	if next := max(b.getCollectedTimeMs(), timeMs); next != b.collectedTimeMs {
 		b.collectedTimeMs, b.modified = next, true
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 const (
@@ -49,10 +50,10 @@ func TestImportAcceptsNewVersionsAfterIdentifiersHaveJumped(t *testing.T) {
 
 func TestImportAcceptsNewVersionsAfterGarbageOfProtocolV3AndAJump(t *testing.T) {
 	h, source := buildHistory(t, ""), buildHistory(t, "")
-	h.scope.SupportsProtocolV4 = false
+	h.setProtocolV3(true)
 	h.applySteps("put:A delete")
-	h.evaluator.Flush(h.store)
-	h.scope.SupportsProtocolV4, h.scope.MinIdentifier = true, resumedIdentifier
+	h.setProtocolV3(false)
+	h.scope.MinIdentifier = resumedIdentifier
 	h.applySteps("put:B")
 	h.collectObject()
 	source.advanceClock(time.Second)
@@ -97,7 +98,7 @@ func checkFreedLocationIsRefused(t *testing.T, upgradeStep, jumpStep int, isRelo
 		},
 		func() { h.acknowledgeGarbage(h.fetchGarbage(0)...) },
 	} {
-		h.scope.SupportsProtocolV4 = upgradeStep >= 0 && step >= upgradeStep
+		h.setProtocolV3(upgradeStep < 0 || step < upgradeStep)
 		if step == jumpStep {
 			h.scope.MinIdentifier = resumedIdentifier
 		}
@@ -145,9 +146,9 @@ func TestImportRefusesAFreedLocationOfAnImportedVersionFromAFastClock(t *testing
 	}
 }
 
-func TestBucketRecordKeepsItsEncodingBeforeProtocolV4(t *testing.T) {
+func TestBucketRecordOfProtocolV3KeepsItsDeliveredRange(t *testing.T) {
 	h := buildHistory(t, "")
-	h.scope.SupportsProtocolV4 = false
+	h.setProtocolV3(true)
 	h.advanceClock(time.Hour)
 	h.applySteps("put:A")
 	h.advanceClock(-time.Hour)
@@ -160,15 +161,28 @@ func TestBucketRecordKeepsItsEncodingBeforeProtocolV4(t *testing.T) {
 	require.Zero(t, bucket.identifierOffset)
 }
 
-func TestStoredCollectedTimeRisesBeforeProtocolV4(t *testing.T) {
-	h := buildHistory(t, "put:A")
-	h.scope.MinIdentifier = resumedIdentifier
-	h.collectObject()
-	h.evaluator.Flush(h.store)
-	h.scope.SupportsProtocolV4 = false
-	h.advanceClock(time.Hour)
-	h.applySteps("put:B")
-	exported := h.exportVersions()
-	h.collectObject()
-	require.ErrorContains(t, h.importSegment(newLastSegment(0, exported...)), freedLocationError)
+// protocolV3Store writes a bucketRecord as protocol version 3 did: without collectedTimeMs and identifierOffset.
+type protocolV3Store struct {
+	kv.Transaction
+	t require.TestingT
+}
+
+func (s protocolV3Store) Set(key, value []byte) {
+	if key[0] == bucketKeyspace {
+		var record bucketRecord
+		require.NoError(s.t, record.decode(value))
+		record.collectedTimeMs, record.identifierOffset = 0, 0
+		value = record.encode(nil)
+	}
+	s.Transaction.Set(key, value)
+}
+
+func (f *fixture) setProtocolV3(isEnabled bool) {
+	f.evaluator.Flush(f.store)
+	if wrapper, isWrapped := f.store.(protocolV3Store); isWrapped {
+		f.store = wrapper.Transaction
+	}
+	if isEnabled {
+		f.store = protocolV3Store{f.store, f.t}
+	}
 }

@@ -170,9 +170,7 @@ func (c *deliveryCache) addRecord(bucket *bucketWriter, delivered *dueRecord) er
 		bucket.delivered.extendTo(position)
 		bucket.modified = true
 	}
-	if bucket.supportsProtocolV4 {
-		bucket.writer.Set(encodeDeliveryKey(delivered.id, delivered.message.Location), nil)
-	}
+	bucket.writer.Set(encodeDeliveryKey(delivered.id, delivered.message.Location), nil)
 	c.filters.addDelivery(bucket.routingKey, hashDelivery("", delivered.message.Location))
 	if wasFull := c.isFull(); records != nil && records.addRecord(delivered.key, delivered.message.Location, position) {
 		c.recordCount++

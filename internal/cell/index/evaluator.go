@@ -135,13 +135,12 @@ type bucketWriter struct {
 	bucketReader
 	writer kv.Writer
 	// These are from the Scope of the mutation being evaluated.
-	spanTime           time.Duration
-	wallTimeMs         int64
-	minIdentifier      uint64
-	identifierClass    IdentifierClass
-	supportsProtocolV4 bool
-	protocolVersion    uint32
-	offers             *OfferLog
+	spanTime        time.Duration
+	wallTimeMs      int64
+	minIdentifier   uint64
+	identifierClass IdentifierClass
+	protocolVersion uint32
+	offers          *OfferLog
 	// Evaluate sets lookahead, which is then not nil, and for a deletion also histories.
 	lookahead *Lookahead
 	histories historyListing
@@ -162,8 +161,7 @@ func (b *bucketWriter) setScope(scope Scope) {
 	b.offers, b.histories = scope.Offers, nil
 	b.spanTime = scope.Time - scope.SkippedTime
 	b.wallTimeMs, b.minIdentifier = scope.WallTime.UnixMilli(), scope.MinIdentifier
-	b.identifierClass, b.supportsProtocolV4 = scope.IdentifierClass, scope.SupportsProtocolV4
-	b.protocolVersion = scope.ProtocolVersion
+	b.identifierClass, b.protocolVersion = scope.IdentifierClass, scope.ProtocolVersion
 }
 
 // set writes a value that was appended to valueBuffer.

@@ -52,8 +52,7 @@ func newEmptyFixture(t require.TestingT) *fixture {
 			WallTime: time.UnixMilli(1_800_000_000_000),
 			Offers:   new(OfferLog),
 
-			SupportsProtocolV4: true,
-			ProtocolVersion:    peerpb.CurrentProtocol,
+			ProtocolVersion: peerpb.CurrentProtocol,
 		},
 	}
 }

@@ -54,7 +54,7 @@ func (b *bucketWriter) allocateSequence() sequence {
 func (b *bucketWriter) raiseLastSequence(used sequence) {
 	b.lastSequence, b.modified = max(b.lastSequence, used), true
 	hasLead := uint64(b.lastSequence) > b.minIdentifier+b.identifierOffset+maxIdentifierLead/2
-	if hasLead && b.minIdentifier > 0 && b.supportsProtocolV4 {
+	if hasLead && b.minIdentifier > 0 {
 		b.identifierOffset = uint64(b.lastSequence) - b.minIdentifier
 	}
 }

@@ -129,12 +129,3 @@ func TestPutConditionsCompareANamedVersion(t *testing.T) {
 	f.executeRequest(&pb.DeleteObjectRequest{Key: "k", VersionId: nullVersionID})
 	f.requireRejection(pb.Error_NO_SUCH_VERSION, newPut(nullID, nil))
 }
-
-// A leader of protocol version 3 would reject the retry of such a write although it has committed.
-func TestPutConditionsOfProtocolV4AreRefusedBeforeIt(t *testing.T) {
-	f := newFixture(t)
-	f.scope.SupportsProtocolV4 = false
-	writeID := f.executeRequest(&pb.PutObjectRequest{Key: "k"}).GetPutObject().WriteId
-	f.requireRejection(pb.Error_NOT_IMPLEMENTED, &pb.PutObjectRequest{Key: "k", IfMatchWriteId: &writeID})
-	f.requireRejection(pb.Error_NOT_IMPLEMENTED, &pb.PutObjectRequest{Key: "k", IfMatchTags: &pb.TagList{}})
-}

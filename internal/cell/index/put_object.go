@@ -10,11 +10,6 @@ type putObjectReply struct {
 }
 
 func (b *bucketWriter) putObject(request *cellindexv1.PutObjectRequest) (*cellindexv1.Response, error) {
-	if !b.supportsProtocolV4 && (request.IfMatchWriteId != nil || request.IfMatchTags != nil) {
-		// The next leader could be of the previous release, and reject the retry of a committed write.
-		return nil, cellindexv1.NewError(cellindexv1.Error_NOT_IMPLEMENTED,
-			"if_match_write_id and if_match_tags need all nodes of the bucket's cell to be upgraded")
-	}
 	latest, err := b.findLatest(request.Key)
 	if err != nil {
 		return nil, err

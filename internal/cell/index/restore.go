@@ -272,9 +272,7 @@ func (b *bucketWriter) restoreRecord(earlier *bucketRecord) {
 	b.account, b.name, b.creationTimeMs = earlier.account, earlier.name, earlier.creationTimeMs
 	b.exists, b.versioning, b.modified = true, versioning, true
 	b.generation, b.lastSequence = max(b.generation, earlier.generation), max(b.lastSequence, earlier.lastSequence)
-	if b.supportsProtocolV4 {
-		b.identifierOffset = max(b.identifierOffset, earlier.identifierOffset)
-	}
+	b.identifierOffset = max(b.identifierOffset, earlier.identifierOffset)
 }
 
 func (b *bucketWriter) applyChange(change *VersionChange) error {

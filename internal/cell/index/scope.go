@@ -31,8 +31,6 @@ type Scope struct {
 	IdentifierClass IdentifierClass
 	// ProtocolVersion is that of the cell. A write uses no encoding of a later one. It is 0 for a read.
 	ProtocolVersion uint32
-	// SupportsProtocolV4 permits the encodings of that protocol version. Reads ignore it.
-	SupportsProtocolV4 bool
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
 	GarbageGracePeriod time.Duration
 	// BackupStartTime precedes every restorable state. A restore to an earlier time withholds nothing.

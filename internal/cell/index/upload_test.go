@@ -11,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func newPart(uploadID string, number int32, location string) *pb.UploadPartRequest {
@@ -157,17 +156,13 @@ func TestRejectedCompletionLeavesTheUploadIntact(t *testing.T) {
 	require.Equal(t, []string{"B", "replaced"}, f.listGarbageLocations())
 }
 
-// A leader of protocol version 3 compares the expiry with the time that includes the jumps.
-func TestKnownIssueJumpExpiresACompletionBeforeProtocolV4(t *testing.T) {
+func TestJumpDoesNotExpireACompletion(t *testing.T) {
 	f := newFixture(t)
-	f.scope.SupportsProtocolV4 = false
 	parts := map[int32]string{1: "A"}
 	completion := newCompletion(f.uploadParts(parts), parts)
 	expected := f.executeRequest(completion)
 	f.scope.Time, f.scope.SkippedTime = f.scope.Time+2*completionRetention, 2*completionRetention
 	requireEqualMessages(t, expected, f.executeRequest(completion))
-	f.scope.SkippedTime = 0
-	knownissue.ExpectFailure(t, "upgrade-shortens-window", f.getRejection(completion).Reason == pb.Error_NO_SUCH_UPLOAD)
 }
 
 func TestCompletionCanBeRepeatedDuringItsRetention(t *testing.T) {

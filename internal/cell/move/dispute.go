@@ -67,11 +67,6 @@ func (t *term) advanceDispute(dispute ownership.Dispute) error {
 	if len(openMoves) == 0 {
 		return t.commitResolution(state, dispute, peerState)
 	}
-	if move := openMoves[0]; move.Source == dispute.Peer && move.Epoch < dispute.Epoch {
-		if err := t.checkDisputesHandoffs(dispute.Peer); err != nil {
-			return err
-		}
-	}
 	request := &peerpb.RevokeMoveRequest{
 		Cell:     uint32(dispute.Peer),
 		Move:     openMoves[0].Proto(),

@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
@@ -76,13 +75,8 @@ func TestSourceServesItsCopyIfTheDestinationDisputesAForgottenEpoch(t *testing.T
 		recovered := &ownership.State{Cell: 2, Disputes: []ownership.Dispute{dispute}}
 		effects, err := cell.RecoveryEffects(ownership.Recovery{State: recovered})
 		require.NoError(t, err)
-		r.nodes["node-1"].sourceProtocol.Store(peerpb.ProtocolV3)
 		r.cells[2] = celltest.Start(t, celltest.Options{ID: 2, ExtraEffects: effects, Lead: r.lead})
 		resume()
-		time.Sleep(10 * disputeRetryInterval)
-		require.Len(t, r.inspectSource().Outgoing, 1, "a source of version 3 must not receive the revocation")
-
-		r.nodes["node-1"].sourceProtocol.Store(peerpb.ProtocolV4)
 		time.Sleep(10 * disputeRetryInterval)
 		w.finish(1)
 	})

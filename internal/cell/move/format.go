@@ -50,20 +50,6 @@ func (s *source) checkDestinationFormats(ctx context.Context) error {
 	return nil
 }
 
-// checkDisputesHandoffs fails until source has protocol version 4. An earlier leader takes back the span of
-// every revoked handoff, even if a later epoch shows that another cell can serve it.
-func (t *term) checkDisputesHandoffs(source routing.CellID) error {
-	for _, report := range fetchNodeReports(t.ctx, t.config, t.config.GetMap().CellNodes(source)) {
-		for _, replica := range report.Replicas {
-			descriptor := replica.GetStatus().GetCell()
-			if routing.CellID(replica.CellId) == source && descriptor.SupportsProtocol(peerpb.ProtocolV4) {
-				return nil
-			}
-		}
-	}
-	return fmt.Errorf("no replica of %v reports protocol version %d; finish the upgrade", source, peerpb.ProtocolV4)
-}
-
 func fetchNodeReports(ctx context.Context, config Config, nodes []routing.Node) map[string]*peerpb.NodeReport {
 	sendRequest := func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
 		return peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, &peerpb.GetNodeReportRequest{})

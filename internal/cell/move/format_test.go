@@ -16,8 +16,6 @@ type fakeNode struct {
 	peerpb.UnimplementedNodeServiceServer
 	name                      string
 	isOutdated, isUnreachable atomic.Bool
-	// sourceProtocol is the version that the node reports for cell 1.
-	sourceProtocol atomic.Uint32
 }
 
 func (n *fakeNode) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*peerpb.NodeReport, error) {
@@ -27,9 +25,7 @@ func (n *fakeNode) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) 
 	case n.isOutdated.Load():
 		return &peerpb.NodeReport{Name: n.name}, nil
 	default:
-		status := &peerpb.ReplicaStatus{Cell: &peerpb.CellDescriptor{ProtocolVersion: n.sourceProtocol.Load()}}
-		replicas := []*peerpb.ReplicaReport{{CellId: 1, Status: status}}
-		return &peerpb.NodeReport{Name: n.name, ProtocolVersion: peerpb.CurrentProtocol, Replicas: replicas}, nil
+		return &peerpb.NodeReport{Name: n.name, ProtocolVersion: peerpb.CurrentProtocol}, nil
 	}
 }
 

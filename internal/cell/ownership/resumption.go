@@ -46,22 +46,6 @@ func (s *State) ResumeSpans(previous *State, now, resumeTime time.Duration) *Sta
 	})
 }
 
-// ResumeSpansByMargin replaces ResumeSpans before protocol version 4. A leader of version 3 adds every
-// skipped time to the grace period of its garbage, so the jump only covers the skip of an activation.
-func (s *State) ResumeSpansByMargin(previous *State, now time.Duration) *State {
-	return s.advanceSpans(previous, now, func(Record) time.Duration { return MaxDeadlineRetention })
-}
-
-// SkipLostTime precedes ResumeSpansByMargin in a recovery. lostTime is the age of the surviving state.
-func (s *State) SkipLostTime(now, lostTime time.Duration) *State {
-	lostTime = min(max(lostTime, 0), fallbackJump)
-	next := s.advanceSpans(NewState(s.Cell), now, func(Record) time.Duration { return lostTime }).clone()
-	for i := range next.Disputes {
-		next.Disputes[i].skipTime(now, lostTime)
-	}
-	return next
-}
-
 // advanceSpans skips time in the owned spans that previous neither owns nor receives.
 func (s *State) advanceSpans(previous *State, now time.Duration, chooseSkip func(Record) time.Duration) *State {
 	next := s

@@ -42,18 +42,6 @@ func TestResumptionFromARecentStateNeedsNoCorrectClock(t *testing.T) {
 		"with a correct clock, a return to an older state must not go back")
 }
 
-func TestLostTimeIsSkippedInDisputedSpans(t *testing.T) {
-	const now = time.Hour
-	state := NewState(1)
-	state.addDispute(Dispute{Record: Record{Span: routing.FullSpan, Cell: 1}, Peer: 2})
-	expectedSkips := map[time.Duration]time.Duration{-year: 0, time.Hour: time.Hour, year: fallbackJump}
-	for lostTime, expected := range expectedSkips {
-		dispute := state.SkipLostTime(now, lostTime).Disputes[0]
-		require.Equal(t, expected, dispute.TimeOffset)
-		require.Zero(t, dispute.GetElapsedTimeOffset())
-	}
-}
-
 func TestErasedResumeTimeIsRestored(t *testing.T) {
 	const now = time.Hour
 	for skippedTime, expected := range map[time.Duration]time.Duration{time.Second: 0, MaxDeadlineRetention: now} {

@@ -71,7 +71,6 @@ func describeReplica(term *replica.TermState) *callpb.ReplicaState {
 		Term:        term.Term,
 		ReplicaId:   term.ReplicaID,
 		IsLeader:    term.Serving,
-		CanForward:  true,
 	}
 	if !term.Serving {
 		state.LeaderAddress = term.Leader.GetAddress()

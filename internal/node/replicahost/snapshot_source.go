@@ -64,9 +64,6 @@ func (n replicaNetwork) SendSnapshot(
 func (i *instance) listSnapshotSources(
 	ctx context.Context, address string, header *peerpb.SnapshotHeader,
 ) (sources []uint64, err error) {
-	if header.Cell.ProtocolVersion < peerpb.ProtocolV3 {
-		return []uint64{header.From}, nil
-	}
 	previousID, err := i.fetchPreviousSource(ctx, address, header)
 	if err != nil {
 		return nil, err

@@ -543,8 +543,6 @@ type ReplicaState struct {
 	IsLeader    bool                   `protobuf:"varint,4,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	// Set by a follower that knows its leader, if Call.region_id is set.
 	LeaderAddress string `protobuf:"bytes,5,opt,name=leader_address,json=leaderAddress,proto3" json:"leader_address,omitempty"`
-	// Always true. Clients of the previous release need it to use Call.forward.
-	CanForward bool `protobuf:"varint,6,opt,name=can_forward,json=canForward,proto3" json:"can_forward,omitempty"`
 	// The state is that of the leader to which the node has forwarded the probe.
 	Forwarded     bool `protobuf:"varint,7,opt,name=forwarded,proto3" json:"forwarded,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -616,13 +614,6 @@ func (x *ReplicaState) GetLeaderAddress() string {
 	return ""
 }
 
-func (x *ReplicaState) GetCanForward() bool {
-	if x != nil {
-		return x.CanForward
-	}
-	return false
-}
-
 func (x *ReplicaState) GetForwarded() bool {
 	if x != nil {
 		return x.Forwarded
@@ -690,17 +681,15 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\x18queue_delay_milliseconds\x18\v \x01(\rR\x16queueDelayMilliseconds\x120\n" +
 	"\x14account_rate_limited\x18\x11 \x01(\bR\x12accountRateLimited\x129\n" +
 	"\areplica\x18\b \x01(\v2\x1f.cellindex.call.v1.ReplicaStateR\areplicaJ\x04\b\a\x10\bJ\x04\b\n" +
-	"\x10\v\"\xe6\x01\n" +
+	"\x10\v\"\xcb\x01\n" +
 	"\fReplicaState\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
 	"\n" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x1b\n" +
 	"\tis_leader\x18\x04 \x01(\bR\bisLeader\x12%\n" +
-	"\x0eleader_address\x18\x05 \x01(\tR\rleaderAddress\x12\x1f\n" +
-	"\vcan_forward\x18\x06 \x01(\bR\n" +
-	"canForward\x12\x1c\n" +
-	"\tforwarded\x18\a \x01(\bR\tforwardedB1Z/github.com/vokara/cellindex/internal/rpc/callpbb\x06proto3"
+	"\x0eleader_address\x18\x05 \x01(\tR\rleaderAddress\x12\x1c\n" +
+	"\tforwarded\x18\a \x01(\bR\tforwardedJ\x04\b\x06\x10\aB1Z/github.com/vokara/cellindex/internal/rpc/callpbb\x06proto3"
 
 var (
 	file_internal_rpc_callpb_call_proto_rawDescOnce sync.Once

@@ -142,7 +142,6 @@ func (m *ReplicaState) CloneVT() *ReplicaState {
 	r.ReplicaId = m.ReplicaId
 	r.IsLeader = m.IsLeader
 	r.LeaderAddress = m.LeaderAddress
-	r.CanForward = m.CanForward
 	r.Forwarded = m.Forwarded
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -363,9 +362,6 @@ func (this *ReplicaState) EqualVT(that *ReplicaState) bool {
 		return false
 	}
 	if this.LeaderAddress != that.LeaderAddress {
-		return false
-	}
-	if this.CanForward != that.CanForward {
 		return false
 	}
 	if this.Forwarded != that.Forwarded {
@@ -892,16 +888,6 @@ func (m *ReplicaState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x38
 	}
-	if m.CanForward {
-		i--
-		if m.CanForward {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x30
-	}
 	if len(m.LeaderAddress) > 0 {
 		i -= len(m.LeaderAddress)
 		copy(dAtA[i:], m.LeaderAddress)
@@ -1150,9 +1136,6 @@ func (m *ReplicaState) SizeVT() (n int) {
 	l = len(m.LeaderAddress)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.CanForward {
-		n += 2
 	}
 	if m.Forwarded {
 		n += 2
@@ -2475,26 +2458,6 @@ func (m *ReplicaState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.LeaderAddress = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
-		case 6:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CanForward", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.CanForward = bool(v != 0)
 		case 7:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Forwarded", wireType)

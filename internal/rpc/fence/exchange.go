@@ -7,8 +7,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -58,11 +56,6 @@ func (s *Store) exchangeFences(
 	ctx context.Context, connection *grpc.ClientConn, request *peerpb.ExchangeFencesRequest,
 ) (*peerpb.ExchangeFencesResponse, error) {
 	response, err := peerpb.NewNodeServiceClient(connection).ExchangeFences(ctx, request)
-	if status.Code(err) == codes.Unimplemented {
-		// A node of protocol version 3 gets the fences when it is upgraded. It counts, because
-		// the guard does not let an upgrade continue before a lost cell is recovered.
-		return &peerpb.ExchangeFencesResponse{Fences: request.Fences, IsDurable: true}, nil
-	}
 	if err == nil {
 		s.Merge(ctx, response.Fences...)
 	}

@@ -14,9 +14,9 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 )
 
-func TestRaiseCountsANodeOfProtocolVersion3AndNoSilentOne(t *testing.T) {
+func TestRaiseCountsNoNodeThatFailsOrIsSilent(t *testing.T) {
 	network := transporttest.NewNetwork()
-	server, err := transport.Listen(transport.ServerConfig{Network: network, Address: "old:1"})
+	server, err := transport.Listen(transport.ServerConfig{Network: network, Address: "failing:1"})
 	require.NoError(t, err)
 	defer server.Stop()
 	peerpb.RegisterNodeServiceServer(server.GRPC(), peerpb.UnimplementedNodeServiceServer{})
@@ -24,9 +24,8 @@ func TestRaiseCountsANodeOfProtocolVersion3AndNoSilentOne(t *testing.T) {
 	pool := transport.NewPool(transport.Dialer{Network: network})
 	defer pool.Close()
 
-	nodes := []routing.Node{{Name: "old", Address: "old:1"}, {Name: "stopped", Address: "stopped:1"}}
-	actual := Open(Config{}).Raise(t.Context(), pool, "east", nodes, &peerpb.Fence{CellId: 1, Incarnation: 2})
-	require.Equal(t, map[string]routing.Version{"old": {}}, actual)
+	nodes := []routing.Node{{Name: "failing", Address: "failing:1"}, {Name: "stopped", Address: "stopped:1"}}
+	require.Empty(t, Open(Config{}).Raise(t.Context(), pool, "east", nodes, &peerpb.Fence{CellId: 1, Incarnation: 2}))
 }
 
 func TestFenceTakesEffectButIsNotDurableUntilItsFileIsWritten(t *testing.T) {

@@ -15,7 +15,7 @@ DeliveryIsNotStoredBeforeProtocolV4:
   package: internal/cell/index
   original: return r.delivered.encode(buffer)
   replacement: return buffer
-  tests: TestBucketRecordKeepsItsEncodingBeforeProtocolV4
+  tests: TestBucketRecordOfProtocolV3KeepsItsDeliveredRange
 
 FetchIgnoresConcurrentOffer:
   package: internal/cell/index
