@@ -90,8 +90,13 @@ type GarbageRecord struct {
 	Size     int64  `protobuf:"varint,4,opt,name=size,proto3" json:"size,omitempty"`
 	// Unix time in milliseconds at which the reference was removed.
 	CreationTimeMs int64 `protobuf:"varint,5,opt,name=creation_time_ms,json=creationTimeMs,proto3" json:"creation_time_ms,omitempty"`
-	// The key that released the location. Empty only in a record from data format 1.
-	Key           string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	// The owner that released the location. A data plane frees it only if its label has the same
+	// account, bucket and key. key is empty in a record from data format 1, and all three are
+	// empty while a leader of protocol version 4 answers.
+	Key string `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	// These two are also empty if bucket_id is.
+	Account       string `protobuf:"bytes,7,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket        string `protobuf:"bytes,8,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -164,6 +169,20 @@ func (x *GarbageRecord) GetCreationTimeMs() int64 {
 func (x *GarbageRecord) GetKey() string {
 	if x != nil {
 		return x.Key
+	}
+	return ""
+}
+
+func (x *GarbageRecord) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *GarbageRecord) GetBucket() string {
+	if x != nil {
+		return x.Bucket
 	}
 	return ""
 }
@@ -547,14 +566,16 @@ var File_api_cellindex_v1_garbage_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_garbage_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/cellindex/v1/garbage.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\xb5\x01\n" +
+	"\x1eapi/cellindex/v1/garbage.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\xe7\x01\n" +
 	"\rGarbageRecord\x12\x1b\n" +
 	"\trecord_id\x18\x01 \x01(\fR\brecordId\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\tR\bbucketId\x12\x1a\n" +
 	"\blocation\x18\x03 \x01(\fR\blocation\x12\x12\n" +
 	"\x04size\x18\x04 \x01(\x03R\x04size\x12(\n" +
 	"\x10creation_time_ms\x18\x05 \x01(\x03R\x0ecreationTimeMs\x12\x10\n" +
-	"\x03key\x18\x06 \x01(\tR\x03key\"v\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\x12\x18\n" +
+	"\aaccount\x18\a \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\b \x01(\tR\x06bucket\"v\n" +
 	"\x13FetchGarbageRequest\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +

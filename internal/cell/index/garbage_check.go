@@ -23,9 +23,13 @@ type keyGarbage struct {
 	states  locationStates
 }
 
-// beginBucket selects the leading records that have the same routing key.
+// beginBucket selects the leading records that have the same routing key, and sets their bucket's names.
 func (c *garbageCheck) beginBucket(view kv.Reader, records []*dueRecord) error {
 	first, recordCount := records[0].id, int64(0)
+	if err := c.bucket.load(view, first.routingKey); err != nil {
+		return err
+	}
+	account, name := string(c.bucket.account), string(c.bucket.name)
 	if c.unchecked == nil {
 		c.unchecked = make(map[string]*keyGarbage, len(records))
 	}
@@ -40,10 +44,8 @@ func (c *garbageCheck) beginBucket(view kv.Reader, records []*dueRecord) error {
 		}
 		garbage.records = append(garbage.records, record)
 		garbage.states.trackLocation(record.message.Location)
+		record.message.Account, record.message.Bucket = account, name
 		recordCount++
-	}
-	if err := c.bucket.load(view, first.routingKey); err != nil {
-		return err
 	}
 	c.hasReleases = c.bucket.usage.garbage.count <= maxScannedRecordRatio*recordCount
 	if !c.hasReleases {

@@ -20,6 +20,8 @@ func TestEachRemovedReferenceHasItsOwnRecord(t *testing.T) {
 	requireEqualMessages(t, &pb.GarbageRecord{
 		RecordId:       records[1].RecordId,
 		BucketId:       h.bucketID,
+		Account:        testAccount,
+		Bucket:         testBucket,
 		Key:            "k",
 		Location:       []byte("BB"),
 		Size:           2,
