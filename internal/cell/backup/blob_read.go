@@ -31,23 +31,26 @@ func (r *digestingReader) Read(buffer []byte) (int, error) {
 }
 
 // readBlob reports an absent blob as damaged, because callers have its name from a listing or a reference.
-// consume may return ErrDamaged once it has read all of the content.
+// consume may return ErrDamaged once it has read all of the content. After a download that was cut or corrupted,
+// it is called again with the whole content.
 //
 // Invariant: the result wraps ErrDamaged only if a listing agrees with the response, and a second download with
 // its content. The page of a proxy, with any status, and a corrupted download are failures of the store.
 func (d directory) readBlob(ctx context.Context, name string, consume func(io.Reader) error) error {
-	var response *digestingReader
-	err := d.downloadBlob(ctx, name, func(content io.Reader) error {
-		response = &digestingReader{source: content, hash: xxhash.New()}
-		return consume(response)
+	return retryTransfer(ctx, func() error {
+		var response *digestingReader
+		err := d.downloadBlob(ctx, name, func(content io.Reader) error {
+			response = &digestingReader{source: content, hash: xxhash.New()}
+			return consume(response)
+		})
+		if response == nil || !errors.Is(err, ErrDamaged) {
+			return err
+		}
+		return cmp.Or(d.confirmResponse(ctx, name, response), err)
 	})
-	if response == nil || !errors.Is(err, ErrDamaged) {
-		return err
-	}
-	return cmp.Or(d.confirmResponse(ctx, name, response), err)
 }
 
-// downloadBlob is readBlob without the confirmation of damage that consume finds.
+// downloadBlob is one attempt of readBlob, without the confirmation of damage that consume finds.
 func (d directory) downloadBlob(ctx context.Context, name string, consume func(io.Reader) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
@@ -74,7 +77,8 @@ func (d directory) confirmResponse(ctx context.Context, name string, response *d
 	case err != nil:
 		return err
 	case listedSize != response.size:
-		return fmt.Errorf("read %s: the response has %d bytes, expected %d", d.getPath(name), response.size, listedSize)
+		return fmt.Errorf("read %s: %w: the response has %d bytes, expected %d",
+			d.getPath(name), blob.ErrInterrupted, response.size, listedSize)
 	}
 	return d.downloadBlob(ctx, name, func(content io.Reader) error {
 		hash := xxhash.New()
@@ -102,20 +106,15 @@ func (d directory) findListedSize(ctx context.Context, name string) (int64, erro
 	return firstPage[index].Size, nil
 }
 
-// readBytes is readBlob for content that fits in memory. It repeats one corrupted download, so consume
-// must have no effect if it returns ErrDamaged.
+// readBytes is readBlob for content that fits in memory. consume must have no effect if it returns ErrDamaged.
 func (d directory) readBytes(ctx context.Context, name string, consume func([]byte) error) error {
-	consumeAll := func(content io.Reader) error {
+	return d.readBlob(ctx, name, func(content io.Reader) error {
 		encoded, err := io.ReadAll(content)
 		if err != nil {
 			return err
 		}
 		return consume(encoded)
-	}
-	if err := d.readBlob(ctx, name, consumeAll); !errors.Is(err, errDownloadsDiffer) {
-		return err
-	}
-	return d.readBlob(ctx, name, consumeAll)
+	})
 }
 
 func (d directory) readMessage(ctx context.Context, name string, stored message) error {

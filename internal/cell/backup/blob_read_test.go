@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 	"io/fs"
+	"math"
 	"os"
 	"path/filepath"
 	"strings"
@@ -103,10 +104,19 @@ func TestCorruptedDownloadOfAFileIsNotDamage(t *testing.T) {
 	file := b.addFile(1, "-file")
 	b.addSnapshot(volume, 1, file)
 	b.addSegments(volume, link{}, "ab", "cd")
-	b.store.corruptDownloads(file, 1)
+	var requestCount atomic.Int64
+	b.store.corruptDownloads(file, math.MaxInt64)
+	corruptDownload := b.store.interceptGet
+	b.store.interceptGet = func(ctx context.Context, path string) (io.Reader, error) {
+		if filepath.Base(path) != file || requestCount.Add(1)%2 == 0 {
+			return nil, nil
+		}
+		return corruptDownload(ctx, path)
+	}
 	_, err := b.findVerifiedChain(t.Context())
 	require.ErrorContains(t, err, "two downloads differ")
 	require.NotErrorIs(t, err, ErrDamaged)
+	b.store.corruptDownloads(file, 1)
 	require.Equal(t, "bcd", b.readContent(b.findVerifiedChain(t.Context())))
 }
 

@@ -112,7 +112,7 @@ func (b cellBackup) readFile(
 		hash := xxhash.New()
 		consumeErr := consume(io.TeeReader(content, hash))
 		if _, err := io.Copy(hash, content); err != nil || hash.Sum64() == file.Checksum {
-			return cmp.Or(consumeErr, err)
+			return cmp.Or(err, consumeErr)
 		}
 		return b.files.newDamageError(file.Blob, "checksum is %#x, expected %#x", hash.Sum64(), file.Checksum)
 	})

@@ -23,6 +23,10 @@ const (
 	readTimeout = 2 * time.Minute
 
 	maxConcurrentRequests = 8
+
+	// maxTransferCount bounds the attempts of a call whose response is cut or corrupted.
+	maxTransferCount   = 4
+	transferRetryDelay = 50 * time.Millisecond
 )
 
 // ErrDamaged is wrapped by the error for a blob that a working store has lost or changed.
@@ -68,6 +72,27 @@ func omitCancellationCause(ctx context.Context, err error) error {
 	return err
 }
 
+// retryTransfer repeats call while its response is cut or corrupted in transit. A timeout is not repeated.
+func retryTransfer(ctx context.Context, call func() error) error {
+	for attempt := 1; ; attempt++ {
+		err := call()
+		isRepeatable := errors.Is(err, blob.ErrInterrupted) || errors.Is(err, errDownloadsDiffer)
+		if !isRepeatable || errors.Is(err, context.DeadlineExceeded) || attempt == maxTransferCount ||
+			!concurrent.Sleep(ctx, transferRetryDelay<<attempt) {
+			return err
+		}
+	}
+}
+
+// callStore gives each attempt of call the timeout.
+func callStore(ctx context.Context, timeout time.Duration, call func(context.Context) error) error {
+	return retryTransfer(ctx, func() error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		return omitCancellationCause(ctx, call(ctx))
+	})
+}
+
 // countDamagedBlobs covers all directories.
 func (d directory) countDamagedBlobs() int {
 	d.damage.mutex.Lock()
@@ -98,9 +123,10 @@ func (d directory) checkEntry(listed blob.Entry, expectedSize int64) error {
 }
 
 func (d directory) writeBlob(ctx context.Context, name string, content blob.Content) error {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout+time.Duration(content.Size/minWriteBytesPerSecond)*time.Second)
-	defer cancel()
-	return d.recordOutcome(name, omitCancellationCause(ctx, d.store.Put(ctx, d.getPath(name), content)))
+	timeout := writeTimeout + time.Duration(content.Size/minWriteBytesPerSecond)*time.Second
+	return d.recordOutcome(name, callStore(ctx, timeout, func(ctx context.Context) error {
+		return d.store.Put(ctx, d.getPath(name), content)
+	}))
 }
 
 // writeEmptyBlob stores a fact that its name holds, and that a listing therefore shows.
@@ -132,11 +158,13 @@ func (d directory) scanListing(
 	ctx context.Context, listPage listFunc, startAfter string, visit func([]blob.Entry) error,
 ) error {
 	for {
-		pageContext, cancel := context.WithTimeout(ctx, readTimeout)
-		page, err := listPage(pageContext, d.path, startAfter)
-		cancel()
+		var page []blob.Entry
+		err := callStore(ctx, readTimeout, func(ctx context.Context) (err error) {
+			page, err = listPage(ctx, d.path, startAfter)
+			return err
+		})
 		if err != nil || len(page) == 0 {
-			return omitCancellationCause(ctx, err)
+			return err
 		}
 		startAfter = page[len(page)-1].Name
 		if err := visit(page); errors.Is(err, kv.ErrStopScan) {
@@ -157,11 +185,17 @@ func (l listing) findIndex(name string) (_ int, found bool) {
 	})
 }
 
+// listEntries names subdirectories without their slash.
 func (d directory) listEntries(ctx context.Context, startAfter string) (entries listing, err error) {
 	err = d.scanPages(ctx, startAfter, func(page []blob.Entry) error {
-		entries = append(entries, page...)
+		for _, entry := range page {
+			if entry.Name = strings.TrimSuffix(entry.Name, "/"); entry.Name > startAfter {
+				entries = append(entries, entry)
+			}
+		}
 		return nil
 	})
+	slices.SortFunc(entries, func(a, b blob.Entry) int { return strings.Compare(a.Name, b.Name) })
 	return entries, err
 }
 
@@ -183,12 +217,12 @@ func parseNames[Name fmt.Stringer](entries listing, parse func(string) (Name, er
 }
 
 func (d directory) deleteBlob(ctx context.Context, name string) error {
-	ctx, cancel := context.WithTimeout(ctx, writeTimeout)
-	defer cancel()
 	d.damage.mutex.Lock()
 	d.damage.deletedPaths = append(d.damage.deletedPaths, d.getPath(name))
 	d.damage.mutex.Unlock()
-	return d.recordOutcome(name, omitCancellationCause(ctx, d.store.Delete(ctx, d.getPath(name))))
+	return d.recordOutcome(name, callStore(ctx, writeTimeout, func(ctx context.Context) error {
+		return d.store.Delete(ctx, d.getPath(name))
+	}))
 }
 
 // takeDeletedPaths returns the blobs, of any directory, whose deletion has started since the last call.

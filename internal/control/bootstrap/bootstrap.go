@@ -10,6 +10,7 @@ package bootstrap
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -24,6 +25,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 const (
@@ -150,7 +152,9 @@ func (s *Service) createCells(
 	} else {
 		plan, err = planRestoredRegion(ctx, request, nodes)
 	}
-	if err != nil {
+	if errors.Is(err, blob.ErrInterrupted) {
+		return nil, status.Error(codes.Unknown, err.Error())
+	} else if err != nil {
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	}
 	// Of two concurrent calls, only the one that binds the first data node continues.

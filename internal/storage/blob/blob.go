@@ -12,7 +12,11 @@ import (
 // PageSize is the length of each page of a listing but the last, and of a response of S3.
 const PageSize = 1000
 
-// Entry is a blob or a subdirectory. The Size of a subdirectory is 0.
+// ErrInterrupted is wrapped by the error for a response that ended early. Repeating the call can succeed.
+var ErrInterrupted = errors.New("the transfer was interrupted")
+
+// Entry is a blob or a subdirectory. A subdirectory has the Size 0, and its Name ends with a slash, so that
+// the order of names is that of S3.
 type Entry struct {
 	Name string
 	Size int64

@@ -66,8 +66,8 @@ func checkStore(t *testing.T, url string) {
 		require.Equal(t, expected, string(actual))
 	}
 	require.Error(t, store.Put(ctx, "a/log/4", blob.Content{Source: strings.NewReader("part"), Size: 10}))
-	requireListing("", "", "a:0", "b:0")
-	requireListing("", "a", "b:0")
+	requireListing("", "", "a/:0", "b/:0")
+	requireListing("", "a/", "b/:0")
 	requireListing("a/log", "1", "2:0", "3:1")
 	requireListing("absent", "")
 
@@ -101,7 +101,8 @@ func TestEveryCallFailsBelowAnEmptyMountPoint(t *testing.T) {
 	store := openStore(t, "file://"+mountPoint).OpenSubdirectory("region")
 	_, listErr := store.List(t.Context(), "a", "")
 	_, getErr := store.Get(t.Context(), "a/1")
-	for _, err := range []error{listErr, getErr, store.Put(t.Context(), "a/1", blob.NewContent(nil))} {
+	putErr, deleteErr := store.Put(t.Context(), "a/1", blob.NewContent(nil)), store.Delete(t.Context(), "a/1")
+	for _, err := range []error{listErr, getErr, putErr, deleteErr} {
 		require.ErrorContains(t, err, "mount its file system")
 		require.NotErrorIs(t, err, fs.ErrNotExist)
 	}

@@ -170,13 +170,7 @@ func (s directoryStore) readDirectory(directory string) ([]fs.DirEntry, error) {
 
 func (s directoryStore) listTree(directory, startAfter string) (page []Entry, _ error) {
 	files, err := s.readDirectory(directory)
-	var names []string
-	for _, file := range files {
-		if names = append(names, file.Name()); file.IsDir() {
-			names[len(names)-1] += "/"
-		}
-	}
-	slices.Sort(names)
+	names := listSortedNames(files)
 	for i := 0; err == nil && i < len(names) && len(page) < PageSize; i++ {
 		var entries []Entry
 		name, path := names[i], filepath.Join(directory, names[i])
@@ -196,6 +190,17 @@ func (s directoryStore) listTree(directory, startAfter string) (page []Entry, _ 
 	return page[:min(len(page), PageSize)], err
 }
 
+// listSortedNames returns the names that files have as entries.
+func listSortedNames(files []fs.DirEntry) (names []string) {
+	for _, file := range files {
+		if names = append(names, file.Name()); file.IsDir() {
+			names[len(names)-1] += "/"
+		}
+	}
+	slices.Sort(names)
+	return names
+}
+
 // listFiles reads directory again if a file has vanished, because its writer can have replaced it with another name.
 func listFiles(
 	readDirectory func(string) ([]fs.DirEntry, error), directory, startAfter string,
@@ -203,9 +208,9 @@ func listFiles(
 	isVisited := map[string]bool{}
 	for range maxDirectoryReadCount {
 		files, err := readDirectory(directory)
-		expectedCount := len(page)
-		for i := 0; err == nil && i < len(files) && len(page) < PageSize; i++ {
-			if name := files[i].Name(); name > startAfter && !isVisited[name] {
+		names, expectedCount := listSortedNames(files), len(page)
+		for i := 0; err == nil && i < len(names) && len(page) < PageSize; i++ {
+			if name := names[i]; name > startAfter && !isVisited[name] {
 				isVisited[name], expectedCount = true, expectedCount+1
 				page, err = appendEntry(page, filepath.Join(directory, name), name)
 			}
@@ -240,7 +245,7 @@ func removeIfAbandoned(path string) {
 
 func (s directoryStore) Delete(ctx context.Context, path string) error {
 	_, err := runInterruptibly(ctx, s.newTarget(path), func() (struct{}, error) {
-		return struct{}{}, os.RemoveAll(filepath.Join(s.root, path))
+		return struct{}{}, cmp.Or(s.checkRoot(), os.RemoveAll(filepath.Join(s.root, path)))
 	})
 	return err
 }

@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"context"
 	"encoding/base64"
+	"encoding/xml"
+	"errors"
 	"fmt"
 	"io"
 	"io/fs"
@@ -26,9 +28,10 @@ const (
 )
 
 type bucketStore struct {
-	client    *minio.Client
-	transport *http.Transport
-	bucket    string
+	client      *minio.Client
+	transport   *http.Transport
+	credentials *credentialSource
+	bucket      string
 	// prefix is empty or ends with a slash.
 	prefix string
 }
@@ -57,11 +60,9 @@ func openBucket(location *url.URL) (Store, error) {
 	if err != nil {
 		return nil, err
 	}
+	source := &credentialSource{}
 	client, err := minio.New(host, &minio.Options{
-		// Neither provider asks an instance metadata service.
-		Creds: credentials.NewChainCredentials([]credentials.Provider{
-			&credentials.EnvAWS{}, &credentials.FileAWSCredentials{},
-		}),
+		Creds:      credentials.New(source),
 		Secure:     scheme == "https",
 		Transport:  checkedTransport{transport},
 		Region:     cmp.Or(parameters.Get("region"), os.Getenv("AWS_REGION")),
@@ -70,7 +71,7 @@ func openBucket(location *url.URL) (Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("endpoint %q: %w", address, err)
 	}
-	return bucketStore{client, transport, location.Host, formatPrefix(location.Path)}, nil
+	return bucketStore{client, transport, source, location.Host, formatPrefix(location.Path)}, nil
 }
 
 func formatPrefix(directory string) string {
@@ -81,8 +82,14 @@ func (s bucketStore) describeError(operation, path string, err error) error {
 	if err == nil {
 		return nil
 	}
-	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+	response, _ := errors.AsType[minio.ErrorResponse](err)
+	switch _, isIncompleteXML := errors.AsType[*xml.SyntaxError](err); {
+	case response.Code == minio.NoSuchKey:
 		err = fs.ErrNotExist
+	case response.StatusCode >= http.StatusBadRequest && response.StatusCode <= http.StatusForbidden:
+		err = s.credentials.explainRefusal(err)
+	case isIncompleteXML:
+		err = fmt.Errorf("%w: %w", ErrInterrupted, err)
 	}
 	return fmt.Errorf("%s s3://%s/%s%s: %w", operation, s.bucket, s.prefix, path, err)
 }
@@ -134,24 +141,48 @@ func (s bucketStore) listObjects(
 	if startAfter != "" {
 		options.StartAfter = options.Prefix + startAfter
 	}
-	for object := range s.client.ListObjectsIter(ctx, s.bucket, options) {
+	requestContext, stopRequests := context.WithCancel(ctx)
+	defer stopRequests()
+	for object := range s.client.ListObjectsIter(requestContext, s.bucket, options) {
 		if object.Err != nil {
 			return nil, s.describeError("list", directory, object.Err)
 		}
-		if name := strings.TrimSuffix(strings.TrimPrefix(object.Key, options.Prefix), "/"); name > startAfter {
+		if name := strings.TrimPrefix(object.Key, options.Prefix); name > startAfter {
 			page = append(page, Entry{name, object.Size})
 		}
 		if len(page) == PageSize {
-			break
+			// The iterator yields a response's subdirectories after its blobs, so the rest of this response can
+			// sort earlier. It yields that rest, and then ends without an error.
+			stopRequests()
 		}
 	}
-	// A response has its subdirectories after its blobs.
 	sortEntries(page)
-	// The iterator ends without an error when ctx does.
-	return page, s.describeError("list", directory, ctx.Err())
+	return page[:min(len(page), PageSize)], s.describeError("list", directory, ctx.Err())
+}
+
+// findListedObject returns the zero value if a listing lacks the blob.
+func (s bucketStore) findListedObject(ctx context.Context, path string) (listed minio.ObjectInfo, _ error) {
+	options := minio.ListObjectsOptions{Prefix: s.prefix + path, Recursive: true, MaxKeys: 1}
+	for listed = range s.client.ListObjectsIter(ctx, s.bucket, options) {
+		break
+	}
+	if err := cmp.Or(listed.Err, ctx.Err()); err != nil {
+		return minio.ObjectInfo{}, fmt.Errorf("confirm by a listing: %w", err)
+	}
+	if listed.Key != options.Prefix {
+		return minio.ObjectInfo{}, nil
+	}
+	return listed, nil
 }
 
 func (s bucketStore) Delete(ctx context.Context, path string) error {
 	err := s.client.RemoveObject(ctx, s.bucket, s.prefix+path, minio.RemoveObjectOptions{})
+	// S3 answers 204. Other stores answer 404 for an absent blob, or 200, but so can a proxy in their place.
+	if status := minio.ToErrorResponse(err).StatusCode; status == http.StatusNotFound || status == http.StatusOK {
+		var listed minio.ObjectInfo
+		if listed, err = s.findListedObject(ctx, path); listed.Key != "" {
+			err = fmt.Errorf("the response has status %d, but the store still lists the blob", status)
+		}
+	}
 	return s.describeError("delete", path, err)
 }
