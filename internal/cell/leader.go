@@ -115,7 +115,7 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	l.isRecovering.Store(isRecovering || lacksResumeTime || !c.SupportsProtocol(peerpb.MinProtocol))
 	l.leaderParts = newLeaderParts(l, &settings, logged.time)
 	l.loggedTime.Store(int64(logged.time))
-	return l, nil
+	return l, l.Limiter.load(reader)
 }
 
 // Ownership returns the applied state, and a channel that is closed no later
@@ -204,6 +204,7 @@ func (l *Leader) runTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	l.Go(&tasks, l.runTicks)
 	l.Go(&tasks, l.runWaitingCalls)
+	l.Go(&tasks, func() { l.Limiter.run(l.term) })
 	l.Go(&tasks, func() {
 		if err := l.statistics.run(l.term); err != nil {
 			l.getReplica().Fail(err)

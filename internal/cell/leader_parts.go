@@ -10,6 +10,7 @@ import (
 // leaderParts are the parts of a Leader. Each lists its dependencies, and none refers to the Leader.
 type leaderParts struct {
 	Retention   *Retention
+	Limiter     *ReleaseLimiter
 	Transitions Transitions
 	Restorer    BucketRestorer
 	Moves       *MoveReader
@@ -29,7 +30,11 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 	retention.initialize(settings, loggedTime)
 	contents := &ContentScanner{store: store, getOwnership: l.applied.Load, readClock: l.readClock}
 	return leaderParts{
-		Retention:   retention,
+		Retention: retention,
+		Limiter: &ReleaseLimiter{
+			retention: retention, proposeEntry: l.proposeEntry, getOwnership: l.applied.Load, readClock: l.readClock,
+			grants: make(chan *peerpb.ReleaseLimit, 1),
+		},
 		Transitions: Transitions{config: &l.cell.config, proposeEntry: l.proposeEntry, getReplica: l.getReplica},
 		Restorer:    BucketRestorer{cell: l.cell, proposeEntry: l.proposeEntry, newWriteScope: l.newWriteScope},
 		Moves:       &MoveReader{store: store, proposeEntry: l.proposeEntry, getReplica: l.getReplica, startTask: l.Go},

@@ -49,6 +49,7 @@ func RecoveryEffects(recovery ownership.Recovery) (kv.Batch, error) {
 		effects.DeleteRange(kv.PrefixRange([]byte{keyspace}))
 	}
 	deleteSpans(&effects, recovery.PartialCopies...)
+	effects.Delete(releaseLimitKey)
 	RequestTimeJump(&effects)
 	err := writeMessage(&effects, ownershipKey, recovery.State.Proto())
 	return effects, err

@@ -28,6 +28,9 @@ func (c *Cell) Report() *peerpb.CellReport {
 	report.RefusesWrites = c.config.IsDiskFull()
 	report.IsLeader, report.Load, report.Contents = true, leader.load.latest.Load(), leader.Contents.latest.Load()
 	leader.Retention.addToReport(report, c.config.WallClock())
+	if c.SupportsProtocol(peerpb.ProtocolV5) {
+		report.ReleaseLimit = leader.Limiter.describeStatus()
+	}
 	leader.applied.Load().AddToReport(report)
 	report.OwnershipBackupPending = leader.Retention.isOwnershipBackupPending()
 	return report

@@ -140,9 +140,12 @@ func (r *Retention) getOrphanDelay(record *ownership.Record, cellTime time.Durat
 
 // getGarbageDelay returns the age from which a garbage record is delivered at cellTime.
 func (r *Retention) getGarbageDelay(record *ownership.Record, cellTime time.Duration) time.Duration {
-	// The limit keeps the sum from overflowing.
-	gracePeriod := min(time.Duration(r.settings.Load().GarbageGracePeriod), indefiniteGarbageDelay)
-	return r.getOrphanDelay(record, cellTime) + gracePeriod
+	return r.getOrphanDelay(record, cellTime) + r.getGracePeriod()
+}
+
+// getGracePeriod limits its result, so that a sum of delays cannot overflow.
+func (r *Retention) getGracePeriod() time.Duration {
+	return min(time.Duration(r.settings.Load().GarbageGracePeriod), indefiniteGarbageDelay)
 }
 
 func (r *Retention) addToReport(report *peerpb.CellReport, now time.Time) {

@@ -3,9 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
-	"slices"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -18,10 +16,6 @@ import (
 // The records have their own keys, because each change of the state would also change the routing map.
 var backupEndKeyPrefix = []byte{0x02, 'e'}
 
-func encodeBackupEndKey(id routing.CellID) []byte {
-	return binary.BigEndian.AppendUint32(slices.Clone(backupEndKeyPrefix), uint32(id))
-}
-
 // recordBackupEnds stores what the cells report, if that is due.
 func (l *leader) recordBackupEnds(ctx context.Context) error {
 	settings := l.state.Retention
@@ -32,7 +26,7 @@ func (l *leader) recordBackupEnds(ctx context.Context) error {
 	return l.commit(ctx, func(writer kv.Writer) (err error) {
 		for _, observed := range l.cells {
 			if end := observed.Leader.GetCell().GetBackupEnd(); end != nil {
-				err = errors.Join(err, writeRecord(writer, encodeBackupEndKey(observed.ID), end))
+				err = errors.Join(err, writeRecord(writer, encodeCellKey(backupEndKeyPrefix, observed.ID), end))
 			}
 		}
 		return err
@@ -53,7 +47,7 @@ func (c *Controller) GetBackupEnd(ctx context.Context, request *peerpb.GetBackup
 func (s *store) readBackupEnd(ctx context.Context, id routing.CellID, enableTime time.Time) (*peerpb.BackupEnd, error) {
 	end := &peerpb.BackupEnd{}
 	err := s.log.Execute(ctx, func(transaction kv.Transaction) error {
-		value, _, err := transaction.Get(encodeBackupEndKey(id))
+		value, _, err := transaction.Get(encodeCellKey(backupEndKeyPrefix, id))
 		return errors.Join(err, end.UnmarshalVT(value))
 	})
 	if err != nil || end.EnableTime != enableTime.UnixNano() {

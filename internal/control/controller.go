@@ -66,6 +66,7 @@ func (c *Controller) runLeader(ctx context.Context, log replicatedLog) error {
 	if err := current.load(ctx); err != nil {
 		return err
 	}
+	current.loadedEpoch = current.controlEpoch()
 	c.leader.Store(current)
 	defer c.leader.Store(nil)
 	return current.run(ctx)

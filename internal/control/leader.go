@@ -42,6 +42,8 @@ type leader struct {
 	buckets      *bucketBalancer
 	// backupEndsRecordTime is when recordBackupEnds has last stored them.
 	backupEndsRecordTime time.Time
+	// loadedEpoch is the control epoch. Any goroutine may read it.
+	loadedEpoch uint64
 
 	commands      chan submission
 	registrations chan registration
@@ -88,6 +90,7 @@ func (l *leader) runRound(ctx context.Context) error {
 		l.recordCellSettings,
 		l.spreadRetention,
 		l.recordBackupEnds,
+		l.grantReleaseLimits,
 		l.fenceCells,
 		l.guard.reconcilePermits,
 		l.recordMemberships,

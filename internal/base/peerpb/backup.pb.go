@@ -1162,7 +1162,7 @@ var File_internal_base_peerpb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\n" +
-	"!internal/base/peerpb/backup.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1finternal/base/peerpb/cell.proto\"\x80\x01\n" +
+	"!internal/base/peerpb/backup.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a(internal/base/peerpb/release_limit.proto\"\x80\x01\n" +
 	"\x18ExchangeBackupEndRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12.\n" +
@@ -1260,9 +1260,10 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"firstIndex\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12*\n" +
 	"\x11part_entry_counts\x18\x03 \x03(\rR\x0fpartEntryCounts\x12)\n" +
-	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xbe\x05\n" +
+	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xb1\x06\n" +
 	"\x11CellBackupService\x12_\n" +
-	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12R\n" +
+	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12q\n" +
+	"\x12GrantReleaseLimits\x12,.cellindex.peer.v1.GrantReleaseLimitsRequest\x1a-.cellindex.peer.v1.GrantReleaseLimitsResponse\x12R\n" +
 	"\x0eDescribeMember\x12\x1a.cellindex.peer.v1.CellLog\x1a$.cellindex.peer.v1.MemberDescription\x12\\\n" +
 	"\vShipSegment\x12%.cellindex.peer.v1.ShipSegmentRequest\x1a&.cellindex.peer.v1.ShipSegmentResponse\x12X\n" +
 	"\fStageRestore\x12\x1f.cellindex.peer.v1.RestorePoint\x1a'.cellindex.peer.v1.StageRestoreResponse\x12_\n" +
@@ -1310,8 +1311,10 @@ var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*v1.RetentionSettings)(nil),         // 23: cellindex.v1.RetentionSettings
 	(*v1.RestoreBucketRequest)(nil),      // 24: cellindex.v1.RestoreBucketRequest
 	(*timestamppb.Timestamp)(nil),        // 25: google.protobuf.Timestamp
-	(*v1.BucketRestorePlan)(nil),         // 26: cellindex.v1.BucketRestorePlan
-	(*v1.AllocateRestoreIDResponse)(nil), // 27: cellindex.v1.AllocateRestoreIDResponse
+	(*GrantReleaseLimitsRequest)(nil),    // 26: cellindex.peer.v1.GrantReleaseLimitsRequest
+	(*GrantReleaseLimitsResponse)(nil),   // 27: cellindex.peer.v1.GrantReleaseLimitsResponse
+	(*v1.BucketRestorePlan)(nil),         // 28: cellindex.v1.BucketRestorePlan
+	(*v1.AllocateRestoreIDResponse)(nil), // 29: cellindex.v1.AllocateRestoreIDResponse
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
 	22, // 0: cellindex.peer.v1.ExchangeBackupEndRequest.end:type_name -> cellindex.peer.v1.BackupEnd
@@ -1329,21 +1332,23 @@ var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
 	19, // 12: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
 	24, // 13: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
 	3,  // 14: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	5,  // 15: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
-	7,  // 16: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
-	11, // 17: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	13, // 18: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	13, // 19: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	0,  // 20: cellindex.peer.v1.CellBackupService.ExchangeBackupEnd:input_type -> cellindex.peer.v1.ExchangeBackupEndRequest
-	4,  // 21: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	6,  // 22: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
-	8,  // 23: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	12, // 24: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	26, // 25: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	27, // 26: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	1,  // 27: cellindex.peer.v1.CellBackupService.ExchangeBackupEnd:output_type -> cellindex.peer.v1.ExchangeBackupEndResponse
-	21, // [21:28] is the sub-list for method output_type
-	14, // [14:21] is the sub-list for method input_type
+	26, // 15: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:input_type -> cellindex.peer.v1.GrantReleaseLimitsRequest
+	5,  // 16: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
+	7,  // 17: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	11, // 18: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	13, // 19: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	13, // 20: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	0,  // 21: cellindex.peer.v1.CellBackupService.ExchangeBackupEnd:input_type -> cellindex.peer.v1.ExchangeBackupEndRequest
+	4,  // 22: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	27, // 23: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:output_type -> cellindex.peer.v1.GrantReleaseLimitsResponse
+	6,  // 24: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
+	8,  // 25: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	12, // 26: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	28, // 27: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	29, // 28: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	1,  // 29: cellindex.peer.v1.CellBackupService.ExchangeBackupEnd:output_type -> cellindex.peer.v1.ExchangeBackupEndResponse
+	22, // [22:30] is the sub-list for method output_type
+	14, // [14:22] is the sub-list for method input_type
 	14, // [14:14] is the sub-list for extension type_name
 	14, // [14:14] is the sub-list for extension extendee
 	0,  // [0:14] is the sub-list for field type_name
@@ -1355,6 +1360,7 @@ func file_internal_base_peerpb_backup_proto_init() {
 		return
 	}
 	file_internal_base_peerpb_cell_proto_init()
+	file_internal_base_peerpb_release_limit_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -20,13 +20,14 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	CellBackupService_SetRetention_FullMethodName      = "/cellindex.peer.v1.CellBackupService/SetRetention"
-	CellBackupService_DescribeMember_FullMethodName    = "/cellindex.peer.v1.CellBackupService/DescribeMember"
-	CellBackupService_ShipSegment_FullMethodName       = "/cellindex.peer.v1.CellBackupService/ShipSegment"
-	CellBackupService_StageRestore_FullMethodName      = "/cellindex.peer.v1.CellBackupService/StageRestore"
-	CellBackupService_RestoreBucket_FullMethodName     = "/cellindex.peer.v1.CellBackupService/RestoreBucket"
-	CellBackupService_AllocateRestoreID_FullMethodName = "/cellindex.peer.v1.CellBackupService/AllocateRestoreID"
-	CellBackupService_ExchangeBackupEnd_FullMethodName = "/cellindex.peer.v1.CellBackupService/ExchangeBackupEnd"
+	CellBackupService_SetRetention_FullMethodName       = "/cellindex.peer.v1.CellBackupService/SetRetention"
+	CellBackupService_GrantReleaseLimits_FullMethodName = "/cellindex.peer.v1.CellBackupService/GrantReleaseLimits"
+	CellBackupService_DescribeMember_FullMethodName     = "/cellindex.peer.v1.CellBackupService/DescribeMember"
+	CellBackupService_ShipSegment_FullMethodName        = "/cellindex.peer.v1.CellBackupService/ShipSegment"
+	CellBackupService_StageRestore_FullMethodName       = "/cellindex.peer.v1.CellBackupService/StageRestore"
+	CellBackupService_RestoreBucket_FullMethodName      = "/cellindex.peer.v1.CellBackupService/RestoreBucket"
+	CellBackupService_AllocateRestoreID_FullMethodName  = "/cellindex.peer.v1.CellBackupService/AllocateRestoreID"
+	CellBackupService_ExchangeBackupEnd_FullMethodName  = "/cellindex.peer.v1.CellBackupService/ExchangeBackupEnd"
 )
 
 // CellBackupServiceClient is the client API for CellBackupService service.
@@ -37,6 +38,8 @@ const (
 type CellBackupServiceClient interface {
 	// SetRetention commits settings unless the cell has a later revision. Only the leader accepts it.
 	SetRetention(ctx context.Context, in *SetRetentionRequest, opts ...grpc.CallOption) (*SetRetentionResponse, error)
+	// GrantReleaseLimits passes limits to the leaders on the node, and does not wait until they have committed them.
+	GrantReleaseLimits(ctx context.Context, in *GrantReleaseLimitsRequest, opts ...grpc.CallOption) (*GrantReleaseLimitsResponse, error)
 	DescribeMember(ctx context.Context, in *CellLog, opts ...grpc.CallOption) (*MemberDescription, error)
 	// ShipSegment has a member upload entries that its leader's log lacks. It fails if its own log lacks them too.
 	ShipSegment(ctx context.Context, in *ShipSegmentRequest, opts ...grpc.CallOption) (*ShipSegmentResponse, error)
@@ -63,6 +66,16 @@ func (c *cellBackupServiceClient) SetRetention(ctx context.Context, in *SetReten
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(SetRetentionResponse)
 	err := c.cc.Invoke(ctx, CellBackupService_SetRetention_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *cellBackupServiceClient) GrantReleaseLimits(ctx context.Context, in *GrantReleaseLimitsRequest, opts ...grpc.CallOption) (*GrantReleaseLimitsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GrantReleaseLimitsResponse)
+	err := c.cc.Invoke(ctx, CellBackupService_GrantReleaseLimits_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -137,6 +150,8 @@ func (c *cellBackupServiceClient) ExchangeBackupEnd(ctx context.Context, in *Exc
 type CellBackupServiceServer interface {
 	// SetRetention commits settings unless the cell has a later revision. Only the leader accepts it.
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
+	// GrantReleaseLimits passes limits to the leaders on the node, and does not wait until they have committed them.
+	GrantReleaseLimits(context.Context, *GrantReleaseLimitsRequest) (*GrantReleaseLimitsResponse, error)
 	DescribeMember(context.Context, *CellLog) (*MemberDescription, error)
 	// ShipSegment has a member upload entries that its leader's log lacks. It fails if its own log lacks them too.
 	ShipSegment(context.Context, *ShipSegmentRequest) (*ShipSegmentResponse, error)
@@ -161,6 +176,9 @@ type UnimplementedCellBackupServiceServer struct{}
 
 func (UnimplementedCellBackupServiceServer) SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method SetRetention not implemented")
+}
+func (UnimplementedCellBackupServiceServer) GrantReleaseLimits(context.Context, *GrantReleaseLimitsRequest) (*GrantReleaseLimitsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GrantReleaseLimits not implemented")
 }
 func (UnimplementedCellBackupServiceServer) DescribeMember(context.Context, *CellLog) (*MemberDescription, error) {
 	return nil, status.Error(codes.Unimplemented, "method DescribeMember not implemented")
@@ -215,6 +233,24 @@ func _CellBackupService_SetRetention_Handler(srv interface{}, ctx context.Contex
 	}
 	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
 		return srv.(CellBackupServiceServer).SetRetention(ctx, req.(*SetRetentionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _CellBackupService_GrantReleaseLimits_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GrantReleaseLimitsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(CellBackupServiceServer).GrantReleaseLimits(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: CellBackupService_GrantReleaseLimits_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(CellBackupServiceServer).GrantReleaseLimits(ctx, req.(*GrantReleaseLimitsRequest))
 	}
 	return interceptor(ctx, in, info, handler)
 }
@@ -337,6 +373,10 @@ var CellBackupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "SetRetention",
 			Handler:    _CellBackupService_SetRetention_Handler,
+		},
+		{
+			MethodName: "GrantReleaseLimits",
+			Handler:    _CellBackupService_GrantReleaseLimits_Handler,
 		},
 		{
 			MethodName: "DescribeMember",

@@ -909,7 +909,9 @@ type CellReport struct {
 	// The bucket restores that have begun, and neither run nor have finished.
 	StoppedRestores []*v1.RestoreBucketRequest `protobuf:"bytes,23,rep,name=stopped_restores,json=stoppedRestores,proto3" json:"stopped_restores,omitempty"`
 	// Absent until the leader has uploaded a segment.
-	BackupEnd     *BackupEnd `protobuf:"bytes,24,opt,name=backup_end,json=backupEnd,proto3" json:"backup_end,omitempty"`
+	BackupEnd *BackupEnd `protobuf:"bytes,24,opt,name=backup_end,json=backupEnd,proto3" json:"backup_end,omitempty"`
+	// Absent before protocol version 5.
+	ReleaseLimit  *ReleaseLimitStatus `protobuf:"bytes,25,opt,name=release_limit,json=releaseLimit,proto3" json:"release_limit,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1059,6 +1061,13 @@ func (x *CellReport) GetStoppedRestores() []*v1.RestoreBucketRequest {
 func (x *CellReport) GetBackupEnd() *BackupEnd {
 	if x != nil {
 		return x.BackupEnd
+	}
+	return nil
+}
+
+func (x *CellReport) GetReleaseLimit() *ReleaseLimitStatus {
+	if x != nil {
+		return x.ReleaseLimit
 	}
 	return nil
 }
@@ -1571,7 +1580,7 @@ var File_internal_base_peerpb_cell_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/cell.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xe8\x01\n" +
+	"\x1finternal/base/peerpb/cell.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a(internal/base/peerpb/release_limit.proto\"\xe8\x01\n" +
 	"\fCellSettings\x120\n" +
 	"\x14garbage_grace_period\x18\x01 \x01(\x03R\x12garbageGracePeriod\x12=\n" +
 	"\tretention\x18\x02 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x124\n" +
@@ -1643,7 +1652,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
 	"sourceTime\x127\n" +
-	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xd2\a\n" +
+	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\x9e\b\n" +
 	"\n" +
 	"CellReport\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x121\n" +
@@ -1664,7 +1673,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x18ownership_backup_pending\x18\x16 \x01(\bR\x16ownershipBackupPending\x12M\n" +
 	"\x10stopped_restores\x18\x17 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x0fstoppedRestores\x12;\n" +
 	"\n" +
-	"backup_end\x18\x18 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\tbackupEnd\"\xd5\x01\n" +
+	"backup_end\x18\x18 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\tbackupEnd\x12J\n" +
+	"\rrelease_limit\x18\x19 \x01(\v2%.cellindex.peer.v1.ReleaseLimitStatusR\freleaseLimit\"\xd5\x01\n" +
 	"\tBackupEnd\x12\x1f\n" +
 	"\venable_time\x18\x01 \x01(\x03R\n" +
 	"enableTime\x12 \n" +
@@ -1753,6 +1763,7 @@ var file_internal_base_peerpb_cell_proto_goTypes = []any{
 	(*v1.Route)(nil),                // 21: cellindex.v1.Route
 	(*v1.CellBackupStatus)(nil),     // 22: cellindex.v1.CellBackupStatus
 	(*v1.RestoreBucketRequest)(nil), // 23: cellindex.v1.RestoreBucketRequest
+	(*ReleaseLimitStatus)(nil),      // 24: cellindex.peer.v1.ReleaseLimitStatus
 }
 var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
 	19, // 0: cellindex.peer.v1.CellSettings.retention:type_name -> cellindex.v1.RetentionSettings
@@ -1783,15 +1794,16 @@ var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
 	22, // 25: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
 	23, // 26: cellindex.peer.v1.CellReport.stopped_restores:type_name -> cellindex.v1.RestoreBucketRequest
 	13, // 27: cellindex.peer.v1.CellReport.backup_end:type_name -> cellindex.peer.v1.BackupEnd
-	16, // 28: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
-	18, // 29: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
-	18, // 30: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	21, // 31: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	24, // 28: cellindex.peer.v1.CellReport.release_limit:type_name -> cellindex.peer.v1.ReleaseLimitStatus
+	16, // 29: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
+	18, // 30: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
+	18, // 31: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
+	21, // 32: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_cell_proto_init() }
@@ -1799,6 +1811,7 @@ func file_internal_base_peerpb_cell_proto_init() {
 	if File_internal_base_peerpb_cell_proto != nil {
 		return
 	}
+	file_internal_base_peerpb_release_limit_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

@@ -333,6 +333,7 @@ func (m *CellReport) CloneVT() *CellReport {
 	r.GarbageGracePeriod = m.GarbageGracePeriod
 	r.OwnershipBackupPending = m.OwnershipBackupPending
 	r.BackupEnd = m.BackupEnd.CloneVT()
+	r.ReleaseLimit = m.ReleaseLimit.CloneVT()
 	if rhs := m.Routes; rhs != nil {
 		tmpContainer := make([]*v1.Route, len(rhs))
 		for k, v := range rhs {
@@ -1195,6 +1196,9 @@ func (this *CellReport) EqualVT(that *CellReport) bool {
 		}
 	}
 	if !this.BackupEnd.EqualVT(that.BackupEnd) {
+		return false
+	}
+	if !this.ReleaseLimit.EqualVT(that.ReleaseLimit) {
 		return false
 	}
 	if this.RefusesWrites != that.RefusesWrites {
@@ -2265,6 +2269,18 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf0
+	}
+	if m.ReleaseLimit != nil {
+		size, err := m.ReleaseLimit.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
 	}
 	if m.BackupEnd != nil {
 		size, err := m.BackupEnd.MarshalToSizedBufferVT(dAtA[:i])
@@ -3356,6 +3372,10 @@ func (m *CellReport) SizeVT() (n int) {
 	}
 	if m.BackupEnd != nil {
 		l = m.BackupEnd.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ReleaseLimit != nil {
+		l = m.ReleaseLimit.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.RefusesWrites {
@@ -5978,6 +5998,42 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 				m.BackupEnd = &BackupEnd{}
 			}
 			if err := m.BackupEnd.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReleaseLimit", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ReleaseLimit == nil {
+				m.ReleaseLimit = &ReleaseLimitStatus{}
+			}
+			if err := m.ReleaseLimit.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

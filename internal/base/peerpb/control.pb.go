@@ -521,7 +521,7 @@ var File_internal_base_peerpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/base/peerpb/control.proto\x12\x11cellindex.peer.v1\x1a\x1capi/cellindex/v1/admin.proto\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1bapi/cellindex/v1/move.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\"O\n" +
+	"\"internal/base/peerpb/control.proto\x12\x11cellindex.peer.v1\x1a\x1capi/cellindex/v1/admin.proto\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1bapi/cellindex/v1/move.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a(internal/base/peerpb/release_limit.proto\"O\n" +
 	"\x13GetBackupEndRequest\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12\x1f\n" +
 	"\venable_time\x18\x02 \x01(\x03R\n" +
@@ -566,10 +566,11 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\x05cells\x18\x03 \x03(\tR\x05cells\":\n" +
 	"\x0eAnonymousClaim\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes2\xc7\x01\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes2\xab\x02\n" +
 	"\x0eControlService\x12_\n" +
 	"\fRegisterNode\x12&.cellindex.peer.v1.RegisterNodeRequest\x1a'.cellindex.peer.v1.RegisterNodeResponse\x12T\n" +
-	"\fGetBackupEnd\x12&.cellindex.peer.v1.GetBackupEndRequest\x1a\x1c.cellindex.peer.v1.BackupEndB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
+	"\fGetBackupEnd\x12&.cellindex.peer.v1.GetBackupEndRequest\x1a\x1c.cellindex.peer.v1.BackupEnd\x12b\n" +
+	"\x11CloseReleaseLimit\x12+.cellindex.peer.v1.CloseReleaseLimitRequest\x1a .cellindex.peer.v1.ReleaseRecordB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
 	file_internal_base_peerpb_control_proto_rawDescOnce sync.Once
@@ -585,21 +586,23 @@ func file_internal_base_peerpb_control_proto_rawDescGZIP() []byte {
 
 var file_internal_base_peerpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_base_peerpb_control_proto_goTypes = []any{
-	(*GetBackupEndRequest)(nil),  // 0: cellindex.peer.v1.GetBackupEndRequest
-	(*RegisterNodeRequest)(nil),  // 1: cellindex.peer.v1.RegisterNodeRequest
-	(*RegisterNodeResponse)(nil), // 2: cellindex.peer.v1.RegisterNodeResponse
-	(*ControlState)(nil),         // 3: cellindex.peer.v1.ControlState
-	(*NodeSet)(nil),              // 4: cellindex.peer.v1.NodeSet
-	(*Withdrawal)(nil),           // 5: cellindex.peer.v1.Withdrawal
-	(*AnonymousClaim)(nil),       // 6: cellindex.peer.v1.AnonymousClaim
-	(*v1.RoutingNode)(nil),       // 7: cellindex.v1.RoutingNode
-	(*v1.Automation)(nil),        // 8: cellindex.v1.Automation
-	(*v1.Operation)(nil),         // 9: cellindex.v1.Operation
-	(*v1.Move)(nil),              // 10: cellindex.v1.Move
-	(*v1.RoutingCell)(nil),       // 11: cellindex.v1.RoutingCell
-	(*v1.RateLimit)(nil),         // 12: cellindex.v1.RateLimit
-	(*v1.RetentionSettings)(nil), // 13: cellindex.v1.RetentionSettings
-	(*BackupEnd)(nil),            // 14: cellindex.peer.v1.BackupEnd
+	(*GetBackupEndRequest)(nil),      // 0: cellindex.peer.v1.GetBackupEndRequest
+	(*RegisterNodeRequest)(nil),      // 1: cellindex.peer.v1.RegisterNodeRequest
+	(*RegisterNodeResponse)(nil),     // 2: cellindex.peer.v1.RegisterNodeResponse
+	(*ControlState)(nil),             // 3: cellindex.peer.v1.ControlState
+	(*NodeSet)(nil),                  // 4: cellindex.peer.v1.NodeSet
+	(*Withdrawal)(nil),               // 5: cellindex.peer.v1.Withdrawal
+	(*AnonymousClaim)(nil),           // 6: cellindex.peer.v1.AnonymousClaim
+	(*v1.RoutingNode)(nil),           // 7: cellindex.v1.RoutingNode
+	(*v1.Automation)(nil),            // 8: cellindex.v1.Automation
+	(*v1.Operation)(nil),             // 9: cellindex.v1.Operation
+	(*v1.Move)(nil),                  // 10: cellindex.v1.Move
+	(*v1.RoutingCell)(nil),           // 11: cellindex.v1.RoutingCell
+	(*v1.RateLimit)(nil),             // 12: cellindex.v1.RateLimit
+	(*v1.RetentionSettings)(nil),     // 13: cellindex.v1.RetentionSettings
+	(*CloseReleaseLimitRequest)(nil), // 14: cellindex.peer.v1.CloseReleaseLimitRequest
+	(*BackupEnd)(nil),                // 15: cellindex.peer.v1.BackupEnd
+	(*ReleaseRecord)(nil),            // 16: cellindex.peer.v1.ReleaseRecord
 }
 var file_internal_base_peerpb_control_proto_depIdxs = []int32{
 	7,  // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
@@ -614,10 +617,12 @@ var file_internal_base_peerpb_control_proto_depIdxs = []int32{
 	4,  // 9: cellindex.peer.v1.ControlState.control_only_nodes:type_name -> cellindex.peer.v1.NodeSet
 	1,  // 10: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
 	0,  // 11: cellindex.peer.v1.ControlService.GetBackupEnd:input_type -> cellindex.peer.v1.GetBackupEndRequest
-	2,  // 12: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
-	14, // 13: cellindex.peer.v1.ControlService.GetBackupEnd:output_type -> cellindex.peer.v1.BackupEnd
-	12, // [12:14] is the sub-list for method output_type
-	10, // [10:12] is the sub-list for method input_type
+	14, // 12: cellindex.peer.v1.ControlService.CloseReleaseLimit:input_type -> cellindex.peer.v1.CloseReleaseLimitRequest
+	2,  // 13: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
+	15, // 14: cellindex.peer.v1.ControlService.GetBackupEnd:output_type -> cellindex.peer.v1.BackupEnd
+	16, // 15: cellindex.peer.v1.ControlService.CloseReleaseLimit:output_type -> cellindex.peer.v1.ReleaseRecord
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -629,6 +634,7 @@ func file_internal_base_peerpb_control_proto_init() {
 		return
 	}
 	file_internal_base_peerpb_cell_proto_init()
+	file_internal_base_peerpb_release_limit_proto_init()
 	file_internal_base_peerpb_control_proto_msgTypes[3].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

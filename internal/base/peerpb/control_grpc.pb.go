@@ -19,8 +19,9 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	ControlService_RegisterNode_FullMethodName = "/cellindex.peer.v1.ControlService/RegisterNode"
-	ControlService_GetBackupEnd_FullMethodName = "/cellindex.peer.v1.ControlService/GetBackupEnd"
+	ControlService_RegisterNode_FullMethodName      = "/cellindex.peer.v1.ControlService/RegisterNode"
+	ControlService_GetBackupEnd_FullMethodName      = "/cellindex.peer.v1.ControlService/GetBackupEnd"
+	ControlService_CloseReleaseLimit_FullMethodName = "/cellindex.peer.v1.ControlService/CloseReleaseLimit"
 )
 
 // ControlServiceClient is the client API for ControlService service.
@@ -33,6 +34,8 @@ type ControlServiceClient interface {
 	RegisterNode(ctx context.Context, in *RegisterNodeRequest, opts ...grpc.CallOption) (*RegisterNodeResponse, error)
 	// GetBackupEnd returns the end that a cell has last reported for its backup, or an empty message.
 	GetBackupEnd(ctx context.Context, in *GetBackupEndRequest, opts ...grpc.CallOption) (*BackupEnd, error)
+	// CloseReleaseLimit commits that the earlier incarnations of a cell get no further limit, and returns its record.
+	CloseReleaseLimit(ctx context.Context, in *CloseReleaseLimitRequest, opts ...grpc.CallOption) (*ReleaseRecord, error)
 }
 
 type controlServiceClient struct {
@@ -63,6 +66,16 @@ func (c *controlServiceClient) GetBackupEnd(ctx context.Context, in *GetBackupEn
 	return out, nil
 }
 
+func (c *controlServiceClient) CloseReleaseLimit(ctx context.Context, in *CloseReleaseLimitRequest, opts ...grpc.CallOption) (*ReleaseRecord, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReleaseRecord)
+	err := c.cc.Invoke(ctx, ControlService_CloseReleaseLimit_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServiceServer is the server API for ControlService service.
 // All implementations must embed UnimplementedControlServiceServer
 // for forward compatibility.
@@ -73,6 +86,8 @@ type ControlServiceServer interface {
 	RegisterNode(context.Context, *RegisterNodeRequest) (*RegisterNodeResponse, error)
 	// GetBackupEnd returns the end that a cell has last reported for its backup, or an empty message.
 	GetBackupEnd(context.Context, *GetBackupEndRequest) (*BackupEnd, error)
+	// CloseReleaseLimit commits that the earlier incarnations of a cell get no further limit, and returns its record.
+	CloseReleaseLimit(context.Context, *CloseReleaseLimitRequest) (*ReleaseRecord, error)
 	mustEmbedUnimplementedControlServiceServer()
 }
 
@@ -88,6 +103,9 @@ func (UnimplementedControlServiceServer) RegisterNode(context.Context, *Register
 }
 func (UnimplementedControlServiceServer) GetBackupEnd(context.Context, *GetBackupEndRequest) (*BackupEnd, error) {
 	return nil, status.Error(codes.Unimplemented, "method GetBackupEnd not implemented")
+}
+func (UnimplementedControlServiceServer) CloseReleaseLimit(context.Context, *CloseReleaseLimitRequest) (*ReleaseRecord, error) {
+	return nil, status.Error(codes.Unimplemented, "method CloseReleaseLimit not implemented")
 }
 func (UnimplementedControlServiceServer) mustEmbedUnimplementedControlServiceServer() {}
 func (UnimplementedControlServiceServer) testEmbeddedByValue()                        {}
@@ -146,6 +164,24 @@ func _ControlService_GetBackupEnd_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControlService_CloseReleaseLimit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(CloseReleaseLimitRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServiceServer).CloseReleaseLimit(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControlService_CloseReleaseLimit_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServiceServer).CloseReleaseLimit(ctx, req.(*CloseReleaseLimitRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ControlService_ServiceDesc is the grpc.ServiceDesc for ControlService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +196,10 @@ var ControlService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "GetBackupEnd",
 			Handler:    _ControlService_GetBackupEnd_Handler,
+		},
+		{
+			MethodName: "CloseReleaseLimit",
+			Handler:    _ControlService_CloseReleaseLimit_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

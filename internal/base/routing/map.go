@@ -15,6 +15,9 @@ type Version struct {
 	ControlEpoch, Sequence uint64
 }
 
+// FirstControlEpoch is that of a new region.
+const FirstControlEpoch = 1
+
 // Compare orders versions from oldest to newest.
 func (v Version) Compare(other Version) int {
 	return cmp.Or(cmp.Compare(v.ControlEpoch, other.ControlEpoch), cmp.Compare(v.Sequence, other.Sequence))

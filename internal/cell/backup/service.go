@@ -168,6 +168,23 @@ func (s *Service) acquireTerm(regionID string, cellID uint32) (*term, error) {
 	return t, nil
 }
 
+// GrantReleaseLimits implements peerpb.CellBackupServiceServer.
+func (s *Service) GrantReleaseLimits(
+	_ context.Context, request *peerpb.GrantReleaseLimitsRequest,
+) (*peerpb.GrantReleaseLimitsResponse, error) {
+	for _, grant := range request.Grants {
+		t, err := s.acquireTerm(request.RegionId, grant.CellId)
+		if err != nil {
+			continue // The next leader requests its own limit.
+		}
+		if t.leader.Replica().Descriptor().Incarnation == grant.Incarnation {
+			t.leader.Limiter.Grant(grant.Limit)
+		}
+		t.calls.Done()
+	}
+	return &peerpb.GrantReleaseLimitsResponse{}, nil
+}
+
 // SetRetention implements peerpb.CellBackupServiceServer.
 func (s *Service) SetRetention(
 	_ context.Context, request *peerpb.SetRetentionRequest,

@@ -1,0 +1,106 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/locationcheck"
+)
+
+// A store can be rolled back, so it never proves a state safe. Its marks and retirements only show releases.
+
+// FindRelease returns the locationcheck.Evidence.Release of the marks of e, whose Point is not nil.
+// state reproduces the cell.OwnershipKeyspaces at that point.
+func (e End) FindRelease(state kv.Batch) error {
+	restored, err := cell.ParseLastEntryTime(state)
+	if err != nil || e.Loss == nil {
+		return err
+	}
+	for _, m := range e.marks {
+		// A later incarnation can have started from a state before the restored one.
+		isLaterRelease := m.incarnation > e.Point.Incarnation && m.releasedCellTime > 0
+		if isLaterRelease || m.hasReleasedAfter(e.Point.Incarnation, restored) {
+			return fmt.Errorf("the state at %s is from %s, and the cell has released its garbage until %s",
+				e.Loss.Name, formatTime(e.Time), formatTime(m.releasedTime.toTime()))
+		}
+	}
+	return nil
+}
+
+// RestoredCell is one cell of a restore of a region.
+type RestoredCell struct {
+	End
+	// State reproduces the cell.OwnershipKeyspaces at End.
+	State kv.Batch
+}
+
+// CheckLocations returns the verdict for a restore of the region, which is never Safe, because no control cell
+// takes part. earlierSources are the sources of r, if that is itself a paused copy.
+func (r *Region) CheckLocations(
+	ctx context.Context, cells []RestoredCell, earlierSources []*cellindexv1.SourceBackup,
+) (locationcheck.Verdict, error) {
+	firstRevision, err := r.FindFirstRestorableRevision(ctx)
+	switch {
+	case errors.Is(err, ErrProvisional):
+		return locationcheck.NewUnverified(err), nil
+	case errors.Is(err, ErrRetired):
+		return locationcheck.NewFreed(err), nil
+	case err != nil:
+		return locationcheck.Verdict{}, err
+	}
+	cells = slices.Clone(cells)
+	oldCopyErr := findOldCopy(cells)
+	for _, restored := range slices.DeleteFunc(cells, func(c RestoredCell) bool { return c.Point == nil }) {
+		settings, err := cell.ParseSettings(restored.State)
+		if err != nil {
+			return locationcheck.Verdict{}, err
+		}
+		if release := restored.FindRelease(restored.State); release != nil {
+			return locationcheck.NewFreed(release), nil
+		}
+		if settings.Retention.GetRevision() < firstRevision || settings.Retention.GetBackupUrl() == "" {
+			return locationcheck.NewFreed(
+				fmt.Errorf("the backup of %v ends where it was disabled", restored.getCell())), nil
+		}
+	}
+	if oldCopyErr != nil {
+		return locationcheck.NewFreed(oldCopyErr), nil
+	}
+	if err := CheckSources(ctx, earlierSources, ""); err != nil {
+		return locationcheck.NewFreed(err), nil
+	}
+	return locationcheck.NewUnverified(fmt.Errorf("only region %s knows whether it has released garbage "+
+		"that its backup does not record, as after a rollback of the store", r.id)), nil
+}
+
+// findOldCopy fails if a cell ends before the release of some mark, and another cell has a loss. The restore can
+// then take a span of the second from the old copy of the first.
+func findOldCopy(cells []RestoredCell) error {
+	var releasedTime wallTime
+	var incomplete []*Loss
+	for _, restored := range cells {
+		for _, m := range restored.marks {
+			releasedTime = max(releasedTime, m.releasedTime)
+		}
+		if restored.Loss != nil {
+			incomplete = append(incomplete, restored.Loss)
+		}
+	}
+	for _, holder := range cells {
+		otherIndex := slices.IndexFunc(incomplete, func(loss *Loss) bool { return loss != holder.Loss })
+		if holder.Point != nil && otherIndex >= 0 && newWallTime(holder.Time) < releasedTime {
+			return fmt.Errorf("the state of %v can have an old copy of a span that %s lacks, "+
+				"and garbage has been released until %s",
+				holder.getCell(), incomplete[otherIndex].Name, formatTime(releasedTime.toTime()))
+		}
+	}
+	return nil
+}
+
+func (c RestoredCell) getCell() routing.CellID { return routing.CellID(c.Point.GetCellId()) }

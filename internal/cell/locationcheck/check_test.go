@@ -1,0 +1,127 @@
+package locationcheck
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/celltest"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/replica/replicatest"
+)
+
+const stateIncarnation = 4
+
+// captureState returns the state and the cell time of a cell that has run for a minute and committed grants.
+func captureState(t *testing.T, protocolVersion uint32, grants ...*peerpb.ReleaseLimit) (state State, cellTime int64) {
+	synctest.Test(t, func(t *testing.T) {
+		leaders := make(chan *cell.Leader, 1)
+		replicated := celltest.Start(t, celltest.Options{
+			ID: 1, Spans: []routing.Span{routing.FullSpan}, ProtocolVersion: protocolVersion,
+			Lead: func(_ context.Context, _ *replicatest.Node, leader *cell.Leader) { leaders <- leader },
+		})
+		leader := <-leaders
+		for _, grant := range grants {
+			leader.Limiter.Grant(grant)
+			time.Sleep(time.Second)
+		}
+		time.Sleep(time.Minute)
+		view := replicated.Nodes()[0].Store().NewView()
+		defer view.Close()
+		writes, err := kv.ReadKeyspaces(view, cell.OwnershipKeyspaces)
+		require.NoError(t, err)
+		entryTime, err := cell.ParseLastEntryTime(writes)
+		require.NoError(t, err)
+		state, cellTime = State{stateIncarnation, writes}, int64(entryTime.Cell)
+	})
+	return state, cellTime
+}
+
+func newRecord(incarnation uint64, cellTime int64, controlEpoch uint64) *peerpb.ReleaseRecord {
+	return &peerpb.ReleaseRecord{Incarnation: incarnation, CellTime: cellTime, ControlEpoch: controlEpoch}
+}
+
+func TestOnlyALimitBeforeTheStateProvesItSafe(t *testing.T) {
+	state, now := captureState(t, peerpb.CurrentProtocol)
+	earlier, moved := newRecord(stateIncarnation, now-1, 1), routing.SpanSet{routing.FullSpan}
+	for name, test := range map[string]struct {
+		evidence Evidence
+		expected Level
+	}{
+		"no answer":              {Evidence{}, Unverified},
+		"no limit":               {Evidence{Limit: newRecord(0, 0, 1)}, Safe},
+		"earlier limit":          {Evidence{Limit: earlier}, Safe},
+		"limit at the entry":     {Evidence{Limit: newRecord(stateIncarnation, now, 1)}, Freed},
+		"earlier incarnation":    {Evidence{Limit: newRecord(stateIncarnation-1, now+1, 1)}, Safe},
+		"later incarnation":      {Evidence{Limit: newRecord(stateIncarnation+1, 0, 1)}, Unverified},
+		"recovered control cell": {Evidence{Limit: newRecord(0, 0, 2)}, Unverified},
+		"undated copy":           {Evidence{Limit: earlier, UndatedCopies: moved}, Unverified},
+		"mark without an answer": {Evidence{Release: errors.New("a mark")}, Freed},
+	} {
+		verdict := Check(state, test.evidence)
+		require.Equal(t, test.expected, verdict.Level, name)
+		require.Equal(t, test.expected == Safe, verdict.Reason == "", name)
+	}
+}
+
+func TestStateThatAnUnlimitedLeaderCanFollowIsUnverified(t *testing.T) {
+	state, _ := captureState(t, peerpb.ProtocolV4)
+	require.Equal(t, Unverified, Check(state, Evidence{Limit: newRecord(0, 0, 1)}).Level)
+}
+
+func TestStateThatKnowsTheRecoveredControlCellCarriesTheEarlierLimit(t *testing.T) {
+	const distantTime = int64(time.Hour)
+	bound, record := &peerpb.ReleaseLimit{ControlEpoch: 2}, Evidence{Limit: newRecord(0, 0, 2)}
+	distant := &peerpb.ReleaseLimit{ControlEpoch: 1, CellTime: new(distantTime)}
+
+	state, _ := captureState(t, peerpb.CurrentProtocol, distant, bound)
+	require.Equal(t, Freed, Check(state, record).Level)
+	state, _ = captureState(t, peerpb.CurrentProtocol, bound, distant)
+	require.Equal(t, Safe, Check(state, record).Level, "the cell ignores the earlier control cell")
+}
+
+func TestCellWithoutDataNeedsNoLimit(t *testing.T) {
+	require.Equal(t, Safe, Check(State{}, Evidence{}).Level)
+	require.Equal(t, Unverified, Check(State{}, Evidence{UndatedCopies: routing.SpanSet{routing.FullSpan}}).Level)
+}
+
+func TestProofDoesNotCoverAPendingRecovery(t *testing.T) {
+	state, _ := captureState(t, peerpb.CurrentProtocol)
+	evidence := Evidence{Limit: newRecord(0, 0, 1)}
+	var effects kv.Batch
+	require.NoError(t, Check(state, evidence).AppendProof(&effects))
+	require.NotEmpty(t, effects)
+
+	pending, err := cell.RecoveryEffects(ownership.Recovery{State: ownership.NewState(1, routing.FullSpan)})
+	require.NoError(t, err)
+	state.CommittedWrites, effects = slices.Concat(state.CommittedWrites, pending), nil
+	verdict := Check(state, evidence)
+	require.Equal(t, Safe, verdict.Level)
+	require.NoError(t, verdict.AppendProof(&effects))
+	require.Empty(t, effects)
+}
+
+type flags struct{ unverified, freed bool }
+
+func (f flags) GetAcceptUnverifiedLocations() bool { return f.unverified }
+func (f flags) GetAcceptFreedLocations() bool      { return f.freed }
+
+func TestEachLevelNeedsItsFlag(t *testing.T) {
+	unverified, freed := NewUnverified(errors.New("no record")), NewFreed(errors.New("a record"))
+	require.NoError(t, Verdict{Level: Safe}.CheckAccepted(flags{}))
+	require.Error(t, Verdict{}.CheckAccepted(flags{}))
+	require.ErrorContains(t, unverified.CheckAccepted(flags{}), "--accept-unverified-locations")
+	require.NoError(t, unverified.CheckAccepted(flags{unverified: true}))
+	require.NoError(t, unverified.CheckAccepted(flags{freed: true}))
+	require.ErrorContains(t, freed.CheckAccepted(flags{unverified: true}), "--accept-freed-locations")
+	require.NoError(t, freed.CheckAccepted(flags{freed: true}))
+}
