@@ -41,6 +41,7 @@ func newBulkRunner(
 				if err := index.ValidateBucketName(address.account, address.bucket); err != nil {
 					return err
 				}
+				env.hasResult = true // An export can go to stdout.
 				pool := env.newPool()
 				defer pool.Close()
 				path := arguments[len(arguments)-1]

@@ -2,11 +2,13 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 )
 
@@ -54,8 +56,18 @@ func newDataRunner(
 			return err
 		}
 		defer region.Close()
-		return run(command.Context(), region, address)
+		err = run(command.Context(), region, address)
+		return errors.Join(err, printFailure(env, err))
 	}
+}
+
+// printFailure prints a failed call for --output json, so that a script can act on its outcome.
+// It adds nothing to another result.
+func printFailure(env *environment, err error) error {
+	if failure, isCallFailure := errors.AsType[*cellindexv1.Error](err); isCallFailure && !env.hasResult {
+		return printResult(env, failure, table{}.print)
+	}
+	return nil
 }
 
 func formatUnixMilliseconds(milliseconds int64) string {

@@ -26,6 +26,8 @@ type environment struct {
 	logger *slog.Logger
 	// credentials is nil without --certs-dir.
 	credentials *security.Credentials
+	// hasResult is set once a command has begun to write its result to stdout.
+	hasResult bool
 	// usageAccepted is set once arguments, flags and settings are valid.
 	usageAccepted bool
 }

@@ -35,6 +35,7 @@ func newObjectListCommand(env *environment) *cobra.Command {
 	runCommand := func(ctx context.Context, region *client.Client, address dataAddress) error {
 		go resources.TuneGarbageCollector(ctx)
 		listing.region, listing.address, listing.prefix = region, address, address.key+listing.prefix
+		env.hasResult = true
 		output := bufio.NewWriterSize(env.stdout, 64<<10)
 		var printer listingPrinter = &listingTable{output: output, includeVersions: listing.includeVersions}
 		if env.outputFormat == "json" {

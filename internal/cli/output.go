@@ -16,6 +16,7 @@ import (
 // printResult writes result to standard output as JSON for --output json, and
 // calls printTable otherwise. A protobuf message uses protobuf's JSON mapping.
 func printResult[T any](env *environment, result T, printTable func(output io.Writer) error) error {
+	env.hasResult = true
 	if env.outputFormat != "json" {
 		return printTable(env.stdout)
 	}

@@ -217,7 +217,11 @@ func (w statusOverride) WriteHeader(int) { w.ResponseWriter.WriteHeader(w.status
 
 func newConnectError(apiError *cellindexv1.Error) *connect.Error {
 	converted := connect.NewError(connect.Code(apiError.Code()), apiError)
-	if detail, err := connect.NewErrorDetail(apiError); err == nil {
+	var message proto.Message = apiError
+	if apiError.Outcome == cellindexv1.Error_UNKNOWN { // The view is slower to encode, and no other error needs it.
+		message = apijson.ExposeZeroEnums(apiError)
+	}
+	if detail, err := connect.NewErrorDetail(message); err == nil {
 		converted.AddDetail(detail)
 	}
 	return converted

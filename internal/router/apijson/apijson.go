@@ -12,11 +12,11 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-// Append appends the JSON of message to buffer.
+// Append appends the JSON of ExposeZeroEnums(message) to buffer.
 func Append(buffer []byte, message proto.Message) ([]byte, error) {
 	w := writer(append(buffer, '{'))
 	if !w.writeFields(message) {
-		return protojson.MarshalOptions{}.MarshalAppend(buffer, message)
+		return protojson.MarshalOptions{}.MarshalAppend(buffer, ExposeZeroEnums(message))
 	}
 	return append(w, '}'), nil
 }
@@ -31,6 +31,9 @@ func (w *writer) writeFields(message proto.Message) bool {
 		w.writeString("versionId", message.VersionId)
 		w.writeInt64("lastModifiedMs", message.LastModifiedMs)
 		w.writeInt64("writeId", message.WriteId)
+	case *cellindexv1.DeleteObjectResponse:
+		w.writeString("versionId", message.VersionId)
+		w.writeBool("deleteMarker", message.DeleteMarker)
 	case *cellindexv1.ObjectSummary:
 		w.writeSummary(message)
 	case *cellindexv1.ListObjectsResponse:
@@ -169,4 +172,7 @@ func (w *writer) writeGarbageRecord(record *cellindexv1.GarbageRecord) {
 	w.writeBytes("location", record.Location)
 	w.writeInt64("size", record.Size)
 	w.writeInt64("creationTimeMs", record.CreationTimeMs)
+	w.writeString("key", record.Key)
+	w.writeString("account", record.Account)
+	w.writeString("bucket", record.Bucket)
 }

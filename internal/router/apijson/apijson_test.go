@@ -49,7 +49,7 @@ func drawValue(t *rapid.T, field protoreflect.FieldDescriptor, empty protoreflec
 		return protoreflect.ValueOf(rapid.Int32().Draw(t, field.JSONName()))
 	case protoreflect.Uint32Kind:
 		return protoreflect.ValueOf(rapid.Uint32().Draw(t, field.JSONName()))
-	case protoreflect.Uint64Kind:
+	case protoreflect.Uint64Kind, protoreflect.Fixed64Kind:
 		return protoreflect.ValueOf(rapid.Uint64().Draw(t, field.JSONName()))
 	case protoreflect.BytesKind:
 		return protoreflect.ValueOf(rapid.SliceOf(rapid.Byte()).Draw(t, field.JSONName()))
@@ -75,7 +75,7 @@ func TestAppendMatchesProtoJSONForEveryResponse(t *testing.T) {
 		}
 		for _, message := range messages {
 			fillMessage(t, message.ProtoReflect())
-			expected, err := protojson.Marshal(message)
+			expected, err := protojson.Marshal(ExposeZeroEnums(message))
 			require.NoError(t, err)
 			actual, err := Append([]byte("["), message)
 			require.NoError(t, err)

@@ -9,7 +9,7 @@ import (
 )
 
 // writer appends the fields of an open JSON object. As in protobuf JSON, a
-// field with the zero value is omitted.
+// field with the zero value is omitted, unless it is an enum.
 type writer []byte
 
 func (w *writer) writeName(name string) {
@@ -50,7 +50,7 @@ func (w *writer) writeInt32(name string, value int32) {
 
 // writeEnum writes a value that only a newer node knows as a number.
 func (w *writer) writeEnum(name string, value int32, valueNames map[int32]string) {
-	if value == 0 || valueNames[value] == "" {
+	if valueNames[value] == "" {
 		w.writeInt32(name, value)
 	} else {
 		w.writeString(name, valueNames[value])
