@@ -57,7 +57,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		monitor:   newMonitor(),
 		sessions:  make(map[CellID]*session),
 	}
-	if err := c.maps.loadInitialMap(ctx, config.Logger, c.getTimeout(ctx)); err != nil {
+	if err := c.maps.loadInitialMap(ctx, config, c.getTimeout(ctx)); err != nil {
 		c.maps.close()
 		return nil, err
 	}

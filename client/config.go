@@ -24,11 +24,13 @@ type Network interface {
 
 // Config configures a Client. Only Endpoints is required.
 type Config struct {
-	// Endpoints are the HOST:PORT addresses of any nodes. One must be reachable,
-	// unless MapCacheFile holds a map.
+	// Endpoints are the HOST:PORT addresses of any nodes. One must be reachable, unless MapCacheFile
+	// holds a map. If they belong to several regions, New takes that of the majority, or fails.
 	Endpoints []string
+	// RegionID, if set, makes the client refuse the nodes and the cached map of any other region.
+	RegionID string
 	// MapCacheFile, if set, persists the routing map across restarts. New replaces
-	// it if only Endpoints of another region answer within a second.
+	// it if Endpoints belong to another region.
 	MapCacheFile string
 
 	// TLS holds the client certificate and the region's authority. If it and

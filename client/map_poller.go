@@ -30,14 +30,9 @@ const (
 	sourceLifetime = 40 * time.Second
 	// maxPollSourceCount exceeds the nodes of a three-replica cell, which may all be silent.
 	maxPollSourceCount = 4
-)
-
-// fetchSchedule asks each further node stagger later, and repeats a failed request after retryDelay.
-type fetchSchedule struct{ stagger, retryDelay time.Duration }
-
-var (
-	bootstrapSchedule = fetchSchedule{stagger: 25 * time.Millisecond, retryDelay: 100 * time.Millisecond}
-	pollSchedule      = fetchSchedule{stagger: 250 * time.Millisecond, retryDelay: time.Second}
+	// A poll asks each further node pollStagger later, and repeats a failed request after pollRetryDelay.
+	pollStagger    = 250 * time.Millisecond
+	pollRetryDelay = time.Second
 )
 
 // mapPoller keeps the routing map current. No call waits for it while a known route works.
@@ -72,9 +67,7 @@ func newMapPoller(config Config, dialer transport.Dialer) *mapPoller {
 }
 
 // fetchFromAny makes the first node that answers the source. It fails only when ctx ends.
-func (p *mapPoller) fetchFromAny(
-	ctx context.Context, addresses []string, schedule fetchSchedule, fetch func(context.Context, string) error,
-) error {
+func (p *mapPoller) fetchFromAny(ctx context.Context, addresses []string) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	failures := make([]error, len(addresses))
@@ -82,9 +75,8 @@ func (p *mapPoller) fetchFromAny(
 	var attempts sync.WaitGroup
 	for i, address := range addresses {
 		attempts.Go(func() {
-			firstDelay := time.Duration(i) * schedule.stagger
-			for delay := firstDelay; concurrent.Sleep(ctx, delay); delay = schedule.retryDelay {
-				if err := fetch(ctx, address); err == nil {
+			for delay := time.Duration(i) * pollStagger; concurrent.Sleep(ctx, delay); delay = pollRetryDelay {
+				if err := p.fetchMap(ctx, address); err == nil {
 					responder.Store(&address)
 					cancel()
 				} else if failures[i] == nil || ctx.Err() == nil {
@@ -101,17 +93,14 @@ func (p *mapPoller) fetchFromAny(
 	return nil
 }
 
-func (p *mapPoller) fetchMap(ctx context.Context, store *mapstore.Store, address string) error {
+func (p *mapPoller) fetchMap(ctx context.Context, address string) error {
 	connection, err := p.pool.Get(address)
 	if err != nil {
 		return err
 	}
 	connection.ResetConnectBackoff()
-	if err := store.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection)); err != nil {
+	if err := p.store.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection)); err != nil {
 		return fmt.Errorf("get routing map from %s: %w", address, err)
-	}
-	if store.Current() == nil {
-		return fmt.Errorf("get routing map from %s: the node has none", address)
 	}
 	return nil
 }
@@ -133,9 +122,7 @@ func (p *mapPoller) pollOtherSources(ctx context.Context) error {
 func (p *mapPoller) pollSources(ctx context.Context, addresses []string) error {
 	ctx, cancel := context.WithTimeout(ctx, mapPollTimeout)
 	defer cancel()
-	err := p.fetchFromAny(ctx, addresses, pollSchedule, func(ctx context.Context, address string) error {
-		return p.fetchMap(ctx, p.store, address)
-	})
+	err := p.fetchFromAny(ctx, addresses)
 	if err != nil {
 		p.sources.Store(nil)
 	}
@@ -163,7 +150,7 @@ func (p *mapPoller) drawSources(source *string) (addresses []string) {
 	for _, node := range p.store.Current().Nodes() {
 		candidates, racks[node.Address] = append(candidates, node.Address), node.Rack
 	}
-	shuffleAddresses(candidates)
+	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	if source != nil {
 		addresses = append(addresses, *source)
 	}
@@ -178,10 +165,6 @@ func (p *mapPoller) drawSources(source *string) (addresses []string) {
 		}
 	}
 	return addresses
-}
-
-func shuffleAddresses(addresses []string) {
-	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
 }
 
 // requestPoll brings the next poll forward. It does not block.

@@ -67,7 +67,7 @@ func TestClient_PollsAndClosesWhileItsCacheFileIsStalled(t *testing.T) {
 		config := Config{Endpoints: []string{"node-1-1"}}.withDefaults()
 		poller := newMapPoller(config, transport.Dialer{Network: region.network})
 		poller.cacheFile = file
-		require.NoError(t, poller.loadInitialMap(t.Context(), config.Logger, DefaultCallTimeout))
+		require.NoError(t, poller.loadInitialMap(t.Context(), config, DefaultCallTimeout))
 		for _, cell := range []CellID{1, 2} {
 			region.completeMove(region.findAccount(cell), 3-cell)
 			require.NoError(t, poller.refreshMap(t.Context()))

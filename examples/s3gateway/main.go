@@ -22,7 +22,7 @@ import (
 )
 
 type options struct {
-	listenAddress, endpoints                       string
+	listenAddress, endpoints, regionID             string
 	dataDirectory, credentialsFile, certsDirectory string
 	collectInterval                                time.Duration
 	connectionLimit                                int
@@ -37,6 +37,7 @@ func main() {
 		"127.0.0.1:7001",
 		"addresses of any nodes of the region, as `HOST:PORT,...`",
 	)
+	flag.StringVar(&selected.regionID, "region-id", "", "refuse nodes of any region but the one with this `ID`")
 	flag.StringVar(&selected.dataDirectory, "data-dir", "", "`DIR` for object bytes (required)")
 	flag.StringVar(
 		&selected.credentialsFile,
@@ -85,6 +86,7 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 	index, err := client.New(ctx, client.Config{
 		DisableReadLease: true, // The gateway may share the machine of a node.
 		Endpoints:        strings.Fields(strings.ReplaceAll(selected.endpoints, ",", " ")),
+		RegionID:         selected.regionID,
 		GetTLS:           getTLS,
 		CallTimeout:      callTimeout,
 		MaxCalls:         selected.connectionLimit, // Each waiting call holds a connection.

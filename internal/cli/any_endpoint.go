@@ -4,26 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/status"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-const (
-	endpointTimeout = 3 * time.Second
-	// endpointGroupSize endpoints are tried at once, so that a silent one costs no time.
-	endpointGroupSize = 8
-)
+const endpointTimeout = 3 * time.Second
 
-// callAnyEndpoint runs call once, against the first of the endpoints that shows
-// itself to be a node of a region. Only a node that cannot audit the call passes it on to another.
+// callAnyEndpoint runs call once, against an endpoint of the command's region.
+// Only a node that cannot audit the call passes it on to another.
 func callAnyEndpoint[Response any](
 	ctx context.Context,
 	env *environment,
@@ -32,65 +27,34 @@ func callAnyEndpoint[Response any](
 	pool := env.newPool()
 	defer pool.Close()
 	err = newUsageError("--endpoints", "", "at least one HOST:PORT")
-	for group := range slices.Chunk(env.endpoints, endpointGroupSize) {
-		for len(group) > 0 {
-			var found endpoint
-			if found, err = findRespondingEndpoint(ctx, pool, group); err != nil {
-				break
-			}
-			if response, err = call(found.connection); !errors.Is(err, security.ErrAuditStalled) {
-				return response, simplifyRPCError(err)
-			}
-			err = fmt.Errorf("%s: %w", found.address, simplifyRPCError(err))
-			isStalled := func(address string) bool { return address == found.address }
-			group = slices.DeleteFunc(slices.Clone(group), isStalled)
+	for endpoints := slices.Clone(env.endpoints); len(endpoints) > 0; {
+		address, searchErr := env.findEndpoint(ctx, pool, endpoints)
+		if searchErr != nil {
+			return response, searchErr
 		}
+		connection, connectErr := pool.Get(address)
+		if connectErr != nil {
+			return response, connectErr
+		}
+		if response, err = call(connection); !errors.Is(err, security.ErrAuditStalled) {
+			return response, simplifyRPCError(err)
+		}
+		err = fmt.Errorf("%s: %w", address, simplifyRPCError(err))
+		endpoints = slices.DeleteFunc(endpoints, func(endpoint string) bool { return endpoint == address })
 	}
-	return response, fmt.Errorf("no endpoint is usable: %w", explainEndpointError(err))
+	return response, fmt.Errorf("no endpoint is usable: %w", err)
 }
 
-type endpoint struct {
-	address    string
-	connection *grpc.ClientConn
-}
-
-func findRespondingEndpoint(ctx context.Context, pool *transport.Pool, addresses []string) (endpoint, error) {
-	ctx, cancel := context.WithTimeout(ctx, endpointTimeout)
+// findEndpoint returns one of endpoints that answers for the command's region.
+func (e *environment) findEndpoint(ctx context.Context, pool *transport.Pool, endpoints []string) (string, error) {
+	ctx, cancel := context.WithTimeout(ctx, endpointTimeout+time.Duration(len(endpoints))*mapstore.EndpointStagger)
 	defer cancel()
-	type result struct {
-		endpoint
-		err error
-	}
-	results := make(chan result, len(addresses))
-	for _, address := range addresses {
-		go func() {
-			connection, err := checkEndpoint(ctx, pool, address)
-			results <- result{endpoint{address, connection}, err}
-		}()
-	}
-	var last result
-	for range addresses {
-		last = <-results
-		if last.err == nil {
-			break
-		}
-	}
-	return last.endpoint, last.err
-}
-
-func checkEndpoint(ctx context.Context, pool *transport.Pool, address string) (*grpc.ClientConn, error) {
-	connection, err := pool.Get(address)
+	search := mapstore.RegionSearch{Pool: pool, Endpoints: endpoints, RegionID: e.region.getID(), FailsFast: true}
+	choice, err := search.ChooseRegion(ctx)
 	if err != nil {
-		return nil, err
+		return "", fmt.Errorf("no endpoint is usable: %w", explainEndpointError(err))
 	}
-	// No map is newer than this version, so the response is empty.
-	request := &cellindexv1.GetRoutingMapRequest{
-		KnownVersion: &cellindexv1.RoutingMapVersion{ControlEpoch: math.MaxUint64},
-	}
-	if _, err := cellindexv1.NewRoutingServiceClient(connection).GetRoutingMap(ctx, request); err != nil {
-		return nil, fmt.Errorf("%s: %w", address, simplifyRPCError(err))
-	}
-	return connection, nil
+	return choice.Source, e.region.Set(choice.Map.RegionID())
 }
 
 // rpcError prints a gRPC error as its message alone.

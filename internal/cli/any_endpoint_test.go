@@ -26,6 +26,7 @@ type auditedNode struct {
 	ctx         context.Context
 	address     string
 	probeDelay  time.Duration
+	routingMap  *cellindexv1.RoutingMap
 	auditLines  chan string
 	updateCount atomic.Int32
 }
@@ -35,7 +36,7 @@ func startAuditedNode(t *testing.T, probeDelay time.Duration, bufferedLineCount 
 	require.NoError(t, err)
 	node := &auditedNode{
 		ctx: t.Context(), address: listener.Addr().String(), probeDelay: probeDelay,
-		auditLines: make(chan string, bufferedLineCount),
+		auditLines: make(chan string, bufferedLineCount), routingMap: newRegionMap(t, "test").Proto(),
 	}
 	options := security.ServerOptions(security.NewAuditLog(node))
 	server := requestlimit.NewGRPCServer(insecure.NewCredentials(), options...)
@@ -58,7 +59,7 @@ func (n *auditedNode) GetRoutingMap(
 	context.Context, *cellindexv1.GetRoutingMapRequest,
 ) (*cellindexv1.RoutingMapUpdate, error) {
 	time.Sleep(n.probeDelay)
-	return &cellindexv1.RoutingMapUpdate{}, nil
+	return &cellindexv1.RoutingMapUpdate{Full: n.routingMap}, nil
 }
 
 func (n *auditedNode) UpdateRetention(

@@ -122,7 +122,7 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 	}
 	tuneGeneratorHeap()
 	connect := func(ctx context.Context) (*client.Client, error) {
-		return connectClient(ctx, o.buildClientConfig(env))
+		return env.connectClient(ctx, o.buildClientConfig(env))
 	}
 	clients, err := bench.NewClientPool(ctx, o.share.CountItems(cmp.Or(o.clientCount, o.share.Count)), connect)
 	if err != nil {

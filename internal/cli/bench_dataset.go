@@ -64,7 +64,7 @@ func (o *datasetOptions) buildClientConfig(env *environment) client.Config {
 
 // connectGenerator returns the target of a generator. The caller closes it.
 func (o *datasetOptions) connectGenerator(ctx context.Context, env *environment) (bench.RegionTarget, error) {
-	regionClient, err := connectClient(ctx, o.buildClientConfig(env))
+	regionClient, err := env.connectClient(ctx, o.buildClientConfig(env))
 	return bench.RegionTarget{Client: regionClient}, err
 }
 

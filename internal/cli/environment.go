@@ -17,6 +17,7 @@ type environment struct {
 	stdout, stderr io.Writer
 
 	endpoints      []string
+	region         commandRegion
 	outputFormat   string
 	certsDirectory string
 	insecure       bool
@@ -35,6 +36,7 @@ type environment struct {
 func (e *environment) addFlags(flags *pflag.FlagSet) {
 	flags.StringSliceVar(&e.endpoints, "endpoints", []string{"127.0.0.1:7001"},
 		"Addresses of any nodes of the region, as `HOST:PORT,...`")
+	flags.Var(&e.region, "region-id", "Refuse nodes of any region but the one with this `ID`")
 	flags.VarP(newChoiceValue(&e.outputFormat, "table", "json"), "output", "o", "Format of results")
 	flags.StringVar(&e.certsDirectory, "certs-dir", "", "`DIR` with ca.crt, tls.crt and tls.key; enables mutual TLS")
 	flags.BoolVar(&e.insecure, "insecure", false, "Allow listening on a non-loopback address without TLS")

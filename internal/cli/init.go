@@ -37,6 +37,9 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 		Example: "  cellindex init --endpoints 10.0.1.1:7001,10.0.2.1:7001,10.0.3.1:7001 --cells 16",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			if regionID := env.region.getID(); regionID != "" {
+				return newUsageError("--region-id", regionID, "none, because init chooses the ID of a new region")
+			}
 			request.Addresses = env.endpoints
 			if request.BackupUrl != "" && !command.Flags().Changed("replicas") {
 				request.ReplicaCount = 0

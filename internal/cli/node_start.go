@@ -41,6 +41,7 @@ its leaderships before it exits.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			config.Credentials, config.Logger, config.BuildVersion = env.credentials, env.logger, getBuildVersion()
+			config.RegionID = env.region.getID()
 			if faultRuleFile != "" {
 				config.FS = faults.NewFS(command.Context(), faultRuleFile)
 				config.Network = faults.NewNetwork(command.Context(), faultRuleFile, config.ListenAddress)

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"errors"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,13 +9,19 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-const regionCheckInterval = time.Second
+// Once a node has answered, the interval between a router's checks of its region doubles.
+const (
+	minRegionCheckInterval = time.Second
+	maxRegionCheckInterval = time.Minute
+)
 
-// routerClient is the client of a router. A client keeps the region with which it starts, so one
-// that started from the cached map is replaced if the nodes come up in another, as after a restore.
+// routerClient is the client of a router. A client keeps the region with which it starts, so one that
+// started from the cache or from a minority of the endpoints is replaced if the others come up in another region.
 type routerClient struct {
 	current atomic.Pointer[client.Client]
 	cancel  context.CancelFunc
@@ -33,37 +38,58 @@ func startRouterClient(ctx context.Context, config client.Config) *routerClient 
 	ctx, r.cancel = context.WithCancel(ctx)
 	r.current.Store(first)
 	go first.ConnectAll(ctx)
-	if config.MapCacheFile != "" {
+	if config.RegionID == "" && len(config.Endpoints) > 0 {
 		r.tasks.Go(func() { r.confirmRegion(ctx, config) })
 	}
 	return r
 }
 
-// confirmRegion returns once a node has answered for the region of the current client.
+// confirmRegion returns once a majority of the endpoints has answered for the region of the current client.
+// Before that, only a client that has nothing but the cached map yields to less than a majority.
 func (r *routerClient) confirmRegion(ctx context.Context, config client.Config) {
-	for {
-		err := r.current.Load().RefreshMap(ctx)
-		if err == nil || !concurrent.Sleep(ctx, regionCheckInterval) {
+	isCacheOnly := config.MapCacheFile != ""
+	for interval := minRegionCheckInterval; ; {
+		choice, err := r.chooseRegion(ctx, config)
+		if err == nil && choice.Source != "" && (choice.IsFinal || isCacheOnly) &&
+			r.connectToRegion(ctx, config, choice.Map.RegionID()) == nil {
+			if choice.IsFinal {
+				return
+			}
+			isCacheOnly = false
+		}
+		if !concurrent.Sleep(ctx, interval) {
 			return
 		}
-		if errors.Is(err, mapstore.ErrOtherRegion) {
-			r.reconnect(ctx, config)
+		if !isCacheOnly {
+			interval = min(2*interval, maxRegionCheckInterval)
 		}
 	}
 }
 
-// reconnect keeps the current client, and so its calls, if client.New chooses the same region.
-func (r *routerClient) reconnect(ctx context.Context, config client.Config) {
+func (r *routerClient) chooseRegion(ctx context.Context, config client.Config) (mapstore.RegionChoice, error) {
+	ctx, cancel := context.WithTimeout(ctx, client.DefaultCallTimeout)
+	defer cancel()
+	pool := transport.NewPool(transport.Dialer{Network: config.Network, TLS: config.GetTLS})
+	defer pool.Close()
+	current := routing.MustParseMap(r.current.Load().Map())
+	return mapstore.RegionSearch{Pool: pool, Endpoints: config.Endpoints, Cached: current}.ChooseRegion(ctx)
+}
+
+// connectToRegion keeps the current client, and so its calls, if that belongs to regionID.
+func (r *routerClient) connectToRegion(ctx context.Context, config client.Config, regionID string) error {
+	previousID := r.current.Load().Map().RegionId
+	if previousID == regionID {
+		return nil
+	}
+	config.RegionID = regionID
 	next, err := client.New(ctx, config)
 	if err != nil {
-		return // confirmRegion tries again.
+		return err
 	}
-	if next.Map().RegionId == r.current.Load().Map().RegionId {
-		next.Close()
-		return
-	}
+	config.Logger.Warn("router changes to the region of its endpoints", "previous", previousID, "region", regionID)
 	r.current.Swap(next).Close()
 	go next.ConnectAll(ctx)
+	return nil
 }
 
 func (r *routerClient) executeRequest(

@@ -7,7 +7,6 @@ import (
 	"github.com/spf13/cobra"
 
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/testing/verify"
 	"github.com/vokara/cellindex/internal/testing/verify/check"
 	"github.com/vokara/cellindex/internal/testing/verify/history"
@@ -89,6 +88,5 @@ func checkReplicas(ctx context.Context, env *environment) ([]check.Violation, er
 	defer region.Close()
 	ctx, cancel := context.WithTimeout(ctx, verify.AuditTimeout)
 	defer cancel()
-	dialer := transport.Dialer{TLS: env.credentials.ClientConfig}
-	return verify.CheckReplicas(ctx, routing.MustParseMap(region.Map()), dialer), nil
+	return verify.CheckReplicas(ctx, routing.MustParseMap(region.Map()), env.newDialer()), nil
 }

@@ -20,10 +20,16 @@ const (
 	joinTimeout       = 10 * time.Second
 )
 
+// Seeds are nodes of the region to join. RegionID, if set, excludes those of other regions.
+type Seeds struct {
+	Addresses []string
+	RegionID  string
+}
+
 // KeepRegistered registers self with the control cell whenever the node's map
 // does not list it as it is, until ctx ends. A node without a map finds the
-// control cell through joinAddresses, and receives the map once it is accepted.
-func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, joinAddresses []string) {
+// control cell through seeds, and receives the map once it is accepted.
+func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, seeds Seeds) {
 	// The caller outlives an attempt, so that a silent address does not use up each one.
 	caller := peer.NewCaller(c.config.Pool)
 	for delay := minJoinRetryDelay; ; delay = min(2*delay, maxJoinRetryDelay) {
@@ -36,7 +42,7 @@ func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, join
 			continue
 		}
 		// Early failures are normal while a region is starting.
-		err := c.registerNode(ctx, caller, self, routingMap, joinAddresses)
+		err := c.registerNode(ctx, caller, self, routingMap, seeds)
 		if err != nil && delay == maxJoinRetryDelay {
 			c.config.Logger.Warn("node is not registered with the control cell", "error", err)
 		}
@@ -55,11 +61,11 @@ func isListed(routingMap *routing.Map, node routing.Node) bool {
 }
 
 func (c *Controller) registerNode(
-	ctx context.Context, caller *peer.Caller, self routing.Node, routingMap *routing.Map, joinAddresses []string,
+	ctx context.Context, caller *peer.Caller, self routing.Node, routingMap *routing.Map, seeds Seeds,
 ) (err error) {
 	request := &peerpb.RegisterNodeRequest{Node: self.Proto(), IsNew: routingMap == nil}
 	// The control cell may have moved since the node stored its map.
-	routingMap, err = c.fetchNewerMap(ctx, routingMap, joinAddresses)
+	routingMap, err = c.fetchNewerMap(ctx, routingMap, seeds)
 	if routingMap == nil {
 		return err
 	}
@@ -67,7 +73,7 @@ func (c *Controller) registerNode(
 	if isListed(routingMap, self) {
 		return c.config.Maps.Set(routingMap)
 	}
-	ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+	ctx, cancel := context.WithTimeout(mapstore.WithRegion(ctx, routingMap.RegionID()), joinTimeout)
 	defer cancel()
 	target := peer.TargetIn(routingMap, routing.ControlCell)
 	target.AttemptTimeout = joinTimeout
@@ -84,17 +90,24 @@ func (c *Controller) registerNode(
 	return err
 }
 
-// fetchNewerMap returns the first map at addresses that is newer than known, or
-// else known, which may be nil.
-func (c *Controller) fetchNewerMap(
-	ctx context.Context, known *routing.Map, addresses []string,
-) (_ *routing.Map, err error) {
-	fetched := mapstore.Open(mapstore.Config{})
-	if known != nil {
-		err = fetched.Set(known)
+// fetchNewerMap returns the first map of the seeds that is newer than known, or else known.
+// If known is nil, it returns a map of the seeds' region, or nil.
+func (c *Controller) fetchNewerMap(ctx context.Context, known *routing.Map, seeds Seeds) (*routing.Map, error) {
+	if known == nil && len(seeds.Addresses) > 0 {
+		ctx, cancel := context.WithTimeout(ctx, joinTimeout)
+		defer cancel()
+		choice, err := mapstore.RegionSearch{
+			Pool: c.config.Pool, Endpoints: seeds.Addresses, RegionID: seeds.RegionID, FailsFast: true,
+		}.ChooseRegion(ctx)
+		return choice.Map, err
 	}
-	for i := 0; i < len(addresses) && fetched.Current() == known; i++ {
-		err = fetched.RefreshFrom(ctx, c.config.Pool, addresses[i])
+	if known == nil {
+		return nil, nil
+	}
+	fetched := mapstore.Open(mapstore.Config{})
+	err := fetched.Set(known)
+	for i := 0; i < len(seeds.Addresses) && fetched.Current() == known; i++ {
+		err = fetched.RefreshFrom(ctx, c.config.Pool, seeds.Addresses[i])
 	}
 	return fetched.Current(), err
 }

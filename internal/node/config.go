@@ -33,6 +33,8 @@ type Config struct {
 	DataDirectory     string
 	// JoinAddresses are nodes of the region to join.
 	JoinAddresses []string
+	// RegionID, if set, keeps the node out of every other region.
+	RegionID string
 	// ControlOnly keeps replicas of data cells off the node.
 	ControlOnly bool
 	// OwnsProcess makes the node tune the garbage collector for HeapBytes, and record a crash

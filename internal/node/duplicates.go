@@ -18,7 +18,8 @@ func (n *Node) acceptRaftStream(stream *transport.Stream) (transport.Receiver, e
 	return n.host.AcceptRaftStream(stream)
 }
 
-// newDuplicateFilters does the same for gRPC calls, and refuses those from or to a fenced incarnation.
+// newDuplicateFilters does the same for gRPC calls, and refuses those from or to a fenced incarnation,
+// and those for another region.
 // The interceptor signatures require the type any.
 func (n *Node) newDuplicateFilters() []grpc.ServerOption {
 	unary := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
@@ -37,6 +38,9 @@ func (n *Node) newDuplicateFilters() []grpc.ServerOption {
 }
 
 func (n *Node) checkCall(ctx context.Context, method string) error {
+	if err := n.maps.CheckCallRegion(ctx); err != nil {
+		return err
+	}
 	if err := n.gossip.CheckCaller(ctx, method); err != nil {
 		return err
 	}

@@ -112,7 +112,8 @@ func Start(config Config) (*Node, error) {
 	n.server.Serve()
 	n.runInBackground(n.gossip.Run)
 	n.runInBackground(n.bindOnFirstMap)
-	n.runInBackground(func(ctx context.Context) { n.control.KeepRegistered(ctx, n.self, n.config.JoinAddresses) })
+	seeds := control.Seeds{Addresses: n.config.JoinAddresses, RegionID: n.config.RegionID}
+	n.runInBackground(func(ctx context.Context) { n.control.KeepRegistered(ctx, n.self, seeds) })
 	n.config.Logger.Info(
 		"node started",
 		"address", n.self.Address,
@@ -180,8 +181,11 @@ func (n *Node) openDirectory() (err error) {
 		return err
 	}
 	n.closeOnExit(n.directory)
+	if err := n.directory.RequireRegion(n.config.RegionID); err != nil {
+		return err
+	}
 	mapFile := atomicfile.ChecksummedFile{FS: n.config.FS, Path: n.directory.Path("routing-map")}
-	n.maps = mapstore.Open(mapstore.Config{File: mapFile, Logger: n.config.Logger})
+	n.maps = mapstore.Open(mapstore.Config{File: mapFile, NodeName: n.config.Name, Logger: n.config.Logger})
 	n.fences = fence.Open(fence.Config{
 		File:    atomicfile.ChecksummedFile{FS: n.config.FS, Path: n.directory.Path("fences")},
 		Logger:  n.config.Logger,

@@ -75,12 +75,14 @@ func (x *GetRoutingMapRequest) GetKnownRegionId() string {
 	return ""
 }
 
-// RoutingMapUpdate is empty if the sender has nothing newer than the receiver.
+// RoutingMapUpdate has no map or delta if the sender has nothing newer than the receiver.
 type RoutingMapUpdate struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Full  *RoutingMap            `protobuf:"bytes,1,opt,name=full,proto3" json:"full,omitempty"`
 	// A chain, oldest first. Empty if full is set.
-	Deltas        []*RoutingMapDelta `protobuf:"bytes,2,rep,name=deltas,proto3" json:"deltas,omitempty"`
+	Deltas []*RoutingMapDelta `protobuf:"bytes,2,rep,name=deltas,proto3" json:"deltas,omitempty"`
+	// The node that answers GetRoutingMap, so that a caller counts its addresses as one.
+	NodeName      string `protobuf:"bytes,3,opt,name=node_name,json=nodeName,proto3" json:"node_name,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -127,6 +129,13 @@ func (x *RoutingMapUpdate) GetDeltas() []*RoutingMapDelta {
 		return x.Deltas
 	}
 	return nil
+}
+
+func (x *RoutingMapUpdate) GetNodeName() string {
+	if x != nil {
+		return x.NodeName
+	}
+	return ""
 }
 
 // RoutingMapVersion orders maps by control_epoch, then by sequence.
@@ -792,10 +801,11 @@ const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\x1eapi/cellindex/v1/routing.proto\x12\fcellindex.v1\"\x84\x01\n" +
 	"\x14GetRoutingMapRequest\x12D\n" +
 	"\rknown_version\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\fknownVersion\x12&\n" +
-	"\x0fknown_region_id\x18\x02 \x01(\tR\rknownRegionId\"w\n" +
+	"\x0fknown_region_id\x18\x02 \x01(\tR\rknownRegionId\"\x94\x01\n" +
 	"\x10RoutingMapUpdate\x12,\n" +
 	"\x04full\x18\x01 \x01(\v2\x18.cellindex.v1.RoutingMapR\x04full\x125\n" +
-	"\x06deltas\x18\x02 \x03(\v2\x1d.cellindex.v1.RoutingMapDeltaR\x06deltas\"T\n" +
+	"\x06deltas\x18\x02 \x03(\v2\x1d.cellindex.v1.RoutingMapDeltaR\x06deltas\x12\x1b\n" +
+	"\tnode_name\x18\x03 \x01(\tR\bnodeName\"T\n" +
 	"\x11RoutingMapVersion\x12#\n" +
 	"\rcontrol_epoch\x18\x01 \x01(\x04R\fcontrolEpoch\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\"\xee\x02\n" +

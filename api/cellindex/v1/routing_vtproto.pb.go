@@ -43,6 +43,7 @@ func (m *RoutingMapUpdate) CloneVT() *RoutingMapUpdate {
 	}
 	r := new(RoutingMapUpdate)
 	r.Full = m.Full.CloneVT()
+	r.NodeName = m.NodeName
 	if rhs := m.Deltas; rhs != nil {
 		tmpContainer := make([]*RoutingMapDelta, len(rhs))
 		for k, v := range rhs {
@@ -367,6 +368,9 @@ func (this *RoutingMapUpdate) EqualVT(that *RoutingMapUpdate) bool {
 				return false
 			}
 		}
+	}
+	if this.NodeName != that.NodeName {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -820,6 +824,13 @@ func (m *RoutingMapUpdate) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NodeName) > 0 {
+		i -= len(m.NodeName)
+		copy(dAtA[i:], m.NodeName)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NodeName)))
+		i--
+		dAtA[i] = 0x1a
 	}
 	if len(m.Deltas) > 0 {
 		for iNdEx := len(m.Deltas) - 1; iNdEx >= 0; iNdEx-- {
@@ -1488,6 +1499,10 @@ func (m *RoutingMapUpdate) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	l = len(m.NodeName)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1962,6 +1977,38 @@ func (m *RoutingMapUpdate) UnmarshalVT(dAtA []byte) error {
 			if err := m.Deltas[len(m.Deltas)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodeName", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodeName = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -46,6 +46,8 @@ type Directory struct {
 	fs    vfs.FS
 	path  string
 	locks []io.Closer
+	// requiredRegionID, unless it is empty, is the only ID that BindRegion accepts.
+	requiredRegionID string
 
 	// bindSlot serializes writes of the identity.
 	bindSlot *semaphore.Weighted
@@ -162,6 +164,20 @@ func (d *Directory) NodeName() string { return d.identity.Load().NodeName }
 // RegionID returns the region to which the directory is bound, or "".
 func (d *Directory) RegionID() string { return d.identity.Load().RegionID }
 
+// RequireRegion fails if d is bound to another region than regionID, and prevents such a binding.
+// An empty regionID has no effect. It must precede concurrent use.
+func (d *Directory) RequireRegion(regionID string) error {
+	if boundID := d.RegionID(); regionID != "" && boundID != "" && boundID != regionID {
+		return d.newRegionError(boundID, regionID)
+	}
+	d.requiredRegionID = regionID
+	return nil
+}
+
+func (d *Directory) newRegionError(ownID, otherID string) error {
+	return fmt.Errorf("node %s belongs to region %q, not to region %q", d.NodeName(), ownID, otherID)
+}
+
 // BindRegion durably binds an unbound directory to regionID. It is idempotent,
 // and fails if the directory is bound to another region.
 func (d *Directory) BindRegion(ctx context.Context, regionID string) error {
@@ -173,14 +189,14 @@ func (d *Directory) BindRegion(ctx context.Context, regionID string) error {
 	}
 	defer d.bindSlot.Release(1)
 	next := *d.identity.Load()
-	switch next.RegionID {
-	case regionID:
-		return nil
-	case "":
-		next.RegionID = regionID
-		return d.writeIdentity(next)
+	if ownID := cmp.Or(next.RegionID, d.requiredRegionID, regionID); ownID != regionID {
+		return d.newRegionError(ownID, regionID)
 	}
-	return fmt.Errorf("node %s belongs to region %q, not to region %q", next.NodeName, next.RegionID, regionID)
+	if next.RegionID == regionID {
+		return nil
+	}
+	next.RegionID = regionID
+	return d.writeIdentity(next)
 }
 
 // RaiseFormatVersion durably makes the releases before protocol refuse the directory. It is idempotent.

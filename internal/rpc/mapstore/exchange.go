@@ -53,8 +53,9 @@ func (s *Store) GetRoutingMap(
 	}
 	update := s.UpdateFor(known)
 	if security.IdentifyCaller(ctx).Authorize(security.Observe) != nil {
-		return omitControlBackup(update), nil
+		update = omitControlBackup(update)
 	}
+	update.NodeName = s.config.NodeName
 	return update, nil
 }
 
@@ -81,13 +82,17 @@ func copyShallow[M proto.Message](source M) M {
 	return copied.Interface().(M)
 }
 
-// Refresh asks one node for a newer map and adopts it.
-func (s *Store) Refresh(ctx context.Context, node cellindexv1.RoutingServiceClient) error {
+func (s *Store) newRequest() *cellindexv1.GetRoutingMapRequest {
 	request := &cellindexv1.GetRoutingMapRequest{}
 	if current := s.Current(); current != nil {
 		request.KnownVersion, request.KnownRegionId = current.Version().Proto(), current.RegionID()
 	}
-	update, err := node.GetRoutingMap(ctx, request, grpc.MaxCallRecvMsgSize(maxUpdateBytes))
+	return request
+}
+
+// Refresh asks one node for a newer map and adopts it.
+func (s *Store) Refresh(ctx context.Context, node cellindexv1.RoutingServiceClient) error {
+	update, err := node.GetRoutingMap(ctx, s.newRequest(), grpc.MaxCallRecvMsgSize(maxUpdateBytes))
 	if err != nil {
 		return fmt.Errorf("get routing map: %w", err)
 	}

@@ -1,5 +1,5 @@
 // Package mapstore holds the newest valid routing map of a node or client,
-// persists it, serves it and refreshes it from other nodes.
+// persists it, serves it and refreshes it from other nodes. RegionSearch finds the first map.
 //
 // A stored map never expires and its version never decreases. A Store is safe
 // for concurrent use, and Current does not wait for an update.
@@ -28,6 +28,8 @@ const maxDeltaCount = 256
 type Config struct {
 	// File persists the map. If it is nil, the map is kept in memory only.
 	File File
+	// NodeName is set on a node.
+	NodeName string
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
 }

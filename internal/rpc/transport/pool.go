@@ -97,6 +97,18 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 	return connection, nil
 }
 
+// CloseOthers closes all connections but the one to keptAddress, and fails their calls.
+func (p *Pool) CloseOthers(keptAddress string) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	for address, connection := range p.connections {
+		if address != keptAddress {
+			connection.Close()
+			delete(p.connections, address)
+		}
+	}
+}
+
 // Close closes all connections and fails their calls.
 func (p *Pool) Close() {
 	p.mutex.Lock()

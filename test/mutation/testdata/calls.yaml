@@ -49,3 +49,21 @@ FencedWriteStaysActive:
   original: 'call.Completer.SuspendCall() l.mutex.Lock()'
   replacement: 'l.mutex.Lock()'
   tests: TestFencedWriteIsSuspended
+
+FirstAnswerDecidesTheRegion:
+  package: internal/rpc/mapstore
+  original: 2*len(addresses) > t.endpointCount
+  replacement: len(addresses) > 0
+  tests: TestRegionSearchChoosesByEvidence
+
+ListedNodesCannotContestARegion:
+  package: internal/rpc/mapstore
+  original: 2*len(t.nodes[regionID]) > len(t.identities)
+  replacement: 'true'
+  tests: TestRegionSearchChoosesByEvidence
+
+NodeAcceptsCallsForAnotherRegion:
+  package: internal/rpc/mapstore
+  original: current.RegionID() == expected[0]
+  replacement: 'true'
+  tests: TestNodeRefusesCallsForAnotherRegion

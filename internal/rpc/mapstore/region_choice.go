@@ -1,0 +1,313 @@
+package mapstore
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"google.golang.org/grpc"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+)
+
+const (
+	// A search starts with the endpoints that can decide it, and adds one every EndpointStagger.
+	EndpointStagger    = 25 * time.Millisecond
+	endpointRetryDelay = 100 * time.Millisecond
+	// Without a majority at listedNodeDelay after the first answer, a search also asks up to
+	// listedNodeCount nodes of each map.
+	listedNodeDelay = 250 * time.Millisecond
+	listedNodeCount = 16
+	// silenceTimeout after the first answer, a search decides without the silent nodes.
+	// It covers one retransmission of a TCP SYN.
+	silenceTimeout = 1500 * time.Millisecond
+	// cacheTimeout is how long a search waits for an endpoint that contradicts RegionSearch.Cached.
+	cacheTimeout = time.Second
+)
+
+// RegionSearch finds the region that a list of endpoints means, although some of its addresses
+// may be down or may belong to another region. The first rule that applies decides:
+//
+//  1. RegionID is set, and an endpoint belongs to it.
+//  2. A majority of the endpoints belong to one region. A node with several addresses counts once.
+//  3. The endpoints that answer belong to one region, or the cached region is among theirs. Most
+//     nodes that answer belong to it too, counting a sample of those that the maps list.
+//  4. No node contradicts the cached map.
+//
+// See journal/region-choice.md.
+type RegionSearch struct {
+	Pool      *transport.Pool
+	Endpoints []string
+	// RegionID, if set, excludes every other region.
+	RegionID string
+	// Cached is nil, or the map of an earlier search.
+	Cached *routing.Map
+	// FailsFast ends the search once every address has answered or failed. Otherwise endpoints are retried.
+	FailsFast bool
+}
+
+// RegionChoice is the result of a RegionSearch.
+type RegionChoice struct {
+	// Map is the newest map of the region that the search has seen.
+	Map *routing.Map
+	// Source is an endpoint of the region, or "" if none has answered.
+	Source string
+	// IsFinal is true by rules 1 and 2, which no endpoint that answers later can overturn.
+	IsFinal bool
+}
+
+// mapAnswer is the result of one request for a map.
+type mapAnswer struct {
+	address string
+	// knownID is the request's known_region_id, and so the region of an update without a full map.
+	knownID string
+	update  *cellindexv1.RoutingMapUpdate
+	err     error
+}
+
+// runningSearch is the state of RegionSearch.ChooseRegion. Only its goroutine accesses it.
+type runningSearch struct {
+	RegionSearch
+	tally *regionTally
+	// stores holds the newest map of each region, by its ID.
+	stores     map[string]*Store
+	unasked    []string
+	isEndpoint map[string]bool
+	// isPending has every address that was asked. Its value is true until the first result.
+	isPending map[string]bool
+	failures  map[string]error
+	// isSampled has the IDs of the regions whose listed nodes were asked.
+	isSampled map[string]bool
+	// These are zero until the first answer.
+	samplingTime, decisionTime time.Time
+
+	answers  chan mapAnswer
+	requests sync.WaitGroup
+}
+
+// ChooseRegion searches until ctx ends. ctx must have a deadline.
+func (s RegionSearch) ChooseRegion(ctx context.Context) (RegionChoice, error) {
+	if s.Cached != nil && s.RegionID != "" && s.Cached.RegionID() != s.RegionID {
+		s.Cached = nil
+	}
+	r := &runningSearch{
+		RegionSearch: s,
+		stores:       make(map[string]*Store),
+		unasked:      slices.Compact(slices.Sorted(slices.Values(s.Endpoints))),
+		isEndpoint:   make(map[string]bool),
+		isPending:    make(map[string]bool),
+		failures:     make(map[string]error),
+		isSampled:    make(map[string]bool),
+		answers:      make(chan mapAnswer),
+	}
+	r.tally = newRegionTally(len(r.unasked))
+	for _, address := range r.unasked {
+		r.isEndpoint[address] = true
+	}
+	rand.Shuffle(len(r.unasked), func(i, j int) { r.unasked[i], r.unasked[j] = r.unasked[j], r.unasked[i] })
+	if s.Cached != nil {
+		_ = r.getStore(s.Cached.RegionID()).Set(s.Cached) // An empty store accepts any map.
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	defer r.requests.Wait()
+	defer cancel()
+	return r.collectAnswers(ctx)
+}
+
+func (r *runningSearch) collectAnswers(ctx context.Context) (RegionChoice, error) {
+	startTime := time.Now()
+	deadline, _ := ctx.Deadline()
+	cacheTime := startTime.Add(min(cacheTimeout, deadline.Sub(startTime)/2))
+	if r.RegionID == "" {
+		r.askEndpoints(ctx, min(len(r.unasked)/2+1, unanimousCount))
+	} else {
+		r.askEndpoints(ctx, 1)
+	}
+	for ticks := time.Tick(EndpointStagger); ; {
+		select {
+		case <-ctx.Done():
+			return RegionChoice{}, r.describeFailure(ctx.Err())
+		case <-ticks:
+			r.askEndpoints(ctx, 1)
+		case answer := <-r.answers:
+			isFirstResult, err := r.isPending[answer.address], r.recordAnswer(answer)
+			if err == nil && r.decisionTime.IsZero() {
+				// The nodes of a map need as long to connect as this one.
+				timeout := min(silenceTimeout+time.Since(startTime), time.Until(deadline)/2)
+				r.samplingTime, r.decisionTime = time.Now().Add(listedNodeDelay), time.Now().Add(timeout)
+			}
+			if isFirstResult && (err != nil || len(r.tally.endpoints) > 1) {
+				r.askEndpoints(ctx, 1)
+			}
+		}
+		if regionID := r.findFinalRegion(); regionID != "" {
+			return r.newChoice(regionID, true), nil
+		}
+		if regionID := r.findProvisionalRegion(ctx, cacheTime); regionID != "" {
+			return r.newChoice(regionID, false), nil
+		}
+		// No retry changes the result once every endpoint has answered.
+		if r.isIdle() && (r.FailsFast || len(r.failures) == 0) {
+			return RegionChoice{}, r.describeFailure(nil)
+		}
+	}
+}
+
+func (r *runningSearch) findFinalRegion() (regionID string) {
+	if r.RegionID != "" && r.tally.endpoints[r.RegionID] != nil {
+		return r.RegionID
+	}
+	return r.tally.findMajority()
+}
+
+// findProvisionalRegion applies rules 3 and 4, and requests the evidence for them.
+func (r *runningSearch) findProvisionalRegion(ctx context.Context, cacheTime time.Time) (regionID string) {
+	now, cachedID := time.Now(), ""
+	if r.Cached != nil {
+		cachedID = r.Cached.RegionID()
+		if (len(r.isEndpoint) == 0 || !now.Before(cacheTime)) && !r.tally.hasOtherRegion(cachedID) {
+			return cachedID
+		}
+	}
+	if r.decisionTime.IsZero() {
+		return ""
+	}
+	if r.isIdle() || !now.Before(r.samplingTime) {
+		r.askListedNodes(ctx)
+	}
+	if r.isIdle() || !now.Before(r.decisionTime) {
+		return r.tally.findUncontested(cachedID)
+	}
+	return ""
+}
+
+// isIdle reports whether every endpoint, and every other address that was asked, has had a result.
+func (r *runningSearch) isIdle() bool {
+	return len(r.unasked) == 0 && !slices.Contains(slices.Collect(maps.Values(r.isPending)), true)
+}
+
+func (r *runningSearch) newChoice(regionID string, isFinal bool) RegionChoice {
+	return RegionChoice{
+		Map: r.stores[regionID].Current(), Source: cmp.Or(r.tally.endpoints[regionID]...), IsFinal: isFinal,
+	}
+}
+
+func (r *runningSearch) describeFailure(cause error) error {
+	causes := []error{cause}
+	for _, address := range slices.Sorted(maps.Keys(r.failures)) {
+		causes = append(causes, r.failures[address])
+	}
+	if len(r.tally.nodes) > 1 {
+		return errors.Join(r.tally.describeAmbiguity(), errors.Join(causes[1:]...))
+	}
+	for _, address := range slices.Sorted(maps.Keys(r.isPending)) {
+		if r.isPending[address] {
+			causes = append(causes, fmt.Errorf("get routing map from %s: no answer", address))
+		}
+	}
+	return fmt.Errorf("no endpoint supplied the routing map: %w",
+		cmp.Or(errors.Join(causes...), errors.New("there are no endpoints")))
+}
+
+func (r *runningSearch) getStore(regionID string) *Store {
+	if r.stores[regionID] == nil {
+		r.stores[regionID] = Open(Config{})
+	}
+	return r.stores[regionID]
+}
+
+// recordAnswer returns the reason if answer does not count.
+func (r *runningSearch) recordAnswer(answer mapAnswer) error {
+	r.isPending[answer.address] = false
+	delete(r.failures, answer.address)
+	regionID, err := cmp.Or(answer.update.GetFull().GetRegionId(), answer.knownID), answer.err
+	switch {
+	case err != nil:
+	case r.RegionID != "" && regionID != r.RegionID:
+		err = fmt.Errorf("%w: region is %q, expected %q", ErrOtherRegion, regionID, r.RegionID)
+	default:
+		// A delta can miss the version that another node has supplied since the request.
+		if applyErr := r.getStore(regionID).Apply(answer.update); r.stores[regionID].Current() == nil {
+			err = cmp.Or(applyErr, errors.New("the node has none"))
+		}
+	}
+	if err == nil {
+		node := nodeIdentity{regionID, cmp.Or(answer.update.NodeName, answer.address)}
+		r.tally.addAnswer(answer.address, node, r.isEndpoint[answer.address])
+	} else if r.isEndpoint[answer.address] {
+		r.failures[answer.address] = fmt.Errorf("get routing map from %s: %w", answer.address, err)
+	}
+	return err
+}
+
+func (r *runningSearch) askEndpoints(ctx context.Context, count int) {
+	count = min(count, len(r.unasked))
+	for _, address := range r.unasked[:count] {
+		r.startRequests(ctx, address, !r.FailsFast)
+	}
+	r.unasked = r.unasked[count:]
+}
+
+// askListedNodes finds the nodes of another region at the addresses of a stale map.
+func (r *runningSearch) askListedNodes(ctx context.Context) {
+	for regionID, store := range r.stores {
+		if r.isSampled[regionID] || store.Current() == nil {
+			continue
+		}
+		r.isSampled[regionID] = true
+		nodes := store.Current().Nodes()
+		for _, i := range rand.Perm(len(nodes))[:min(len(nodes), listedNodeCount)] {
+			if _, wasAsked := r.isPending[nodes[i].Address]; !wasAsked && !r.isEndpoint[nodes[i].Address] {
+				r.startRequests(ctx, nodes[i].Address, false)
+			}
+		}
+	}
+}
+
+// startRequests names a map that the search holds, which the nodes of that region need not send again.
+func (r *runningSearch) startRequests(ctx context.Context, address string, retriesFailures bool) {
+	r.isPending[address] = true
+	request := &cellindexv1.GetRoutingMapRequest{}
+	for _, store := range r.stores {
+		if store.Current() != nil {
+			request = store.newRequest()
+		}
+	}
+	r.requests.Go(func() {
+		for {
+			answer := mapAnswer{address: address, knownID: request.KnownRegionId}
+			answer.update, answer.err = r.requestMap(ctx, address, request)
+			if deadline, _ := ctx.Deadline(); answer.err != nil && (ctx.Err() != nil || time.Until(deadline) <= 0) {
+				return // An earlier failure names the cause.
+			}
+			select {
+			case r.answers <- answer:
+			case <-ctx.Done():
+			}
+			if answer.err == nil || !retriesFailures || !concurrent.Sleep(ctx, endpointRetryDelay) {
+				return
+			}
+		}
+	})
+}
+
+func (s RegionSearch) requestMap(
+	ctx context.Context, address string, request *cellindexv1.GetRoutingMapRequest,
+) (*cellindexv1.RoutingMapUpdate, error) {
+	connection, err := s.Pool.Get(address)
+	if err != nil {
+		return nil, err
+	}
+	connection.ResetConnectBackoff()
+	return cellindexv1.NewRoutingServiceClient(connection).
+		GetRoutingMap(ctx, request, grpc.MaxCallRecvMsgSize(maxUpdateBytes))
+}

@@ -1,0 +1,80 @@
+package interfaces
+
+import (
+	"log/slog"
+	"net/netip"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+)
+
+// The control nodes of a stopped region run at their former addresses, which a new region has taken over.
+func TestCommandsIgnoreNodesOfAnEarlierRegion(t *testing.T) {
+	t.Parallel()
+	layout := devcluster.Layout{NodeCount: 4, RackCount: 3, CellCount: 1, GarbageGracePeriod: time.Hour}
+	earlier, err := devcluster.Start(t.Context(), devcluster.Config{
+		Layout: layout, Binary: devtest.GetBinary(t), DataDirectory: t.TempDir(), Logger: slog.New(slog.DiscardHandler),
+	})
+	require.NoError(t, err)
+	earlierStatus := &cellindexv1.RegionStatus{}
+	err = earlier.RunJSONCommand(t.Context(), earlierStatus, "status")
+	earlier.Stop()
+	require.NoError(t, err)
+	earlierID := earlierStatus.RegionId
+	layout.BasePort = int(netip.MustParseAddrPort(earlier.Router.Address).Port())
+	current := devtest.Start(t, devcluster.Config{Layout: layout})
+	currentID := current.NewClient().Map().RegionId
+	current.RequireCLI("bucket", "create", "acme/photos")
+
+	var staleAddresses []string
+	for i := layout.NodeCount; i < len(current.Nodes); i++ {
+		current.Nodes[i].Kill()
+		require.NoError(t, earlier.Nodes[i].Start())
+		defer earlier.Nodes[i].Kill()
+		staleAddresses = append(staleAddresses, earlier.Nodes[i].Address)
+	}
+	staleEndpoints := "--endpoints=" + strings.Join(staleAddresses, ",")
+	require.Eventually(t, func() bool { return current.RunCLI("operation", "list", staleEndpoints).ExitCode == 0 },
+		devtest.Timeout, devtest.Timeout/1000, "the earlier control cell serves")
+
+	t.Run("majority", func(t *testing.T) {
+		for range 16 {
+			current.RequireCLI("object", "list", "acme/photos")
+			status := &cellindexv1.RegionStatus{}
+			require.NoError(t, current.RunJSONCommand(t.Context(), status, "status"))
+			require.Equal(t, currentID, status.RegionId)
+		}
+	})
+	tiedEndpoints := "--endpoints=" + current.Nodes[0].Address + "," + staleAddresses[0]
+	t.Run("tie", func(t *testing.T) {
+		for _, arguments := range [][]string{{"status"}, {"bucket", "list", "acme"}, {"operation", "list"}} {
+			result := current.RunCLI(append(arguments, tiedEndpoints)...)
+			require.Equal(t, 1, result.ExitCode, arguments)
+			for _, expected := range []string{earlierID, currentID, "--region-id"} {
+				require.Contains(t, result.Stderr, expected, arguments)
+			}
+		}
+	})
+	t.Run("pinned", func(t *testing.T) {
+		buckets := current.RequireCLI("bucket", "list", "acme", tiedEndpoints, "--region-id", currentID)
+		require.Contains(t, buckets, "photos")
+		result := current.RunCLI("status", staleEndpoints, "--region-id", currentID)
+		require.Equal(t, 1, result.ExitCode)
+		require.Contains(t, result.Stderr, earlierID)
+
+		stale := earlier.Nodes[0]
+		result = current.RunCLI(append(stale.Command[1:], "--region-id", currentID)...)
+		require.Equal(t, 1, result.ExitCode)
+		require.Contains(t, result.Stderr, earlierID)
+	})
+	t.Run("leader at an address of the map", func(t *testing.T) {
+		result := current.RunCLI("operation", "list", "--endpoints", current.Nodes[0].Address)
+		require.Contains(t, result.Stderr, "the control cell is not serving")
+	})
+}
