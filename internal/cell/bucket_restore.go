@@ -69,7 +69,7 @@ func (r BucketRestorer) PlanRestore(
 		return nil, err
 	}
 	defer view.Close()
-	return countRestoreChanges(ctx, restore, view, func(index.VersionChange) error { return nil })
+	return countRestoreChanges(ctx, restore, view, func(index.VersionRestore) error { return nil })
 }
 
 // StartRestore applies restore in many log entries. If it fails with the reason WRONG_CELL
@@ -94,7 +94,7 @@ func (r BucketRestorer) ContinueRestore(
 	ctx context.Context, restore *index.BucketRestore, initial kv.Reader,
 ) (*cellindexv1.BucketRestorePlan, error) {
 	writer := restoreWriter{restorer: r, restore: restore}
-	plan, err := countRestoreChanges(ctx, restore, initial, func(change index.VersionChange) error {
+	plan, err := countRestoreChanges(ctx, restore, initial, func(change index.VersionRestore) error {
 		return writer.addChange(ctx, change)
 	})
 	if err != nil {
@@ -157,10 +157,10 @@ func waitForRestoreStep(ctx context.Context, proposal *Proposal) error {
 }
 
 func countRestoreChanges(
-	ctx context.Context, restore *index.BucketRestore, view kv.Reader, visit func(index.VersionChange) error,
+	ctx context.Context, restore *index.BucketRestore, view kv.Reader, visit func(index.VersionRestore) error,
 ) (*cellindexv1.BucketRestorePlan, error) {
 	plan := &cellindexv1.BucketRestorePlan{}
-	return plan, restore.ScanChanges(ctx, view, func(change index.VersionChange) error {
+	return plan, restore.ScanChanges(ctx, view, func(change index.VersionRestore) error {
 		if change.IsInsertion() {
 			plan.RestoredVersionCount++
 		}
@@ -175,12 +175,12 @@ func countRestoreChanges(
 type restoreWriter struct {
 	restorer    BucketRestorer
 	restore     *index.BucketRestore
-	changes     []index.VersionChange
+	changes     []index.VersionRestore
 	changesSize int
 	pending     []*Proposal
 }
 
-func (w *restoreWriter) addChange(ctx context.Context, change index.VersionChange) error {
+func (w *restoreWriter) addChange(ctx context.Context, change index.VersionRestore) error {
 	w.changes, w.changesSize = append(w.changes, change), w.changesSize+change.Size()
 	if len(w.changes) == maxRestoreStepChangeCount || w.changesSize >= maxRestoreStepSize {
 		w.proposeStep()

@@ -111,7 +111,9 @@ func (b *ImportBatch) Commit(ctx context.Context) ([]*cellindexv1.ImportResult, 
 		}
 		for _, bucket := range b.imports {
 			e.buckets.RecordChange(index.Revision(e.sequence), bucket.RoutingKey())
-			e.evaluator.CommitImport(b.importer.newScope(bucket.RoutingKey()), bucket)
+			if err := e.evaluator.CommitImport(b.importer.newScope(bucket.RoutingKey()), bucket); err != nil {
+				return err
+			}
 		}
 		return sets.ApplyTo(transaction)
 	})

@@ -112,6 +112,9 @@ func (r *bucketRecord) readHeader(d *decoder) {
 // isStored reports whether the routing key has been bound to a name.
 func (r *bucketRecord) isStored() bool { return len(r.name) > 0 }
 
+// isVersioned includes suspended versioning.
+func (r *bucketRecord) isVersioned() bool { return r.versioning != cellindexv1.Bucket_UNVERSIONED }
+
 func (r *bucketRecord) existsIn(account string) bool { return r.exists && string(r.account) == account }
 
 // checkNames rejects a request whose names hash to the routing key of other names.

@@ -46,16 +46,16 @@ func (b *bucketWriter) completeMultipartUpload(
 		return nil, err
 	}
 
-	next := version{
+	next := entry{version: version{
 		size:      assembled.size,
 		etag:      parseETag(assembled.etag),
 		upload:    upload.sequence,
 		partCount: int64(len(request.Parts)),
-	}
+	}}
 	if next.attributes, err = replaceChecksum(upload.attributes, request.Checksum); err != nil {
 		return nil, err
 	}
-	if err := b.addVersion(request.Key, latest, &next); err != nil {
+	if err := b.addVersion(causeCompletion, request.Key, &latest, &next); err != nil {
 		return nil, err
 	}
 	b.closeUpload(request.Key, &upload)

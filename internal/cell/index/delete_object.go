@@ -63,8 +63,7 @@ func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) 
 // applyDeletion returns the ID of the delete marker that it added or removed, if any.
 func (b *bucketWriter) applyDeletion(requested deletion) (markerID string, err error) {
 	key, versionID := requested.key, requested.versionID
-	isVersioned := b.versioning != cellindexv1.Bucket_UNVERSIONED
-	if !isVersioned && versionID != "" && versionID != nullVersionID {
+	if !b.isVersioned() && versionID != "" && versionID != nullVersionID {
 		return "", newInvalidArgument(
 			`version_id is %s, expected "null" because bucket %q is unversioned`,
 			quoteValue(versionID),
@@ -78,9 +77,9 @@ func (b *bucketWriter) applyDeletion(requested deletion) (markerID string, err e
 	if err := target.checkDeleteConditions(&requested); err != nil {
 		return "", err
 	}
-	if isVersioned && versionID == "" {
-		marker := version{isDeleteMarker: true}
-		err := b.addVersion(key, target, &marker)
+	if b.isVersioned() && versionID == "" {
+		marker := entry{version: version{isDeleteMarker: true}}
+		err := b.addVersion(causeDelete, key, &target, &marker)
 		return marker.formatID(), err
 	}
 	if !target.found {

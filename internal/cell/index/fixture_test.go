@@ -45,7 +45,7 @@ type fixture struct {
 func newEmptyFixture(t require.TestingT) *fixture {
 	return &fixture{
 		t:     t,
-		store: kvtest.NewStore(),
+		store: guardedStore{kvtest.NewStore(), t},
 		scope: Scope{
 			Span:     routing.FullSpan,
 			Time:     time.Minute,
@@ -214,7 +214,7 @@ func (f *fixture) acknowledgeGarbage(records ...*pb.GarbageRecord) {
 // moveToNewStore copies the keyspaces, as a move does, and drops all other state.
 func (f *fixture) moveToNewStore() (keyCount int) {
 	f.evaluator.Flush(f.store)
-	destination := kvtest.NewStore()
+	destination := guardedStore{kvtest.NewStore(), f.t}
 	for _, space := range Keyspaces() {
 		require.NoError(f.t, kv.Scan(f.store, encodeSpanRange(space, routing.FullSpan), func(key, value []byte) error {
 			destination.Set(key, value)

@@ -1,8 +1,6 @@
 package index
 
 import (
-	"bytes"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 )
@@ -24,6 +22,13 @@ type entry struct {
 }
 
 func (e *entry) isObject() bool { return e.found && !e.isDeleteMarker }
+
+func (e *entry) getIfFound() *entry {
+	if !e.found {
+		return nil
+	}
+	return e
+}
 
 func readEntry(reader kv.Reader, storageKey []byte) (result entry, err error) {
 	encoded, found, err := reader.Get(storageKey)
@@ -115,12 +120,7 @@ func (b *bucketReader) encodeEntryKey(key string, target *entry) []byte {
 
 func (e *entry) needsNullPointer() bool { return e.isNull && !e.isLatest && e.sequence != nullSlot }
 
-// countEntry adds sign times target to the usage.
-func (b *bucketWriter) countEntry(target *entry, sign int64) {
-	b.modified = true
-	b.usage.countEntry(target, sign)
-}
-
+// countEntry adds sign times target to u.
 func (u *usage) countEntry(target *entry, sign int64) {
 	switch {
 	case target.isDeleteMarker:
@@ -132,92 +132,43 @@ func (u *usage) countEntry(target *entry, sign int64) {
 	}
 }
 
-func (b *bucketWriter) insertEntry(key string, inserted *entry) {
-	b.countEntry(inserted, +1)
-	b.set(b.encodeEntryKey(key, inserted), inserted.encode(b.valueBuffer))
-	if inserted.needsNullPointer() {
-		pointer := version{isNullPointer: true, sequence: inserted.sequence}
-		b.set(encodeHistoryKey(b.routingKey, key, nullSlot), pointer.encode(b.valueBuffer))
+// addVersion makes next the latest entry of key in place of latest, and sets its ID and modification time.
+func (b *bucketWriter) addVersion(cause changeCause, key string, latest, next *entry) error {
+	next.found, next.isLatest, next.isNull = true, true, b.versioning != cellindexv1.Bucket_ENABLED
+	addition := versionChange{cause: cause, after: next}
+	switch {
+	case !latest.found:
+		return b.applyVersionChanges(key, addition)
+	case next.isNull && latest.isNull:
+		addition.before = latest
+		return b.applyVersionChanges(key, addition)
 	}
-}
-
-func (b *bucketWriter) deleteEntry(key string, deleted *entry) {
-	b.countEntry(deleted, -1)
-	b.writer.Delete(b.encodeEntryKey(key, deleted))
-	if deleted.needsNullPointer() {
-		b.writer.Delete(encodeHistoryKey(b.routingKey, key, nullSlot))
-	}
-}
-
-// addVersion makes next the latest entry of key, replacing latest in that role.
-// It assigns next's ID and modification time.
-func (b *bucketWriter) addVersion(key string, latest entry, next *version) error {
-	next.lastModifiedMs = b.wallTimeMs
-	next.isNull = b.versioning != cellindexv1.Bucket_ENABLED
-	if latest.found {
-		b.reserveWriteID(&latest.version)
-	}
-	if b.versioning != cellindexv1.Bucket_UNVERSIONED || !b.canImplyWriteID(next) {
-		next.sequence = b.allocateSequence()
-	}
-	if latest.found {
-		if err := b.supersedeLatest(key, latest, next); err != nil {
+	var replaced entry
+	if next.isNull {
+		var err error
+		if replaced, err = b.findNoncurrent(key, nullVersionID, nullSlot); err != nil {
 			return err
 		}
 	}
-	b.insertEntry(key, &entry{version: *next, isLatest: true})
-	return nil
+	addition.before = replaced.getIfFound()
+	superseded := entry{version: latest.version, found: true}
+	return b.applyVersionChanges(key, addition,
+		versionChange{cause: causeSupersession, before: latest, after: &superseded})
 }
 
-// reserveWriteID gives every later write a higher ID than replaced, also within
-// the same millisecond or after the wall clock has gone back. So has the garbage chunk that it enters.
-func (b *bucketWriter) reserveWriteID(replaced *version) {
-	if writeID := replaced.writeID(); writeID > b.lastSequence {
-		b.flushGarbage()
-		b.lastSequence = writeID
-	}
-}
-
-// supersedeLatest moves latest into the history, and removes the null entry if next replaces it.
-func (b *bucketWriter) supersedeLatest(key string, latest entry, next *version) error {
-	if latest.isDeleteMarker == next.isDeleteMarker {
-		b.countEntry(&latest, -1) // next overwrites the storage key.
-	} else {
-		b.deleteEntry(key, &latest)
-	}
-	if next.isNull && latest.isNull {
-		if latest.partCount > 0 || !bytes.Equal(latest.location, next.location) {
-			b.discardVersion(key, &latest.version)
-		}
-		return nil
-	}
-	latest.isLatest = false
-	b.insertEntry(key, &latest)
-	if !next.isNull {
-		return nil
-	}
-	replaced, err := b.findNoncurrent(key, nullVersionID, nullSlot)
-	if err != nil || !replaced.found {
-		return err
-	}
-	return b.removeVersion(key, &replaced)
-}
-
-// removeVersion permanently removes an entry. If that is the latest, the next
-// older entry takes its role.
+// removeVersion permanently removes an entry. If that is the latest, the next older entry takes its role.
 func (b *bucketWriter) removeVersion(key string, removed *entry) error {
-	b.deleteEntry(key, removed)
-	b.reserveWriteID(&removed.version)
-	b.discardVersion(key, &removed.version)
+	removal := versionChange{cause: causeDelete, before: removed}
 	if !removed.isLatest {
-		return nil
+		return b.applyVersionChanges(key, removal)
 	}
-	promoted, err := b.findOlderEntry(key, removed.sequence, b.histories)
-	if err != nil || !promoted.found {
+	older, err := b.findOlderEntry(key, removed.sequence, b.histories)
+	if err != nil {
 		return err
 	}
-	b.deleteEntry(key, &promoted)
-	promoted.isLatest = true
-	b.insertEntry(key, &promoted)
-	return nil
+	if !older.found {
+		return b.applyVersionChanges(key, removal)
+	}
+	promoted := entry{version: older.version, found: true, isLatest: true}
+	return b.applyVersionChanges(key, removal, versionChange{cause: causePromotion, before: &older, after: &promoted})
 }

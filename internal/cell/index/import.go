@@ -263,23 +263,25 @@ func (e *Evaluator) CheckImport(transaction kv.Transaction, i *BucketImport) err
 }
 
 // CommitImport stores the progress of an import that has passed CheckImport.
-func (e *Evaluator) CommitImport(scope Scope, i *BucketImport) {
+func (e *Evaluator) CommitImport(scope Scope, i *BucketImport) error {
 	bucket, next := e.batch[i.routingKey], i.encoder.importRecord
 	if next == i.stored {
-		return
+		return nil
 	}
 	bucket.account, bucket.name = []byte(i.account), []byte(i.name)
 	bucket.setScope(scope)
 	bucket.raiseLastSequence(next.lastSequence)
 	if next.isComplete {
+		change := versionChange{cause: causeImport, importedUsage: &next.usage}
+		if err := bucket.applyVersionChanges("", change); err != nil {
+			return err
+		}
 		if !next.hidesBucket {
 			bucket.generation = allocateIdentifier(bucket.generation, scope.MinIdentifier, scope.IdentifierClass)
 			bucket.creationTimeMs, bucket.versioning = scope.WallTime.UnixMilli(), cellindexv1.Bucket_UNVERSIONED
 		}
 		// A bucket never returns to UNVERSIONED.
 		bucket.exists, bucket.versioning = true, cmp.Or(next.versioning, bucket.versioning)
-		bucket.usage.current, bucket.usage.noncurrent = next.usage.current, next.usage.noncurrent
-		bucket.usage.deleteMarkerCount = next.usage.deleteMarkerCount
 		next.cursorKey = ""
 		i.receipt.writeVersionCount(bucket.writer, next.usage.countVersions())
 	}
@@ -291,6 +293,7 @@ func (e *Evaluator) CommitImport(scope Scope, i *BucketImport) {
 		bucket.writer.DeleteRange(encodeClaimRange(i.routingKey))
 	}
 	bucket.set(encodeImportKey(i.routingKey), next.encode(bucket.valueBuffer))
+	return nil
 }
 
 // CancelImport deletes an incomplete import, and reports whether there was one.

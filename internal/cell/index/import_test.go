@@ -79,7 +79,9 @@ func (f *fixture) importSegment(segment *pb.ImportSegment, beforeCommit ...func(
 	if err := f.evaluator.CheckImport(f.store, opened); err != nil {
 		return err
 	}
-	f.evaluator.CommitImport(scope, opened)
+	if err := f.evaluator.CommitImport(scope, opened); err != nil {
+		return err
+	}
 	return rows.sets.ApplyTo(f.store)
 }
 

@@ -11,7 +11,6 @@ import (
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/kv/kvtest"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -43,7 +42,9 @@ func (f cachedFixture) executeMutation(body pb.RequestBody) {
 	f.evaluator.Flush(f.store)
 }
 
-func (f cachedFixture) cloneStore() *kvtest.Store { return f.store.(*kvtest.Store).Clone() }
+func (f cachedFixture) cloneStore() guardedStore {
+	return guardedStore{f.store.(guardedStore).Clone(), f.t}
+}
 
 // bucketSnapshot is a view of the bucket records at one revision. It counts its reads.
 type bucketSnapshot struct {

@@ -68,7 +68,7 @@ func isRemoved(removedIDs []string, listed *version, _ int) bool {
 func (b *bucketReader) scanHistories(
 	request *cellindexv1.Request, shouldContinue continueFunc,
 ) (_ historyListing, err error) {
-	if b.versioning == cellindexv1.Bucket_UNVERSIONED {
+	if !b.isVersioned() {
 		return nil, nil
 	}
 	removedIDsByKey := listRemovedIDs(request)

@@ -18,13 +18,13 @@ func (b *bucketWriter) putObject(request *cellindexv1.PutObjectRequest) (*cellin
 		return nil, err
 	}
 	requested := attributes{request.ContentType, request.SystemMetadata, request.UserMetadata, request.Tags}
-	next := version{
+	next := entry{version: version{
 		size:       request.Size,
 		etag:       parseETag(request.Etag),
 		location:   request.Location,
 		attributes: requested.encode(make([]byte, 0, 128)),
-	}
-	if err := b.addVersion(request.Key, latest, &next); err != nil {
+	}}
+	if err := b.addVersion(causePut, request.Key, &latest, &next); err != nil {
 		return nil, err
 	}
 	reply := new(putObjectReply)

@@ -23,8 +23,8 @@ type BucketRestore struct {
 	earlier bucketReader
 }
 
-// VersionChange replaces the version of a key that has one ID.
-type VersionChange struct {
+// VersionRestore replaces the version of a key that has one ID.
+type VersionRestore struct {
 	key, versionID string
 	// restored is nil if the earlier state has no such version.
 	restored *version
@@ -35,10 +35,10 @@ type VersionChange struct {
 }
 
 // IsInsertion reports whether the change writes a version of the earlier state.
-func (c *VersionChange) IsInsertion() bool { return c.restored != nil }
+func (c *VersionRestore) IsInsertion() bool { return c.restored != nil }
 
 // Size estimates the bytes that the change writes.
-func (c *VersionChange) Size() int {
+func (c *VersionRestore) Size() int {
 	size := keyPrefixSize + len(c.key) + len(c.parts)
 	if c.restored != nil {
 		size += len(c.restored.location) + len(c.restored.attributes)
@@ -76,7 +76,7 @@ func (r *BucketRestore) checkBucket(current *bucketReader) error {
 }
 
 // ScanChanges visits one change for each version in which view differs from the earlier state.
-func (r *BucketRestore) ScanChanges(ctx context.Context, view kv.Reader, visit func(VersionChange) error) error {
+func (r *BucketRestore) ScanChanges(ctx context.Context, view kv.Reader, visit func(VersionRestore) error) error {
 	var current bucketReader
 	if err := cmp.Or(current.load(view, r.Key), r.checkBucket(&current)); err != nil {
 		return err
@@ -149,13 +149,13 @@ func scanPairs(a, b kv.Reader, bounds kv.Range, visit func(key, aValue, bValue [
 
 // visitInsertion skips an earlier version that the bucket still has, under any storage key.
 func (r *BucketRestore) visitInsertion(
-	current *bucketReader, key string, encoded []byte, isStorageKeyUsed bool, visit func(VersionChange) error,
+	current *bucketReader, key string, encoded []byte, isStorageKeyUsed bool, visit func(VersionRestore) error,
 ) error {
 	restored := &version{}
 	if err := restored.decode(bytes.Clone(encoded)); err != nil || restored.isNullPointer {
 		return err
 	}
-	change := VersionChange{key: key, versionID: restored.formatID(), restored: restored}
+	change := VersionRestore{key: key, versionID: restored.formatID(), restored: restored}
 	var err error
 	if change.parts, err = r.earlier.readPartRows(restored); err != nil {
 		return err
@@ -185,7 +185,7 @@ func (b *bucketReader) readPartRows(v *version) (rows kv.Batch, err error) {
 
 // findChangedEntry returns the entry that change replaces, and whether it equals the restored version.
 // The sequences of their uploads may differ, as after an earlier restore.
-func (b *bucketReader) findChangedEntry(change *VersionChange) (existing entry, isRestored bool, err error) {
+func (b *bucketReader) findChangedEntry(change *VersionRestore) (existing entry, isRestored bool, err error) {
 	existing, err = b.findStoredID(change.key, change.versionID)
 	if err != nil || !existing.found || change.restored == nil {
 		return existing, false, err
@@ -201,7 +201,7 @@ func (b *bucketReader) findChangedEntry(change *VersionChange) (existing entry, 
 
 // findStoredID is findEntry for an ID that another state of the bucket has stored.
 func (b *bucketReader) findStoredID(key, versionID string) (entry, error) {
-	if versionID == nullVersionID && b.versioning == cellindexv1.Bucket_UNVERSIONED {
+	if versionID == nullVersionID && !b.isVersioned() {
 		return b.findLatest(key)
 	}
 	found, err := b.findEntry(key, versionID)
@@ -212,12 +212,12 @@ func (b *bucketReader) findStoredID(key, versionID string) (entry, error) {
 }
 
 // visitRemoval skips a current version whose ID the earlier state has, which visitInsertion covers.
-func (r *BucketRestore) visitRemoval(key string, encoded []byte, visit func(VersionChange) error) error {
+func (r *BucketRestore) visitRemoval(key string, encoded []byte, visit func(VersionRestore) error) error {
 	var existing version
 	if err := existing.decode(encoded); err != nil || existing.isNullPointer {
 		return err
 	}
-	change := VersionChange{key: key, versionID: existing.formatID(), IsRemoval: true}
+	change := VersionRestore{key: key, versionID: existing.formatID(), IsRemoval: true}
 	if restored, err := r.earlier.findStoredID(key, change.versionID); err != nil || restored.found {
 		return err
 	}
@@ -226,13 +226,13 @@ func (r *BucketRestore) visitRemoval(key string, encoded []byte, visit func(Vers
 
 // RestoreStep is one command of a restore. The first has no changes, and only the last has a Result.
 type RestoreStep struct {
-	Changes []VersionChange
+	Changes []VersionRestore
 	Result  *cellindexv1.BucketRestorePlan
 }
 
 // HasInsertion reports whether the step adds data.
 func (s RestoreStep) HasInsertion() bool {
-	return slices.ContainsFunc(s.Changes, func(change VersionChange) bool { return change.IsInsertion() })
+	return slices.ContainsFunc(s.Changes, func(change VersionRestore) bool { return change.IsInsertion() })
 }
 
 // ApplyRestore creates the bucket if it is deleted, and performs step. Like those of
@@ -255,7 +255,7 @@ func (e *Evaluator) ApplyRestore(
 	bucket.restoreRecord(&restore.earlier.bucketRecord)
 	previousGarbageSize := len(bucket.pendingGarbage)
 	for i := 0; err == nil && i < len(step.Changes); i++ {
-		err = bucket.applyChange(&step.Changes[i])
+		err = bucket.restoreVersion(&step.Changes[i])
 	}
 	bucket.flushReleases()
 	e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
@@ -273,77 +273,4 @@ func (b *bucketWriter) restoreRecord(earlier *bucketRecord) {
 	b.exists, b.versioning, b.modified = true, versioning, true
 	b.generation, b.lastSequence = max(b.generation, earlier.generation), max(b.lastSequence, earlier.lastSequence)
 	b.identifierOffset = max(b.identifierOffset, earlier.identifierOffset)
-}
-
-func (b *bucketWriter) applyChange(change *VersionChange) error {
-	existing, isRestored, err := b.findChangedEntry(change)
-	if err != nil || isRestored {
-		return err
-	}
-	if existing.found {
-		err = b.removeVersion(change.key, &existing)
-	}
-	if err != nil || change.restored == nil {
-		return err
-	}
-	inserted := entry{version: *change.restored, isLatest: true}
-	if inserted.partCount > 0 {
-		// A garbage record owns the parts of the original upload.
-		inserted.upload = b.allocateSequence()
-		if err := b.copyParts(change.parts, inserted.upload); err != nil {
-			return err
-		}
-	}
-	if b.versioning != cellindexv1.Bucket_UNVERSIONED {
-		if err := b.claimSequence(change.key, &inserted.version); err != nil {
-			return err
-		}
-		inserted.isLatest, err = b.demoteLatestBefore(change.key, inserted.sequence)
-	}
-	b.insertEntry(change.key, &inserted)
-	return err
-}
-
-func (b *bucketWriter) copyParts(parts kv.Batch, upload sequence) error {
-	for part, err := range parts.All() {
-		if err != nil {
-			return err
-		}
-		b.writer.Set(append(encodeSequenceKey(partKeyspace, b.routingKey, upload), part.Key...), part.Value)
-	}
-	return nil
-}
-
-// claimSequence undoes what a later import may have done to the ID and the sequence of restored.
-func (b *bucketWriter) claimSequence(key string, restored *version) error {
-	if !restored.isNull {
-		resolved, err := b.resolveVersionID("version_id", key, restored.formatID())
-		if err != nil && !errors.Is(err, cellindexv1.Error_INVALID_ARGUMENT) {
-			return err
-		}
-		if resolved != restored.sequence {
-			aliasKey := encodeAliasKey(b.routingKey, key, restored.formatID())
-			b.set(aliasKey, appendInteger(b.valueBuffer, restored.sequence))
-		}
-	}
-	other, err := b.findLatest(key)
-	if err == nil && other.found && other.sequence > restored.sequence {
-		other, err = readEntry(b.reader, encodeHistoryKey(b.routingKey, key, restored.sequence))
-	}
-	if err != nil || !other.found || other.sequence != restored.sequence {
-		return err
-	}
-	return b.removeVersion(key, &other)
-}
-
-// demoteLatestBefore moves the latest entry of key into the history, unless it is newer than inserted.
-func (b *bucketWriter) demoteLatestBefore(key string, inserted sequence) (isNewest bool, _ error) {
-	latest, err := b.findLatest(key)
-	if err != nil || !latest.found || latest.sequence > inserted {
-		return !latest.found, err
-	}
-	b.deleteEntry(key, &latest)
-	latest.isLatest = false
-	b.insertEntry(key, &latest)
-	return true, nil
 }

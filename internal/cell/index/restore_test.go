@@ -59,8 +59,8 @@ func (f *fixture) applyRestoreStep(restore *BucketRestore, step RestoreStep) err
 	return f.evaluator.ApplyRestore(f.store, scope, restore, step)
 }
 
-func (f *fixture) listChanges(restore *BucketRestore) (changes []VersionChange, err error) {
-	err = restore.ScanChanges(context.Background(), f.copyState().store, func(change VersionChange) error {
+func (f *fixture) listChanges(restore *BucketRestore) (changes []VersionRestore, err error) {
+	err = restore.ScanChanges(context.Background(), f.copyState().store, func(change VersionRestore) error {
 		changes = append(changes, change)
 		return nil
 	})
@@ -68,7 +68,7 @@ func (f *fixture) listChanges(restore *BucketRestore) (changes []VersionChange, 
 }
 
 // applyChanges applies those that isApplied selects, as a restore does whose other steps fail.
-func (f *fixture) applyChanges(restore *BucketRestore, changes []VersionChange, isApplied func() bool) {
+func (f *fixture) applyChanges(restore *BucketRestore, changes []VersionRestore, isApplied func() bool) {
 	for step := range slices.Chunk(changes, 1) {
 		if isApplied() {
 			require.NoError(f.t, f.applyRestoreStep(restore, RestoreStep{Changes: step}))
@@ -79,7 +79,7 @@ func (f *fixture) applyChanges(restore *BucketRestore, changes []VersionChange, 
 }
 
 // restoreFrom returns the changes that it has applied.
-func (f *fixture) restoreFrom(earlier *fixture) []VersionChange {
+func (f *fixture) restoreFrom(earlier *fixture) []VersionRestore {
 	restore := f.newRestore(earlier)
 	changes, err := f.listChanges(restore)
 	require.NoError(f.t, err)

@@ -28,7 +28,11 @@ func (b *bucketWriter) putObjectTagging(request *cellindexv1.PutObjectTaggingReq
 		return nil, err
 	}
 	decoded.tags = request.Tags
-	target.attributes = decoded.encode(nil)
-	b.set(b.encodeEntryKey(request.Key, &target), target.encode(b.valueBuffer))
+	tagged := target
+	tagged.attributes = decoded.encode(nil)
+	change := versionChange{cause: causeTagging, before: &target, after: &tagged}
+	if err := b.applyVersionChanges(request.Key, change); err != nil {
+		return nil, err
+	}
 	return (&cellindexv1.PutObjectTaggingResponse{VersionId: target.formatID()}).Envelope(), nil
 }

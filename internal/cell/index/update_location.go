@@ -15,22 +15,20 @@ func (b *bucketWriter) updateObjectLocation(
 	if err != nil {
 		return nil, err
 	}
-	target.attributes, err = replaceStorageClass(&target.version, request.StorageClass)
-	if err != nil {
+	relocated := target
+	if relocated.attributes, err = replaceStorageClass(&target.version, request.StorageClass); err != nil {
 		return nil, err
 	}
-	releasedSize := target.size
+	change := versionChange{cause: causeRelocation, before: &target, after: &relocated}
 	if part == nil {
-		target.location = request.Location
+		relocated.location = request.Location
 	} else {
-		part.location, releasedSize = request.Location, part.size
-		b.set(encodePartKey(b.routingKey, target.upload, part.number), part.encode(b.valueBuffer))
+		relocatedPart := *part
+		relocatedPart.location = request.Location
+		change.partBefore, change.partAfter = part, &relocatedPart
 	}
-	b.set(b.encodeEntryKey(request.Key, &target), target.encode(b.valueBuffer))
-	if !bytes.Equal(request.ExpectedLocation, request.Location) {
-		b.reserveWriteID(&target.version)
-		b.recordReleaseTime(&target.version)
-		b.discardLocation(request.Key, request.ExpectedLocation, releasedSize)
+	if err := b.applyVersionChanges(request.Key, change); err != nil {
+		return nil, err
 	}
 	return (&cellindexv1.UpdateObjectLocationResponse{VersionId: target.formatID()}).Envelope(), nil
 }

@@ -107,7 +107,7 @@ func (v *version) decode(encoded []byte) error {
 }
 
 // writeID identifies v among all writes of its key. A version without a sequence
-// derives it from its time, at no cost in storage. addVersion keeps that unique.
+// derives it from its time, at no cost in storage. assignWriteID keeps that unique.
 func (v *version) writeID() sequence {
 	return cmp.Or(v.sequence, sequence(max(v.lastModifiedMs*microsecondsPerMillisecond, 1)))
 }
