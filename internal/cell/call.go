@@ -75,8 +75,9 @@ type Result struct {
 	// SpanTime is 0 unless the replica leads the cell that owns the key.
 	Span     routing.Span
 	SpanTime time.Duration
-	// Clock is set together with SpanTime.
-	Clock ClockID
+	// Clock and HistoryID are set together with SpanTime.
+	Clock     ClockID
+	HistoryID ownership.HistoryID
 }
 
 // Submit starts calls. It performs reads on the calling goroutine, so it can

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/resumeclock"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/replica"
@@ -31,8 +30,6 @@ type Config struct {
 	ListMappedNodes func() []string
 	// WallClock supplies displayed times and the floor of new IDs. It orders nothing.
 	WallClock func() time.Time
-	// ResumeClock is that of the node. A recovered span resumes above it.
-	ResumeClock *resumeclock.Clock
 	// Lead, if set, runs for each term in which the replica leads. It must
 	// return, and stop using leader, once ctx ends.
 	Lead   func(ctx context.Context, leader *Leader)

@@ -65,8 +65,10 @@ func (k resultKeeper) repeatResult(match dedup.Match) error {
 	if k.needsFullWindow() && !match.HasFullWindow {
 		expiryTime = k.entry.time + deduplicationWindow
 	}
-	isExtended := expiryTime > match.ExpiryTime
-	if !m.GeneratedDeadline {
+	// No attempt with a foreign deadline is executed, so none needs the result to be retained.
+	isForeign := m.hasForeignDeadline()
+	isExtended := expiryTime > match.ExpiryTime && !isForeign
+	if !m.GeneratedDeadline && !isForeign {
 		m.result.Error = m.checkDeadlineDistance()
 	}
 	if isExtended && m.result.Error == nil {

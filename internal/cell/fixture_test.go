@@ -44,14 +44,13 @@ func runInCell(t *testing.T, test func(*testing.T, *fixture)) {
 }
 
 func startFixture(t testing.TB, id routing.CellID, spans ...routing.Span) *fixture {
+	return startFixtureWithOptions(t, celltest.Options{ID: id, Spans: spans})
+}
+
+func startFixtureWithOptions(t testing.TB, options celltest.Options) *fixture {
 	f := &fixture{t: t}
-	f.ReplicatedCell = celltest.Start(t, celltest.Options{
-		ID:    id,
-		Spans: spans,
-		Lead: func(_ context.Context, _ *replicatest.Node, leader *cell.Leader) {
-			f.leader.Store(leader)
-		},
-	})
+	options.Lead = func(_ context.Context, _ *replicatest.Node, leader *cell.Leader) { f.leader.Store(leader) }
+	f.ReplicatedCell = celltest.Start(t, options)
 	f.WaitUntil("the leader's tasks run", func() bool { return f.leader.Load() != nil })
 	return f
 }

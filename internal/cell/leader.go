@@ -12,7 +12,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/resumeclock"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
@@ -66,13 +65,12 @@ type entry struct {
 	head
 	storedProtocolVersion uint32
 	// isOpen is true from an entry's first command until finishEntry.
-	isOpen      bool
-	state       *ownership.State
-	evaluator   index.Evaluator
-	results     *dedup.Results
-	journal     journal
-	headBuffer  [datedHeadSize]byte
-	resumeClock *resumeclock.Clock
+	isOpen     bool
+	state      *ownership.State
+	evaluator  index.Evaluator
+	results    *dedup.Results
+	journal    journal
+	headBuffer [datedHeadSize]byte
 	// Reads use only these fields, which have their own locks.
 	buckets index.BucketCache
 	offers  index.OfferLog
@@ -107,8 +105,6 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	}
 	l.term, l.endTerm = context.WithCancel(context.Background())
 	l.entry.journal.trackMoves(state)
-	l.entry.resumeClock = c.config.ResumeClock
-	l.entry.raiseResumeClock(state)
 	l.applied.Store(state)
 	l.needsTimeJump = isRecovering
 	lacksResumeTime := protocolVersion < peerpb.ProtocolV4 && state.RestoreResumeTimes(logged.time) != state
@@ -163,6 +159,8 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 		GarbageGracePeriod: l.Retention.getGarbageDelay(record, cellTime),
 		BackupStartTime:    l.Retention.getBackupStartTime(),
 		SkippedTime:        record.SkippedTime,
+		HistoryID:          uint64(record.HistoryID),
+		ResumeTime:         record.ResumeTime,
 		Offers:             &l.entry.offers,
 	}
 }

@@ -62,6 +62,9 @@ func (s *BatchStager) StageBatch(ctx context.Context, move ownership.Move, batch
 	if s.config.IsAnyDiskFull() {
 		return nil, s.newDiskFullError()
 	}
+	if err := s.checkProtocol(batch); err != nil {
+		return nil, err
+	}
 	hasResults, err := checkChanges(batch.Changes, move)
 	if err != nil {
 		return nil, err
@@ -76,6 +79,17 @@ func (s *BatchStager) StageBatch(ctx context.Context, move ownership.Move, batch
 	staged.batch.TableChunk = nil
 	staged.tables, err = s.log.stageTables(ctx, batch.TableChunk)
 	return staged, err
+}
+
+// checkProtocol refuses a span with a history ID while the cell can elect a leader that would drop the ID.
+func (s *BatchStager) checkProtocol(batch Batch) error {
+	descriptor := s.getReplica().Descriptor()
+	hasHistoryID := func(record ownership.Record) bool { return record.HistoryID != 0 }
+	if descriptor.SupportsProtocol(peerpb.ProtocolV5) || !slices.ContainsFunc(batch.SourceRecords, hasHistoryID) {
+		return nil
+	}
+	return fmt.Errorf("%w: %v has protocol version %d, and a recovered span needs version %d: finish the upgrade first",
+		ownership.ErrRefused, s.config.ID, descriptor.GetProtocolVersion(), peerpb.ProtocolV5)
 }
 
 // checkTable confines a table to one range of the span, and to the keys that the

@@ -121,6 +121,8 @@ func (m *mutation) checkFirstAttempt() *cellindexv1.Error {
 	switch {
 	case m.Request.RequestID() == "":
 		return cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT, "request_id is empty")
+	case m.hasForeignDeadline():
+		return m.newForeignDeadlineError()
 	case deadline < spanTime-ownership.RetentionMargin && !m.GeneratedID && !m.GeneratedDeadline:
 		return cellindexv1.Errorf(cellindexv1.Error_OUTCOME_UNKNOWN,
 			"commit_deadline %d is over %v before span time %d, so the result of an earlier call may have expired",
@@ -139,6 +141,23 @@ func (m *mutation) checkFirstAttempt() *cellindexv1.Error {
 	default:
 		return nil
 	}
+}
+
+// hasForeignDeadline reports whether the caller has derived the commit deadline from the time of another
+// history. AttemptDeadline binds a generated deadline to its history.
+func (m *mutation) hasForeignDeadline() bool {
+	return !m.GeneratedDeadline && ownership.HistoryID(m.Request.HistoryID()) != m.result.HistoryID
+}
+
+// newForeignDeadlineError has the reason of a deadline that has passed long ago.
+func (m *mutation) newForeignDeadlineError() *cellindexv1.Error {
+	reason := cellindexv1.Error_OUTCOME_UNKNOWN
+	if m.GeneratedID {
+		reason = cellindexv1.Error_DEADLINE_PASSED
+	}
+	return cellindexv1.Errorf(reason,
+		"history_id is %d, expected %d: commit_deadline precedes a recovery of the cell, "+
+			"or lacks the history_id that GetBucket returns with span_time", m.Request.HistoryID(), m.result.HistoryID)
 }
 
 // isExpired reports whether the caller's timeout has ended before the execution started. A mutation with a

@@ -18,7 +18,9 @@ import (
 // repeatWithDeadline returns call as a caller sends it who sets its request ID, and a deadline timeout ahead.
 func (f *fixture) repeatWithDeadline(call cell.Call, timeout time.Duration) cell.Call {
 	request := call.Request.CloneVT()
-	request.SetCommitDeadline(int64(f.readSpanTime(call.Key) + timeout))
+	current := f.Do(f.newGet(call.Key, "absent"))
+	request.SetCommitDeadline(int64(current.SpanTime + timeout))
+	request.SetHistoryID(uint64(current.HistoryID))
 	return cell.Call{Request: request, Key: call.Key}
 }
 
@@ -29,10 +31,7 @@ func (f *fixture) repeatWithoutDeadline(call cell.Call) cell.Call {
 	return call
 }
 
-func (f *fixture) getBucketTime() time.Duration {
-	get := f.newCall(bucketKey, (&cellindexv1.GetBucketRequest{Account: account, Bucket: bucket}).Envelope())
-	return time.Duration(f.requireSuccess(get).GetGetBucket().SpanTime)
-}
+func (f *fixture) getBucketTime() time.Duration { return time.Duration(f.getBucket().SpanTime) }
 
 func TestTimeOfGetBucketIsCurrentAndNeverGoesBack(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {

@@ -3,7 +3,6 @@ package cell
 import (
 	"errors"
 	"fmt"
-	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -100,7 +99,7 @@ func (l *Leader) evaluateReads(
 		switch call.Request.Body.(type) {
 		case *cellindexv1.Request_ResolveLocation:
 			delay := l.Retention.getOrphanDelay(record, loggedTime)
-			precedesRecovery := time.Duration(call.Request.GetResolveLocation().GetWriteDeadline()) < record.ResumeTime
+			precedesRecovery := scope.ConvertWriteDeadline(call.Request.GetResolveLocation()) < int64(record.ResumeTime)
 			if precedesRecovery || running.MayHaveDiscardedEntries() || l.hasUnrecordedRemoval() {
 				// A recovery can commit the write from a discarded log, and relies on the grace period.
 				delay = l.Retention.getGarbageDelay(record, loggedTime)

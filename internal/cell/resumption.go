@@ -4,24 +4,19 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
-// resumeSpans makes the time jump in the spans that next has from a recovery.
+// resumeSpans starts a new history in the spans that next has from a recovery.
 func (e *entry) resumeSpans(previous, next *ownership.State) *ownership.State {
-	next = next.ResumeSpans(previous, e.time, max(ownership.ComputeResumeTime(e.wallTime), e.resumeClock.ReadTime()))
-	e.raiseResumeClock(next)
-	return next
-}
-
-// raiseResumeClock covers the jumps that the clock has not chosen, such as the skip of an activation.
-func (e *entry) raiseResumeClock(state *ownership.State) {
-	for _, record := range state.ListOwned() {
-		if spanTime := e.time + record.TimeOffset; spanTime >= ownership.MinResumeTime {
-			e.resumeClock.Raise(spanTime)
-		}
+	// A leader of protocol version 4 would drop the ID when it encodes the record again.
+	var historyID ownership.HistoryID
+	if e.storedProtocolVersion >= peerpb.ProtocolV5 {
+		historyID = ownership.NewHistoryID()
 	}
+	return next.ResumeSpans(previous, e.time, ownership.ComputeResumeTime(e.wallTime), historyID)
 }
 
 // finishRecovery resumes all spans of a new incarnation, which answers no call as a leader until then.
@@ -54,7 +49,7 @@ func computeResumedIdentifier(spanTime time.Duration) uint64 {
 // setWriteFields completes scope, which has its span time, for a write at wallTime.
 //
 // No bucket sustains a write per microsecond, so scope.MinIdentifier exceeds the IDs of earlier times.
-// Span time can go back in a recovery with no resume clock and a wrong wall clock. IDs then differ by their class.
+// Span time can go back in a repeated recovery with a wrong wall clock. IDs then differ by their class.
 func (l *Leader) setWriteFields(scope *index.Scope, wallTime time.Time) {
 	descriptor := l.getReplica().Descriptor()
 	scope.WallTime, scope.ProtocolVersion = wallTime, descriptor.GetProtocolVersion()

@@ -16,7 +16,6 @@ import (
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // planRecovery returns the contents of a cell that is recovered from the present state.
@@ -44,7 +43,7 @@ func startRecovered(t *testing.T, id routing.CellID, effects kv.Batch, clockOffs
 }
 
 func startIncarnation(t *testing.T, options celltest.Options) *fixture {
-	f := &fixture{ReplicatedCell: celltest.Start(t, options), t: t}
+	f := startFixtureWithOptions(t, options)
 	f.WaitUntil("the cell serves", func() bool { return f.readSpanTime(bucketKey) != 0 })
 	return f
 }
@@ -138,19 +137,6 @@ func TestRecoveryReusesNoVersionIDAlthoughTheClockIsDecadesBehind(t *testing.T) 
 		source.createBucket(bucketKey)
 		_, lostID, nextID := source.loseWrite(t, 0)
 		require.Greater(t, nextID, lostID)
-	})
-}
-
-// No node has run beside the lost incarnation, so the resume clocks are at 0.
-func TestKnownIssueSecondRecoveryFromAnEarlyStateWithAWrongClock(t *testing.T) {
-	runInCell(t, func(t *testing.T, f *fixture) {
-		first := startRecovered(t, 1, f.planRecovery(ownership.Evidence{}), 0)
-		effects := first.planRecovery(ownership.Evidence{})
-		time.Sleep(30 * time.Second)
-		put := first.repeatWithDeadline(first.newPut(bucketKey, "a"), time.Second)
-		time.Sleep(30 * time.Second)
-		knownissue.ExpectFailure(t, "repeated-recovery-wrong-clock",
-			startRecovered(t, 1, effects, -55*time.Second).Do(put).Error == nil)
 	})
 }
 

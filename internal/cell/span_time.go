@@ -32,9 +32,10 @@ func (d AttemptDeadline) permitsExecution(clock ClockID, spanTime time.Duration)
 // newResult returns a Result that reports the time of the span of record at cellTime.
 func (l *Leader) newResult(record *ownership.Record, cellTime time.Duration) Result {
 	return Result{
-		Span:     record.Span,
-		SpanTime: cellTime + record.TimeOffset,
-		Clock:    (l.clockSeed + ClockID(record.TimeOffset)) | 1,
+		Span:      record.Span,
+		SpanTime:  cellTime + record.TimeOffset,
+		Clock:     (l.clockSeed + ClockID(record.TimeOffset)) | 1,
+		HistoryID: record.HistoryID,
 	}
 }
 

@@ -25,7 +25,6 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		IsDiskFull:    environment.IsDiskFull,
 		IsAnyDiskFull: environment.IsAnyDiskFull,
 		WallClock:     n.config.WallClock,
-		ResumeClock:   n.resumeClock,
 		Lead:          func(ctx context.Context, leader *cell.Leader) { n.leadCell(ctx, leader, environment.Store) },
 		Logger:        environment.Logger,
 

@@ -3,14 +3,9 @@ package node
 import (
 	"context"
 	"slices"
-	"time"
-
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/node/replicahost"
 )
 
@@ -37,16 +32,4 @@ func (s hostService) InspectReplicas(
 	slices.Sort(nodes)
 	response.ClockPeriods = s.node.gossip.ListClockPeriods(slices.Compact(nodes))
 	return response, nil
-}
-
-// RaiseResumeClock includes the node's wall clock, by which a leader on it would resume a span.
-func (s hostService) RaiseResumeClock(
-	_ context.Context, request *peerpb.RaiseResumeClockRequest,
-) (*peerpb.RaiseResumeClockResponse, error) {
-	if expected := s.node.directory.RegionID(); request.RegionId != expected {
-		return nil, status.Errorf(codes.FailedPrecondition, "region_id is %q, expected %q", request.RegionId, expected)
-	}
-	clock := s.node.resumeClock
-	clock.Raise(max(time.Duration(request.Time), ownership.ComputeResumeTime(s.node.config.WallClock())))
-	return &peerpb.RaiseResumeClockResponse{Time: int64(clock.ReadTime())}, nil
 }

@@ -17,7 +17,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/base/resumeclock"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
@@ -54,27 +53,26 @@ type Node struct {
 	self      routing.Node
 	startTime time.Time
 
-	loop        *scheduling.Loop
-	logWrites   *directio.Queue
-	directory   *datadir.Directory
-	maps        *mapstore.Store
-	fences      *fence.Store
-	resumeClock *resumeclock.Clock
-	dialer      transport.Dialer
-	pool        *transport.Pool
-	caller      *peer.Caller
-	server      *transport.Server
-	engine      *storage.Engine
-	shipping    *shipping.Service
-	host        *replicahost.Host
-	gossip      *gossip.Agent
-	calls       *callserver.Server
-	callStats   *callstats.NodeStats
-	delay       scheduling.DelayMeter
-	control     *control.Controller
-	moves       *move.Service
-	backups     *backup.Service
-	mapBackup   control.MapBackup
+	loop      *scheduling.Loop
+	logWrites *directio.Queue
+	directory *datadir.Directory
+	maps      *mapstore.Store
+	fences    *fence.Store
+	dialer    transport.Dialer
+	pool      *transport.Pool
+	caller    *peer.Caller
+	server    *transport.Server
+	engine    *storage.Engine
+	shipping  *shipping.Service
+	host      *replicahost.Host
+	gossip    *gossip.Agent
+	calls     *callserver.Server
+	callStats *callstats.NodeStats
+	delay     scheduling.DelayMeter
+	control   *control.Controller
+	moves     *move.Service
+	backups   *backup.Service
+	mapBackup control.MapBackup
 	// cells holds the data cells whose replicas may answer.
 	cells concurrent.Map[routing.CellID, *cell.Cell]
 
@@ -191,9 +189,6 @@ func (n *Node) openDirectory() (err error) {
 		Logger:  n.config.Logger,
 		OnRaise: func() { n.host.StopFencedReplicas() },
 	})
-	clockFile := atomicfile.ChecksummedFile{FS: n.config.FS, Path: n.directory.Path("resume-clock")}
-	n.resumeClock = resumeclock.Open(clockFile, n.config.Logger)
-	n.runInBackground(func(ctx context.Context) { n.resumeClock.Persist(ctx, clockFile, n.config.Logger) })
 	if routingMap := n.maps.Current(); routingMap != nil {
 		return n.directory.BindRegion(n.ctx, routingMap.RegionID())
 	}
@@ -338,7 +333,6 @@ func (n *Node) openHost() (err error) {
 		Pool:          n.pool,
 		Logger:        n.config.Logger,
 		Peers:         peers,
-		ResumeClock:   n.resumeClock,
 		WallClock:     n.config.WallClock,
 		SeedAddresses: n.config.JoinAddresses,
 	})

@@ -9,14 +9,18 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
-func (r *testRegion) readSpanTime() time.Duration {
-	response, err := r.client.GetBucket(r.t.Context(),
-		&cellindexv1.GetBucketRequest{Account: testAccount, Bucket: r.findBucket(testCell)})
+// newPutWithDeadline returns a request whose commit deadline is timeout ahead of the span time.
+func (r *testRegion) newPutWithDeadline(key string, timeout time.Duration) *cellindexv1.PutObjectRequest {
+	bucket := r.findBucket(testCell)
+	current, err := r.client.GetBucket(r.t.Context(),
+		&cellindexv1.GetBucketRequest{Account: testAccount, Bucket: bucket})
 	require.NoError(r.t, err)
-	return time.Duration(response.SpanTime)
+	return &cellindexv1.PutObjectRequest{
+		Account: testAccount, Bucket: bucket, Key: key, Size: 1, Etag: "etag", Location: []byte(key),
+		RequestId: key, CommitDeadline: current.SpanTime + int64(timeout), HistoryId: current.HistoryId,
+	}
 }
 
 // startWithSharedWallClock initializes one cell. All machines have one wall clock, which starts in 2030.
@@ -59,23 +63,26 @@ func TestSecondRecoveryFromAnEarlyStateNeedsNoCorrectClock(t *testing.T) {
 		r.waitUntilHealthy()
 		r.c.powerOff()
 		reconnect := r.w.isolate()
-		time.Sleep(5 * time.Minute)
-		reported := r.readSpanTime()
+		time.Sleep(5*time.Minute - time.Second)
+		expired := r.newPutWithDeadline("expired", 0)
+		time.Sleep(time.Second)
 		r.restartOnly()
 		reconnect()
 		// A larger error would put the resume time below that of the survivor, which reveals it.
 		stepClock(-4 * time.Minute)
 		r.w.start()
 		r.recoverFromStoppedC()
-		require.Greater(t, r.readSpanTime(), reported)
-	})
-}
-
-func TestResumeClockReachesANodeThatMissedTheRecovery(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		const resumeTime = 2 * ownership.MinResumeTime
-		r.a.node.resumeClock.Raise(resumeTime)
-		time.Sleep(5 * time.Second)
-		require.Greater(t, r.w.node.resumeClock.ReadTime(), resumeTime)
+		attemptCount := 0
+		// The attempts continue while the span time reaches the deadline again.
+		for r.newPutWithDeadline("", 0).CommitDeadline <= expired.CommitDeadline {
+			_, err := r.client.PutObject(t.Context(), expired)
+			require.ErrorIs(t, err, cellindexv1.Error_OUTCOME_UNKNOWN)
+			time.Sleep(30 * time.Second)
+			attemptCount++
+		}
+		require.Positive(t, attemptCount, "the span time has not gone back")
+		_, err := r.client.PutObject(t.Context(), r.newPutWithDeadline("current", time.Minute))
+		require.NoError(t, err)
+		r.requireKeys(testCell, "current")
 	})
 }

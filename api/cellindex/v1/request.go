@@ -11,6 +11,7 @@ type header struct {
 	// These are nil for a read.
 	requestID      *string
 	commitDeadline *int64
+	historyID      *uint64
 	unknownFields  []byte
 }
 
@@ -20,16 +21,23 @@ func (r *Request) header() header {
 		return header{method: "GetObject", account: body.GetObject.Account, bucket: body.GetObject.Bucket}
 	case *Request_PutObject:
 		m := body.PutObject
-		return header{"PutObject", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
+		return header{
+			"PutObject", m.Account, m.Bucket, m.BucketId,
+			&m.RequestId, &m.CommitDeadline, &m.HistoryId, m.unknownFields,
+		}
 	case *Request_DeleteObject:
 		m := body.DeleteObject
-		return header{"DeleteObject", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
+		return header{
+			"DeleteObject", m.Account, m.Bucket, m.BucketId,
+			&m.RequestId, &m.CommitDeadline, &m.HistoryId, m.unknownFields,
+		}
 	case *Request_ListObjects:
 		return header{method: "ListObjects", account: body.ListObjects.Account, bucket: body.ListObjects.Bucket}
 	case *Request_DeleteObjects:
 		m := body.DeleteObjects
 		return header{
-			"DeleteObjects", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields,
+			"DeleteObjects", m.Account, m.Bucket, m.BucketId,
+			&m.RequestId, &m.CommitDeadline, &m.HistoryId, m.unknownFields,
 		}
 	case *Request_ListObjectVersions:
 		return header{
@@ -40,7 +48,8 @@ func (r *Request) header() header {
 	case *Request_PutObjectTagging:
 		m := body.PutObjectTagging
 		return header{
-			"PutObjectTagging", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields,
+			"PutObjectTagging", m.Account, m.Bucket, m.BucketId,
+			&m.RequestId, &m.CommitDeadline, &m.HistoryId, m.unknownFields,
 		}
 	case *Request_GetObjectTagging:
 		return header{
@@ -49,20 +58,28 @@ func (r *Request) header() header {
 	case *Request_UpdateObjectLocation:
 		m := body.UpdateObjectLocation
 		return header{
-			"UpdateObjectLocation", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields,
+			"UpdateObjectLocation", m.Account, m.Bucket, m.BucketId,
+			&m.RequestId, &m.CommitDeadline, &m.HistoryId, m.unknownFields,
 		}
 	case *Request_CreateBucket:
 		m := body.CreateBucket
-		return header{"CreateBucket", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
+		return header{
+			"CreateBucket", m.Account, m.Bucket, m.BucketId,
+			&m.RequestId, &m.CommitDeadline, &m.HistoryId, m.unknownFields,
+		}
 	case *Request_DeleteBucket:
 		m := body.DeleteBucket
-		return header{"DeleteBucket", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
+		return header{
+			"DeleteBucket", m.Account, m.Bucket, m.BucketId,
+			&m.RequestId, &m.CommitDeadline, &m.HistoryId, m.unknownFields,
+		}
 	case *Request_GetBucket:
 		return header{method: "GetBucket", account: body.GetBucket.Account, bucket: body.GetBucket.Bucket}
 	case *Request_PutBucketVersioning:
 		m := body.PutBucketVersioning
 		return header{
-			"PutBucketVersioning", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields,
+			"PutBucketVersioning", m.Account, m.Bucket, m.BucketId,
+			&m.RequestId, &m.CommitDeadline, &m.HistoryId, m.unknownFields,
 		}
 	case *Request_GetBucketUsage:
 		return header{
@@ -73,11 +90,15 @@ func (r *Request) header() header {
 	case *Request_CreateMultipartUpload:
 		m := body.CreateMultipartUpload
 		return header{
-			"CreateMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields,
+			"CreateMultipartUpload", m.Account, m.Bucket, m.BucketId,
+			&m.RequestId, &m.CommitDeadline, &m.HistoryId, m.unknownFields,
 		}
 	case *Request_UploadPart:
 		m := body.UploadPart
-		return header{"UploadPart", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields}
+		return header{
+			"UploadPart", m.Account, m.Bucket, m.BucketId,
+			&m.RequestId, &m.CommitDeadline, &m.HistoryId, m.unknownFields,
+		}
 	case *Request_CompleteMultipartUpload:
 		m := body.CompleteMultipartUpload
 		return header{
@@ -87,12 +108,14 @@ func (r *Request) header() header {
 			m.BucketId,
 			&m.RequestId,
 			&m.CommitDeadline,
+			&m.HistoryId,
 			m.unknownFields,
 		}
 	case *Request_AbortMultipartUpload:
 		m := body.AbortMultipartUpload
 		return header{
-			"AbortMultipartUpload", m.Account, m.Bucket, m.BucketId, &m.RequestId, &m.CommitDeadline, m.unknownFields,
+			"AbortMultipartUpload", m.Account, m.Bucket, m.BucketId,
+			&m.RequestId, &m.CommitDeadline, &m.HistoryId, m.unknownFields,
 		}
 	case *Request_ListParts:
 		return header{method: "ListParts", account: body.ListParts.Account, bucket: body.ListParts.Bucket}
@@ -110,6 +133,7 @@ func (r *Request) header() header {
 			method:         "AcknowledgeGarbage",
 			requestID:      &m.RequestId,
 			commitDeadline: &m.CommitDeadline,
+			historyID:      &m.HistoryId,
 			unknownFields:  m.unknownFields,
 		}
 	case *Request_ResolveLocation:
@@ -154,6 +178,14 @@ func (r *Request) CommitDeadline() int64 {
 	return 0
 }
 
+// HistoryID returns the history to which the commit deadline of a mutation belongs, or 0 for a read.
+func (r *Request) HistoryID() uint64 {
+	if field := r.header().historyID; field != nil {
+		return *field
+	}
+	return 0
+}
+
 // UnknownFields returns the encoded fields of a mutation that this version of
 // the API does not define.
 func (r *Request) UnknownFields() []byte { return r.header().unknownFields }
@@ -163,6 +195,9 @@ func (r *Request) SetRequestID(requestID string) { *r.header().requestID = reque
 
 // SetCommitDeadline modifies the message inside r, which must be a mutation.
 func (r *Request) SetCommitDeadline(deadline int64) { *r.header().commitDeadline = deadline }
+
+// SetHistoryID modifies the message inside r, which must be a mutation.
+func (r *Request) SetHistoryID(historyID uint64) { *r.header().historyID = historyID }
 
 // StartKey reports whether r is span-scoped and, if so, returns the routing key
 // by which it is routed. Any other request is routed by Account and Bucket.

@@ -392,13 +392,15 @@ func (x *CopyVersion) GetSequence() uint64 {
 }
 
 type SpanRecord struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Span          *v1.Span               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
-	Cell          uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
-	Epoch         uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
-	TimeOffset    int64                  `protobuf:"zigzag64,4,opt,name=time_offset,json=timeOffset,proto3" json:"time_offset,omitempty"`
-	SkippedTime   int64                  `protobuf:"varint,5,opt,name=skipped_time,json=skippedTime,proto3" json:"skipped_time,omitempty"`
-	ResumeTime    int64                  `protobuf:"varint,6,opt,name=resume_time,json=resumeTime,proto3" json:"resume_time,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Span        *v1.Span               `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	Cell        uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch       uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	TimeOffset  int64                  `protobuf:"zigzag64,4,opt,name=time_offset,json=timeOffset,proto3" json:"time_offset,omitempty"`
+	SkippedTime int64                  `protobuf:"varint,5,opt,name=skipped_time,json=skippedTime,proto3" json:"skipped_time,omitempty"`
+	ResumeTime  int64                  `protobuf:"varint,6,opt,name=resume_time,json=resumeTime,proto3" json:"resume_time,omitempty"`
+	// 0 before protocol version 5.
+	HistoryId     uint64 `protobuf:"fixed64,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -471,6 +473,13 @@ func (x *SpanRecord) GetSkippedTime() int64 {
 func (x *SpanRecord) GetResumeTime() int64 {
 	if x != nil {
 		return x.ResumeTime
+	}
+	return 0
+}
+
+func (x *SpanRecord) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
 	}
 	return 0
 }
@@ -1605,7 +1614,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xcf\x01\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xee\x01\n" +
 	"\n" +
 	"SpanRecord\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x12\n" +
@@ -1615,7 +1624,9 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"timeOffset\x12!\n" +
 	"\fskipped_time\x18\x05 \x01(\x03R\vskippedTime\x12\x1f\n" +
 	"\vresume_time\x18\x06 \x01(\x03R\n" +
-	"resumeTimeJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xd0\x01\n" +
+	"resumeTime\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\t \x01(\x06R\thistoryIdJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xd0\x01\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x16\n" +

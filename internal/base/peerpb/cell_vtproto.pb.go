@@ -153,6 +153,7 @@ func (m *SpanRecord) CloneVT() *SpanRecord {
 	r.TimeOffset = m.TimeOffset
 	r.SkippedTime = m.SkippedTime
 	r.ResumeTime = m.ResumeTime
+	r.HistoryId = m.HistoryId
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Span }); ok {
 			r.Span = vtpb.CloneVT()
@@ -811,6 +812,9 @@ func (this *SpanRecord) EqualVT(that *SpanRecord) bool {
 		return false
 	}
 	if this.ResumeTime != that.ResumeTime {
+		return false
+	}
+	if this.HistoryId != that.HistoryId {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1811,6 +1815,12 @@ func (m *SpanRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.HistoryId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.HistoryId))
+		i--
+		dAtA[i] = 0x49
 	}
 	if m.ResumeTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTime))
@@ -3108,6 +3118,9 @@ func (m *SpanRecord) SizeVT() (n int) {
 	}
 	if m.ResumeTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ResumeTime))
+	}
+	if m.HistoryId != 0 {
+		n += 9
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4479,6 +4492,16 @@ func (m *SpanRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
+			}
+			m.HistoryId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

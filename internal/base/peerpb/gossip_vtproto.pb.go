@@ -117,7 +117,6 @@ func (m *GossipState) CloneVT() *GossipState {
 	r.ProtocolVersion = m.ProtocolVersion
 	r.HasCopiedReplicas = m.HasCopiedReplicas
 	r.FenceDigest = m.FenceDigest
-	r.ResumeTime = m.ResumeTime
 	r.WallTime = m.WallTime
 	if rhs := m.RoutingMapVersion; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMapVersion }); ok {
@@ -325,9 +324,6 @@ func (this *GossipState) EqualVT(that *GossipState) bool {
 		return false
 	}
 	if this.FenceDigest != that.FenceDigest {
-		return false
-	}
-	if this.ResumeTime != that.ResumeTime {
 		return false
 	}
 	if this.WallTime != that.WallTime {
@@ -679,13 +675,6 @@ func (m *GossipState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x80
 	}
-	if m.ResumeTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ResumeTime))
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf8
-	}
 	if m.FenceDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FenceDigest))
@@ -1001,9 +990,6 @@ func (m *GossipState) SizeVT() (n int) {
 	}
 	if m.FenceDigest != 0 {
 		n += 10
-	}
-	if m.ResumeTime != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.ResumeTime))
 	}
 	if m.WallTime != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallTime))
@@ -1908,25 +1894,6 @@ func (m *GossipState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FenceDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 31:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ResumeTime", wireType)
-			}
-			m.ResumeTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ResumeTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 32:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)

@@ -1095,103 +1095,6 @@ func (*StoreTermStartResponse) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
 }
 
-type RaiseResumeClockRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	RegionId string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	// A span time in nanoseconds.
-	Time          int64 `protobuf:"varint,2,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RaiseResumeClockRequest) Reset() {
-	*x = RaiseResumeClockRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RaiseResumeClockRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RaiseResumeClockRequest) ProtoMessage() {}
-
-func (x *RaiseResumeClockRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RaiseResumeClockRequest.ProtoReflect.Descriptor instead.
-func (*RaiseResumeClockRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
-}
-
-func (x *RaiseResumeClockRequest) GetRegionId() string {
-	if x != nil {
-		return x.RegionId
-	}
-	return ""
-}
-
-func (x *RaiseResumeClockRequest) GetTime() int64 {
-	if x != nil {
-		return x.Time
-	}
-	return 0
-}
-
-type RaiseResumeClockResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Time          int64                  `protobuf:"varint,1,opt,name=time,proto3" json:"time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *RaiseResumeClockResponse) Reset() {
-	*x = RaiseResumeClockResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *RaiseResumeClockResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*RaiseResumeClockResponse) ProtoMessage() {}
-
-func (x *RaiseResumeClockResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use RaiseResumeClockResponse.ProtoReflect.Descriptor instead.
-func (*RaiseResumeClockResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
-}
-
-func (x *RaiseResumeClockResponse) GetTime() int64 {
-	if x != nil {
-		return x.Time
-	}
-	return 0
-}
-
 type ReplicaInspection struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Identifies the directory among those of its cell on its node.
@@ -1217,7 +1120,7 @@ type ReplicaInspection struct {
 
 func (x *ReplicaInspection) Reset() {
 	*x = ReplicaInspection{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1229,7 +1132,7 @@ func (x *ReplicaInspection) String() string {
 func (*ReplicaInspection) ProtoMessage() {}
 
 func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1242,7 +1145,7 @@ func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInspection.ProtoReflect.Descriptor instead.
 func (*ReplicaInspection) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaInspection) GetSequence() uint64 {
@@ -1323,7 +1226,7 @@ type ArchiveReplicasResponse struct {
 
 func (x *ArchiveReplicasResponse) Reset() {
 	*x = ArchiveReplicasResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1335,7 +1238,7 @@ func (x *ArchiveReplicasResponse) String() string {
 func (*ArchiveReplicasResponse) ProtoMessage() {}
 
 func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1348,7 +1251,7 @@ func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ArchiveReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
 }
 
 type CheckStoppedRequest struct {
@@ -1360,7 +1263,7 @@ type CheckStoppedRequest struct {
 
 func (x *CheckStoppedRequest) Reset() {
 	*x = CheckStoppedRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1372,7 +1275,7 @@ func (x *CheckStoppedRequest) String() string {
 func (*CheckStoppedRequest) ProtoMessage() {}
 
 func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1385,7 +1288,7 @@ func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoppedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckStoppedRequest) GetNodes() []*v1.RoutingNode {
@@ -1407,7 +1310,7 @@ type CheckStoppedResponse struct {
 
 func (x *CheckStoppedResponse) Reset() {
 	*x = CheckStoppedResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1419,7 +1322,7 @@ func (x *CheckStoppedResponse) String() string {
 func (*CheckStoppedResponse) ProtoMessage() {}
 
 func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1432,7 +1335,7 @@ func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedResponse.ProtoReflect.Descriptor instead.
 func (*CheckStoppedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckStoppedResponse) GetObjection() string {
@@ -1457,7 +1360,7 @@ type ProbeDiskRequest struct {
 
 func (x *ProbeDiskRequest) Reset() {
 	*x = ProbeDiskRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1469,7 +1372,7 @@ func (x *ProbeDiskRequest) String() string {
 func (*ProbeDiskRequest) ProtoMessage() {}
 
 func (x *ProbeDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1482,7 +1385,7 @@ func (x *ProbeDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDiskRequest.ProtoReflect.Descriptor instead.
 func (*ProbeDiskRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
 }
 
 type ProbeDiskResponse struct {
@@ -1493,7 +1396,7 @@ type ProbeDiskResponse struct {
 
 func (x *ProbeDiskResponse) Reset() {
 	*x = ProbeDiskResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1505,7 +1408,7 @@ func (x *ProbeDiskResponse) String() string {
 func (*ProbeDiskResponse) ProtoMessage() {}
 
 func (x *ProbeDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1518,7 +1421,7 @@ func (x *ProbeDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDiskResponse.ProtoReflect.Descriptor instead.
 func (*ProbeDiskResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{26}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{24}
 }
 
 type ProbePeersRequest struct {
@@ -1530,7 +1433,7 @@ type ProbePeersRequest struct {
 
 func (x *ProbePeersRequest) Reset() {
 	*x = ProbePeersRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1445,7 @@ func (x *ProbePeersRequest) String() string {
 func (*ProbePeersRequest) ProtoMessage() {}
 
 func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1458,7 @@ func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersRequest.ProtoReflect.Descriptor instead.
 func (*ProbePeersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{27}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProbePeersRequest) GetNodes() []*v1.RoutingNode {
@@ -1575,7 +1478,7 @@ type ProbePeersResponse struct {
 
 func (x *ProbePeersResponse) Reset() {
 	*x = ProbePeersResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1490,7 @@ func (x *ProbePeersResponse) String() string {
 func (*ProbePeersResponse) ProtoMessage() {}
 
 func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1503,7 @@ func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersResponse.ProtoReflect.Descriptor instead.
 func (*ProbePeersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{28}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProbePeersResponse) GetReachableNodes() []string {
@@ -1627,7 +1530,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1542,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1555,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{29}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoverReplicaRequest) GetTarget() *HostTarget {
@@ -1705,7 +1608,7 @@ type RecoverReplicaResponse struct {
 
 func (x *RecoverReplicaResponse) Reset() {
 	*x = RecoverReplicaResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1717,7 +1620,7 @@ func (x *RecoverReplicaResponse) String() string {
 func (*RecoverReplicaResponse) ProtoMessage() {}
 
 func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1730,7 +1633,7 @@ func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{30}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{28}
 }
 
 // ReplicaManifest is the content of the file "manifest" in a replica's directory.
@@ -1750,7 +1653,7 @@ type ReplicaManifest struct {
 
 func (x *ReplicaManifest) Reset() {
 	*x = ReplicaManifest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1762,7 +1665,7 @@ func (x *ReplicaManifest) String() string {
 func (*ReplicaManifest) ProtoMessage() {}
 
 func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1775,7 +1678,7 @@ func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaManifest.ProtoReflect.Descriptor instead.
 func (*ReplicaManifest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{31}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaManifest) GetReplicaId() uint64 {
@@ -1826,7 +1729,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1838,7 +1741,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1851,7 +1754,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{32}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Suspicion) GetReason() string {
@@ -1889,7 +1792,7 @@ type LogMark struct {
 
 func (x *LogMark) Reset() {
 	*x = LogMark{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1901,7 +1804,7 @@ func (x *LogMark) String() string {
 func (*LogMark) ProtoMessage() {}
 
 func (x *LogMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1914,7 +1817,7 @@ func (x *LogMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogMark.ProtoReflect.Descriptor instead.
 func (*LogMark) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{33}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LogMark) GetIncarnation() uint64 {
@@ -1955,7 +1858,7 @@ type ExchangeMarksRequest struct {
 
 func (x *ExchangeMarksRequest) Reset() {
 	*x = ExchangeMarksRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[34]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1967,7 +1870,7 @@ func (x *ExchangeMarksRequest) String() string {
 func (*ExchangeMarksRequest) ProtoMessage() {}
 
 func (x *ExchangeMarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[34]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1980,7 +1883,7 @@ func (x *ExchangeMarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeMarksRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeMarksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{34}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExchangeMarksRequest) GetTarget() *HostTarget {
@@ -2006,7 +1909,7 @@ type ExchangeMarksResponse struct {
 
 func (x *ExchangeMarksResponse) Reset() {
 	*x = ExchangeMarksResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[35]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2018,7 +1921,7 @@ func (x *ExchangeMarksResponse) String() string {
 func (*ExchangeMarksResponse) ProtoMessage() {}
 
 func (x *ExchangeMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[35]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2031,7 +1934,7 @@ func (x *ExchangeMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeMarksResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeMarksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{35}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExchangeMarksResponse) GetMarks() []*LogMark {
@@ -2051,7 +1954,7 @@ type SnapshotFiles_File struct {
 
 func (x *SnapshotFiles_File) Reset() {
 	*x = SnapshotFiles_File{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[36]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2063,7 +1966,7 @@ func (x *SnapshotFiles_File) String() string {
 func (*SnapshotFiles_File) ProtoMessage() {}
 
 func (x *SnapshotFiles_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[36]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2174,12 +2077,7 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12;\n" +
 	"\n" +
 	"term_start\x18\x02 \x01(\v2\x1c.cellindex.peer.v1.TermStartR\ttermStart\"\x18\n" +
-	"\x16StoreTermStartResponse\"J\n" +
-	"\x17RaiseResumeClockRequest\x12\x1b\n" +
-	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x12\n" +
-	"\x04time\x18\x02 \x01(\x03R\x04time\".\n" +
-	"\x18RaiseResumeClockResponse\x12\x12\n" +
-	"\x04time\x18\x01 \x01(\x03R\x04time\"\x9a\x03\n" +
+	"\x16StoreTermStartResponse\"\x9a\x03\n" +
 	"\x11ReplicaInspection\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\bmanifest\x18\x02 \x01(\v2\".cellindex.peer.v1.ReplicaManifestR\bmanifest\x12\x1d\n" +
@@ -2240,7 +2138,7 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x120\n" +
 	"\x05marks\x18\x02 \x03(\v2\x1a.cellindex.peer.v1.LogMarkR\x05marks\"I\n" +
 	"\x15ExchangeMarksResponse\x120\n" +
-	"\x05marks\x18\x01 \x03(\v2\x1a.cellindex.peer.v1.LogMarkR\x05marks2\xbb\f\n" +
+	"\x05marks\x18\x01 \x03(\v2\x1a.cellindex.peer.v1.LogMarkR\x05marks2\xce\v\n" +
 	"\vHostService\x12V\n" +
 	"\fProbeReplica\x12\x1d.cellindex.peer.v1.HostTarget\x1a'.cellindex.peer.v1.ProbeReplicaResponse\x12b\n" +
 	"\rExchangeMarks\x12'.cellindex.peer.v1.ExchangeMarksRequest\x1a(.cellindex.peer.v1.ExchangeMarksResponse\x12b\n" +
@@ -2251,8 +2149,7 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x0fInspectReplicas\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.InspectReplicasResponse\x12\\\n" +
 	"\x0fInspectArchives\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.InspectReplicasResponse\x12\\\n" +
 	"\x0fArchiveReplicas\x12\x1d.cellindex.peer.v1.HostTarget\x1a*.cellindex.peer.v1.ArchiveReplicasResponse\x12e\n" +
-	"\x0eStoreTermStart\x12(.cellindex.peer.v1.StoreTermStartRequest\x1a).cellindex.peer.v1.StoreTermStartResponse\x12k\n" +
-	"\x10RaiseResumeClock\x12*.cellindex.peer.v1.RaiseResumeClockRequest\x1a+.cellindex.peer.v1.RaiseResumeClockResponse\x12_\n" +
+	"\x0eStoreTermStart\x12(.cellindex.peer.v1.StoreTermStartRequest\x1a).cellindex.peer.v1.StoreTermStartResponse\x12_\n" +
 	"\fCheckStopped\x12&.cellindex.peer.v1.CheckStoppedRequest\x1a'.cellindex.peer.v1.CheckStoppedResponse\x12Y\n" +
 	"\n" +
 	"ProbePeers\x12$.cellindex.peer.v1.ProbePeersRequest\x1a%.cellindex.peer.v1.ProbePeersResponse\x12V\n" +
@@ -2272,7 +2169,7 @@ func file_internal_base_peerpb_host_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_host_proto_rawDescData
 }
 
-var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 38)
+var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*HostTarget)(nil),               // 0: cellindex.peer.v1.HostTarget
 	(*ProbeReplicaResponse)(nil),     // 1: cellindex.peer.v1.ProbeReplicaResponse
@@ -2293,68 +2190,66 @@ var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*TermStartTable)(nil),           // 16: cellindex.peer.v1.TermStartTable
 	(*StoreTermStartRequest)(nil),    // 17: cellindex.peer.v1.StoreTermStartRequest
 	(*StoreTermStartResponse)(nil),   // 18: cellindex.peer.v1.StoreTermStartResponse
-	(*RaiseResumeClockRequest)(nil),  // 19: cellindex.peer.v1.RaiseResumeClockRequest
-	(*RaiseResumeClockResponse)(nil), // 20: cellindex.peer.v1.RaiseResumeClockResponse
-	(*ReplicaInspection)(nil),        // 21: cellindex.peer.v1.ReplicaInspection
-	(*ArchiveReplicasResponse)(nil),  // 22: cellindex.peer.v1.ArchiveReplicasResponse
-	(*CheckStoppedRequest)(nil),      // 23: cellindex.peer.v1.CheckStoppedRequest
-	(*CheckStoppedResponse)(nil),     // 24: cellindex.peer.v1.CheckStoppedResponse
-	(*ProbeDiskRequest)(nil),         // 25: cellindex.peer.v1.ProbeDiskRequest
-	(*ProbeDiskResponse)(nil),        // 26: cellindex.peer.v1.ProbeDiskResponse
-	(*ProbePeersRequest)(nil),        // 27: cellindex.peer.v1.ProbePeersRequest
-	(*ProbePeersResponse)(nil),       // 28: cellindex.peer.v1.ProbePeersResponse
-	(*RecoverReplicaRequest)(nil),    // 29: cellindex.peer.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),   // 30: cellindex.peer.v1.RecoverReplicaResponse
-	(*ReplicaManifest)(nil),          // 31: cellindex.peer.v1.ReplicaManifest
-	(*Suspicion)(nil),                // 32: cellindex.peer.v1.Suspicion
-	(*LogMark)(nil),                  // 33: cellindex.peer.v1.LogMark
-	(*ExchangeMarksRequest)(nil),     // 34: cellindex.peer.v1.ExchangeMarksRequest
-	(*ExchangeMarksResponse)(nil),    // 35: cellindex.peer.v1.ExchangeMarksResponse
-	(*SnapshotFiles_File)(nil),       // 36: cellindex.peer.v1.SnapshotFiles.File
-	nil,                              // 37: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	(*v1.Span)(nil),                  // 38: cellindex.v1.Span
-	(*ReplicaReport)(nil),            // 39: cellindex.peer.v1.ReplicaReport
-	(*CellDescriptor)(nil),           // 40: cellindex.peer.v1.CellDescriptor
-	(*SnapshotHeader)(nil),           // 41: cellindex.peer.v1.SnapshotHeader
-	(*v1.AffectedBuckets)(nil),       // 42: cellindex.v1.AffectedBuckets
-	(*v1.RoutingNode)(nil),           // 43: cellindex.v1.RoutingNode
+	(*ReplicaInspection)(nil),        // 19: cellindex.peer.v1.ReplicaInspection
+	(*ArchiveReplicasResponse)(nil),  // 20: cellindex.peer.v1.ArchiveReplicasResponse
+	(*CheckStoppedRequest)(nil),      // 21: cellindex.peer.v1.CheckStoppedRequest
+	(*CheckStoppedResponse)(nil),     // 22: cellindex.peer.v1.CheckStoppedResponse
+	(*ProbeDiskRequest)(nil),         // 23: cellindex.peer.v1.ProbeDiskRequest
+	(*ProbeDiskResponse)(nil),        // 24: cellindex.peer.v1.ProbeDiskResponse
+	(*ProbePeersRequest)(nil),        // 25: cellindex.peer.v1.ProbePeersRequest
+	(*ProbePeersResponse)(nil),       // 26: cellindex.peer.v1.ProbePeersResponse
+	(*RecoverReplicaRequest)(nil),    // 27: cellindex.peer.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),   // 28: cellindex.peer.v1.RecoverReplicaResponse
+	(*ReplicaManifest)(nil),          // 29: cellindex.peer.v1.ReplicaManifest
+	(*Suspicion)(nil),                // 30: cellindex.peer.v1.Suspicion
+	(*LogMark)(nil),                  // 31: cellindex.peer.v1.LogMark
+	(*ExchangeMarksRequest)(nil),     // 32: cellindex.peer.v1.ExchangeMarksRequest
+	(*ExchangeMarksResponse)(nil),    // 33: cellindex.peer.v1.ExchangeMarksResponse
+	(*SnapshotFiles_File)(nil),       // 34: cellindex.peer.v1.SnapshotFiles.File
+	nil,                              // 35: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	(*v1.Span)(nil),                  // 36: cellindex.v1.Span
+	(*ReplicaReport)(nil),            // 37: cellindex.peer.v1.ReplicaReport
+	(*CellDescriptor)(nil),           // 38: cellindex.peer.v1.CellDescriptor
+	(*SnapshotHeader)(nil),           // 39: cellindex.peer.v1.SnapshotHeader
+	(*v1.AffectedBuckets)(nil),       // 40: cellindex.v1.AffectedBuckets
+	(*v1.RoutingNode)(nil),           // 41: cellindex.v1.RoutingNode
 }
 var file_internal_base_peerpb_host_proto_depIdxs = []int32{
-	38, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
+	36, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
 	15, // 1: cellindex.peer.v1.HostTarget.term_starts:type_name -> cellindex.peer.v1.TermStart
-	39, // 2: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
+	37, // 2: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
 	0,  // 3: cellindex.peer.v1.PrepareProtocolRequest.target:type_name -> cellindex.peer.v1.HostTarget
 	0,  // 4: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	40, // 5: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	38, // 5: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
 	0,  // 6: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
-	41, // 7: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	39, // 7: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
 	7,  // 8: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
-	36, // 9: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
+	34, // 9: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
 	0,  // 10: cellindex.peer.v1.DelegateSnapshotRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	41, // 11: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	39, // 11: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
 	0,  // 12: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	21, // 13: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
+	19, // 13: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
 	15, // 14: cellindex.peer.v1.InspectReplicasResponse.term_starts:type_name -> cellindex.peer.v1.TermStart
 	14, // 15: cellindex.peer.v1.InspectReplicasResponse.clock_periods:type_name -> cellindex.peer.v1.ClockPeriod
 	15, // 16: cellindex.peer.v1.TermStartTable.term_starts:type_name -> cellindex.peer.v1.TermStart
 	0,  // 17: cellindex.peer.v1.StoreTermStartRequest.target:type_name -> cellindex.peer.v1.HostTarget
 	15, // 18: cellindex.peer.v1.StoreTermStartRequest.term_start:type_name -> cellindex.peer.v1.TermStart
-	31, // 19: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
-	42, // 20: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
-	43, // 21: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	37, // 22: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	43, // 23: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	29, // 19: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
+	40, // 20: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
+	41, // 21: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	35, // 22: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	41, // 23: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
 	0,  // 24: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	40, // 25: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	40, // 26: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	32, // 27: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
+	38, // 25: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	38, // 26: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	30, // 27: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
 	0,  // 28: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
 	0,  // 29: cellindex.peer.v1.ExchangeMarksRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	33, // 30: cellindex.peer.v1.ExchangeMarksRequest.marks:type_name -> cellindex.peer.v1.LogMark
-	33, // 31: cellindex.peer.v1.ExchangeMarksResponse.marks:type_name -> cellindex.peer.v1.LogMark
-	39, // 32: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
+	31, // 30: cellindex.peer.v1.ExchangeMarksRequest.marks:type_name -> cellindex.peer.v1.LogMark
+	31, // 31: cellindex.peer.v1.ExchangeMarksResponse.marks:type_name -> cellindex.peer.v1.LogMark
+	37, // 32: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
 	0,  // 33: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
-	34, // 34: cellindex.peer.v1.HostService.ExchangeMarks:input_type -> cellindex.peer.v1.ExchangeMarksRequest
+	32, // 34: cellindex.peer.v1.HostService.ExchangeMarks:input_type -> cellindex.peer.v1.ExchangeMarksRequest
 	4,  // 35: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
 	6,  // 36: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
 	8,  // 37: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
@@ -2363,30 +2258,28 @@ var file_internal_base_peerpb_host_proto_depIdxs = []int32{
 	0,  // 40: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
 	0,  // 41: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
 	17, // 42: cellindex.peer.v1.HostService.StoreTermStart:input_type -> cellindex.peer.v1.StoreTermStartRequest
-	19, // 43: cellindex.peer.v1.HostService.RaiseResumeClock:input_type -> cellindex.peer.v1.RaiseResumeClockRequest
-	23, // 44: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
-	27, // 45: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
-	25, // 46: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
-	2,  // 47: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
-	29, // 48: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 49: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	35, // 50: cellindex.peer.v1.HostService.ExchangeMarks:output_type -> cellindex.peer.v1.ExchangeMarksResponse
-	5,  // 51: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	10, // 52: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
-	9,  // 53: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
-	12, // 54: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	13, // 55: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	13, // 56: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	22, // 57: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
-	18, // 58: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
-	20, // 59: cellindex.peer.v1.HostService.RaiseResumeClock:output_type -> cellindex.peer.v1.RaiseResumeClockResponse
-	24, // 60: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
-	28, // 61: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
-	26, // 62: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
-	3,  // 63: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
-	30, // 64: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	49, // [49:65] is the sub-list for method output_type
-	33, // [33:49] is the sub-list for method input_type
+	21, // 43: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
+	25, // 44: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
+	23, // 45: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
+	2,  // 46: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
+	27, // 47: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 48: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	33, // 49: cellindex.peer.v1.HostService.ExchangeMarks:output_type -> cellindex.peer.v1.ExchangeMarksResponse
+	5,  // 50: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	10, // 51: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
+	9,  // 52: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
+	12, // 53: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	13, // 54: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	13, // 55: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	20, // 56: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
+	18, // 57: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
+	22, // 58: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
+	26, // 59: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
+	24, // 60: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
+	3,  // 61: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
+	28, // 62: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	48, // [48:63] is the sub-list for method output_type
+	33, // [33:48] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
 	33, // [33:33] is the sub-list for extension extendee
 	0,  // [0:33] is the sub-list for field type_name
@@ -2399,14 +2292,14 @@ func file_internal_base_peerpb_host_proto_init() {
 	}
 	file_internal_base_peerpb_node_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
-	file_internal_base_peerpb_host_proto_msgTypes[31].OneofWrappers = []any{}
+	file_internal_base_peerpb_host_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_host_proto_rawDesc), len(file_internal_base_peerpb_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   38,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

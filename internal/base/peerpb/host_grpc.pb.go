@@ -29,7 +29,6 @@ const (
 	HostService_InspectArchives_FullMethodName  = "/cellindex.peer.v1.HostService/InspectArchives"
 	HostService_ArchiveReplicas_FullMethodName  = "/cellindex.peer.v1.HostService/ArchiveReplicas"
 	HostService_StoreTermStart_FullMethodName   = "/cellindex.peer.v1.HostService/StoreTermStart"
-	HostService_RaiseResumeClock_FullMethodName = "/cellindex.peer.v1.HostService/RaiseResumeClock"
 	HostService_CheckStopped_FullMethodName     = "/cellindex.peer.v1.HostService/CheckStopped"
 	HostService_ProbePeers_FullMethodName       = "/cellindex.peer.v1.HostService/ProbePeers"
 	HostService_ProbeDisk_FullMethodName        = "/cellindex.peer.v1.HostService/ProbeDisk"
@@ -65,9 +64,6 @@ type HostServiceClient interface {
 	ArchiveReplicas(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*ArchiveReplicasResponse, error)
 	// StoreTermStart durably stores a TermStart for InspectReplicas. It needs protocol version 4.
 	StoreTermStart(ctx context.Context, in *StoreTermStartRequest, opts ...grpc.CallOption) (*StoreTermStartResponse, error)
-	// RaiseResumeClock raises the node's resume clock to the request's time, and to the resume time of its
-	// wall clock. It needs protocol version 4.
-	RaiseResumeClock(ctx context.Context, in *RaiseResumeClockRequest, opts ...grpc.CallOption) (*RaiseResumeClockResponse, error)
 	// CheckStopped looks for evidence that other nodes still run.
 	CheckStopped(ctx context.Context, in *CheckStoppedRequest, opts ...grpc.CallOption) (*CheckStoppedResponse, error)
 	// ProbePeers calls other nodes from this one. It needs protocol version 4.
@@ -201,16 +197,6 @@ func (c *hostServiceClient) StoreTermStart(ctx context.Context, in *StoreTermSta
 	return out, nil
 }
 
-func (c *hostServiceClient) RaiseResumeClock(ctx context.Context, in *RaiseResumeClockRequest, opts ...grpc.CallOption) (*RaiseResumeClockResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(RaiseResumeClockResponse)
-	err := c.cc.Invoke(ctx, HostService_RaiseResumeClock_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 func (c *hostServiceClient) CheckStopped(ctx context.Context, in *CheckStoppedRequest, opts ...grpc.CallOption) (*CheckStoppedResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CheckStoppedResponse)
@@ -289,9 +275,6 @@ type HostServiceServer interface {
 	ArchiveReplicas(context.Context, *HostTarget) (*ArchiveReplicasResponse, error)
 	// StoreTermStart durably stores a TermStart for InspectReplicas. It needs protocol version 4.
 	StoreTermStart(context.Context, *StoreTermStartRequest) (*StoreTermStartResponse, error)
-	// RaiseResumeClock raises the node's resume clock to the request's time, and to the resume time of its
-	// wall clock. It needs protocol version 4.
-	RaiseResumeClock(context.Context, *RaiseResumeClockRequest) (*RaiseResumeClockResponse, error)
 	// CheckStopped looks for evidence that other nodes still run.
 	CheckStopped(context.Context, *CheckStoppedRequest) (*CheckStoppedResponse, error)
 	// ProbePeers calls other nodes from this one. It needs protocol version 4.
@@ -342,9 +325,6 @@ func (UnimplementedHostServiceServer) ArchiveReplicas(context.Context, *HostTarg
 }
 func (UnimplementedHostServiceServer) StoreTermStart(context.Context, *StoreTermStartRequest) (*StoreTermStartResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method StoreTermStart not implemented")
-}
-func (UnimplementedHostServiceServer) RaiseResumeClock(context.Context, *RaiseResumeClockRequest) (*RaiseResumeClockResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method RaiseResumeClock not implemented")
 }
 func (UnimplementedHostServiceServer) CheckStopped(context.Context, *CheckStoppedRequest) (*CheckStoppedResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CheckStopped not implemented")
@@ -544,24 +524,6 @@ func _HostService_StoreTermStart_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
-func _HostService_RaiseResumeClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(RaiseResumeClockRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(HostServiceServer).RaiseResumeClock(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: HostService_RaiseResumeClock_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(HostServiceServer).RaiseResumeClock(ctx, req.(*RaiseResumeClockRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _HostService_CheckStopped_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CheckStoppedRequest)
 	if err := dec(in); err != nil {
@@ -690,10 +652,6 @@ var HostService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "StoreTermStart",
 			Handler:    _HostService_StoreTermStart_Handler,
-		},
-		{
-			MethodName: "RaiseResumeClock",
-			Handler:    _HostService_RaiseResumeClock_Handler,
 		},
 		{
 			MethodName: "CheckStopped",

@@ -16,7 +16,6 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/resumeclock"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/index/indextest"
@@ -91,7 +90,6 @@ func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *ce
 		IsDiskFull:    c.IsDiskFull.Load,
 		IsAnyDiskFull: c.IsDiskFull.Load,
 		WallClock:     func() time.Time { return time.Now().Add(options.WallClockOffset) },
-		ResumeClock:   resumeclock.New(),
 		Logger:        slog.Default(),
 	}
 	if options.WallClock != nil {

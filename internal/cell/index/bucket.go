@@ -98,7 +98,9 @@ func (b *bucketWriter) putBucketVersioning(request *cellindexv1.PutBucketVersion
 }
 
 func (b *bucketReader) getBucket(scope Scope) *cellindexv1.Response {
-	return (&cellindexv1.GetBucketResponse{Bucket: b.toListed().describe(), SpanTime: int64(scope.Time)}).Envelope()
+	return (&cellindexv1.GetBucketResponse{
+		Bucket: b.toListed().describe(), SpanTime: int64(scope.Time), HistoryId: scope.HistoryID,
+	}).Envelope()
 }
 
 func (b *bucketReader) getBucketUsage() *cellindexv1.Response {

@@ -164,6 +164,7 @@ func encodeRecord(record Record) *peerpb.SpanRecord {
 		TimeOffset:  int64(record.TimeOffset),
 		SkippedTime: int64(record.SkippedTime),
 		ResumeTime:  int64(record.ResumeTime),
+		HistoryId:   uint64(record.HistoryID),
 	}
 }
 
@@ -176,6 +177,7 @@ func parseRecord(message *peerpb.SpanRecord) (Record, error) {
 		TimeOffset:  time.Duration(message.TimeOffset),
 		SkippedTime: time.Duration(message.SkippedTime),
 		ResumeTime:  time.Duration(message.ResumeTime),
+		HistoryID:   HistoryID(message.HistoryId),
 	}, err
 }
 

@@ -1,6 +1,8 @@
 package ownership
 
 import (
+	"math"
+	"math/rand/v2"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -18,6 +20,13 @@ const (
 
 var wallClockOrigin = time.Date(2000, time.January, 1, 0, 0, 0, 0, time.UTC)
 
+// HistoryID identifies the log entries of a span from one resumption to the next, in whichever cells. It is 0
+// before the first resumption. Only the times of one history are comparable.
+type HistoryID uint64
+
+// NewHistoryID returns a random ID other than 0. Two restores of one backup could not agree on a counter.
+func NewHistoryID() HistoryID { return HistoryID(1 + rand.Uint64N(math.MaxUint64)) }
+
 // ComputeResumeTime returns the time at which a span resumes by a wall clock. It exceeds the time of every span
 // that has never been resumed, whatever the clock shows. It grows twice as fast as a span's time can, so a later
 // resumption tolerates a clock error of half the interval between the two.
@@ -25,9 +34,9 @@ func ComputeResumeTime(wallTime time.Time) time.Duration {
 	return MinResumeTime + 2*min(max(wallTime.Sub(wallClockOrigin), 0), maxWallClockAge)
 }
 
-// chooseResumeTime returns a time above all that a span has had, of which only knownTime has survived.
-// previousTime is the result for its last known resumption, or 0. resumeTime is the bound that the clocks give.
-// It tolerates any error of that bound if less time was lost than has survived since previousTime.
+// chooseResumeTime returns a time above knownTime, the latest that has survived of a span. previousTime is the
+// result for its last known resumption, or 0. resumeTime is a result of ComputeResumeTime. The result also exceeds
+// the lost times if the wall clock is correct, or if less time was lost than has survived since previousTime.
 func chooseResumeTime(knownTime, previousTime, resumeTime time.Duration) time.Duration {
 	if resumeTime <= knownTime {
 		return knownTime + fallbackJump
@@ -36,33 +45,22 @@ func chooseResumeTime(knownTime, previousTime, resumeTime time.Duration) time.Du
 	return max(resumeTime, knownTime+min(knownTime-previousTime, fallbackJump))
 }
 
-// ResumeSpans makes the time of each owned span jump, unless previous owns it or receives it by a move. Any other
-// span comes from a recovery, which can have lost entries with later times. now is the cell time, and
-// resumeTime at least a result of ComputeResumeTime.
-func (s *State) ResumeSpans(previous *State, now, resumeTime time.Duration) *State {
-	return s.advanceSpans(previous, now, func(record Record) time.Duration {
-		spanTime := now + record.TimeOffset
-		return chooseResumeTime(spanTime, record.ResumeTime, resumeTime) - spanTime
-	})
-}
-
-// advanceSpans skips time in the owned spans that previous neither owns nor receives.
-func (s *State) advanceSpans(previous *State, now time.Duration, chooseSkip func(Record) time.Duration) *State {
+// ResumeSpans gives historyID and a later time to each owned span, unless previous owns it or receives it by a move.
+// Any other span comes from a recovery, which can have lost entries with later times. now is the cell time, and
+// resumeTime a result of ComputeResumeTime.
+func (s *State) ResumeSpans(previous *State, now, resumeTime time.Duration, historyID HistoryID) *State {
 	next := s
 	for _, record := range s.ListOwned() {
-		record.skipTime(now, chooseSkip(record))
+		knownTime := now + record.TimeOffset
+		record.ResumeTime, record.HistoryID = chooseResumeTime(knownTime, record.ResumeTime, resumeTime), historyID
+		record.TimeOffset += record.ResumeTime - knownTime
+		record.SkippedTime += record.ResumeTime - knownTime
 		for _, record.Span = range previous.subtractContinuedSpans(record.Span) {
 			next = next.clone()
 			next.setRecord(record)
 		}
 	}
 	return next
-}
-
-func (r *Record) skipTime(now, skippedTime time.Duration) {
-	r.TimeOffset += skippedTime
-	r.SkippedTime += skippedTime
-	r.ResumeTime = now + r.TimeOffset
 }
 
 // RestoreResumeTimes applies Record.restoreResumeTime to the owned spans. It returns s if none changes.

@@ -25,7 +25,7 @@ func TestRepeatedResumptionsOfOneStateDoNotOverlap(t *testing.T) {
 
 func TestResumptionShortensNoDelay(t *testing.T) {
 	const now, delay = 100 * time.Hour, 24 * time.Hour
-	record := NewState(1, routing.FullSpan).ResumeSpans(NewState(1), now, MinResumeTime).FindOwned(modelKey)
+	record := NewState(1, routing.FullSpan).ResumeSpans(NewState(1), now, MinResumeTime, 1).FindOwned(modelKey)
 	require.Equal(t, now-time.Second, record.GetEarlierTime(now+delay-time.Second, delay))
 	require.Equal(t, record.ResumeTime, record.GetEarlierTime(now+delay, delay))
 }

@@ -39,6 +39,8 @@ type Record struct {
 	SkippedTime time.Duration
 	// ResumeTime is the span time after the last jump of ResumeSpans, an upper bound of it, or 0.
 	ResumeTime time.Duration
+	// HistoryID is the one that ResumeSpans has set last, or 0.
+	HistoryID HistoryID
 }
 
 // GetElapsedTimeOffset returns the span's time without its jumps, minus its owner's cell time.

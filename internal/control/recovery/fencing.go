@@ -53,9 +53,6 @@ func (r Region) fenceCell(
 			"%d of %d nodes have stored incarnation %d of %s for this command, expected more than half: repeat it",
 			len(mapVersions), r.Map.NodeCount(), incarnation, id)
 	}
-	if err := r.synchronizeResumeClocks(ctx, s); err != nil {
-		return err
-	}
 	if err := r.checkUnchanged(ctx, s); err != nil {
 		return err
 	}

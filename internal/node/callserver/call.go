@@ -91,7 +91,7 @@ func (c *call) CompleteCall(result *cell.Result) {
 	c.executor.load.recordDelay(now.Sub(c.ticket.ArrivalTime))
 	c.reportLoad(now)
 	c.reply.Response, c.reply.Error, c.reply.SpanTime = result.Response, result.Error, int64(result.SpanTime)
-	c.reply.ClockId = uint64(result.Clock)
+	c.reply.ClockId, c.reply.HistoryId = uint64(result.Clock), uint64(result.HistoryID)
 	if c.message.ReportSpan && result.SpanTime != 0 {
 		c.reply.Span = result.Span.Proto()
 	}

@@ -1,6 +1,6 @@
 // Package gossip exchanges, between nodes that share a cell, the state that must
 // spread while the control cell is down: generation claims (see package
-// witness), routing map versions, fences, resume clocks, addresses, and whether a disk is full.
+// witness), routing map versions, fences, addresses, and whether a disk is full.
 //
 // A node calls about peersPerRound witnesses and one control node per second,
 // whatever the size of the region.
@@ -17,7 +17,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/resumeclock"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/node/witness"
@@ -60,10 +59,9 @@ type Config struct {
 	Fences    *fence.Store
 	Pool      *transport.Pool
 	Logger    *slog.Logger
-	// Peers and ResumeClock receive what the Agent learns.
-	Peers       *PeerTable
-	ResumeClock *resumeclock.Clock
-	WallClock   func() time.Time
+	// Peers receives what the Agent learns.
+	Peers     *PeerTable
+	WallClock func() time.Time
 	// SeedAddresses are called while the node is not at its address in the routing map.
 	SeedAddresses []string
 }
@@ -286,7 +284,6 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 		DiskFull:        a.config.Host.IsDiskFull(),
 		ProtocolVersion: peerpb.CurrentProtocol,
 		FenceDigest:     a.config.Fences.GetDigest(),
-		ResumeTime:      int64(a.config.ResumeClock.ReadTime()),
 		WallTime:        a.config.WallClock().UnixNano(),
 
 		HasCopiedReplicas: a.config.Host.HasCopiedReplicas(),
@@ -301,7 +298,6 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 func (a *Agent) observeState(state *peerpb.GossipState) {
 	a.config.Peers.recordState(state)
 	a.clocks.recordTime(state.GetNode(), state.GetWallTime())
-	a.config.ResumeClock.Raise(time.Duration(state.GetResumeTime()))
 	if a.isNewerMap(routing.ParseVersion(state.GetRoutingMapVersion())) {
 		select {
 		case a.newerMapAnnounced <- struct{}{}:

@@ -15,7 +15,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/resumeclock"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/routing/routingtest"
 	"github.com/vokara/cellindex/internal/node/datadir"
@@ -87,7 +86,7 @@ func (r testRegion) startNode(fs vfs.FS, name string, peerNames ...string) *test
 	node.Agent, err = Open(Config{
 		Self: routing.Node{Name: name, Address: name}, Directory: directory, Host: node, Maps: maps, Pool: pool,
 		Logger: slog.New(slog.DiscardHandler), Peers: NewPeerTable(), Fences: fence.Open(fence.Config{}),
-		ResumeClock: resumeclock.New(), WallClock: time.Now,
+		WallClock: time.Now,
 	})
 	require.NoError(r.t, err)
 	if isNew {

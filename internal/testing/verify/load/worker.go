@@ -151,12 +151,13 @@ func (w *worker) deleteObject() {
 func (w *worker) mutateOnceOrTwice(call history.Call, body cellindexv1.RequestBody) {
 	if w.random.IntN(10) == 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), w.timeout)
-		deadline, err := w.client.CommitDeadline(ctx, w.account, w.name, min(2*w.timeout, client.MaxCommitTimeout))
+		current, err := w.client.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: w.account, Bucket: w.name})
 		cancel()
 		if err == nil {
 			call.RequestID = client.NewRequestID()
 			body.Envelope().SetRequestID(call.RequestID)
-			body.Envelope().SetCommitDeadline(deadline)
+			body.Envelope().SetCommitDeadline(current.SpanTime + int64(min(2*w.timeout, client.MaxCommitTimeout)))
+			body.Envelope().SetHistoryID(current.HistoryId)
 			w.executeMutation(call, body)
 			time.Sleep(time.Duration(w.random.Int64N(int64(maxResendDelay))))
 		}
