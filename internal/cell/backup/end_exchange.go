@@ -206,3 +206,8 @@ func (r RecordedEnd) checkWitnessed() error {
 		"from the time when the cell ran (start those nodes with this release, if they can return)",
 		strings.Join(r.silentWitnesses, ", "))
 }
+
+// NewRecordedEnd takes the record of the control cell, which can be nil.
+func NewRecordedEnd(controlRecord *peerpb.BackupEnd) RecordedEnd {
+	return RecordedEnd{position: getEndMark(controlRecord).position}
+}
