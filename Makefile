@@ -84,6 +84,7 @@ generate:
 	@$(call install-tool,protoc-gen-go-grpc,google.golang.org/grpc/cmd/protoc-gen-go-grpc@v1.6.2)
 	@$(call install-tool,protoc-gen-go-vtproto,github.com/planetscale/vtprotobuf/cmd/protoc-gen-go-vtproto@v0.6.0)
 	buf lint && buf generate
+	go run ./internal/rpc/methodgen
 
 check-alerts:
 	promtool check rules deploy/alerts.yaml

@@ -136,7 +136,7 @@ func (m *mutation) checkFirstAttempt() *cellindexv1.Error {
 		return errOutdatedAttempt
 	case m.isExpired():
 		return errExpiredInQueue
-	case addsData(m.Request) && m.cell.config.IsDiskFull():
+	case index.IsRefusedOnFullDisk(m.Request) && m.cell.config.IsDiskFull():
 		return m.cell.newDiskFullError()
 	default:
 		return nil
@@ -174,17 +174,6 @@ func (m *mutation) checkDeadlineDistance() *cellindexv1.Error {
 	return cellindexv1.Errorf(cellindexv1.Error_DEADLINE_TOO_FAR_AHEAD,
 		"commit_deadline %d is %v after span time %d, expected less than %v",
 		deadline, deadline-spanTime, spanTime, ownership.MaxDeadlineDistance)
-}
-
-// addsData reports whether a mutation is refused while a disk is full.
-func addsData(request *cellindexv1.Request) bool {
-	switch request.Body.(type) {
-	case *cellindexv1.Request_PutObject, *cellindexv1.Request_PutObjectTagging, *cellindexv1.Request_CreateBucket,
-		*cellindexv1.Request_CreateMultipartUpload, *cellindexv1.Request_UploadPart:
-		return true
-	default:
-		return false
-	}
 }
 
 func (c *Cell) newDiskFullError() *cellindexv1.Error {

@@ -96,8 +96,8 @@ func (l *Leader) evaluateReads(
 		call.result = l.newResult(record, now)
 		// An answer that says that a deadline has passed must be final, and the next leader
 		// restarts from the logged time.
-		switch call.Request.Body.(type) {
-		case *cellindexv1.Request_ResolveLocation:
+		switch index.GetTimeSource(call.Request) {
+		case index.OrphanTime:
 			delay := l.Retention.getOrphanDelay(record, loggedTime)
 			precedesRecovery := scope.ConvertWriteDeadline(call.Request.GetResolveLocation()) < int64(record.ResumeTime)
 			if precedesRecovery || running.MayHaveDiscardedEntries() || l.hasUnrecordedRemoval() {
@@ -105,7 +105,7 @@ func (l *Leader) evaluateReads(
 				delay = l.Retention.getGarbageDelay(record, loggedTime)
 			}
 			scope.Time = record.GetEarlierTime(loggedTime, delay)
-		case *cellindexv1.Request_GetBucket:
+		case index.LoggedTime:
 			if call.Request.GetGetBucket().GetOmitSpanTime() {
 				scope.Time = 0
 				break

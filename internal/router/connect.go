@@ -40,34 +40,7 @@ func registerConnect(mux connectMux, service cellindexv1.IndexServiceServer) {
 			cellindexv1.Error_NOT_IMPLEMENTED,
 			"path is %q, expected /cellindex.v1.IndexService/METHOD with a method of that service", request.URL.Path))
 	})
-	registerMethod(mux, cellindexv1.IndexService_GetObject_FullMethodName, service.GetObject)
-	registerMethod(mux, cellindexv1.IndexService_PutObject_FullMethodName, service.PutObject)
-	registerMethod(mux, cellindexv1.IndexService_DeleteObject_FullMethodName, service.DeleteObject)
-	registerMethod(mux, cellindexv1.IndexService_ListObjects_FullMethodName, service.ListObjects)
-	registerMethod(mux, cellindexv1.IndexService_DeleteObjects_FullMethodName, service.DeleteObjects)
-	registerMethod(mux, cellindexv1.IndexService_ListObjectVersions_FullMethodName, service.ListObjectVersions)
-	registerMethod(mux, cellindexv1.IndexService_PutObjectTagging_FullMethodName, service.PutObjectTagging)
-	registerMethod(mux, cellindexv1.IndexService_GetObjectTagging_FullMethodName, service.GetObjectTagging)
-	registerMethod(mux, cellindexv1.IndexService_UpdateObjectLocation_FullMethodName, service.UpdateObjectLocation)
-	registerMethod(mux, cellindexv1.IndexService_CreateBucket_FullMethodName, service.CreateBucket)
-	registerMethod(mux, cellindexv1.IndexService_DeleteBucket_FullMethodName, service.DeleteBucket)
-	registerMethod(mux, cellindexv1.IndexService_GetBucket_FullMethodName, service.GetBucket)
-	registerMethod(mux, cellindexv1.IndexService_PutBucketVersioning_FullMethodName, service.PutBucketVersioning)
-	registerMethod(mux, cellindexv1.IndexService_GetBucketUsage_FullMethodName, service.GetBucketUsage)
-	registerMethod(mux, cellindexv1.IndexService_ListBuckets_FullMethodName, service.ListBuckets)
-	registerMethod(mux, cellindexv1.IndexService_CreateMultipartUpload_FullMethodName, service.CreateMultipartUpload)
-	registerMethod(mux, cellindexv1.IndexService_UploadPart_FullMethodName, service.UploadPart)
-	registerMethod(
-		mux,
-		cellindexv1.IndexService_CompleteMultipartUpload_FullMethodName,
-		service.CompleteMultipartUpload,
-	)
-	registerMethod(mux, cellindexv1.IndexService_AbortMultipartUpload_FullMethodName, service.AbortMultipartUpload)
-	registerMethod(mux, cellindexv1.IndexService_ListParts_FullMethodName, service.ListParts)
-	registerMethod(mux, cellindexv1.IndexService_ListMultipartUploads_FullMethodName, service.ListMultipartUploads)
-	registerMethod(mux, cellindexv1.IndexService_FetchGarbage_FullMethodName, service.FetchGarbage)
-	registerMethod(mux, cellindexv1.IndexService_AcknowledgeGarbage_FullMethodName, service.AcknowledgeGarbage)
-	registerMethod(mux, cellindexv1.IndexService_ResolveLocation_FullMethodName, service.ResolveLocation)
+	registerMethods(mux, service)
 }
 
 // replyCostFactor counts a reply's message and its encoding, which are both held until it is sent.

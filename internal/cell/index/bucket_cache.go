@@ -50,9 +50,8 @@ type bucketChange struct {
 
 // RecordMutation reports a request that is evaluated in the batch that creates revision.
 func (c *BucketCache) RecordMutation(revision Revision, routingKey routing.Key, request *cellindexv1.Request) {
-	switch request.GetBody().(type) {
-	case *cellindexv1.Request_CreateBucket, *cellindexv1.Request_DeleteBucket, *cellindexv1.Request_PutBucketVersioning:
-		c.RecordChange(revision, routingKey) // No other request changes a listedBucket.
+	if findMethod(request).bucketList != keepsBucketList {
+		c.RecordChange(revision, routingKey)
 	}
 }
 

@@ -39,14 +39,18 @@ func (e *Evaluator) Evaluate(
 	scope Scope,
 	request *cellindexv1.Request,
 ) (*cellindexv1.Response, error) {
-	if acknowledgement := request.GetAcknowledgeGarbage(); acknowledgement != nil && scope.Rejection == nil {
-		return e.acknowledgeGarbage(transaction, scope, acknowledgement)
+	row := findMethod(request)
+	if row.evaluateInSpan != nil && scope.Rejection == nil {
+		return row.evaluateInSpan(e, transaction, scope, request)
+	}
+	if row.findOffer == nil {
+		return nil, fmt.Errorf("method %q is not a mutation", request.Method())
 	}
 	bucket, err := e.loadBucket(transaction, scope.Key)
 	if err != nil {
 		return nil, err
 	}
-	offered := findOffer(request)
+	offered := row.findOffer(request)
 	bucket.lookahead = e.selectLookahead(bucket, scope.Lookahead)
 	switch err := e.deliveries.checkOffer(&bucket.bucketReader, offered, bucket.lookahead, searchScanLimit); {
 	case errors.Is(err, kv.ErrScanLimit):
@@ -177,34 +181,20 @@ func (b *bucketWriter) evaluateRequest(request *cellindexv1.Request) (*cellindex
 	if err := b.preparePromotions(request); err != nil {
 		return nil, err
 	}
-	switch body := request.GetBody().(type) {
-	case *cellindexv1.Request_PutObject:
-		return b.putObject(body.PutObject)
-	case *cellindexv1.Request_DeleteObject:
-		return b.deleteObject(body.DeleteObject)
-	case *cellindexv1.Request_DeleteObjects:
-		return b.deleteObjects(body.DeleteObjects)
-	case *cellindexv1.Request_PutObjectTagging:
-		return b.putObjectTagging(body.PutObjectTagging)
-	case *cellindexv1.Request_UpdateObjectLocation:
-		return b.updateObjectLocation(body.UpdateObjectLocation)
-	case *cellindexv1.Request_CreateBucket:
-		return b.createBucket()
-	case *cellindexv1.Request_DeleteBucket:
-		return b.deleteBucket()
-	case *cellindexv1.Request_PutBucketVersioning:
-		return b.putBucketVersioning(body.PutBucketVersioning), nil
-	case *cellindexv1.Request_CreateMultipartUpload:
-		return b.createMultipartUpload(body.CreateMultipartUpload), nil
-	case *cellindexv1.Request_UploadPart:
-		return b.uploadPart(body.UploadPart)
-	case *cellindexv1.Request_CompleteMultipartUpload:
-		return b.completeMultipartUpload(body.CompleteMultipartUpload)
-	case *cellindexv1.Request_AbortMultipartUpload:
-		return b.abortMultipartUpload(body.AbortMultipartUpload)
-	default:
-		return nil, fmt.Errorf("method %q is not a mutation", request.Method())
-	}
+	return findMethod(request).evaluate(b, request)
+}
+
+// withoutFailure adapts a handler that rejects no request.
+func withoutFailure[M cellindexv1.RequestBody](evaluate func(*bucketWriter, M) *cellindexv1.Response) evaluateFunc[M] {
+	return func(b *bucketWriter, request M) (*cellindexv1.Response, error) { return evaluate(b, request), nil }
+}
+
+func evaluateCreateBucket(b *bucketWriter, _ *cellindexv1.CreateBucketRequest) (*cellindexv1.Response, error) {
+	return b.createBucket()
+}
+
+func evaluateDeleteBucket(b *bucketWriter, _ *cellindexv1.DeleteBucketRequest) (*cellindexv1.Response, error) {
+	return b.deleteBucket()
 }
 
 // checkBucket rejects a request for a bucket other than the stored one.

@@ -130,20 +130,20 @@ type offer struct {
 	size     int64
 }
 
-func findOffer(request *cellindexv1.Request) offer {
-	switch body := request.GetBody().(type) {
-	case *cellindexv1.Request_PutObject:
-		return offer{body.PutObject.Key, body.PutObject.Location, body.PutObject.Size}
-	case *cellindexv1.Request_UploadPart:
-		return offer{body.UploadPart.Key, body.UploadPart.Location, body.UploadPart.Size}
-	case *cellindexv1.Request_UpdateObjectLocation:
-		return offer{key: body.UpdateObjectLocation.Key, location: body.UpdateObjectLocation.Location}
-	default:
-		return offer{}
-	}
+// findOffer requires a mutation.
+func findOffer(request *cellindexv1.Request) offer { return findMethod(request).findOffer(request) }
+
+func findNoOffer[M cellindexv1.RequestBody](M) offer { return offer{} }
+
+func findPutOffer(m *cellindexv1.PutObjectRequest) offer { return offer{m.Key, m.Location, m.Size} }
+
+func findPartOffer(m *cellindexv1.UploadPartRequest) offer { return offer{m.Key, m.Location, m.Size} }
+
+func findUpdateOffer(m *cellindexv1.UpdateObjectLocationRequest) offer {
+	return offer{key: m.Key, location: m.Location}
 }
 
-// FindOfferedLocation returns the location that request asks the index to reference, or nil.
+// FindOfferedLocation returns the location that a mutation asks the index to reference, or nil.
 func FindOfferedLocation(request *cellindexv1.Request) []byte { return findOffer(request).location }
 
 // discardOffer records the location of a rejected request, whose bucket_id is requestedID.

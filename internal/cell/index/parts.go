@@ -160,14 +160,3 @@ func selectParts(parts partSet, partCount int64, request *cellindexv1.GetObjectR
 	})
 	return selected, err
 }
-
-// EstimatePartCount returns the most parts that GetObject returns for selected, which may be nil.
-func EstimatePartCount(selected *cellindexv1.ByteRange) int32 {
-	switch {
-	case selected == nil:
-		return 0
-	case selected.Length == 0:
-		return maxPageSize
-	}
-	return int32(min(selected.Length/minPartSize+2, maxPageSize))
-}

@@ -33,40 +33,16 @@ type Prefetcher struct {
 // mutation, so that they are cached by the time of the ordered step. It ignores
 // errors, which Evaluate meets again.
 func (p *Prefetcher) Prefetch(reader kv.Reader, routingKey routing.Key, request *cellindexv1.Request) {
-	if acknowledgement := request.GetAcknowledgeGarbage(); acknowledgement != nil {
-		prefetchChunks(reader, acknowledgement)
+	row := findMethod(request)
+	if row.prefetchInSpan != nil {
+		row.prefetchInSpan(reader, request)
 		return
 	}
 	var bucket bucketReader
 	if !p.openBucket(&bucket, reader, routingKey) {
 		return
 	}
-	switch body := request.GetBody().(type) {
-	case *cellindexv1.Request_PutObject:
-		bucket.prefetchEntry(body.PutObject.Key, "")
-	case *cellindexv1.Request_DeleteObject:
-		bucket.prefetchEntry(body.DeleteObject.Key, body.DeleteObject.VersionId)
-	case *cellindexv1.Request_DeleteObjects:
-		for _, object := range body.DeleteObjects.Objects {
-			bucket.prefetchEntry(object.Key, object.VersionId)
-		}
-	case *cellindexv1.Request_PutObjectTagging:
-		bucket.prefetchEntry(body.PutObjectTagging.Key, body.PutObjectTagging.VersionId)
-	case *cellindexv1.Request_UpdateObjectLocation:
-		_, _, _ = bucket.findExpectedLocation(body.UpdateObjectLocation, nil)
-	case *cellindexv1.Request_UploadPart:
-		if upload, err := bucket.findUpload(body.UploadPart.Key, body.UploadPart.UploadId); err == nil {
-			_, _, _ = bucket.openParts(upload.sequence).findPart(body.UploadPart.PartNumber)
-		}
-	case *cellindexv1.Request_AbortMultipartUpload:
-		_, _ = bucket.findUpload(body.AbortMultipartUpload.Key, body.AbortMultipartUpload.UploadId)
-	case *cellindexv1.Request_CompleteMultipartUpload:
-		bucket.prefetchEntry(body.CompleteMultipartUpload.Key, "")
-		upload, err := bucket.findUpload(body.CompleteMultipartUpload.Key, body.CompleteMultipartUpload.UploadId)
-		if err == nil && bucket.checkSparseCompletion(&upload, body.CompleteMultipartUpload) == nil {
-			_ = bucket.openParts(upload.sequence).scanParts(1, func(*partRecord) error { return nil })
-		}
-	}
+	row.prefetch(bucket, request)
 	if mayPromote(request) && bucket.load(reader, routingKey) == nil {
 		_, _ = bucket.scanPromotions(request)
 	}
@@ -98,3 +74,46 @@ func (p *Prefetcher) openBucket(bucket *bucketReader, reader kv.Reader, routingK
 }
 
 func (b *bucketReader) prefetchEntry(key, versionID string) { _, _ = b.findEntry(key, versionID) }
+
+// prefetchBucketOnly suits a mutation that reads nothing but the record which Prefetch has opened.
+func prefetchBucketOnly[M cellindexv1.RequestBody](bucketReader, M) {}
+
+func prefetchPutObject(bucket bucketReader, request *cellindexv1.PutObjectRequest) {
+	bucket.prefetchEntry(request.Key, "")
+}
+
+func prefetchDeleteObject(bucket bucketReader, request *cellindexv1.DeleteObjectRequest) {
+	bucket.prefetchEntry(request.Key, request.VersionId)
+}
+
+func prefetchDeleteObjects(bucket bucketReader, request *cellindexv1.DeleteObjectsRequest) {
+	for _, object := range request.Objects {
+		bucket.prefetchEntry(object.Key, object.VersionId)
+	}
+}
+
+func prefetchPutObjectTagging(bucket bucketReader, request *cellindexv1.PutObjectTaggingRequest) {
+	bucket.prefetchEntry(request.Key, request.VersionId)
+}
+
+func prefetchUpdateObjectLocation(bucket bucketReader, request *cellindexv1.UpdateObjectLocationRequest) {
+	_, _, _ = bucket.findExpectedLocation(request, nil)
+}
+
+func prefetchUploadPart(bucket bucketReader, request *cellindexv1.UploadPartRequest) {
+	if upload, err := bucket.findUpload(request.Key, request.UploadId); err == nil {
+		_, _, _ = bucket.openParts(upload.sequence).findPart(request.PartNumber)
+	}
+}
+
+func prefetchAbortMultipartUpload(bucket bucketReader, request *cellindexv1.AbortMultipartUploadRequest) {
+	_, _ = bucket.findUpload(request.Key, request.UploadId)
+}
+
+func prefetchCompleteMultipartUpload(bucket bucketReader, request *cellindexv1.CompleteMultipartUploadRequest) {
+	bucket.prefetchEntry(request.Key, "")
+	upload, err := bucket.findUpload(request.Key, request.UploadId)
+	if err == nil && bucket.checkSparseCompletion(&upload, request) == nil {
+		_ = bucket.openParts(upload.sequence).scanParts(1, func(*partRecord) error { return nil })
+	}
+}

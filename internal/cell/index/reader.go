@@ -1,10 +1,12 @@
 package index
 
 import (
+	"errors"
 	"fmt"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // Reader answers the requests other than mutations and FetchGarbage. The zero
@@ -18,35 +20,78 @@ type Reader struct {
 // objects and versions of a listing are already in the wire format, so they appear
 // in their fields only after the response is marshalled and unmarshalled.
 func (r *Reader) Read(view kv.Reader, scope Scope, request *cellindexv1.Request) (*cellindexv1.Response, error) {
-	switch body := request.GetBody().(type) {
-	case *cellindexv1.Request_GetObject:
-		return r.getObject(view, scope.Key, body.GetObject)
-	case *cellindexv1.Request_ListObjects:
-		return r.listObjects(view, scope.Key, body.ListObjects)
-	case *cellindexv1.Request_ListBuckets:
-		return listBuckets(view, scope, body.ListBuckets)
-	case *cellindexv1.Request_ResolveLocation:
-		return resolveLocation(view, scope, body.ResolveLocation)
+	if answer := findMethod(request).answer; answer != nil {
+		return answer(r, view, scope, request)
 	}
+	return nil, fmt.Errorf("method %q is not a read", request.Method())
+}
 
-	var bucket bucketReader
-	if err := bucket.open(view, scope.Key, request.Account(), request.Bucket()); err != nil {
-		return nil, err
+// fromView adapts a read that needs no Reader.
+func fromView[M cellindexv1.RequestBody](
+	answer func(kv.Reader, Scope, M) (*cellindexv1.Response, error),
+) answerFunc[M] {
+	return func(_ *Reader, view kv.Reader, scope Scope, request M) (*cellindexv1.Response, error) {
+		return answer(view, scope, request)
 	}
-	switch body := request.GetBody().(type) {
-	case *cellindexv1.Request_ListObjectVersions:
-		return bucket.listObjectVersions(body.ListObjectVersions)
-	case *cellindexv1.Request_GetObjectTagging:
-		return bucket.getObjectTagging(body.GetObjectTagging)
-	case *cellindexv1.Request_GetBucket:
-		return bucket.getBucket(scope), nil
-	case *cellindexv1.Request_GetBucketUsage:
-		return bucket.getBucketUsage(), nil
-	case *cellindexv1.Request_ListParts:
-		return bucket.listParts(body.ListParts)
-	case *cellindexv1.Request_ListMultipartUploads:
-		return bucket.listMultipartUploads(body.ListMultipartUploads)
-	default:
-		return nil, fmt.Errorf("method %q is not a read", request.Method())
+}
+
+// fromCachedBucket adapts a read that uses the Reader's cache of names instead of the bucket's record.
+func fromCachedBucket[M cellindexv1.RequestBody](
+	answer func(*Reader, kv.Reader, routing.Key, M) (*cellindexv1.Response, error),
+) answerFunc[M] {
+	return func(r *Reader, view kv.Reader, scope Scope, request M) (*cellindexv1.Response, error) {
+		return answer(r, view, scope.Key, request)
 	}
+}
+
+type bucketRequest interface {
+	GetAccount() string
+	GetBucket() string
+}
+
+// fromBucket adapts a read of an existing bucket. A pointer would move the bucketReader to the heap.
+func fromBucket[M bucketRequest](answer func(bucketReader, Scope, M) (*cellindexv1.Response, error)) answerFunc[M] {
+	return func(_ *Reader, view kv.Reader, scope Scope, request M) (*cellindexv1.Response, error) {
+		var bucket bucketReader
+		if err := bucket.open(view, scope.Key, request.GetAccount(), request.GetBucket()); err != nil {
+			return nil, err
+		}
+		return answer(bucket, scope, request)
+	}
+}
+
+func answerGetBucket(b bucketReader, scope Scope, _ *cellindexv1.GetBucketRequest) (*cellindexv1.Response, error) {
+	return b.getBucket(scope), nil
+}
+
+func answerGetBucketUsage(
+	b bucketReader, _ Scope, _ *cellindexv1.GetBucketUsageRequest,
+) (*cellindexv1.Response, error) {
+	return b.getBucketUsage(), nil
+}
+
+func answerListParts(b bucketReader, _ Scope, request *cellindexv1.ListPartsRequest) (*cellindexv1.Response, error) {
+	return b.listParts(request)
+}
+
+func answerGetObjectTagging(
+	b bucketReader, _ Scope, request *cellindexv1.GetObjectTaggingRequest,
+) (*cellindexv1.Response, error) {
+	return b.getObjectTagging(request)
+}
+
+func answerListObjectVersions(
+	b bucketReader, _ Scope, request *cellindexv1.ListObjectVersionsRequest,
+) (*cellindexv1.Response, error) {
+	return b.listObjectVersions(request)
+}
+
+func answerListMultipartUploads(
+	b bucketReader, _ Scope, request *cellindexv1.ListMultipartUploadsRequest,
+) (*cellindexv1.Response, error) {
+	return b.listMultipartUploads(request)
+}
+
+func refuseFetchGarbage(kv.Reader, Scope, *cellindexv1.FetchGarbageRequest) (*cellindexv1.Response, error) {
+	return nil, errors.New("FetchGarbage records its delivery, so only the leader can answer it")
 }

@@ -23,25 +23,16 @@ func Validate(request *cellindexv1.Request) error {
 			return err
 		}
 	}
-	switch body := request.GetBody().(type) {
-	case *cellindexv1.Request_ListBuckets:
-		return checkListBuckets(body.ListBuckets)
-	case *cellindexv1.Request_FetchGarbage:
-		_, _, err := parseGarbagePosition(body.FetchGarbage)
-		return cmp.Or(err, checkNotNegative("max_records", int64(body.FetchGarbage.MaxRecords)))
-	case *cellindexv1.Request_AcknowledgeGarbage:
-		_, err := parseRecordIDs(body.AcknowledgeGarbage.RecordIds)
-		return cmp.Or(checkEntryCount("record_ids", len(body.AcknowledgeGarbage.RecordIds), maxPageSize), err)
-	default:
-		return cmp.Or(checkAccount(request.Account()), checkBucketName(request.Bucket()), checkBucketRequest(request))
+	if _, spanScoped := request.StartKey(); !spanScoped {
+		if err := cmp.Or(checkAccount(request.Account()), checkBucketName(request.Bucket())); err != nil {
+			return err
+		}
 	}
+	return findMethod(request).validate(request)
 }
 
 func checkMutationFields(request *cellindexv1.Request) error {
-	if id := request.BucketID(); id != "" {
-		if request.GetCreateBucket() != nil {
-			return newInvalidArgument("bucket_id is %s, expected none because CreateBucket assigns it", quoteValue(id))
-		}
+	if id := request.BucketID(); id != "" && request.GetCreateBucket() == nil { // checkCreateBucket refuses any ID.
 		if _, err := parseBucketID(id); err != nil {
 			return err
 		}
@@ -81,77 +72,90 @@ func qualifyMessageField(field string, err error) error {
 	return rejection
 }
 
-func checkBucketRequest(request *cellindexv1.Request) error {
-	switch body := request.GetBody().(type) {
-	case *cellindexv1.Request_GetObject:
-		return checkGetObject(body.GetObject)
-	case *cellindexv1.Request_PutObject:
-		m := body.PutObject
-		return cmp.Or(
-			checkKey(m.Key),
-			checkContent(m.Size, m.Etag),
-			checkSize("location", len(m.Location), 0, maxLocationSize),
-			checkWriteConditions(m.IfMatch, m.IfNoneMatch),
-			checkAttributes(attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags}),
-			checkTagCondition(m.IfMatchTags),
-			checkComparedVersion(m),
-		)
-	case *cellindexv1.Request_DeleteObject:
-		m := body.DeleteObject
-		return cmp.Or(checkVersionAddress(m.Key, m.VersionId), checkCondition("if_match", m.IfMatch))
-	case *cellindexv1.Request_ListObjects:
-		return checkListObjects(body.ListObjects)
-	case *cellindexv1.Request_DeleteObjects:
-		return checkDeleteObjects(body.DeleteObjects)
-	case *cellindexv1.Request_ListObjectVersions:
-		return checkListObjectVersions(body.ListObjectVersions)
-	case *cellindexv1.Request_PutObjectTagging:
-		m := body.PutObjectTagging
-		return cmp.Or(checkVersionAddress(m.Key, m.VersionId), checkTags(m.Tags))
-	case *cellindexv1.Request_GetObjectTagging:
-		return checkVersionAddress(body.GetObjectTagging.Key, body.GetObjectTagging.VersionId)
-	case *cellindexv1.Request_UpdateObjectLocation:
-		return checkUpdateObjectLocation(body.UpdateObjectLocation)
-	case *cellindexv1.Request_CreateMultipartUpload:
-		m := body.CreateMultipartUpload
-		return cmp.Or(checkKey(m.Key), checkAttributes(attributes{
-			m.ContentType,
-			m.SystemMetadata,
-			m.UserMetadata,
-			m.Tags,
-		}))
-	case *cellindexv1.Request_UploadPart:
-		m := body.UploadPart
-		return cmp.Or(
-			checkUploadAddress(m.Key, m.UploadId),
-			checkRange("part_number", int64(m.PartNumber), 1, maxPartNumber),
-			checkContent(m.Size, m.Etag),
-			checkSize("location", len(m.Location), 1, maxLocationSize),
-			checkText("checksum", m.Checksum, maxChecksumSize),
-		)
-	case *cellindexv1.Request_CompleteMultipartUpload:
-		m := body.CompleteMultipartUpload
-		return cmp.Or(checkUploadAddress(m.Key, m.UploadId), checkCompletedParts(m.Parts),
-			checkWriteConditions(m.IfMatch, m.IfNoneMatch), checkText("checksum", m.Checksum, maxChecksumSize))
-	case *cellindexv1.Request_AbortMultipartUpload:
-		return checkUploadAddress(body.AbortMultipartUpload.Key, body.AbortMultipartUpload.UploadId)
-	case *cellindexv1.Request_ListParts:
-		m := body.ListParts
-		return cmp.Or(
-			checkUploadAddress(m.Key, m.UploadId),
-			checkNotNegative("part_number_marker", int64(m.PartNumberMarker)),
-			checkNotNegative("max_parts", int64(m.GetMaxParts())),
-		)
-	case *cellindexv1.Request_ListMultipartUploads:
-		return checkListMultipartUploads(body.ListMultipartUploads)
-	case *cellindexv1.Request_ResolveLocation:
-		m := body.ResolveLocation
-		_, err := parseBucketID(m.BucketId)
-		return cmp.Or(err, checkKey(m.Key), checkSize("location", len(m.Location), 1, maxLocationSize),
-			checkRange("write_deadline", m.WriteDeadline, 1, math.MaxInt64))
-	default:
-		return nil
+// checkNamesOnly validates a request that has no further fields with limits.
+func checkNamesOnly[M cellindexv1.RequestBody](M) error { return nil }
+
+func checkCreateBucket(request *cellindexv1.CreateBucketRequest) error {
+	if id := request.BucketId; id != "" {
+		return newInvalidArgument("bucket_id is %s, expected none because CreateBucket assigns it", quoteValue(id))
 	}
+	return nil
+}
+
+func checkFetchGarbage(request *cellindexv1.FetchGarbageRequest) error {
+	_, _, err := parseGarbagePosition(request)
+	return cmp.Or(err, checkNotNegative("max_records", int64(request.MaxRecords)))
+}
+
+func checkAcknowledgeGarbage(request *cellindexv1.AcknowledgeGarbageRequest) error {
+	_, err := parseRecordIDs(request.RecordIds)
+	return cmp.Or(checkEntryCount("record_ids", len(request.RecordIds), maxPageSize), err)
+}
+
+func checkPutObject(m *cellindexv1.PutObjectRequest) error {
+	return cmp.Or(
+		checkKey(m.Key),
+		checkContent(m.Size, m.Etag),
+		checkSize("location", len(m.Location), 0, maxLocationSize),
+		checkWriteConditions(m.IfMatch, m.IfNoneMatch),
+		checkAttributes(attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags}),
+		checkTagCondition(m.IfMatchTags),
+		checkComparedVersion(m),
+	)
+}
+
+func checkDeleteObject(m *cellindexv1.DeleteObjectRequest) error {
+	return cmp.Or(checkVersionAddress(m.Key, m.VersionId), checkCondition("if_match", m.IfMatch))
+}
+
+func checkPutObjectTagging(m *cellindexv1.PutObjectTaggingRequest) error {
+	return cmp.Or(checkVersionAddress(m.Key, m.VersionId), checkTags(m.Tags))
+}
+
+func checkGetObjectTagging(m *cellindexv1.GetObjectTaggingRequest) error {
+	return checkVersionAddress(m.Key, m.VersionId)
+}
+
+func checkCreateMultipartUpload(m *cellindexv1.CreateMultipartUploadRequest) error {
+	return cmp.Or(checkKey(m.Key), checkAttributes(attributes{
+		m.ContentType,
+		m.SystemMetadata,
+		m.UserMetadata,
+		m.Tags,
+	}))
+}
+
+func checkUploadPart(m *cellindexv1.UploadPartRequest) error {
+	return cmp.Or(
+		checkUploadAddress(m.Key, m.UploadId),
+		checkRange("part_number", int64(m.PartNumber), 1, maxPartNumber),
+		checkContent(m.Size, m.Etag),
+		checkSize("location", len(m.Location), 1, maxLocationSize),
+		checkText("checksum", m.Checksum, maxChecksumSize),
+	)
+}
+
+func checkCompleteMultipartUpload(m *cellindexv1.CompleteMultipartUploadRequest) error {
+	return cmp.Or(checkUploadAddress(m.Key, m.UploadId), checkCompletedParts(m.Parts),
+		checkWriteConditions(m.IfMatch, m.IfNoneMatch), checkText("checksum", m.Checksum, maxChecksumSize))
+}
+
+func checkAbortMultipartUpload(m *cellindexv1.AbortMultipartUploadRequest) error {
+	return checkUploadAddress(m.Key, m.UploadId)
+}
+
+func checkListParts(m *cellindexv1.ListPartsRequest) error {
+	return cmp.Or(
+		checkUploadAddress(m.Key, m.UploadId),
+		checkNotNegative("part_number_marker", int64(m.PartNumberMarker)),
+		checkNotNegative("max_parts", int64(m.GetMaxParts())),
+	)
+}
+
+func checkResolveLocation(m *cellindexv1.ResolveLocationRequest) error {
+	_, err := parseBucketID(m.BucketId)
+	return cmp.Or(err, checkKey(m.Key), checkSize("location", len(m.Location), 1, maxLocationSize),
+		checkRange("write_deadline", m.WriteDeadline, 1, math.MaxInt64))
 }
 
 func checkGetObject(request *cellindexv1.GetObjectRequest) error {

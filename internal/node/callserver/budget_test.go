@@ -43,15 +43,6 @@ func TestServer_RefusesOnlyTheCallThatExceedsTheBudget(t *testing.T) {
 	require.Nil(t, exchangeCall(3, deletion).Error)
 }
 
-func TestRangedGetCostsAsMuchAsItsPageOfParts(t *testing.T) {
-	request := newGet("acme")
-	pageCost := estimateCost((&cellindexv1.ListPartsRequest{}).Envelope())
-	for length, expected := range map[int64]int{0: pageCost, 1 << 40: pageCost, 64 << 20: 1} {
-		request.Range = &cellindexv1.ByteRange{Length: length}
-		require.Equal(t, expected, estimateCost(request.Envelope()), "length=%d", length)
-	}
-}
-
 // openAccountStream connects with a certificate for account. It reads only while the test receives replies.
 func (n *testNode) openAccountStream(account string) (*transport.Stream, replyChannel) {
 	replies := make(replyChannel)

@@ -1,7 +1,6 @@
 package callserver
 
 import (
-	"cmp"
 	"sync"
 	"time"
 
@@ -59,7 +58,7 @@ func (c *call) prepare(hasher routing.Hasher, size int, now time.Time) {
 	c.ticket = ticket{
 		Call:        c,
 		Account:     request.Account(),
-		Cost:        estimateCost(request),
+		Cost:        index.EstimateCost(request),
 		Size:        size,
 		ArrivalTime: now,
 		ExpiryTime:  now.Add(time.Duration(c.message.TimeoutMilliseconds) * time.Millisecond),
@@ -145,31 +144,4 @@ func (c *call) sendReply(reply *callpb.Reply) {
 	}
 	*c = call{}
 	callPool.Put(c)
-}
-
-const (
-	// listedEntriesPerLookup is how many entries of a page cost as much as one lookup.
-	listedEntriesPerLookup = 16
-	fullPageSize           = 1000
-)
-
-// estimateCost returns the work of a request in units of one lookup.
-func estimateCost(request *cellindexv1.Request) int {
-	pageSize := int32(0)
-	switch body := request.Body.(type) {
-	case *cellindexv1.Request_DeleteObjects:
-		return 1 + len(body.DeleteObjects.Objects)
-	case *cellindexv1.Request_CompleteMultipartUpload:
-		return 1 + len(body.CompleteMultipartUpload.Parts)/listedEntriesPerLookup
-	case *cellindexv1.Request_GetObject:
-		pageSize = index.EstimatePartCount(body.GetObject.GetRange())
-	case *cellindexv1.Request_ListObjects:
-		pageSize = cmp.Or(body.ListObjects.GetMaxKeys(), fullPageSize)
-	case *cellindexv1.Request_ListObjectVersions:
-		pageSize = cmp.Or(body.ListObjectVersions.GetMaxKeys(), fullPageSize)
-	case *cellindexv1.Request_ListBuckets, *cellindexv1.Request_ListParts, *cellindexv1.Request_ListMultipartUploads,
-		*cellindexv1.Request_FetchGarbage, *cellindexv1.Request_ResolveLocation:
-		pageSize = fullPageSize
-	}
-	return 1 + int(min(pageSize, fullPageSize))/listedEntriesPerLookup
 }

@@ -67,3 +67,9 @@ NodeAcceptsCallsForAnotherRegion:
   original: current.RegionID() == expected[0]
   replacement: 'true'
   tests: TestNodeRefusesCallsForAnotherRegion
+
+BucketDeletionKeepsCachedListings:
+  package: internal/cell/index
+  original: changesBucketList, findNoOffer, prefetchBucketOnly, evaluateDeleteBucket
+  replacement: keepsBucketList, findNoOffer, prefetchBucketOnly, evaluateDeleteBucket
+  tests: TestBucketCacheAnswersAsAScanOfTheSameView

@@ -1,0 +1,50 @@
+package index
+
+import cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+
+// methods has one row for each method of the IndexService, at its Request.MethodIndex.
+var methods [cellindexv1.MethodCount]method
+
+// The columns are positional, so that no row compiles without a decision for each. method.go describes them.
+// An initializer would be a cycle, because the handlers consult the table.
+func init() {
+	defineRead(checkGetObject, estimateGetObjectCost, CurrentTime, fromCachedBucket((*Reader).getObject))
+	defineRead(checkListObjects, estimateListingCost, CurrentTime, fromCachedBucket((*Reader).listObjects))
+	defineRead(checkListObjectVersions, estimateListingCost, CurrentTime, fromBucket(answerListObjectVersions))
+	defineRead(checkGetObjectTagging, estimateLookupCost, CurrentTime, fromBucket(answerGetObjectTagging))
+	defineRead(checkNamesOnly, estimateLookupCost, LoggedTime, fromBucket(answerGetBucket))
+	defineRead(checkNamesOnly, estimateLookupCost, CurrentTime, fromBucket(answerGetBucketUsage))
+	defineRead(checkListBuckets, estimateFullPageCost, CurrentTime, fromView(listBuckets))
+	defineRead(checkListParts, estimateFullPageCost, CurrentTime, fromBucket(answerListParts))
+	defineRead(checkListMultipartUploads, estimateFullPageCost, CurrentTime, fromBucket(answerListMultipartUploads))
+	defineRead(checkFetchGarbage, estimateFullPageCost, CurrentTime, fromView(refuseFetchGarbage))
+	defineRead(checkResolveLocation, estimateFullPageCost, OrphanTime, fromView(resolveLocation))
+
+	defineMutation(checkPutObject, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
+		findPutOffer, prefetchPutObject, (*bucketWriter).putObject)
+	defineMutation(checkDeleteObject, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchDeleteObject, (*bucketWriter).deleteObject)
+	defineMutation(checkDeleteObjects, estimateDeleteObjectsCost, admittedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchDeleteObjects, (*bucketWriter).deleteObjects)
+	defineMutation(checkPutObjectTagging, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchPutObjectTagging, (*bucketWriter).putObjectTagging)
+	defineMutation(checkUpdateObjectLocation, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+		findUpdateOffer, prefetchUpdateObjectLocation, (*bucketWriter).updateObjectLocation)
+	defineMutation(checkCreateBucket, estimateLookupCost, refusedOnFullDisk, changesBucketList,
+		findNoOffer, prefetchBucketOnly, evaluateCreateBucket)
+	defineMutation(checkNamesOnly, estimateLookupCost, admittedOnFullDisk, changesBucketList,
+		findNoOffer, prefetchBucketOnly, evaluateDeleteBucket)
+	defineMutation(checkNamesOnly, estimateLookupCost, admittedOnFullDisk, changesBucketList,
+		findNoOffer, prefetchBucketOnly, withoutFailure((*bucketWriter).putBucketVersioning))
+	defineMutation(checkCreateMultipartUpload, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchBucketOnly, withoutFailure((*bucketWriter).createMultipartUpload))
+	defineMutation(checkUploadPart, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
+		findPartOffer, prefetchUploadPart, (*bucketWriter).uploadPart)
+	defineMutation(checkCompleteMultipartUpload, estimateCompletionCost, admittedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchCompleteMultipartUpload, (*bucketWriter).completeMultipartUpload)
+	defineMutation(checkAbortMultipartUpload, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchAbortMultipartUpload, (*bucketWriter).abortMultipartUpload)
+
+	defineSpanMutation(checkAcknowledgeGarbage, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+		prefetchChunks, (*Evaluator).acknowledgeGarbage)
+}
