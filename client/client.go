@@ -45,7 +45,7 @@ type Client struct {
 // the deadline of ctx, or for Config.CallTimeout if there is none. ctx does not
 // limit the lifetime of the client.
 func New(ctx context.Context, config Config) (*Client, error) {
-	if err := config.validate(); err != nil {
+	if err := config.Validate(); err != nil {
 		return nil, err
 	}
 	config = config.withDefaults()
@@ -61,6 +61,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		c.maps.close()
 		return nil, err
 	}
+	c.warnOfUnknownZone()
 	c.routes, c.nodes = newRouteTable(c.maps.store), newNodeTable(c)
 	c.streams = transport.NewMesh(transport.MeshConfig{
 		Dialer:      dialer,

@@ -49,6 +49,11 @@ type Config struct {
 	// A cell is then also limited to as many calls as remain free, so that lost cells leave a part to the others.
 	MaxCalls int
 
+	// Zone, if set, is the availability zone of this process, as in a node's --zone. Object reads, listings and
+	// proxies then prefer its nodes. That saves a round trip and the reply's bytes between zones, and
+	// costs what FollowerReads does. See journal/client-zone.md.
+	Zone string
+
 	// FollowerReads spreads object reads and listings over all replicas at all times. By default
 	// that happens only while the leader reports that it is hot, because it fills every replica's
 	// cache with the same data. Set it for bursts that are shorter than the 250 ms which that
@@ -64,13 +69,17 @@ type Config struct {
 
 	// Network defaults to TCP. Tests replace it to inject faults.
 	Network Network
-	// Logger receives problems with MapCacheFile. It defaults to slog.Default().
+	// Logger receives problems with MapCacheFile and Zone. It defaults to slog.Default().
 	Logger *slog.Logger
 }
 
-func (c Config) validate() error {
+// Validate returns the error with which New would reject c.
+func (c Config) Validate() error {
 	if len(c.Endpoints) == 0 && c.MapCacheFile == "" {
 		return errors.New("client configuration has neither Endpoints nor MapCacheFile")
+	}
+	if len(c.Zone) > maxZoneSize {
+		return fmt.Errorf("client configuration has a Zone of %d bytes, expected at most %d", len(c.Zone), maxZoneSize)
 	}
 	if c.CallTimeout < 0 || c.MaxCallsPerCell < 0 || c.MaxCalls < 0 {
 		return fmt.Errorf(

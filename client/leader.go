@@ -277,6 +277,7 @@ func (l *leaderSearch) probeMember(m *member, now time.Duration) {
 
 func (l *leaderSearch) sendProbe(m *member, probe *callpb.Call) {
 	probe.Kind, probe.Cell, probe.RegionId = callpb.Call_PROBE, uint32(l.cell), l.client.getMap().RegionID()
+	probe.Zone = l.client.config.Zone
 	if err := m.stream.Send(probe); err != nil && !l.isLeader(m) {
 		l.disconnectMember(m, err)
 	}

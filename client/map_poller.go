@@ -40,6 +40,7 @@ type mapPoller struct {
 	store      *mapstore.Store
 	pool       *transport.Pool
 	endpoints  []string
+	zone       string
 	pollSignal chan struct{}
 	// source is the address that is polled first, or nil for a random one.
 	source atomic.Pointer[string]
@@ -62,6 +63,7 @@ func newMapPoller(config Config, dialer transport.Dialer) *mapPoller {
 		stopCacheWriter: func() {},
 		pool:            transport.NewPool(dialer),
 		endpoints:       slices.Clone(config.Endpoints),
+		zone:            config.Zone,
 		pollSignal:      make(chan struct{}, 1),
 	}
 }
@@ -143,22 +145,29 @@ func (p *mapPoller) chooseSources() []string {
 	return slices.Concat((*sources)[firstIndex:], (*sources)[:firstIndex])
 }
 
-// drawSources prefers different racks, since the nodes behind a partition all have a stale map.
-// It includes the endpoints, since a wrong map can list no reachable node.
+// drawSources starts in the client's zone. It then prefers different zones and racks, since the nodes behind
+// a partition all have a stale map. It includes the endpoints, since a wrong map can list no reachable node.
 func (p *mapPoller) drawSources(source *string) (addresses []string) {
-	candidates, racks := slices.Clone(p.endpoints), make(map[string]string)
+	candidates, nodes := slices.Clone(p.endpoints), make(map[string]routing.Node)
 	for _, node := range p.store.Current().Nodes() {
-		candidates, racks[node.Address] = append(candidates, node.Address), node.Rack
+		candidates, nodes[node.Address] = append(candidates, node.Address), node
 	}
 	rand.Shuffle(len(candidates), func(i, j int) { candidates[i], candidates[j] = candidates[j], candidates[i] })
 	if source != nil {
 		addresses = append(addresses, *source)
+	} else if p.zone != "" {
+		isInZone := func(address string) bool { return routing.IsSameDomain(nodes[address].Zone, p.zone) }
+		if index := slices.IndexFunc(candidates, isInZone); index >= 0 {
+			addresses = append(addresses, candidates[index])
+		}
 	}
-	for _, needsNewRack := range []bool{true, false} {
+	for _, getDomain := range []func(address string) string{
+		func(address string) string { return nodes[address].Zone },
+		func(address string) string { return nodes[address].Rack },
+		func(address string) string { return address },
+	} {
 		for _, candidate := range candidates {
-			isRedundant := func(address string) bool {
-				return address == candidate || needsNewRack && racks[address] == racks[candidate]
-			}
+			isRedundant := func(address string) bool { return getDomain(address) == getDomain(candidate) }
 			if len(addresses) < maxPollSourceCount && !slices.ContainsFunc(addresses, isRedundant) {
 				addresses = append(addresses, candidate)
 			}

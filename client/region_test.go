@@ -101,6 +101,8 @@ type fakeNode struct {
 	address string
 	server  *transport.Server
 	state   *callpb.ReplicaState
+	// readCount counts the object reads that the node has received.
+	readCount int
 	// silent nodes execute calls and send no replies.
 	silent bool
 	// losesForwardedReplies makes a proxy forward calls, and then report that it cannot reach their replica.
@@ -145,9 +147,9 @@ func newFakeRegion(t *testing.T) *fakeRegion {
 	for id := CellID(1); id <= fakeCellCount; id++ {
 		r.cells[id] = &fakeCell{id: id}
 		mapped := routing.Cell{ID: id}
-		for range replicaCount {
-			address := r.addNode(id).address
-			config.Nodes = append(config.Nodes, routing.Node{Name: address, Rack: address, Address: address})
+		for i := range replicaCount {
+			address, zone := r.addNode(id).address, fmt.Sprint("zone-", i+1)
+			config.Nodes = append(config.Nodes, routing.Node{Name: address, Rack: address, Zone: zone, Address: address})
 			mapped.Nodes = append(mapped.Nodes, address)
 		}
 		config.Cells = append(config.Cells, mapped)
@@ -326,6 +328,9 @@ func (n *fakeNode) handleCall(received *callpb.Call, reply *callpb.Reply) {
 	if isProbe {
 		reply.Replica = n.state
 		n.region.probeCount++
+	}
+	if received.Request.IsObjectRead() {
+		n.readCount++
 	}
 	switch {
 	case received.Kind == callpb.Call_PING:

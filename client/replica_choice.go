@@ -92,8 +92,14 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 	// The leader resolves any failure but its own overload.
 	isHot := leader.load.isHot(s.now) || s.isBusyLocked() || s.client.config.FollowerReads
 	isNew := c.attemptCount == 0 || c.failure.GetReason() == cellindexv1.Error_OVERLOADED
-	isSpread := isHot && isNew && s.reads.unreportedCount < callpb.MaxFollowerReadCount &&
-		!s.limits.wasRefused(c, s.now)
+	mayLeaveLeader := (isHot || s.client.config.Zone != "") && isNew &&
+		s.reads.unreportedCount < callpb.MaxFollowerReadCount && !s.limits.wasRefused(c, s.now)
+	if mayLeaveLeader && !isHot {
+		if inZone := s.findZoneReplicaLocked(leader); inZone != nil {
+			return inZone
+		}
+	}
+	isSpread := mayLeaveLeader && isHot
 	if !isSpread && !s.isSilentLocked(leader) {
 		return leader
 	}
@@ -121,7 +127,7 @@ func (s *session) drawReplicaLocked(c *call) (drawn *member) {
 			continue
 		}
 		latency := max(m.load.getLatency(s.client.hedges.readLatency.getMean(), s.now), time.Microsecond)
-		weight := 1 / (float64(1+m.load.pendingCost) * latency.Seconds())
+		weight := s.getZoneWeightLocked(m) / (float64(1+m.load.pendingCost) * latency.Seconds())
 		if s.isSilentLocked(m) {
 			weight *= silentReplicaWeight
 		}

@@ -46,6 +46,7 @@ type session struct {
 	progress progress
 	owners   ownerSearch
 	reads    readRouting
+	zone     zoneReplicas
 	throttle throttle
 	limits   rateLimitCache
 	report   resultReport

@@ -22,7 +22,7 @@ import (
 )
 
 type options struct {
-	listenAddress, endpoints, regionID             string
+	listenAddress, endpoints, regionID, zone       string
 	dataDirectory, credentialsFile, certsDirectory string
 	collectInterval                                time.Duration
 	connectionLimit                                int
@@ -38,6 +38,7 @@ func main() {
 		"addresses of any nodes of the region, as `HOST:PORT,...`",
 	)
 	flag.StringVar(&selected.regionID, "region-id", "", "refuse nodes of any region but the one with this `ID`")
+	flag.StringVar(&selected.zone, "zone", "", "availability `ZONE` of the gateway, whose index nodes it prefers")
 	flag.StringVar(&selected.dataDirectory, "data-dir", "", "`DIR` for object bytes (required)")
 	flag.StringVar(
 		&selected.credentialsFile,
@@ -87,6 +88,7 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 		DisableReadLease: true, // The gateway may share the machine of a node.
 		Endpoints:        strings.Fields(strings.ReplaceAll(selected.endpoints, ",", " ")),
 		RegionID:         selected.regionID,
+		Zone:             selected.zone,
 		GetTLS:           getTLS,
 		CallTimeout:      callTimeout,
 		MaxCalls:         selected.connectionLimit, // Each waiting call holds a connection.

@@ -31,6 +31,7 @@ type datasetOptions struct {
 	workload      string
 	objectCount   int
 	share         bench.Share
+	zone          string
 	followerReads bool
 }
 
@@ -38,6 +39,7 @@ func (o *datasetOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.workload, "workload", workload.StandardName, "\"standard\" or a workload `FILE`")
 	flags.IntVar(&o.objectCount, "objects", 1_000_000, "Objects in the data set")
 	addShareFlags(flags, &o.share)
+	addClientZoneFlag(flags, &o.zone)
 	flags.BoolVar(&o.followerReads, "follower-reads", false, "Send reads to followers also while the leader is idle")
 }
 
@@ -58,7 +60,7 @@ func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {
 func (o *datasetOptions) buildClientConfig(env *environment) client.Config {
 	config := env.clientConfig()
 	config.DisableReadLease = false // As in a front end.
-	config.FollowerReads = o.followerReads
+	config.FollowerReads, config.Zone = o.followerReads, o.zone
 	return config
 }
 

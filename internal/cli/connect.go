@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"sync/atomic"
 
+	"github.com/spf13/pflag"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
@@ -25,6 +26,10 @@ func (e *environment) clientConfig() client.Config {
 		Logger:           e.logger,
 		DisableReadLease: true,
 	}
+}
+
+func addClientZoneFlag(flags *pflag.FlagSet, zone *string) {
+	flags.StringVar(zone, "zone", "", "Availability `ZONE` of this process, whose replicas and proxies it prefers")
 }
 
 // newClient connects to the region. The caller closes the client.

@@ -98,6 +98,10 @@ func (r *routerClient) executeRequest(
 	return r.current.Load().Do(ctx, request)
 }
 
+func (r *routerClient) checkConnectivity(ctx context.Context) error {
+	return r.current.Load().CheckConnectivity(ctx)
+}
+
 func (r *routerClient) close() {
 	r.cancel()
 	r.tasks.Wait()

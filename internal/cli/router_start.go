@@ -17,7 +17,7 @@ const routerHeapBytes = 512 << 20
 
 // routerOptions holds the flags of "router start".
 type routerOptions struct {
-	listenAddress, mapCacheFile string
+	listenAddress, mapCacheFile, zone string
 	// acceptsReadLease saves a round trip per read. It is off by default, because a router that is frozen together
 	// with a leader can get a stale read. Turn it on only on a machine without a node. See journal/read-lease.md.
 	acceptsReadLease bool
@@ -27,6 +27,7 @@ func (o *routerOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.listenAddress, "listen", "127.0.0.1:7000", "`HOST:PORT` to serve on")
 	flags.StringVar(&o.mapCacheFile, "map-cache", "",
 		"`FILE` that keeps the routing map, so that the router starts while the endpoints are down")
+	addClientZoneFlag(flags, &o.zone)
 	flags.BoolVar(&o.acceptsReadLease, "accept-read-lease", false,
 		"Let nodes with --read-lease confirm reads by their lease; only on a machine without a node")
 }
@@ -34,6 +35,7 @@ func (o *routerOptions) addFlags(flags *pflag.FlagSet) {
 func (o *routerOptions) newClientConfig(env *environment) client.Config {
 	config := env.clientConfig()
 	config.MapCacheFile, config.DisableReadLease = o.mapCacheFile, !o.acceptsReadLease
+	config.Zone = o.zone
 	return config
 }
 
@@ -54,6 +56,9 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 			budget := resources.MemoryBudget{HeapBytes: min(routerHeapBytes, resources.GetMemoryBytes())}
 			go budget.TuneGarbageCollector(command.Context())
 			config := options.newClientConfig(env)
+			if err := config.Validate(); err != nil {
+				return withExitCode(exitUsage, err)
+			}
 			callMetrics := clientmetrics.NewCollector()
 			config.ObserveCall = callMetrics.ObserveCall
 			region := startRouterClient(command.Context(), config)
@@ -67,10 +72,11 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 			}
 			env.logger.Info("router is serving", "address", listener.Addr().String())
 			return router.Serve(command.Context(), listener, router.Config{
-				Execute:     region.executeRequest,
-				Credentials: env.credentials,
-				Logger:      env.logger,
-				Metrics:     processmetrics.NewHandler(getBuildVersion(), env.credentials, callMetrics),
+				Execute:        region.executeRequest,
+				CheckReadiness: region.checkConnectivity,
+				Credentials:    env.credentials,
+				Logger:         env.logger,
+				Metrics:        processmetrics.NewHandler(getBuildVersion(), env.credentials, callMetrics),
 			})
 		},
 	}

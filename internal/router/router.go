@@ -44,6 +44,8 @@ const (
 type Config struct {
 	// Execute sends a request to its cell, normally through client.Client.Do.
 	Execute indexservice.ExecuteFunc
+	// CheckReadiness, if set, serves /readyz. Its error is shown to any caller.
+	CheckReadiness func(context.Context) error
 	// Credentials is nil for plaintext.
 	Credentials *security.Credentials
 	Logger      *slog.Logger
@@ -96,6 +98,15 @@ func newRouter(address net.Addr, config Config) *router {
 
 	registerConnect(connectMux{r.mux, r.grpc.Limiter}, service)
 	r.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
+	if config.CheckReadiness != nil {
+		r.mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
+			if err := config.CheckReadiness(request.Context()); err != nil {
+				http.Error(writer, err.Error(), http.StatusServiceUnavailable)
+				return
+			}
+			fmt.Fprintln(writer, "ok")
+		})
+	}
 	if config.Metrics != nil {
 		r.mux.Handle("GET /metrics", config.Metrics)
 	}

@@ -3,6 +3,7 @@ package callserver
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -20,6 +21,8 @@ type connection struct {
 	caller   caller
 	clock    clientClock
 	randomID uint32
+	// zonePool is nil unless the client has named its zone.
+	zonePool atomic.Pointer[proxyPool]
 	// frameCallCount is the number of messages in the current Receive.
 	frameCallCount int
 	// admitted collects the valid calls of one Receive, and batch those of one cell.
@@ -69,7 +72,12 @@ func (c *connection) RefuseMessage(prefix []byte, cause error) error {
 }
 
 // Closed leaves the queued calls to run or expire. Their replies are dropped.
-func (c *connection) Closed(*transport.Stream, error) { c.server.connectionCount.Add(-1) }
+func (c *connection) Closed(*transport.Stream, error) {
+	c.server.proxies.common.connectionCount.Add(-1)
+	if pool := c.zonePool.Load(); pool != nil {
+		pool.connectionCount.Add(-1)
+	}
+}
 
 func (c *connection) admitCall(received *call, size int, now time.Time) *cellindexv1.Error {
 	request, cellID := received.completeRequest(), routing.CellID(received.message.Cell)
@@ -144,6 +152,9 @@ func (c *connection) startCalls() {
 
 // chooseProxy returns the address of a proxy for the client, or "". It is safe for concurrent use.
 func (c *connection) chooseProxy(now time.Time) string {
-	maxProxyCount := int(c.server.connectionCount.Load()) / connectionsPerProxy
-	return c.server.proxies.chooseProxy(c.server.config.Maps.Current(), c.randomID, maxProxyCount, now)
+	pool := c.zonePool.Load()
+	if pool == nil || pool.getMaxProxyCount() == 0 {
+		pool = c.server.proxies.common
+	}
+	return pool.chooseProxy(c.server.config.Maps.Current(), c.randomID, now)
 }

@@ -16,7 +16,7 @@ const (
 	probeCheckInterval = 100 * time.Millisecond
 	// maxHeldProbeCount bounds the probes that a node holds for one cell. It answers further ones at once.
 	maxHeldProbeCount = 1 << 14
-	// maxProbeSize bounds the memory of a held probe. It fits a region ID and the longest address.
+	// maxProbeSize bounds the memory of a held probe. It fits a region ID, a zone and the longest address.
 	maxProbeSize = 512
 )
 
@@ -26,6 +26,7 @@ func (c *connection) answerProbe(probe *call, size int) {
 			"the probe has %d bytes, expected at most %d", size, maxProbeSize))
 		return
 	}
+	c.joinZone(probe.message.Zone)
 	cellID, regionID := routing.CellID(probe.message.Cell), probe.message.RegionId
 	hosted, routingMap := c.server.config.FindCell(cellID), c.server.config.Maps.Current()
 	probe.reply.Replica = &callpb.ReplicaState{}

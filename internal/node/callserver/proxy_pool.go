@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -29,7 +30,11 @@ const (
 // control cell nor a goroutine. See journal/proxies.md.
 type proxyPool struct {
 	address string
-	nodes   *transport.Mesh
+	// zone, unless it is empty, is the normalized name of the zone whose nodes are the first candidates.
+	zone  string
+	nodes *transport.Mesh
+	// connectionCount counts the open streams of the pool's clients and of proxies.
+	connectionCount atomic.Int32
 
 	mutex sync.Mutex
 	// The order of offers is stable, so that clients fill few proxies.
@@ -51,15 +56,19 @@ type proxyOffer struct {
 	answerTime time.Time
 }
 
-func newProxyPool(dialer transport.Dialer, address string) *proxyPool {
-	p := &proxyPool{address: address}
+func newProxyPool(dialer transport.Dialer, address, zone string) *proxyPool {
+	p := &proxyPool{address: address, zone: zone}
 	p.nodes = transport.NewMesh(transport.MeshConfig{Dialer: dialer, Protocol: callpb.Protocol, Receiver: p})
 	return p
 }
 
+func (p *proxyPool) getMaxProxyCount() int {
+	return int(p.connectionCount.Load()) / connectionsPerProxy
+}
+
 // chooseProxy returns the address of a proxy for the sender of a direct call, or "". It uses the fewest
 // offers that cover the rate of such calls. Each gets the share of the clients that its rate allows.
-func (p *proxyPool) chooseProxy(routingMap *routing.Map, clientID uint32, maxProxyCount int, now time.Time) string {
+func (p *proxyPool) chooseProxy(routingMap *routing.Map, clientID uint32, now time.Time) string {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	p.callCount++
@@ -70,7 +79,7 @@ func (p *proxyPool) chooseProxy(routingMap *routing.Map, clientID uint32, maxPro
 	}
 	requiredRate := max(p.requiredRate, int(float64(p.callCount)/max(now.Sub(p.pollTime), pollInterval/4).Seconds()))
 	offeredRate := 0
-	for i, proxyCount := 0, 0; offeredRate <= requiredRate && proxyCount < maxProxyCount; i++ {
+	for i, proxyCount := 0, 0; offeredRate <= requiredRate && proxyCount < p.getMaxProxyCount(); i++ {
 		if i == len(p.offers) && !p.addCandidateLocked(now) {
 			break
 		}
@@ -107,6 +116,26 @@ func (p *proxyPool) pollNodesLocked(routingMap *routing.Map, now time.Time) {
 	rand.New(rand.NewPCG(xxhash.Sum64String(p.address), 0)).Shuffle(len(p.candidates), func(i, j int) {
 		p.candidates[i], p.candidates[j] = p.candidates[j], p.candidates[i]
 	})
+	if p.zone != "" {
+		p.candidates = orderByZone(p.candidates, p.zone)
+	}
+}
+
+// orderByZone moves the nodes of the normalized zone to the front, and otherwise keeps the order.
+func orderByZone(nodes []routing.Node, zone string) []routing.Node {
+	var inside, outside []routing.Node
+	normalizedNames := make(map[string]string)
+	for _, node := range nodes {
+		if _, found := normalizedNames[node.Zone]; !found {
+			normalizedNames[node.Zone] = routing.NormalizeDomainName(node.Zone)
+		}
+		if normalizedNames[node.Zone] == zone {
+			inside = append(inside, node)
+		} else {
+			outside = append(outside, node)
+		}
+	}
+	return append(inside, outside...)
 }
 
 // addCandidateLocked appends an assumed offer, and reports false if no node is left.

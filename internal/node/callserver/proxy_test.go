@@ -51,6 +51,11 @@ type proxyRegion struct {
 }
 
 func startProxyRegion(t *testing.T, callDelay time.Duration) *proxyRegion {
+	return startProxyRegionWithClientZone(t, callDelay, "")
+}
+
+// startProxyRegionWithClientZone puts the node with index i into zone-(i%2).
+func startProxyRegionWithClientZone(t *testing.T, callDelay time.Duration, zone string) *proxyRegion {
 	const nodeCount = 8
 	r := &proxyRegion{network: faultnet.New(1, time.Millisecond)}
 	config := routing.MapConfig{
@@ -62,7 +67,8 @@ func startProxyRegion(t *testing.T, callDelay time.Duration) *proxyRegion {
 	}
 	for i := range nodeCount {
 		name := fmt.Sprint("node-", i)
-		config.Nodes = append(config.Nodes, routing.Node{Name: name, Rack: name, Address: name + ":1"})
+		config.Nodes = append(config.Nodes,
+			routing.Node{Name: name, Rack: name, Zone: fmt.Sprint("zone-", i%2), Address: name + ":1"})
 	}
 	routingMap, err := routing.NewMap(config)
 	require.NoError(t, err)
@@ -70,7 +76,7 @@ func startProxyRegion(t *testing.T, callDelay time.Duration) *proxyRegion {
 	for _, node := range config.Nodes[1:] {
 		r.startNode(t, routingMap, node, nil)
 	}
-	clientConfig := client.Config{Endpoints: []string{"node-0:1"}, Network: r.network.NewEndpoint("clients")}
+	clientConfig := client.Config{Endpoints: []string{"node-0:1"}, Network: r.network.NewEndpoint("clients"), Zone: zone}
 	for range proxyClientCount {
 		connected, err := client.New(t.Context(), clientConfig)
 		require.NoError(t, err)
@@ -158,6 +164,27 @@ func TestProxiesStartWithinASecondStayWithinTheirRateAndEndWithTheLoad(t *testin
 		require.Zero(t, sumCounts(region.offerLoad(hotRate/10, 1)))
 		require.Zero(t, region.failedCount.Load())
 	})
+}
+
+func TestProxiesAreInTheZoneOfTheirClientsUntilItHasNone(t *testing.T) {
+	for zoneIndex := range 2 {
+		synctest.Test(t, func(t *testing.T) {
+			region := startProxyRegionWithClientZone(t, 2*hotCallDelay, fmt.Sprint("Zone_0", zoneIndex))
+			region.offerLoad(hotRate, 1)
+			forwardedCounts := region.offerLoad(hotRate, 1)
+			require.Greater(t, sumCounts(forwardedCounts), hotRate*9/10)
+			for i := 1; i < len(forwardedCounts); i++ {
+				if i%2 == zoneIndex {
+					region.endpoints[i].Close()
+				} else {
+					require.Zero(t, forwardedCounts[i], "node-%d", i)
+				}
+			}
+			region.offerLoad(hotRate, 2)
+			require.Greater(t, sumCounts(region.offerLoad(hotRate, 1)), hotRate*9/10)
+			require.Zero(t, region.failedCount.Load())
+		})
+	}
 }
 
 func TestOverloadedProxySelectsOnlyTheExcessOfItsClients(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"context"
 	"math/rand/v2"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -71,10 +70,8 @@ type Server struct {
 	config     Config
 	controller *admission.Controller
 	proxy      *proxy
-	proxies    *proxyPool
+	proxies    *proxyPools
 	limits     admission.RateLimits
-	// connectionCount counts the open streams of clients and proxies.
-	connectionCount atomic.Int32
 	// ctx is canceled by Close.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -92,7 +89,7 @@ type Server struct {
 func New(config Config) *Server {
 	s := &Server{config: config, controller: admission.NewController(config.Loop)}
 	s.proxy = newProxy(config.Dialer, proxyRatePerCore*config.CoreCount)
-	s.proxies = newProxyPool(config.Dialer, config.Address)
+	s.proxies = newProxyPools(config.Dialer, config.Address)
 	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s
 }
@@ -103,7 +100,7 @@ func (s *Server) Accept(stream *transport.Stream) (transport.Receiver, error) {
 	if err := identity.Authorize(security.Discover); err != nil {
 		return nil, err
 	}
-	s.connectionCount.Add(1)
+	s.proxies.common.connectionCount.Add(1)
 	return &connection{server: s, stream: stream, caller: newCaller(identity), randomID: rand.Uint32()}, nil
 }
 
@@ -201,7 +198,7 @@ func (s *Server) Close() {
 	}
 	s.controller.Close()
 	s.proxy.replicas.Close()
-	s.proxies.nodes.Close()
+	s.proxies.close()
 
 	s.forwarderMutex.Lock()
 	defer s.forwarderMutex.Unlock()

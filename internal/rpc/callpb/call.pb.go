@@ -119,6 +119,8 @@ type Call struct {
 	ChargeUnusedAllowance bool `protobuf:"varint,24,opt,name=charge_unused_allowance,json=chargeUnusedAllowance,proto3" json:"charge_unused_allowance,omitempty"`
 	// With PROBE, if set: a node of any other region answers with an error.
 	RegionId string `protobuf:"bytes,11,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	// With PROBE: the client's zone, in which a hot replica first looks for the proxy of this stream.
+	Zone string `protobuf:"bytes,31,opt,name=zone,proto3" json:"zone,omitempty"`
 	// Asks a follower to forward the call or probe to its leader.
 	Forward bool `protobuf:"varint,15,opt,name=forward,proto3" json:"forward,omitempty"`
 	// Asks a proxy to forward the call to the node of the routing map that has this address.
@@ -304,6 +306,13 @@ func (x *Call) GetChargeUnusedAllowance() bool {
 func (x *Call) GetRegionId() string {
 	if x != nil {
 		return x.RegionId
+	}
+	return ""
+}
+
+func (x *Call) GetZone() string {
+	if x != nil {
+		return x.Zone
 	}
 	return ""
 }
@@ -625,7 +634,7 @@ var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xc8\t\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xdc\t\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -648,7 +657,8 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\x1baccount_follower_read_count\x18\x1a \x01(\rR\x18accountFollowerReadCount\x12R\n" +
 	"&account_follower_read_age_milliseconds\x18\x1b \x01(\rR\"accountFollowerReadAgeMilliseconds\x126\n" +
 	"\x17charge_unused_allowance\x18\x18 \x01(\bR\x15chargeUnusedAllowance\x12\x1b\n" +
-	"\tregion_id\x18\v \x01(\tR\bregionId\x12\x18\n" +
+	"\tregion_id\x18\v \x01(\tR\bregionId\x12\x12\n" +
+	"\x04zone\x18\x1f \x01(\tR\x04zone\x12\x18\n" +
 	"\aforward\x18\x0f \x01(\bR\aforward\x12'\n" +
 	"\x0fforward_address\x18\x13 \x01(\tR\x0eforwardAddress\x12\x1c\n" +
 	"\tforwarded\x18\x14 \x01(\bR\tforwarded\x12@\n" +

@@ -44,6 +44,7 @@ func (m *Call) CloneVT() *Call {
 	r.AccountFollowerReadAgeMilliseconds = m.AccountFollowerReadAgeMilliseconds
 	r.ChargeUnusedAllowance = m.ChargeUnusedAllowance
 	r.RegionId = m.RegionId
+	r.Zone = m.Zone
 	r.Forward = m.Forward
 	r.ForwardAddress = m.ForwardAddress
 	r.Forwarded = m.Forwarded
@@ -257,6 +258,9 @@ func (this *Call) EqualVT(that *Call) bool {
 	if !this.KnownState.EqualVT(that.KnownState) {
 		return false
 	}
+	if this.Zone != that.Zone {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -406,6 +410,15 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.Zone) > 0 {
+		i -= len(m.Zone)
+		copy(dAtA[i:], m.Zone)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Zone)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
 	}
 	if m.KnownState != nil {
 		size, err := m.KnownState.MarshalToSizedBufferVT(dAtA[:i])
@@ -1028,6 +1041,10 @@ func (m *Call) SizeVT() (n int) {
 	}
 	if m.KnownState != nil {
 		l = m.KnownState.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.Zone)
+	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -1851,6 +1868,38 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			if err := m.KnownState.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Zone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
