@@ -73,7 +73,7 @@ func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.Imp
 	options.ConfirmedVersionCount = &file.VersionCount // The cell does not get the lines of empty buckets.
 	source := bulk.Source{
 		Account: c.account, Bucket: c.bucket, ID: file.Digest, Options: options,
-		Versioning: file.Versioning, Versions: file.Versions,
+		Versioning: file.Versioning, Configuration: file.Configuration, Versions: file.Versions,
 	}
 	var addedCount int64
 	var isCompletedByCommand bool

@@ -141,6 +141,61 @@ func (x *Bucket) GetCreationTimeMs() int64 {
 	return 0
 }
 
+// BucketConfiguration holds every setting of a bucket. Restore, export and import copy it whole.
+type BucketConfiguration struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Each change from protocol version 5 gets a higher one than the bucket name has ever had. It is 0 before a
+	// bucket's first. An import ignores it.
+	Revision      uint64            `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Versioning    Bucket_Versioning `protobuf:"varint,2,opt,name=versioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"versioning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketConfiguration) Reset() {
+	*x = BucketConfiguration{}
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketConfiguration) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketConfiguration) ProtoMessage() {}
+
+func (x *BucketConfiguration) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketConfiguration.ProtoReflect.Descriptor instead.
+func (*BucketConfiguration) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *BucketConfiguration) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *BucketConfiguration) GetVersioning() Bucket_Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return Bucket_UNVERSIONED
+}
+
 type CreateBucketRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Account        string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -156,7 +211,7 @@ type CreateBucketRequest struct {
 
 func (x *CreateBucketRequest) Reset() {
 	*x = CreateBucketRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -168,7 +223,7 @@ func (x *CreateBucketRequest) String() string {
 func (*CreateBucketRequest) ProtoMessage() {}
 
 func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -181,7 +236,7 @@ func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketRequest.ProtoReflect.Descriptor instead.
 func (*CreateBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{1}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CreateBucketRequest) GetAccount() string {
@@ -235,7 +290,7 @@ type CreateBucketResponse struct {
 
 func (x *CreateBucketResponse) Reset() {
 	*x = CreateBucketResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -247,7 +302,7 @@ func (x *CreateBucketResponse) String() string {
 func (*CreateBucketResponse) ProtoMessage() {}
 
 func (x *CreateBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -260,7 +315,7 @@ func (x *CreateBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketResponse.ProtoReflect.Descriptor instead.
 func (*CreateBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateBucketResponse) GetBucketId() string {
@@ -284,7 +339,7 @@ type DeleteBucketRequest struct {
 
 func (x *DeleteBucketRequest) Reset() {
 	*x = DeleteBucketRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -296,7 +351,7 @@ func (x *DeleteBucketRequest) String() string {
 func (*DeleteBucketRequest) ProtoMessage() {}
 
 func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -309,7 +364,7 @@ func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketRequest.ProtoReflect.Descriptor instead.
 func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *DeleteBucketRequest) GetAccount() string {
@@ -362,7 +417,7 @@ type DeleteBucketResponse struct {
 
 func (x *DeleteBucketResponse) Reset() {
 	*x = DeleteBucketResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +429,7 @@ func (x *DeleteBucketResponse) String() string {
 func (*DeleteBucketResponse) ProtoMessage() {}
 
 func (x *DeleteBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +442,7 @@ func (x *DeleteBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketResponse.ProtoReflect.Descriptor instead.
 func (*DeleteBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{5}
 }
 
 type GetBucketRequest struct {
@@ -402,7 +457,7 @@ type GetBucketRequest struct {
 
 func (x *GetBucketRequest) Reset() {
 	*x = GetBucketRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -414,7 +469,7 @@ func (x *GetBucketRequest) String() string {
 func (*GetBucketRequest) ProtoMessage() {}
 
 func (x *GetBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -427,7 +482,7 @@ func (x *GetBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketRequest.ProtoReflect.Descriptor instead.
 func (*GetBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *GetBucketRequest) GetAccount() string {
@@ -465,7 +520,7 @@ type GetBucketResponse struct {
 
 func (x *GetBucketResponse) Reset() {
 	*x = GetBucketResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -477,7 +532,7 @@ func (x *GetBucketResponse) String() string {
 func (*GetBucketResponse) ProtoMessage() {}
 
 func (x *GetBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -490,7 +545,7 @@ func (x *GetBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketResponse.ProtoReflect.Descriptor instead.
 func (*GetBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetBucketResponse) GetBucket() *Bucket {
@@ -530,7 +585,7 @@ type PutBucketVersioningRequest struct {
 
 func (x *PutBucketVersioningRequest) Reset() {
 	*x = PutBucketVersioningRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -542,7 +597,7 @@ func (x *PutBucketVersioningRequest) String() string {
 func (*PutBucketVersioningRequest) ProtoMessage() {}
 
 func (x *PutBucketVersioningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -555,7 +610,7 @@ func (x *PutBucketVersioningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucketVersioningRequest.ProtoReflect.Descriptor instead.
 func (*PutBucketVersioningRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *PutBucketVersioningRequest) GetAccount() string {
@@ -615,7 +670,7 @@ type PutBucketVersioningResponse struct {
 
 func (x *PutBucketVersioningResponse) Reset() {
 	*x = PutBucketVersioningResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -627,7 +682,7 @@ func (x *PutBucketVersioningResponse) String() string {
 func (*PutBucketVersioningResponse) ProtoMessage() {}
 
 func (x *PutBucketVersioningResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -640,7 +695,7 @@ func (x *PutBucketVersioningResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucketVersioningResponse.ProtoReflect.Descriptor instead.
 func (*PutBucketVersioningResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{9}
 }
 
 type GetBucketUsageRequest struct {
@@ -653,7 +708,7 @@ type GetBucketUsageRequest struct {
 
 func (x *GetBucketUsageRequest) Reset() {
 	*x = GetBucketUsageRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -665,7 +720,7 @@ func (x *GetBucketUsageRequest) String() string {
 func (*GetBucketUsageRequest) ProtoMessage() {}
 
 func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -678,7 +733,7 @@ func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetBucketUsageRequest) GetAccount() string {
@@ -718,7 +773,7 @@ type GetBucketUsageResponse struct {
 
 func (x *GetBucketUsageResponse) Reset() {
 	*x = GetBucketUsageResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -730,7 +785,7 @@ func (x *GetBucketUsageResponse) String() string {
 func (*GetBucketUsageResponse) ProtoMessage() {}
 
 func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -743,7 +798,7 @@ func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetBucketUsageResponse) GetObjectCount() int64 {
@@ -836,7 +891,7 @@ type ListBucketsRequest struct {
 
 func (x *ListBucketsRequest) Reset() {
 	*x = ListBucketsRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -848,7 +903,7 @@ func (x *ListBucketsRequest) String() string {
 func (*ListBucketsRequest) ProtoMessage() {}
 
 func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -861,7 +916,7 @@ func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ListBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ListBucketsRequest) GetAccount() string {
@@ -930,7 +985,7 @@ type ListBucketsResponse struct {
 
 func (x *ListBucketsResponse) Reset() {
 	*x = ListBucketsResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -942,7 +997,7 @@ func (x *ListBucketsResponse) String() string {
 func (*ListBucketsResponse) ProtoMessage() {}
 
 func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -955,7 +1010,7 @@ func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ListBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListBucketsResponse) GetBuckets() []*Bucket {
@@ -1002,7 +1057,12 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"Versioning\x12\x0f\n" +
 	"\vUNVERSIONED\x10\x00\x12\v\n" +
 	"\aENABLED\x10\x01\x12\r\n" +
-	"\tSUSPENDED\x10\x02\"\xcb\x01\n" +
+	"\tSUSPENDED\x10\x02\"r\n" +
+	"\x13BucketConfiguration\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12?\n" +
+	"\n" +
+	"versioning\x18\x02 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
+	"versioning\"\xcb\x01\n" +
 	"\x13CreateBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -1089,35 +1149,37 @@ func file_api_cellindex_v1_bucket_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cellindex_v1_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_api_cellindex_v1_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_cellindex_v1_bucket_proto_goTypes = []any{
 	(Bucket_Versioning)(0),              // 0: cellindex.v1.Bucket.Versioning
 	(*Bucket)(nil),                      // 1: cellindex.v1.Bucket
-	(*CreateBucketRequest)(nil),         // 2: cellindex.v1.CreateBucketRequest
-	(*CreateBucketResponse)(nil),        // 3: cellindex.v1.CreateBucketResponse
-	(*DeleteBucketRequest)(nil),         // 4: cellindex.v1.DeleteBucketRequest
-	(*DeleteBucketResponse)(nil),        // 5: cellindex.v1.DeleteBucketResponse
-	(*GetBucketRequest)(nil),            // 6: cellindex.v1.GetBucketRequest
-	(*GetBucketResponse)(nil),           // 7: cellindex.v1.GetBucketResponse
-	(*PutBucketVersioningRequest)(nil),  // 8: cellindex.v1.PutBucketVersioningRequest
-	(*PutBucketVersioningResponse)(nil), // 9: cellindex.v1.PutBucketVersioningResponse
-	(*GetBucketUsageRequest)(nil),       // 10: cellindex.v1.GetBucketUsageRequest
-	(*GetBucketUsageResponse)(nil),      // 11: cellindex.v1.GetBucketUsageResponse
-	(*ListBucketsRequest)(nil),          // 12: cellindex.v1.ListBucketsRequest
-	(*ListBucketsResponse)(nil),         // 13: cellindex.v1.ListBucketsResponse
-	(*Span)(nil),                        // 14: cellindex.v1.Span
+	(*BucketConfiguration)(nil),         // 2: cellindex.v1.BucketConfiguration
+	(*CreateBucketRequest)(nil),         // 3: cellindex.v1.CreateBucketRequest
+	(*CreateBucketResponse)(nil),        // 4: cellindex.v1.CreateBucketResponse
+	(*DeleteBucketRequest)(nil),         // 5: cellindex.v1.DeleteBucketRequest
+	(*DeleteBucketResponse)(nil),        // 6: cellindex.v1.DeleteBucketResponse
+	(*GetBucketRequest)(nil),            // 7: cellindex.v1.GetBucketRequest
+	(*GetBucketResponse)(nil),           // 8: cellindex.v1.GetBucketResponse
+	(*PutBucketVersioningRequest)(nil),  // 9: cellindex.v1.PutBucketVersioningRequest
+	(*PutBucketVersioningResponse)(nil), // 10: cellindex.v1.PutBucketVersioningResponse
+	(*GetBucketUsageRequest)(nil),       // 11: cellindex.v1.GetBucketUsageRequest
+	(*GetBucketUsageResponse)(nil),      // 12: cellindex.v1.GetBucketUsageResponse
+	(*ListBucketsRequest)(nil),          // 13: cellindex.v1.ListBucketsRequest
+	(*ListBucketsResponse)(nil),         // 14: cellindex.v1.ListBucketsResponse
+	(*Span)(nil),                        // 15: cellindex.v1.Span
 }
 var file_api_cellindex_v1_bucket_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Bucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	1,  // 1: cellindex.v1.GetBucketResponse.bucket:type_name -> cellindex.v1.Bucket
-	14, // 2: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
-	1,  // 3: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
-	14, // 4: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	0,  // 1: cellindex.v1.BucketConfiguration.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	1,  // 2: cellindex.v1.GetBucketResponse.bucket:type_name -> cellindex.v1.Bucket
+	15, // 3: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
+	1,  // 4: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
+	15, // 5: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bucket_proto_init() }
@@ -1132,7 +1194,7 @@ func file_api_cellindex_v1_bucket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bucket_proto_rawDesc), len(file_api_cellindex_v1_bucket_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -41,7 +41,8 @@ type ObjectVersion struct {
 	Parts        []*Part `protobuf:"bytes,11,rep,name=parts,proto3" json:"parts,omitempty"`
 	DeleteMarker bool    `protobuf:"varint,12,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
 	// As in Object. It descends within a key. An import replaces 0 by a new ID.
-	WriteId int64 `protobuf:"varint,16,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	WriteId            int64               `protobuf:"varint,16,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	ExtendedAttributes *ExtendedAttributes `protobuf:"bytes,19,opt,name=extended_attributes,json=extendedAttributes,proto3" json:"extended_attributes,omitempty"`
 	// The remaining fields make the lines of a file independent of their order, and
 	// reveal missing lines. ImportBatch does not store them.
 	IsLatest *bool `protobuf:"varint,13,opt,name=is_latest,json=isLatest,proto3,oneof" json:"is_latest,omitempty"`
@@ -49,6 +50,8 @@ type ObjectVersion struct {
 	NewerVersionCount uint32 `protobuf:"varint,14,opt,name=newer_version_count,json=newerVersionCount,proto3" json:"newer_version_count,omitempty"`
 	// Set in the first version of an export.
 	BucketVersioning Bucket_Versioning `protobuf:"varint,15,opt,name=bucket_versioning,json=bucketVersioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"bucket_versioning,omitempty"`
+	// In a file: the settings of the bucket, in one line. An export omits it if versioning is the only one.
+	BucketConfiguration *BucketConfiguration `protobuf:"bytes,20,opt,name=bucket_configuration,json=bucketConfiguration,proto3" json:"bucket_configuration,omitempty"`
 	// The number of versions in an export, in its first version. The counts in one import add up.
 	// In a file, the only line of an empty bucket has 0, and no key.
 	BucketVersionCount *int64 `protobuf:"varint,17,opt,name=bucket_version_count,json=bucketVersionCount,proto3,oneof" json:"bucket_version_count,omitempty"`
@@ -179,6 +182,13 @@ func (x *ObjectVersion) GetWriteId() int64 {
 	return 0
 }
 
+func (x *ObjectVersion) GetExtendedAttributes() *ExtendedAttributes {
+	if x != nil {
+		return x.ExtendedAttributes
+	}
+	return nil
+}
+
 func (x *ObjectVersion) GetIsLatest() bool {
 	if x != nil && x.IsLatest != nil {
 		return *x.IsLatest
@@ -200,6 +210,13 @@ func (x *ObjectVersion) GetBucketVersioning() Bucket_Versioning {
 	return Bucket_UNVERSIONED
 }
 
+func (x *ObjectVersion) GetBucketConfiguration() *BucketConfiguration {
+	if x != nil {
+		return x.BucketConfiguration
+	}
+	return nil
+}
+
 func (x *ObjectVersion) GetBucketVersionCount() int64 {
 	if x != nil && x.BucketVersionCount != nil {
 		return *x.BucketVersionCount
@@ -214,6 +231,44 @@ func (x *ObjectVersion) GetLineNumber() int64 {
 	return 0
 }
 
+// ExtendedAttributes holds further attributes of a version or delete marker. The index stores
+// it whole, and keeps it through tagging, relocation, restore, export and import.
+type ExtendedAttributes struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExtendedAttributes) Reset() {
+	*x = ExtendedAttributes{}
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendedAttributes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendedAttributes) ProtoMessage() {}
+
+func (x *ExtendedAttributes) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendedAttributes.ProtoReflect.Descriptor instead.
+func (*ExtendedAttributes) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{1}
+}
+
 type ExportBucketRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -225,7 +280,7 @@ type ExportBucketRequest struct {
 
 func (x *ExportBucketRequest) Reset() {
 	*x = ExportBucketRequest{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -237,7 +292,7 @@ func (x *ExportBucketRequest) String() string {
 func (*ExportBucketRequest) ProtoMessage() {}
 
 func (x *ExportBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -250,7 +305,7 @@ func (x *ExportBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportBucketRequest.ProtoReflect.Descriptor instead.
 func (*ExportBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{1}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ExportBucketRequest) GetAccount() string {
@@ -280,13 +335,15 @@ type ExportBucketResponse struct {
 	// The number of versions in the whole export.
 	TotalVersionCount int64             `protobuf:"varint,2,opt,name=total_version_count,json=totalVersionCount,proto3" json:"total_version_count,omitempty"`
 	Versioning        Bucket_Versioning `protobuf:"varint,3,opt,name=versioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"versioning,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Set in the first response.
+	Configuration *BucketConfiguration `protobuf:"bytes,4,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportBucketResponse) Reset() {
 	*x = ExportBucketResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -298,7 +355,7 @@ func (x *ExportBucketResponse) String() string {
 func (*ExportBucketResponse) ProtoMessage() {}
 
 func (x *ExportBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -311,7 +368,7 @@ func (x *ExportBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportBucketResponse.ProtoReflect.Descriptor instead.
 func (*ExportBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ExportBucketResponse) GetVersions() []*ObjectVersion {
@@ -335,6 +392,13 @@ func (x *ExportBucketResponse) GetVersioning() Bucket_Versioning {
 	return Bucket_UNVERSIONED
 }
 
+func (x *ExportBucketResponse) GetConfiguration() *BucketConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
 // ImportSegment is consecutive versions of one import.
 type ImportSegment struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -355,14 +419,16 @@ type ImportSegment struct {
 	Options *ImportOptions `protobuf:"bytes,9,opt,name=options,proto3" json:"options,omitempty"`
 	// Up to 128 bytes that are the same in all segments and retries of one attempt to import the input. Once that
 	// has completed the import, they change nothing. Without it, a retry fills a bucket that was emptied meanwhile.
-	RequestId     string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	RequestId string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// If set with is_last, it replaces the settings of the bucket. Its versioning is absent or equals the segment's.
+	Configuration *BucketConfiguration `protobuf:"bytes,11,opt,name=configuration,proto3" json:"configuration,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ImportSegment) Reset() {
 	*x = ImportSegment{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +440,7 @@ func (x *ImportSegment) String() string {
 func (*ImportSegment) ProtoMessage() {}
 
 func (x *ImportSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +453,7 @@ func (x *ImportSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSegment.ProtoReflect.Descriptor instead.
 func (*ImportSegment) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ImportSegment) GetAccount() string {
@@ -460,6 +526,13 @@ func (x *ImportSegment) GetRequestId() string {
 	return ""
 }
 
+func (x *ImportSegment) GetConfiguration() *BucketConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
 // ImportOptions accept input that can lose objects or their bytes.
 type ImportOptions struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -483,7 +556,7 @@ type ImportOptions struct {
 
 func (x *ImportOptions) Reset() {
 	*x = ImportOptions{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -495,7 +568,7 @@ func (x *ImportOptions) String() string {
 func (*ImportOptions) ProtoMessage() {}
 
 func (x *ImportOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -508,7 +581,7 @@ func (x *ImportOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOptions.ProtoReflect.Descriptor instead.
 func (*ImportOptions) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ImportOptions) GetConfirmedVersionCount() int64 {
@@ -556,7 +629,7 @@ type ImportBatchResponse struct {
 
 func (x *ImportBatchResponse) Reset() {
 	*x = ImportBatchResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +641,7 @@ func (x *ImportBatchResponse) String() string {
 func (*ImportBatchResponse) ProtoMessage() {}
 
 func (x *ImportBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +654,7 @@ func (x *ImportBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBatchResponse.ProtoReflect.Descriptor instead.
 func (*ImportBatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ImportBatchResponse) GetResults() []*ImportResult {
@@ -608,7 +681,7 @@ type ImportResult struct {
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -620,7 +693,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -633,7 +706,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ImportResult) GetAccount() string {
@@ -691,7 +764,7 @@ type CancelImportRequest struct {
 
 func (x *CancelImportRequest) Reset() {
 	*x = CancelImportRequest{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -703,7 +776,7 @@ func (x *CancelImportRequest) String() string {
 func (*CancelImportRequest) ProtoMessage() {}
 
 func (x *CancelImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -716,7 +789,7 @@ func (x *CancelImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelImportRequest.ProtoReflect.Descriptor instead.
 func (*CancelImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CancelImportRequest) GetAccount() string {
@@ -757,7 +830,7 @@ type CancelImportResponse struct {
 
 func (x *CancelImportResponse) Reset() {
 	*x = CancelImportResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +842,7 @@ func (x *CancelImportResponse) String() string {
 func (*CancelImportResponse) ProtoMessage() {}
 
 func (x *CancelImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +855,7 @@ func (x *CancelImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelImportResponse.ProtoReflect.Descriptor instead.
 func (*CancelImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *CancelImportResponse) GetCanceled() bool {
@@ -796,7 +869,7 @@ var File_api_cellindex_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/cellindex/v1/bulk.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\x1a\x1dapi/cellindex/v1/object.proto\"\xdd\x06\n" +
+	"\x1bapi/cellindex/v1/bulk.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\x1a\x1dapi/cellindex/v1/object.proto\"\x86\b\n" +
 	"\rObjectVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -812,10 +885,12 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	" \x03(\v2\x11.cellindex.v1.TagR\x04tags\x12(\n" +
 	"\x05parts\x18\v \x03(\v2\x12.cellindex.v1.PartR\x05parts\x12#\n" +
 	"\rdelete_marker\x18\f \x01(\bR\fdeleteMarker\x12\x19\n" +
-	"\bwrite_id\x18\x10 \x01(\x03R\awriteId\x12 \n" +
+	"\bwrite_id\x18\x10 \x01(\x03R\awriteId\x12Q\n" +
+	"\x13extended_attributes\x18\x13 \x01(\v2 .cellindex.v1.ExtendedAttributesR\x12extendedAttributes\x12 \n" +
 	"\tis_latest\x18\r \x01(\bH\x00R\bisLatest\x88\x01\x01\x12.\n" +
 	"\x13newer_version_count\x18\x0e \x01(\rR\x11newerVersionCount\x12L\n" +
-	"\x11bucket_versioning\x18\x0f \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\x10bucketVersioning\x125\n" +
+	"\x11bucket_versioning\x18\x0f \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\x10bucketVersioning\x12T\n" +
+	"\x14bucket_configuration\x18\x14 \x01(\v2!.cellindex.v1.BucketConfigurationR\x13bucketConfiguration\x125\n" +
 	"\x14bucket_version_count\x18\x11 \x01(\x03H\x01R\x12bucketVersionCount\x88\x01\x01\x12\x1f\n" +
 	"\vline_number\x18\x12 \x01(\x03R\n" +
 	"lineNumber\x1a?\n" +
@@ -824,17 +899,19 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
 	"_is_latestB\x17\n" +
-	"\x15_bucket_version_count\"[\n" +
+	"\x15_bucket_version_count\"\x14\n" +
+	"\x12ExtendedAttributes\"[\n" +
 	"\x13ExportBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
-	"\x04cell\x18\x03 \x01(\rR\x04cell\"\xc0\x01\n" +
+	"\x04cell\x18\x03 \x01(\rR\x04cell\"\x89\x02\n" +
 	"\x14ExportBucketResponse\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.cellindex.v1.ObjectVersionR\bversions\x12.\n" +
 	"\x13total_version_count\x18\x02 \x01(\x03R\x11totalVersionCount\x12?\n" +
 	"\n" +
 	"versioning\x18\x03 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
-	"versioning\"\xf3\x02\n" +
+	"versioning\x12G\n" +
+	"\rconfiguration\x18\x04 \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\"\xbc\x03\n" +
 	"\rImportSegment\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1b\n" +
@@ -849,7 +926,8 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\aoptions\x18\t \x01(\v2\x1b.cellindex.v1.ImportOptionsR\aoptions\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\n" +
-	" \x01(\tR\trequestId\"\xcc\x02\n" +
+	" \x01(\tR\trequestId\x12G\n" +
+	"\rconfiguration\x18\v \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\"\xcc\x02\n" +
 	"\rImportOptions\x12;\n" +
 	"\x17confirmed_version_count\x18\x01 \x01(\x03H\x00R\x15confirmedVersionCount\x88\x01\x01\x124\n" +
 	"\x16allow_shared_locations\x18\x02 \x01(\bR\x14allowSharedLocations\x126\n" +
@@ -890,48 +968,54 @@ func file_api_cellindex_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_bulk_proto_rawDescData
 }
 
-var file_api_cellindex_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_cellindex_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_api_cellindex_v1_bulk_proto_goTypes = []any{
 	(*ObjectVersion)(nil),        // 0: cellindex.v1.ObjectVersion
-	(*ExportBucketRequest)(nil),  // 1: cellindex.v1.ExportBucketRequest
-	(*ExportBucketResponse)(nil), // 2: cellindex.v1.ExportBucketResponse
-	(*ImportSegment)(nil),        // 3: cellindex.v1.ImportSegment
-	(*ImportOptions)(nil),        // 4: cellindex.v1.ImportOptions
-	(*ImportBatchResponse)(nil),  // 5: cellindex.v1.ImportBatchResponse
-	(*ImportResult)(nil),         // 6: cellindex.v1.ImportResult
-	(*CancelImportRequest)(nil),  // 7: cellindex.v1.CancelImportRequest
-	(*CancelImportResponse)(nil), // 8: cellindex.v1.CancelImportResponse
-	nil,                          // 9: cellindex.v1.ObjectVersion.UserMetadataEntry
-	(*SystemMetadata)(nil),       // 10: cellindex.v1.SystemMetadata
-	(*Tag)(nil),                  // 11: cellindex.v1.Tag
-	(*Part)(nil),                 // 12: cellindex.v1.Part
-	(Bucket_Versioning)(0),       // 13: cellindex.v1.Bucket.Versioning
-	(*Error)(nil),                // 14: cellindex.v1.Error
+	(*ExtendedAttributes)(nil),   // 1: cellindex.v1.ExtendedAttributes
+	(*ExportBucketRequest)(nil),  // 2: cellindex.v1.ExportBucketRequest
+	(*ExportBucketResponse)(nil), // 3: cellindex.v1.ExportBucketResponse
+	(*ImportSegment)(nil),        // 4: cellindex.v1.ImportSegment
+	(*ImportOptions)(nil),        // 5: cellindex.v1.ImportOptions
+	(*ImportBatchResponse)(nil),  // 6: cellindex.v1.ImportBatchResponse
+	(*ImportResult)(nil),         // 7: cellindex.v1.ImportResult
+	(*CancelImportRequest)(nil),  // 8: cellindex.v1.CancelImportRequest
+	(*CancelImportResponse)(nil), // 9: cellindex.v1.CancelImportResponse
+	nil,                          // 10: cellindex.v1.ObjectVersion.UserMetadataEntry
+	(*SystemMetadata)(nil),       // 11: cellindex.v1.SystemMetadata
+	(*Tag)(nil),                  // 12: cellindex.v1.Tag
+	(*Part)(nil),                 // 13: cellindex.v1.Part
+	(Bucket_Versioning)(0),       // 14: cellindex.v1.Bucket.Versioning
+	(*BucketConfiguration)(nil),  // 15: cellindex.v1.BucketConfiguration
+	(*Error)(nil),                // 16: cellindex.v1.Error
 }
 var file_api_cellindex_v1_bulk_proto_depIdxs = []int32{
-	10, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	9,  // 1: cellindex.v1.ObjectVersion.user_metadata:type_name -> cellindex.v1.ObjectVersion.UserMetadataEntry
-	11, // 2: cellindex.v1.ObjectVersion.tags:type_name -> cellindex.v1.Tag
-	12, // 3: cellindex.v1.ObjectVersion.parts:type_name -> cellindex.v1.Part
-	13, // 4: cellindex.v1.ObjectVersion.bucket_versioning:type_name -> cellindex.v1.Bucket.Versioning
-	0,  // 5: cellindex.v1.ExportBucketResponse.versions:type_name -> cellindex.v1.ObjectVersion
-	13, // 6: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	13, // 7: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	0,  // 8: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
-	4,  // 9: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
-	6,  // 10: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
-	14, // 11: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
-	1,  // 12: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
-	3,  // 13: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
-	7,  // 14: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
-	2,  // 15: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
-	5,  // 16: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
-	8,  // 17: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
-	15, // [15:18] is the sub-list for method output_type
-	12, // [12:15] is the sub-list for method input_type
-	12, // [12:12] is the sub-list for extension type_name
-	12, // [12:12] is the sub-list for extension extendee
-	0,  // [0:12] is the sub-list for field type_name
+	11, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
+	10, // 1: cellindex.v1.ObjectVersion.user_metadata:type_name -> cellindex.v1.ObjectVersion.UserMetadataEntry
+	12, // 2: cellindex.v1.ObjectVersion.tags:type_name -> cellindex.v1.Tag
+	13, // 3: cellindex.v1.ObjectVersion.parts:type_name -> cellindex.v1.Part
+	1,  // 4: cellindex.v1.ObjectVersion.extended_attributes:type_name -> cellindex.v1.ExtendedAttributes
+	14, // 5: cellindex.v1.ObjectVersion.bucket_versioning:type_name -> cellindex.v1.Bucket.Versioning
+	15, // 6: cellindex.v1.ObjectVersion.bucket_configuration:type_name -> cellindex.v1.BucketConfiguration
+	0,  // 7: cellindex.v1.ExportBucketResponse.versions:type_name -> cellindex.v1.ObjectVersion
+	14, // 8: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	15, // 9: cellindex.v1.ExportBucketResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
+	14, // 10: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	0,  // 11: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
+	5,  // 12: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
+	15, // 13: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
+	7,  // 14: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
+	16, // 15: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
+	2,  // 16: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
+	4,  // 17: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
+	8,  // 18: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
+	3,  // 19: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
+	6,  // 20: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
+	9,  // 21: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bulk_proto_init() }
@@ -943,14 +1027,14 @@ func file_api_cellindex_v1_bulk_proto_init() {
 	file_api_cellindex_v1_error_proto_init()
 	file_api_cellindex_v1_object_proto_init()
 	file_api_cellindex_v1_bulk_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_cellindex_v1_bulk_proto_msgTypes[4].OneofWrappers = []any{}
+	file_api_cellindex_v1_bulk_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bulk_proto_rawDesc), len(file_api_cellindex_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -34,7 +34,9 @@ type Source struct {
 	// ID identifies the content. An import continues an earlier one with the same ID.
 	ID         string
 	Versioning cellindexv1.Bucket_Versioning
-	Options    *cellindexv1.ImportOptions
+	// Configuration may be nil.
+	Configuration *cellindexv1.BucketConfiguration
+	Options       *cellindexv1.ImportOptions
 	// Versions yields by key and then newest first. It may reuse the version that it has yielded.
 	Versions iter.Seq2[*cellindexv1.ObjectVersion, error]
 }
@@ -158,7 +160,8 @@ func (b *batchBuilder) addSource(ctx context.Context, source Source) error {
 		}
 		b.offset = max(versionCount, b.countStoredVersions(source))
 	}
-	b.addSegment(source).IsLast = true
+	last := b.addSegment(source)
+	last.IsLast, last.Configuration = true, source.Configuration
 	b.bucketCount++
 	return b.flushIfFull(ctx)
 }

@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 // attributes are the parts of a version that the index stores and returns but
@@ -17,6 +18,8 @@ type attributes struct {
 	system      *cellindexv1.SystemMetadata
 	user        map[string]string
 	tags        []*cellindexv1.Tag
+	// extended takes no byte unless it has a field. A delete marker has no other attribute.
+	extended *cellindexv1.ExtendedAttributes
 }
 
 // An attributeKind below len(systemFields) is an index into systemFields.
@@ -25,7 +28,12 @@ type attributeKind byte
 const (
 	userMetadataAttribute attributeKind = 0x40
 	tagAttribute          attributeKind = 0x41
+	// extendedAttribute comes last, and has one field in the protobuf wire format.
+	extendedAttribute attributeKind = 0x42
 )
+
+// extendedAttributeProtocolVersion is the first that decodes extendedAttribute, or any attribute of a delete marker.
+const extendedAttributeProtocolVersion = peerpb.ProtocolV5
 
 // systemFields is part of the stored format: append only. The fields that
 // listings return come first, so that a listing can stop after them.
@@ -93,6 +101,10 @@ func (a *attributes) encode(buffer []byte) []byte {
 	for _, tag := range a.tags {
 		buffer = appendPair(buffer, tagAttribute, tag.GetKey(), tag.GetValue())
 	}
+	if a.extended.SizeVT() > 0 {
+		encoded, _ := a.extended.MarshalVT() // It fails for no message of this type.
+		buffer = appendField(append(buffer, byte(extendedAttribute)), encoded)
+	}
 	return buffer
 }
 
@@ -132,6 +144,10 @@ func (a *attributes) readAttribute(d *decoder) {
 		a.user[name] = d.readString()
 	case kind == tagAttribute:
 		a.tags = append(a.tags, &cellindexv1.Tag{Key: d.readString(), Value: d.readString()})
+	case kind == extendedAttribute:
+		if a.extended = new(cellindexv1.ExtendedAttributes); a.extended.UnmarshalVT(d.readField()) != nil {
+			d.fail()
+		}
 	default:
 		d.fail()
 	}

@@ -149,12 +149,13 @@ func BenchmarkPurge(b *testing.B) {
 func timePurges(b *testing.B, versionsPerKey int, orderVersions func([]*pb.ObjectIdentifier)) {
 	f := newPebbleFixture(b)
 	require.NoError(b, f.executeBatch(addressRequest(&pb.PutBucketVersioningRequest{Enabled: true})))
+	const firstSequence = 2 // The configuration has taken one.
 	purges := make([]*pb.DeleteObjectsRequest, b.N)
 	for i := range purges {
 		purges[i] = new(pb.DeleteObjectsRequest)
 		var puts []*pb.Request
 		for number := i * maxPageSize; number < (i+1)*maxPageSize; number++ {
-			key, id := formatBenchmarkKey(number/versionsPerKey), sequence(1+number).String()
+			key, id := formatBenchmarkKey(number/versionsPerKey), sequence(firstSequence+number).String()
 			purges[i].Objects = append(purges[i].Objects, &pb.ObjectIdentifier{Key: key, VersionId: id})
 			puts = append(puts, addressRequest(newPut(key, id)))
 		}

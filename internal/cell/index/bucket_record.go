@@ -15,8 +15,9 @@ import (
 // IDs and garbage record IDs unique, lets ResolveLocation answer for a deleted
 // bucket, and lets nameCache work without invalidation.
 type bucketRecord struct {
-	account, name  []byte
-	exists         bool
+	account, name []byte
+	exists        bool
+	// versioning is a copy from the configuration.
 	versioning     cellindexv1.Bucket_Versioning
 	generation     uint64
 	creationTimeMs int64

@@ -24,22 +24,14 @@ func ScanBuckets(view kv.Reader, span routing.Span, visit func(BucketSummary)) e
 		if err := bucket.decodeScanned(storageKey, value); err != nil {
 			return err
 		}
-		usage := &bucket.usage
-		visit(BucketSummary{
+		summary := BucketSummary{
 			Key: bucket.routingKey, Account: bucket.account, Name: bucket.name, Exists: bucket.exists,
-			ObjectCount: usage.current.count,
-			RecordCount: usage.current.count + usage.noncurrent.count + usage.deleteMarkerCount +
-				usage.uploadCount + usage.parts.count + usage.garbage.count,
-		})
+			ObjectCount: bucket.usage.current.count,
+		}
+		for _, kind := range recordKinds {
+			summary.RecordCount += kind.countRecords(&bucket.usage)
+		}
+		visit(summary)
 		return nil
 	})
-}
-
-// SpanRanges returns the sorted ranges of storage keys that hold the data of span.
-func SpanRanges(span routing.Span) []kv.Range {
-	var ranges []kv.Range
-	for _, space := range Keyspaces() {
-		ranges = append(ranges, encodeSpanRange(space, span))
-	}
-	return ranges
 }

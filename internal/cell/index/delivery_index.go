@@ -2,7 +2,6 @@ package index
 
 import (
 	"encoding/binary"
-	"math"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -10,14 +9,10 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// From protocol version 4, each delivered record has a storage key by its location until it is acknowledged.
-// It replaces deliveredRecords that exceed their limits. The key is in the release keyspace, and
-// deliveryIndexKind is no kind of release, so no search for releases reaches it.
-const deliveryIndexKind = 'd'
-
+// Each delivered record has a storage key by its location until it is acknowledged.
+// It replaces deliveredRecords that exceed their limits.
 func encodeDeliveryPrefix(routingKey routing.Key, location []byte) []byte {
-	prefix := encodeReleasePrefix(routingKey, math.MaxUint64, deliveryIndexKind)
-	return binary.BigEndian.AppendUint64(prefix, xxhash.Sum64(location))
+	return binary.BigEndian.AppendUint64(deliveryLayout.encodeKey(routingKey), xxhash.Sum64(location))
 }
 
 func encodeDeliveryKey(id recordID, location []byte) []byte {

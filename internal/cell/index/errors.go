@@ -67,3 +67,8 @@ func newDeleteMarkerError(reason cellindexv1.Error_Reason, key string, marker *v
 	rejection.DeleteMarker, rejection.VersionId = true, versionID
 	return rejection
 }
+
+func newProtocolVersionError(field string, requiredVersion uint32) error {
+	return cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED,
+		"%s needs protocol version %d on all nodes of the bucket's cell", field, requiredVersion)
+}

@@ -11,24 +11,40 @@ import (
 )
 
 // BucketExport reads every version of a bucket from a consistent view.
-type BucketExport struct{ bucket bucketReader }
+type BucketExport struct {
+	bucket bucketReader
+	// firstPage is nil once NewPage has returned it.
+	firstPage *cellindexv1.ExportBucketResponse
+}
 
 // OpenExport returns the export of a bucket that exists in view.
 func OpenExport(view kv.Reader, routingKey routing.Key, account, name string) (*BucketExport, error) {
-	export := &BucketExport{}
-	return export, export.bucket.open(view, routingKey, account, name)
+	export := &BucketExport{firstPage: &cellindexv1.ExportBucketResponse{}}
+	err := export.bucket.open(view, routingKey, account, name)
+	for _, kind := range recordKinds {
+		if describeBucket := kind.onExport.describeBucket; err == nil && describeBucket != nil {
+			err = describeBucket(&export.bucket, export.firstPage)
+		}
+	}
+	return export, err
+}
+
+func (b *bucketReader) exportVersionCount(firstPage *cellindexv1.ExportBucketResponse) error {
+	firstPage.TotalVersionCount = b.usage.countVersions()
+	return nil
 }
 
 // CountVersions returns the number of versions and delete markers.
 func (e *BucketExport) CountVersions() int64 { return e.bucket.usage.countVersions() }
 
-// NewPage returns a response with versions, and with the fields that describe the whole export.
+// NewPage returns the next response, with versions. The first describes the whole bucket.
 func (e *BucketExport) NewPage(versions ...*cellindexv1.ObjectVersion) *cellindexv1.ExportBucketResponse {
-	return &cellindexv1.ExportBucketResponse{
-		Versions:          versions,
-		TotalVersionCount: e.CountVersions(),
-		Versioning:        e.bucket.versioning,
+	page := e.firstPage
+	if page == nil {
+		page = &cellindexv1.ExportBucketResponse{TotalVersionCount: e.CountVersions(), Versioning: e.bucket.versioning}
 	}
+	page.Versions, e.firstPage = versions, nil
+	return page
 }
 
 // ScanVersions visits the versions by key and then newest first, until visit returns an
@@ -69,23 +85,38 @@ func (e *BucketExport) describeVersion(key string, source *version) (*cellindexv
 		DeleteMarker:   source.isDeleteMarker,
 		WriteId:        int64(source.writeID()),
 	}
-	if source.isDeleteMarker {
-		return exported, nil
+	err := source.exportContent(exported)
+	for _, kind := range recordKinds {
+		if describeVersion := kind.onExport.describeVersion; err == nil && describeVersion != nil {
+			err = describeVersion(&e.bucket, source, exported)
+		}
 	}
-	decoded, err := decodeAttributes(source.attributes)
-	exported.Size, exported.Etag, exported.Location = source.size, source.etag.String(), bytes.Clone(source.location)
+	return exported, err
+}
+
+func (v *version) exportContent(exported *cellindexv1.ObjectVersion) error {
+	if !v.isDeleteMarker {
+		exported.Size, exported.Etag, exported.Location = v.size, v.etag.String(), bytes.Clone(v.location)
+	} else if len(v.attributes) == 0 {
+		return nil
+	}
+	decoded, err := decodeAttributes(v.attributes)
 	exported.ContentType, exported.SystemMetadata = decoded.contentType, decoded.system
-	exported.UserMetadata, exported.Tags = decoded.user, decoded.tags
-	if err != nil || source.partCount == 0 {
-		return exported, err
+	exported.UserMetadata, exported.Tags, exported.ExtendedAttributes = decoded.user, decoded.tags, decoded.extended
+	return err
+}
+
+func (b *bucketReader) exportParts(source *version, exported *cellindexv1.ObjectVersion) error {
+	if source.partCount == 0 {
+		return nil
 	}
-	err = e.bucket.openParts(source.upload).scanParts(1, func(part *partRecord) error {
+	err := b.openParts(source.upload).scanParts(1, func(part *partRecord) error {
 		exported.Parts = append(exported.Parts, part.describe())
 		return nil
 	})
 	if err == nil && int64(len(exported.Parts)) != source.partCount {
 		err = fmt.Errorf("version %q of key %s has %d parts, expected %d",
-			exported.VersionId, quoteValue(key), len(exported.Parts), source.partCount)
+			exported.VersionId, quoteValue(exported.Key), len(exported.Parts), source.partCount)
 	}
-	return exported, err
+	return err
 }

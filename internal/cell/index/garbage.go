@@ -93,7 +93,10 @@ type recordID struct {
 	partNumber int32
 }
 
-const recordIDSize = routing.KeySize + 8 + 1 + 2
+const (
+	recordPositionSize = 8 + 1 + 2
+	recordIDSize       = routing.KeySize + recordPositionSize
+)
 
 func (id recordID) encode() []byte {
 	encoded := append(make([]byte, 0, recordIDSize), id.routingKey[:]...)

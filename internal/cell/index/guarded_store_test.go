@@ -11,14 +11,17 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv/kvtest"
 )
 
-// guardedStore is the store of every fixture. It fails the test if the index writes a version
-// outside applyVersionChanges.
+// guardedStore is the store of every fixture. It fails the test if the index writes a record
+// without a recordKind, or a version outside applyVersionChanges.
 type guardedStore struct {
 	*kvtest.Store
 	t require.TestingT
 }
 
 func (s guardedStore) Set(key, value []byte) {
+	if findRecordKind(key) == nil && len(listIndexCallers()) > 0 {
+		require.Fail(s.t, "recordKinds lacks a row", "key %x", key)
+	}
 	s.checkWrite(key, "applyVersionChanges")
 	s.Store.Set(key, value)
 }

@@ -23,6 +23,9 @@ type BucketImport struct {
 	tally   importTally
 	claims  claimSet
 	receipt importReceipt
+	// configuration is that of the last segment, or nil.
+	configuration   *cellindexv1.BucketConfiguration
+	protocolVersion uint32
 	// preparation is set until PrepareImport has written stored.
 	preparation *importPreparation
 }
@@ -65,7 +68,7 @@ func OpenImport(
 	return &BucketImport{
 		routingKey: scope.Key, account: segment.Account, name: segment.Bucket,
 		stored: stored, encoder: encoder, tally: tally, claims: claims,
-		receipt: newImportReceipt(scope.Key, segment), preparation: preparation,
+		receipt: newImportReceipt(scope.Key, segment), preparation: preparation, protocolVersion: scope.ProtocolVersion,
 	}, err
 }
 
@@ -141,7 +144,10 @@ func (i *BucketImport) AddSegment(ctx context.Context, view kv.Reader, segment *
 	if !segment.IsLast {
 		return nil
 	}
-	encoder.isComplete = true
+	encoder.isComplete, i.configuration = true, segment.Configuration
+	if ExtractFurtherSettings(i.configuration) != nil && i.protocolVersion < configurationProtocolVersion {
+		return newProtocolVersionError("configuration", configurationProtocolVersion)
+	}
 	if err := i.tally.CheckCompleteness(segment.Options); err != nil {
 		return err
 	}
@@ -151,6 +157,9 @@ func (i *BucketImport) AddSegment(ctx context.Context, view kv.Reader, segment *
 func (i *BucketImport) addVersion(
 	view kv.Reader, imported *cellindexv1.ObjectVersion, lineNumber int64, options *cellindexv1.ImportOptions,
 ) error {
+	if imported.ExtendedAttributes.SizeVT() > 0 && i.protocolVersion < extendedAttributeProtocolVersion {
+		return newProtocolVersionError("extended_attributes", extendedAttributeProtocolVersion)
+	}
 	if err := ValidateVersion(imported); err != nil {
 		return err
 	}
@@ -238,12 +247,12 @@ func (e *Evaluator) PrepareImport(transaction kv.Transaction, scope Scope, i *Bu
 	}
 	bucket.deleteImportedVersions()
 	bucket.exists, bucket.modified = false, true
-	bucket.set(encodeImportKey(scope.Key), next.encode(bucket.valueBuffer))
+	bucket.set(importRecordLayout.encodeKey(scope.Key), next.encode(bucket.valueBuffer))
 	return nil
 }
 
 func (b *bucketWriter) deleteImportedVersions() {
-	for _, space := range []keyspace{currentKeyspace, historyKeyspace, importKeyspace} {
+	for _, space := range listKeyspaces(func(kind *recordKind) bool { return kind.onImport.clearsKeyspace }) {
 		b.writer.DeleteRange(encodeSpanRange(space, routing.SingleKeySpan(b.routingKey)))
 	}
 }
@@ -272,28 +281,50 @@ func (e *Evaluator) CommitImport(scope Scope, i *BucketImport) error {
 	bucket.setScope(scope)
 	bucket.raiseLastSequence(next.lastSequence)
 	if next.isComplete {
-		change := versionChange{cause: causeImport, importedUsage: &next.usage}
-		if err := bucket.applyVersionChanges("", change); err != nil {
+		if err := bucket.completeImport(i); err != nil {
 			return err
 		}
-		if !next.hidesBucket {
-			bucket.generation = allocateIdentifier(bucket.generation, scope.MinIdentifier, scope.IdentifierClass)
-			bucket.creationTimeMs, bucket.versioning = scope.WallTime.UnixMilli(), cellindexv1.Bucket_UNVERSIONED
-		}
-		// A bucket never returns to UNVERSIONED.
-		bucket.exists, bucket.versioning = true, cmp.Or(next.versioning, bucket.versioning)
 		next.cursorKey = ""
-		i.receipt.writeVersionCount(bucket.writer, next.usage.countVersions())
 	}
 	switch {
 	case !next.isComplete:
-		bucket.set(encodeTallyKey(i.routingKey), i.tally.encode(bucket.valueBuffer))
+		bucket.set(importTallyLayout.encodeKey(i.routingKey), i.tally.encode(bucket.valueBuffer))
 	case i.stored.isIncomplete():
-		bucket.writer.Delete(encodeTallyKey(i.routingKey))
-		bucket.writer.DeleteRange(encodeClaimRange(i.routingKey))
+		bucket.writer.Delete(importTallyLayout.encodeKey(i.routingKey))
+		bucket.writer.DeleteRange(importClaimsLayout.encodeRange(i.routingKey))
 	}
-	bucket.set(encodeImportKey(i.routingKey), next.encode(bucket.valueBuffer))
+	bucket.set(importRecordLayout.encodeKey(i.routingKey), next.encode(bucket.valueBuffer))
 	return nil
+}
+
+func (b *bucketWriter) completeImport(i *BucketImport) error {
+	change := versionChange{cause: causeImport, importedUsage: &i.encoder.usage}
+	if err := b.applyVersionChanges("", change); err != nil {
+		return err
+	}
+	for _, kind := range recordKinds {
+		if commit := kind.onImport.commit; commit != nil {
+			if err := commit(b, i); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (b *bucketWriter) createImportedBucket(i *BucketImport) error {
+	if !i.encoder.hidesBucket {
+		b.beginGeneration()
+	}
+	b.exists = true
+	return nil
+}
+
+// deleteImportedParts keeps the parts of earlier uploads, which garbage records own.
+func (b *bucketWriter) deleteImportedParts(canceled *importRecord) {
+	parts := encodeSpanRange(partKeyspace, routing.SingleKeySpan(b.routingKey))
+	parts.Start = encodeSequenceKey(partKeyspace, b.routingKey, canceled.baseSequence+1)
+	b.writer.DeleteRange(parts)
 }
 
 // CancelImport deletes an incomplete import, and reports whether there was one.
@@ -312,10 +343,11 @@ func (e *Evaluator) CancelImport(
 		return false, err
 	}
 	bucket.deleteImportedVersions()
-	// Garbage records own the parts of earlier uploads.
-	parts := encodeSpanRange(partKeyspace, routing.SingleKeySpan(routingKey))
-	parts.Start = encodeSequenceKey(partKeyspace, routingKey, stored.baseSequence+1)
-	transaction.DeleteRange(parts)
+	for _, kind := range recordKinds {
+		if cancel := kind.onImport.cancel; cancel != nil {
+			cancel(bucket, &stored)
+		}
+	}
 	bucket.exists, bucket.modified = stored.hidesBucket, true
 	return true, nil
 }

@@ -2,7 +2,6 @@ package index
 
 import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // ImportChecker finds the missing versions and locations of an import, in constant memory.
@@ -114,8 +113,6 @@ type importTally struct {
 	claimCount int64
 }
 
-func encodeTallyKey(routingKey routing.Key) []byte { return append(encodeImportKey(routingKey), 0) }
-
 func (t *importTally) encode(buffer []byte) []byte {
 	buffer = appendInteger(appendInteger(appendInteger(buffer, t.VersionCount), t.newerCount), t.statedCount)
 	const reservedByte = 0
@@ -127,7 +124,7 @@ func (b *bucketReader) readImportTally(record importRecord) (tally importTally, 
 	if versionCount == 0 {
 		return tally, nil
 	}
-	encoded, found, err := b.reader.Get(encodeTallyKey(b.routingKey))
+	encoded, found, err := b.reader.Get(importTallyLayout.encodeKey(b.routingKey))
 	if found {
 		d := decoder{remaining: encoded}
 		tally.ImportChecker = ImportChecker{d.readInteger(), d.readInteger(), d.readInteger(), d.readByte() != 0}

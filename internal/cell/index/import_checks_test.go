@@ -152,7 +152,7 @@ func TestSharedLocationIsFoundInEachPassAndLeavesNoClaims(t *testing.T) {
 	}
 	require.NoError(t, f.importSegment(last))
 	require.NoError(t, kv.Scan(f.store, kv.PrefixRange([]byte{importKeyspace}), func(key, _ []byte) error {
-		require.Equal(t, encodeImportKey(f.getBucketScope().Key), key)
+		require.Equal(t, importRecordLayout.encodeKey(f.getBucketScope().Key), key)
 		return nil
 	}))
 }
@@ -160,7 +160,8 @@ func TestSharedLocationIsFoundInEachPassAndLeavesNoClaims(t *testing.T) {
 func TestImportThatAllowsSharedLocationsStoresNoClaims(t *testing.T) {
 	f, options := newEmptyFixture(t), &pb.ImportOptions{AllowSharedLocations: true}
 	require.NoError(t, f.importSegments(options, newSegment(0, &pb.ObjectVersion{Key: "a", Location: []byte("A")})))
-	require.NoError(t, kv.Scan(f.store, encodeClaimRange(f.getBucketScope().Key), func(key, _ []byte) error {
+	claims := importClaimsLayout.encodeRange(f.getBucketScope().Key)
+	require.NoError(t, kv.Scan(f.store, claims, func(key, _ []byte) error {
 		return fmt.Errorf("claims are stored at %x", key)
 	}))
 }
@@ -173,6 +174,6 @@ func TestImportContinuesAfterBatchesWithoutATally(t *testing.T) {
 		{Key: "a", VersionId: "v0", NewerVersionCount: 2},
 	}, 2)
 	require.NoError(t, f.importSegment(segments[0]))
-	f.store.Delete(encodeTallyKey(f.getBucketScope().Key))
+	f.store.Delete(importTallyLayout.encodeKey(f.getBucketScope().Key))
 	require.NoError(t, f.importSegments(&pb.ImportOptions{ConfirmedVersionCount: new(int64(3))}, segments[1]))
 }

@@ -9,7 +9,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -18,7 +17,6 @@ import (
 // batches, so that its table needs no compaction. The last batch loads a few partitions at
 // a time, and compares their claims with each other and with the bucket's garbage records.
 const (
-	claimKeyMarker      = 0xff
 	claimPartitionCount = 256
 	// A pass loads about maxPassClaimCount claims, which fit in a CPU cache. If it must also scan
 	// the garbage records, it loads about maxGarbagePassClaimCount, which take 50 MiB.
@@ -74,13 +72,9 @@ func (d *decoder) readClaim(partition byte) claim {
 	}
 }
 
-func encodeClaimRange(routingKey routing.Key) kv.Range {
-	return kv.PrefixRange(append(encodeImportKey(routingKey), claimKeyMarker))
-}
-
 // encodeClaimKey takes the offset of a batch's first version in its import.
 func encodeClaimKey(routingKey routing.Key, offset uint64, partition byte) []byte {
-	return append(binary.BigEndian.AppendUint64(append(encodeImportKey(routingKey), claimKeyMarker), offset), partition)
+	return append(binary.BigEndian.AppendUint64(importClaimsLayout.encodeKey(routingKey), offset), partition)
 }
 
 // claimSet holds the claims of one import during a batch.
@@ -197,7 +191,7 @@ func (p *claimPass) loadStoredClaims() (err error) {
 		return nil
 	}
 	bucket := &p.garbage.bucket
-	rows, err := bucket.reader.NewIterator(encodeClaimRange(bucket.routingKey))
+	rows, err := bucket.reader.NewIterator(importClaimsLayout.encodeRange(bucket.routingKey))
 	if err != nil {
 		return err
 	}

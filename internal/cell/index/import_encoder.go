@@ -65,6 +65,8 @@ func (e *importEncoder) addVersion(imported *cellindexv1.ObjectVersion) error {
 	next.lastModifiedMs = cmp.Or(imported.LastModifiedMs, e.wallTimeMs)
 	if !next.isDeleteMarker {
 		e.encodeContent(&next.version, imported)
+	} else if imported.ExtendedAttributes.SizeVT() > 0 {
+		next.attributes = (&attributes{extended: imported.ExtendedAttributes}).encode(nil)
 	}
 	if next.needsNullPointer() {
 		e.nullPointer = version{isNullPointer: true, sequence: next.sequence}

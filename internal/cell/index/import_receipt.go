@@ -12,20 +12,20 @@ type importReceipt struct {
 	storageKey []byte
 }
 
-// newImportReceipt has no storageKey for a segment without a request_id. The key is in the release
-// keyspace, which outlives the bucket. Its ninth byte is no kind of release, so no search for releases reaches it.
+// newImportReceipt has no storageKey for a segment without a request_id.
 func newImportReceipt(routingKey routing.Key, segment *cellindexv1.ImportSegment) importReceipt {
 	if segment.RequestId == "" {
 		return importReceipt{}
 	}
-	prefix := encodeReleasePrefix(routingKey, 0, 'i')
+	prefix := importReceiptLayout.encodeKey(routingKey)
 	return importReceipt{append(appendField(prefix, segment.RequestId), segment.ImportId...)}
 }
 
-func (r importReceipt) writeVersionCount(writer kv.Writer, versionCount int64) {
-	if r.storageKey != nil {
-		writer.Set(r.storageKey, appendInteger(nil, versionCount))
+func (b *bucketWriter) writeImportReceipt(i *BucketImport) error {
+	if i.receipt.storageKey != nil {
+		b.set(i.receipt.storageKey, appendInteger(b.valueBuffer, i.encoder.usage.countVersions()))
 	}
+	return nil
 }
 
 // FindRepeatedImport returns the result for a segment whose request has completed its import, or nil.

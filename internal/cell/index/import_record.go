@@ -24,10 +24,6 @@ type importRecord struct {
 	cursorSequence sequence
 }
 
-func encodeImportKey(routingKey routing.Key) []byte {
-	return encodeKeyPrefix(importKeyspace, routingKey, 0)
-}
-
 func (r *importRecord) encode(buffer []byte) []byte {
 	buffer = appendField(buffer, r.id)
 	buffer = append(buffer, selectFlag(r.isComplete, 1), selectFlag(r.hidesBucket, 1), byte(r.versioning))
@@ -38,7 +34,7 @@ func (r *importRecord) encode(buffer []byte) []byte {
 
 // readImport returns the zero importRecord if none is stored.
 func (b *bucketReader) readImport() (importRecord, error) {
-	encoded, found, err := b.reader.Get(encodeImportKey(b.routingKey))
+	encoded, found, err := b.reader.Get(importRecordLayout.encodeKey(b.routingKey))
 	if !found {
 		return importRecord{}, err
 	}
@@ -75,11 +71,11 @@ func (b *bucketReader) checkNoIncompleteImport() error {
 		b.name, b.account, record.usage.countVersions())
 }
 
-// forgetImport deletes the import record and the aliases of a bucket that is being deleted.
-func (b *bucketWriter) forgetImport() error {
-	record, err := b.readImport()
+// clearImportKeyspace deletes the import record and the aliases.
+func (d *bucketDeletion) clearImportKeyspace() error {
+	record, err := d.readImport()
 	if record.id != "" {
-		b.writer.DeleteRange(encodeSpanRange(importKeyspace, routing.SingleKeySpan(b.routingKey)))
+		d.writer.DeleteRange(encodeSpanRange(importKeyspace, routing.SingleKeySpan(d.routingKey)))
 	}
 	return err
 }

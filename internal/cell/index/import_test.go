@@ -22,6 +22,7 @@ type sortedRows struct {
 }
 
 func (r *sortedRows) Set(key, value []byte) {
+	require.NotNil(r.t, findRecordKind(key), "recordKinds lacks a row for key %x", key)
 	require.Greater(r.t, string(key), r.lastKeys[key[0]])
 	r.lastKeys[key[0]] = string(key)
 	r.sets.Set(key, value)
@@ -44,7 +45,8 @@ func (f *fixture) getBucketScope() Scope { return f.buildScope(addressRequest(&p
 
 func (f *fixture) addRoutineOptions(original *pb.ImportSegment) *pb.ImportSegment {
 	segment := copySegmentHeader(original)
-	segment.Versions, segment.Options = original.Versions, cmp.Or(original.Options.CloneVT(), &pb.ImportOptions{})
+	segment.Versions, segment.Configuration = original.Versions, original.Configuration
+	segment.Options = cmp.Or(original.Options.CloneVT(), &pb.ImportOptions{})
 	if segment.IsLast && !f.omitsImportCount && !hasConfirmedCount(segment.Options) {
 		segment.Options.ConfirmedVersionCount = new(segment.Offset + int64(len(segment.Versions)))
 	}
@@ -220,7 +222,7 @@ func TestExportOfAnIndexNeedsNoAliases(t *testing.T) {
 	requireEqualMessages(t, newSegment(0, segment.Versions...), newSegment(0, destination.exportVersions()...))
 	requireEqualMessages(t, source.getUsage(), destination.getUsage())
 	require.NoError(t, kv.Scan(destination.store, kv.PrefixRange([]byte{importKeyspace}), func(key, _ []byte) error {
-		require.Equal(t, encodeImportKey(destination.getBucketScope().Key), key)
+		require.Equal(t, importRecordLayout.encodeKey(destination.getBucketScope().Key), key)
 		return nil
 	}))
 }
@@ -277,7 +279,7 @@ func TestCancelRestoresAnEmptyBucketAndKeepsItsGarbage(t *testing.T) {
 	require.Equal(t, f.bucketID, f.executeRequest(&pb.GetBucketRequest{}).GetGetBucket().Bucket.BucketId)
 	require.Equal(t, []string{"av1-2", "av1-9"}, f.listGarbageLocations())
 	f.acknowledgeGarbage(f.fetchGarbage(0)...)
-	require.Equal(t, 1, f.moveToNewStore(), "only the bucket record remains")
+	require.Equal(t, 2, f.moveToNewStore(), "only the bucket record and the configuration remain")
 }
 
 func TestVersionIDThatNoImportHasStoredIsInvalid(t *testing.T) {

@@ -40,6 +40,7 @@ func ValidateSegment(segment *cellindexv1.ImportSegment) error {
 		checkRange("versioning", int64(segment.Versioning), 0, int64(cellindexv1.Bucket_SUSPENDED)),
 		checkNoUnknownFields(segment.ProtoReflect().GetUnknown()),
 		checkNestedFields("options", segment.Options),
+		ValidateConfiguration(segment.Configuration, segment.Versioning),
 		checkNotNegative("offset", segment.Offset))
 }
 
@@ -51,6 +52,7 @@ func ValidateVersion(imported *cellindexv1.ObjectVersion) error {
 		checkImportedTime(imported.LastModifiedMs),
 		checkRange("line_number", imported.LineNumber, 0, maxLineNumber),
 		checkNotNegative("write_id", imported.WriteId),
+		checkNestedFields("extended_attributes", imported.ExtendedAttributes),
 		checkNoUnknownFields(imported.ProtoReflect().GetUnknown()))
 	if imported.DeleteMarker {
 		return cmp.Or(err, checkMarkerHasNoContent(imported))
@@ -144,7 +146,10 @@ func NeedsVersioning(imported *cellindexv1.ObjectVersion) bool {
 }
 
 func getAttributes(imported *cellindexv1.ObjectVersion) attributes {
-	return attributes{imported.ContentType, imported.SystemMetadata, imported.UserMetadata, imported.Tags}
+	return attributes{
+		imported.ContentType, imported.SystemMetadata, imported.UserMetadata, imported.Tags,
+		imported.ExtendedAttributes,
+	}
 }
 
 func newDuplicateVersionError(imported *cellindexv1.ObjectVersion) error {

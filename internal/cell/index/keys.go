@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"math"
+	"strings"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -22,10 +23,12 @@ import (
 //	release     see release.go                  none
 //	release     one byte                        see restore_record.go
 //	release     8 zeros, "i", two IDs           version count; see import_receipt.go
+//	release     8 0xff, "d", hash, position     none; see delivery_index.go
 //	import      none                            importRecord
 //	import      0x00                            importTally
 //	import      shifted key, 0x00, version ID   alias: a sequence
 //	import      0xff, offset, partition         claims; see import_claims.go
+//	config.     none                            BucketConfiguration in the protobuf wire format
 //
 // Integers are big-endian. A shifted key has 1 added to each byte, which frees
 // 0x00 as a terminator and preserves the order. UTF-8 has no byte above 0xf4,
@@ -42,7 +45,55 @@ const (
 	garbageKeyspace
 	releaseKeyspace
 	importKeyspace
+	configurationKeyspace
+	endOfKeyspaces
 )
+
+// keyLayout describes the storage keys of one recordKind.
+type keyLayout struct {
+	keyspace keyspace
+	// prefix follows the routing key, and precedes remainderSize more bytes. With none, a bucket has one such record.
+	prefix        string
+	remainderSize int
+}
+
+// anySize is the remainderSize of keys whose length varies.
+const anySize = -1
+
+// In the release keyspace, a search for releases reaches none of these: it scans by a prefix of nine bytes, whose
+// last is locationRelease or uploadRelease.
+var (
+	restoreRecordLayout    = keyLayout{releaseKeyspace, "r", 0}
+	restoreHoldLayout      = keyLayout{releaseKeyspace, "h", 0}
+	inheritedRestoreLayout = keyLayout{releaseKeyspace, "i", 0}
+	importReceiptLayout    = keyLayout{releaseKeyspace, strings.Repeat("\x00", 8) + "i", anySize}
+	deliveryLayout         = keyLayout{releaseKeyspace, strings.Repeat("\xff", 8) + "d", 8 + recordPositionSize}
+
+	importRecordLayout  = keyLayout{importKeyspace, "", 0}
+	importTallyLayout   = keyLayout{importKeyspace, "\x00", 0}
+	importClaimsLayout  = keyLayout{importKeyspace, "\xff", 8 + 1}
+	configurationLayout = keyLayout{configurationKeyspace, "", 0}
+)
+
+// encodeKey returns the storage key up to its remainder.
+func (l keyLayout) encodeKey(routingKey routing.Key) []byte {
+	return append(encodeKeyPrefix(l.keyspace, routingKey, len(l.prefix)+max(l.remainderSize, 0)), l.prefix...)
+}
+
+// encodeRange contains the records of one bucket. It also contains those of the kinds with a longer prefix.
+func (l keyLayout) encodeRange(routingKey routing.Key) kv.Range {
+	start := l.encodeKey(routingKey)
+	if l.remainderSize == 0 {
+		return kv.Range{Start: start, End: kv.Successor(start)}
+	}
+	return kv.PrefixRange(start)
+}
+
+func (l keyLayout) matchesKey(storageKey []byte) bool {
+	remainderSize := len(storageKey) - keyPrefixSize - len(l.prefix)
+	return remainderSize >= 0 && (l.remainderSize == anySize || l.remainderSize == remainderSize) &&
+		storageKey[0] == l.keyspace && string(storageKey[keyPrefixSize:][:len(l.prefix)]) == l.prefix
+}
 
 const (
 	// keyPrefixSize is the length of a keyspace and a routing key.
@@ -54,7 +105,7 @@ const (
 	afterUTF8 = "\xf5"
 )
 
-// A sequence orders the versions, uploads and garbage chunks of a routing key.
+// A sequence orders the versions, uploads, garbage chunks and configurations of a routing key.
 // It starts at 1 and is never reused, also after the bucket is deleted.
 type sequence uint64
 
@@ -70,15 +121,6 @@ const (
 
 // manifestPartNumber is the position of the manifest among an upload's parts.
 const manifestPartNumber = 0
-
-// Keyspaces returns the first byte of every storage key of the index. A routing
-// key follows it, so the data of a span is one range in each keyspace.
-func Keyspaces() []byte {
-	return []byte{
-		bucketKeyspace, currentKeyspace, historyKeyspace, uploadKeyspace,
-		partKeyspace, completionKeyspace, garbageKeyspace, releaseKeyspace, importKeyspace,
-	}
-}
 
 type text interface{ string | []byte }
 
@@ -140,10 +182,14 @@ func decodeShiftedKey(buffer, encoded []byte) (key []byte, trailer uint64, err e
 	if end < keyPrefixSize || encoded[end] != 0 {
 		return nil, 0, newCorruptionError("shifted key", encoded)
 	}
-	for _, shifted := range encoded[keyPrefixSize:end] {
+	return appendUnshifted(buffer, encoded[keyPrefixSize:end]), binary.BigEndian.Uint64(encoded[end+1:]), nil
+}
+
+func appendUnshifted(buffer, shiftedKey []byte) []byte {
+	for _, shifted := range shiftedKey {
 		buffer = append(buffer, shifted-1)
 	}
-	return buffer, binary.BigEndian.Uint64(encoded[end+1:]), nil
+	return buffer
 }
 
 func encodeHistoryKey(routingKey routing.Key, key string, slot sequence) []byte {

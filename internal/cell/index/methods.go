@@ -35,7 +35,7 @@ func init() {
 	defineMutation(checkNamesOnly, estimateLookupCost, admittedOnFullDisk, changesBucketList,
 		findNoOffer, prefetchBucketOnly, evaluateDeleteBucket)
 	defineMutation(checkNamesOnly, estimateLookupCost, admittedOnFullDisk, changesBucketList,
-		findNoOffer, prefetchBucketOnly, withoutFailure((*bucketWriter).putBucketVersioning))
+		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketVersioning)
 	defineMutation(checkCreateMultipartUpload, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchBucketOnly, withoutFailure((*bucketWriter).createMultipartUpload))
 	defineMutation(checkUploadPart, estimateLookupCost, refusedOnFullDisk, keepsBucketList,

@@ -17,7 +17,7 @@ func (b *bucketWriter) putObject(request *cellindexv1.PutObjectRequest) (*cellin
 	if err := b.checkPutConditions(request, latest); err != nil {
 		return nil, err
 	}
-	requested := attributes{request.ContentType, request.SystemMetadata, request.UserMetadata, request.Tags}
+	requested := attributes{request.ContentType, request.SystemMetadata, request.UserMetadata, request.Tags, nil}
 	next := entry{version: version{
 		size:       request.Size,
 		etag:       parseETag(request.Etag),

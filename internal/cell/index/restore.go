@@ -21,6 +21,7 @@ type BucketRestore struct {
 	RestoreOrder
 
 	earlier bucketReader
+	copies  []recordCopy
 }
 
 // VersionRestore replaces the version of a key that has one ID.
@@ -51,17 +52,25 @@ func BucketRecordRange() kv.Range { return kv.PrefixRange([]byte{bucketKeyspace}
 
 // ListRestoredRanges returns the storage keys that a BucketRestore reads from the earlier state.
 func ListRestoredRanges(key routing.Key) (ranges []kv.Range) {
-	for _, space := range []keyspace{bucketKeyspace, currentKeyspace, historyKeyspace, partKeyspace, importKeyspace} {
-		ranges = append(ranges, encodeSpanRange(space, routing.SingleKeySpan(key)))
+	for _, kind := range recordKinds {
+		if kind.onRestore.readsEarlierState {
+			ranges = append(ranges, kind.layout.encodeRange(key))
+		}
 	}
-	recordKey := encodeRestoreRecordKey(key)
-	return append(ranges, kv.Range{Start: recordKey, End: kv.Successor(recordKey)})
+	return ranges
 }
 
 // NewBucketRestore reports whether the bucket of order exists in earlier.
 func NewBucketRestore(earlier kv.Reader, order RestoreOrder) (_ *BucketRestore, found bool, _ error) {
 	restore := &BucketRestore{RestoreOrder: order}
 	err := restore.earlier.load(earlier, order.Key)
+	for _, kind := range recordKinds {
+		if prepareCopy := kind.onRestore.prepareCopy; err == nil && prepareCopy != nil {
+			var copyRecords recordCopy
+			copyRecords, err = prepareCopy(&restore.earlier)
+			restore.copies = append(restore.copies, copyRecords)
+		}
+	}
 	return restore, restore.earlier.exists, err
 }
 
@@ -81,18 +90,17 @@ func (r *BucketRestore) ScanChanges(ctx context.Context, view kv.Reader, visit f
 	if err := cmp.Or(current.load(view, r.Key), r.checkBucket(&current)); err != nil {
 		return err
 	}
-	for _, space := range []keyspace{currentKeyspace, historyKeyspace} {
-		bounds := encodeSpanRange(space, routing.SingleKeySpan(r.Key))
+	for _, kind := range recordKinds {
+		if !kind.onRestore.hasVersions {
+			continue
+		}
+		bounds := kind.layout.encodeRange(r.Key)
 		err := scanPairs(r.earlier.reader, view, bounds, func(storageKey, before, after []byte) error {
 			// Equal multipart versions can have different parts.
 			if ctx.Err() != nil || (bytes.Equal(before, after) && !isMultipart(before)) {
 				return ctx.Err()
 			}
-			key := storageKey[keyPrefixSize:]
-			var err error
-			if space == historyKeyspace {
-				key, _, err = decodeShiftedKey(nil, storageKey)
-			}
+			key, err := kind.decodeObjectKey(storageKey)
 			if err == nil && before != nil {
 				err = r.visitInsertion(&current, string(key), before, after != nil, visit)
 			}
@@ -252,7 +260,11 @@ func (e *Evaluator) ApplyRestore(
 	}
 	*e.rewrites.getCounter(scope.Key)++
 	bucket.setScope(scope)
-	bucket.restoreRecord(&restore.earlier.bucketRecord)
+	for _, copyRecords := range restore.copies {
+		if err := copyRecords(bucket); err != nil {
+			return err
+		}
+	}
 	previousGarbageSize := len(bucket.pendingGarbage)
 	for i := 0; err == nil && i < len(step.Changes); i++ {
 		err = bucket.restoreVersion(&step.Changes[i])
@@ -262,15 +274,15 @@ func (e *Evaluator) ApplyRestore(
 	return err
 }
 
-// restoreRecord keeps the generation, because bucket IDs never decrease.
-func (b *bucketWriter) restoreRecord(earlier *bucketRecord) {
-	versioning := earlier.versioning
-	if versioning == cellindexv1.Bucket_UNVERSIONED && b.exists && b.versioning != versioning {
-		// An unversioned bucket can have no history, which a concurrent write may have added.
-		versioning = cellindexv1.Bucket_SUSPENDED
-	}
-	b.account, b.name, b.creationTimeMs = earlier.account, earlier.name, earlier.creationTimeMs
-	b.exists, b.versioning, b.modified = true, versioning, true
-	b.generation, b.lastSequence = max(b.generation, earlier.generation), max(b.lastSequence, earlier.lastSequence)
-	b.identifierOffset = max(b.identifierOffset, earlier.identifierOffset)
+// prepareBucketRecordCopy keeps the generation, because bucket IDs never decrease.
+func prepareBucketRecordCopy(earlier *bucketReader) (recordCopy, error) {
+	return func(b *bucketWriter) error {
+		if !b.exists {
+			b.markExisting()
+		}
+		b.account, b.name, b.creationTimeMs, b.modified = earlier.account, earlier.name, earlier.creationTimeMs, true
+		b.generation, b.lastSequence = max(b.generation, earlier.generation), max(b.lastSequence, earlier.lastSequence)
+		b.identifierOffset = max(b.identifierOffset, earlier.identifierOffset)
+		return nil
+	}, nil
 }

@@ -15,38 +15,22 @@ import (
 // maxRestoreDelay is how long after its allocation, or after its last step, a RestoreID is accepted.
 const maxRestoreDelay = time.Minute
 
-// encodeRestoreRecordKey returns a key in the release keyspace, which builds that do not know the
-// record move with the bucket, and scan only by longer prefixes. The record outlives the bucket's deletion.
-func encodeRestoreRecordKey(routingKey routing.Key) []byte {
-	return append(encodeKeyPrefix(releaseKeyspace, routingKey, 1), 'r')
-}
-
-// encodeRestoreHoldKey returns a key like that of the record. It exists from the first step of a restore to
-// the last. A record without it is from a release that withheld no garbage, and may never be finished.
-func encodeRestoreHoldKey(routingKey routing.Key) []byte {
-	return append(encodeKeyPrefix(releaseKeyspace, routingKey, 1), 'h')
-}
-
-// encodeInheritedRestoreKey returns a key like that of the record. Its value is the target time of a restore that
-// was unfinished when the region was restored, so that the earlier state is in the backup of the region's source.
-func encodeInheritedRestoreKey(routingKey routing.Key) []byte {
-	return append(encodeKeyPrefix(releaseKeyspace, routingKey, 1), 'i')
-}
-
-// MarkRestoreInherited records that the restore of a bucket to targetTime began in the region's source.
+// MarkRestoreInherited records that the restore of a bucket to targetTime was unfinished when the region was
+// restored, so that the earlier state is in the backup of the region's source.
 func MarkRestoreInherited(writer kv.Writer, routingKey routing.Key, targetTime time.Time) {
-	writer.Set(encodeInheritedRestoreKey(routingKey), appendInteger(nil, targetTime.UnixNano()))
+	writer.Set(inheritedRestoreLayout.encodeKey(routingKey), appendInteger(nil, targetTime.UnixNano()))
 }
 
 // IsRestoreInherited reports whether MarkRestoreInherited was called with these arguments.
 func IsRestoreInherited(reader kv.Reader, routingKey routing.Key, targetTime time.Time) (bool, error) {
-	encoded, _, err := reader.Get(encodeInheritedRestoreKey(routingKey))
+	encoded, _, err := reader.Get(inheritedRestoreLayout.encodeKey(routingKey))
 	return bytes.Equal(encoded, appendInteger(nil, targetTime.UnixNano())), err
 }
 
-// hasRestoreHold reports whether the bucket withholds its garbage, so that its restore can finish.
+// hasRestoreHold reports whether the bucket withholds its garbage, so that its restore can finish. The hold exists
+// from the first step to the last. A record without it is from a release that withheld none, and may never finish.
 func hasRestoreHold(reader kv.Reader, routingKey routing.Key, backupStartTime time.Time) (bool, error) {
-	if _, found, err := reader.Get(encodeRestoreHoldKey(routingKey)); !found {
+	if _, found, err := reader.Get(restoreHoldLayout.encodeKey(routingKey)); !found {
 		return false, err
 	}
 	record, err := readRestoreRecord(reader, routingKey)
@@ -57,10 +41,10 @@ func hasRestoreHold(reader kv.Reader, routingKey routing.Key, backupStartTime ti
 const deletedBucketValue = "d"
 
 // markRestoreHoldDeleted keeps the hold, because a repetition of the restore creates the bucket again.
-func (b *bucketWriter) markRestoreHoldDeleted() error {
-	_, found, err := b.reader.Get(encodeRestoreHoldKey(b.routingKey))
+func (d *bucketDeletion) markRestoreHoldDeleted() error {
+	_, found, err := d.reader.Get(restoreHoldLayout.encodeKey(d.routingKey))
 	if found {
-		b.writer.Set(encodeRestoreHoldKey(b.routingKey), []byte(deletedBucketValue))
+		d.writer.Set(restoreHoldLayout.encodeKey(d.routingKey), []byte(deletedBucketValue))
 	}
 	return err
 }
@@ -108,7 +92,7 @@ func (b *bucketReader) readUnfinishedRestore(reader kv.Reader, backupStartTime t
 		return nil, err
 	}
 	record, recordErr := readRestoreRecord(reader, b.routingKey)
-	hold, _, holdErr := reader.Get(encodeRestoreHoldKey(b.routingKey))
+	hold, _, holdErr := reader.Get(restoreHoldLayout.encodeKey(b.routingKey))
 	return &UnfinishedRestore{
 		Key: b.routingKey, Account: string(b.account), Bucket: string(b.name), TargetTime: record.targetTime,
 		IsBucketDeleted: !b.exists || string(hold) == deletedBucketValue,
@@ -154,7 +138,7 @@ func (r *RestoreRecord) encode(buffer []byte) []byte {
 }
 
 func readRestoreRecord(reader kv.Reader, routingKey routing.Key) (RestoreRecord, error) {
-	encoded, found, err := reader.Get(encodeRestoreRecordKey(routingKey))
+	encoded, found, err := reader.Get(restoreRecordLayout.encodeKey(routingKey))
 	if !found {
 		return RestoreRecord{}, err
 	}
@@ -214,11 +198,11 @@ func (b *bucketWriter) recordRestoreStep(scope Scope, order RestoreOrder, result
 		record = RestoreRecord{id: order.ID, targetTime: order.TargetTime, StartTime: scope.WallTime}
 	}
 	record.lastStepTime, record.Result = scope.Time, result
-	b.set(encodeRestoreRecordKey(b.routingKey), record.encode(b.valueBuffer))
+	b.set(restoreRecordLayout.encodeKey(b.routingKey), record.encode(b.valueBuffer))
 	if result == nil {
-		b.writer.Set(encodeRestoreHoldKey(b.routingKey), nil)
+		b.writer.Set(restoreHoldLayout.encodeKey(b.routingKey), nil)
 	} else {
-		b.writer.Delete(encodeRestoreHoldKey(b.routingKey))
+		b.writer.Delete(restoreHoldLayout.encodeKey(b.routingKey))
 	}
 	return nil
 }

@@ -60,7 +60,7 @@ func (b *bucketWriter) closeUpload(key string, upload *uploadRecord) {
 }
 
 func (b *bucketWriter) createMultipartUpload(request *cellindexv1.CreateMultipartUploadRequest) *cellindexv1.Response {
-	requested := attributes{request.ContentType, request.SystemMetadata, request.UserMetadata, request.Tags}
+	requested := attributes{request.ContentType, request.SystemMetadata, request.UserMetadata, request.Tags, nil}
 	upload := uploadRecord{sequence: b.allocateSequence(), initiatedMs: b.wallTimeMs, attributes: requested.encode(nil)}
 	b.writeUpload(request.Key, &upload)
 	b.usage.uploadCount++
@@ -147,31 +147,6 @@ func (b *bucketReader) listAbortedUploads() ([]garbageItem, error) {
 		return cmp.Or(keyErr, err)
 	})
 	return uploads, err
-}
-
-// abortAllUploads scans without a limit only after a Lookahead has found that the deletion
-// succeeds, which it does once. A rejection has no effect, so it is ordered at the Lookahead's view.
-func (b *bucketWriter) abortAllUploads() error {
-	scanLimit := searchScanLimit
-	if check := b.lookahead.uploads; check != nil {
-		if check.rejection != nil {
-			return check.rejection
-		}
-		scanLimit = 0
-	}
-	var uploads []garbageItem
-	err := kv.LimitScans(b.reader, scanLimit, func() (err error) {
-		uploads, err = b.listAbortedUploads()
-		return err
-	})
-	if err != nil {
-		return err
-	}
-	for _, aborted := range uploads {
-		b.discardParts(string(aborted.key), aborted.upload, aborted.records)
-	}
-	b.usage.uploadCount, b.usage.parts = 0, totals{}
-	return b.clearKeyspace(uploadKeyspace, int64(len(uploads)))
 }
 
 func (b *bucketReader) listParts(request *cellindexv1.ListPartsRequest) (*cellindexv1.Response, error) {

@@ -98,7 +98,7 @@ func checkPutObject(m *cellindexv1.PutObjectRequest) error {
 		checkContent(m.Size, m.Etag),
 		checkSize("location", len(m.Location), 0, maxLocationSize),
 		checkWriteConditions(m.IfMatch, m.IfNoneMatch),
-		checkAttributes(attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags}),
+		checkAttributes(attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags, nil}),
 		checkTagCondition(m.IfMatchTags),
 		checkComparedVersion(m),
 	)
@@ -117,12 +117,8 @@ func checkGetObjectTagging(m *cellindexv1.GetObjectTaggingRequest) error {
 }
 
 func checkCreateMultipartUpload(m *cellindexv1.CreateMultipartUploadRequest) error {
-	return cmp.Or(checkKey(m.Key), checkAttributes(attributes{
-		m.ContentType,
-		m.SystemMetadata,
-		m.UserMetadata,
-		m.Tags,
-	}))
+	requested := attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags, nil}
+	return cmp.Or(checkKey(m.Key), checkAttributes(requested))
 }
 
 func checkUploadPart(m *cellindexv1.UploadPartRequest) error {

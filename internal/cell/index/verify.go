@@ -7,8 +7,8 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// VerifyBuckets decodes every version in span, and compares them with the usage of their
-// bucket. It calls visit for each bucket that exists.
+// VerifyBuckets checks the records in span as their recordKind says, and compares the versions with the usage
+// of their bucket. It calls visit for each bucket that exists.
 func VerifyBuckets(view kv.Reader, span routing.Span, visit func(objectCount int64)) error {
 	bucket := bucketReader{reader: view}
 	return kv.Scan(view, encodeSpanRange(bucketKeyspace, span), func(storageKey, value []byte) error {
@@ -16,23 +16,14 @@ func VerifyBuckets(view kv.Reader, span routing.Span, visit func(objectCount int
 			return err
 		}
 		visit(bucket.usage.current.count)
-		return bucket.verifyUsage()
+		return bucket.verifyBucket()
 	})
 }
 
-func (b *bucketReader) verifyUsage() error {
+func (b *bucketReader) verifyBucket() error {
 	var actual usage
-	for _, space := range []keyspace{currentKeyspace, historyKeyspace} {
-		scanned := entry{isLatest: space == currentKeyspace}
-		bounds := encodeSpanRange(space, routing.SingleKeySpan(b.routingKey))
-		err := kv.Scan(b.reader, bounds, func(_, value []byte) error {
-			err := scanned.decode(value)
-			if !scanned.isNullPointer {
-				actual.countEntry(&scanned, +1)
-			}
-			return err
-		})
-		if err != nil {
+	for _, kind := range recordKinds {
+		if err := kind.verifyRecords(b, &actual); err != nil {
 			return err
 		}
 	}
@@ -44,4 +35,23 @@ func (b *bucketReader) verifyUsage() error {
 			kv.ErrCorruption, b.name, b.account, actual, expected)
 	}
 	return nil
+}
+
+func (b *bucketReader) verifyCurrentVersions(counted *usage) error {
+	return b.verifyVersions(currentKeyspace, counted)
+}
+
+func (b *bucketReader) verifyHistory(counted *usage) error {
+	return b.verifyVersions(historyKeyspace, counted)
+}
+
+func (b *bucketReader) verifyVersions(space keyspace, counted *usage) error {
+	scanned := entry{isLatest: space == currentKeyspace}
+	return kv.Scan(b.reader, encodeSpanRange(space, routing.SingleKeySpan(b.routingKey)), func(_, value []byte) error {
+		err := scanned.decode(value)
+		if !scanned.isNullPointer {
+			counted.countEntry(&scanned, +1)
+		}
+		return err
+	})
 }

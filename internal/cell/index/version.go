@@ -23,8 +23,9 @@ type version struct {
 	etag     storedETag
 	location []byte
 	// If partCount > 0, the parts of this upload take the role of location.
-	upload     sequence
-	partCount  int64
+	upload    sequence
+	partCount int64
+	// attributes is empty only in a delete marker without extended ones, and in a null pointer.
 	attributes []byte
 }
 
@@ -62,7 +63,7 @@ func (v *version) encode(buffer []byte) []byte {
 	}
 	buffer = appendInteger(buffer, v.lastModifiedMs)
 	if v.isDeleteMarker || v.isNullPointer {
-		return buffer
+		return append(buffer, v.attributes...)
 	}
 	buffer = v.etag.encode(appendInteger(buffer, v.size))
 	if v.partCount > 0 {
@@ -90,6 +91,9 @@ func (v *version) decode(encoded []byte) error {
 	}
 	v.lastModifiedMs = d.readInteger()
 	if v.isDeleteMarker || v.isNullPointer {
+		if v.isDeleteMarker && d.hasMore() {
+			v.attributes = d.readRemainder()
+		}
 		return d.finish("version", encoded)
 	}
 	v.size = d.readInteger()

@@ -2,11 +2,14 @@ package bucketfile
 
 import (
 	"fmt"
+	"io"
 	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/text/encoding/unicode"
+	"google.golang.org/protobuf/encoding/protowire"
+	"google.golang.org/protobuf/proto"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -175,4 +178,39 @@ func TestEveryMissingConfirmationIsReported(t *testing.T) {
 	_, err := readWithOptions(t, `{"key":"a","location":"bA"}`, &cellindexv1.ImportOptions{})
 	require.ErrorAs(t, err, new(*RefusalError))
 	require.Regexp(t, "(?s)--confirm-count.*--accept-unverified-locations", err)
+}
+
+func TestConfigurationIsReadFromAnyLine(t *testing.T) {
+	const suspended = `"bucketConfiguration":{"versioning":"SUSPENDED"}`
+	for _, text := range []string{
+		`{"bucketVersionCount":0,` + suspended + `}`,
+		`{"key":"a"}` + "\n" + `{"key":"b",` + suspended + `}`,
+	} {
+		file, err := readText(t, addCount(text))
+		require.NoError(t, err)
+		require.Equal(t, cellindexv1.Bucket_SUSPENDED, file.Versioning)
+		require.Equal(t, cellindexv1.Bucket_SUSPENDED, file.Configuration.GetVersioning())
+	}
+	_, err := readText(t, `{"key":"a","bucketVersioning":"ENABLED",`+suspended+`}`)
+	require.ErrorContains(t, err, "line 1: configuration.versioning is SUSPENDED")
+	_, err = readText(t, `{"key":"a","bucketConfiguration":{}}`+"\n"+`{"key":"b",`+suspended+`}`)
+	require.ErrorContains(t, err, "line 2: bucketConfiguration differs from that in line 1")
+}
+
+func TestExportFailsRatherThanOmitAFieldOfANewerNode(t *testing.T) {
+	for _, selectMessage := range []func(*cellindexv1.ExportBucketResponse) proto.Message{
+		func(page *cellindexv1.ExportBucketResponse) proto.Message { return page.Configuration },
+		func(page *cellindexv1.ExportBucketResponse) proto.Message { return page.Versions[0] },
+		func(page *cellindexv1.ExportBucketResponse) proto.Message { return page.Versions[0].ExtendedAttributes },
+	} {
+		page := &cellindexv1.ExportBucketResponse{
+			Versions:      []*line{{Key: "a", ExtendedAttributes: &cellindexv1.ExtendedAttributes{}}},
+			Configuration: &cellindexv1.BucketConfiguration{}, TotalVersionCount: 1,
+		}
+		unknownField := protowire.AppendVarint(protowire.AppendTag(nil, 99, protowire.VarintType), 1)
+		selectMessage(page).ProtoReflect().SetUnknown(unknownField)
+		scanPages := func(visit func(*cellindexv1.ExportBucketResponse) error) error { return visit(page) }
+		_, err := Write(io.Discard, scanPages, func(_, _ int64) {})
+		require.ErrorContains(t, err, "has a field that this command does not know")
+	}
 }

@@ -14,9 +14,9 @@ type checker struct {
 	options  *cellindexv1.ImportOptions
 	versions index.ImportChecker
 
-	// previous and versioningLine are nil until there is such a line.
-	previous, versioningLine *line
-	needsVersioning          bool
+	// previous, versioningLine and configurationLine are nil until there is such a line.
+	previous, versioningLine, configurationLine *line
+	needsVersioning                             bool
 	// locationRefusal is reported last, so that the operator confirms only a valid file.
 	locationRefusal error
 }
@@ -29,6 +29,13 @@ func (c *checker) addLine(current *line) error {
 	case stated != c.versioningLine.BucketVersioning:
 		return fmt.Errorf("bucketVersioning is %v, expected %v as in line %d",
 			stated, c.versioningLine.BucketVersioning, c.versioningLine.LineNumber)
+	}
+	switch stated := current.BucketConfiguration; {
+	case stated == nil:
+	case c.configurationLine == nil:
+		c.configurationLine = current
+	case !stated.EqualVT(c.configurationLine.BucketConfiguration):
+		return fmt.Errorf("bucketConfiguration differs from that in line %d", c.configurationLine.LineNumber)
 	}
 	previousKey := c.previous.GetKey()
 	c.previous = current

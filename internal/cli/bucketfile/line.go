@@ -29,6 +29,12 @@ func parseLine(encoded []byte, number int64) (*line, error) {
 		return nil, errors.New(message)
 	}
 	parsed.LineNumber = number
+	if configuration := parsed.BucketConfiguration; configuration != nil {
+		parsed.BucketVersioning = cmp.Or(parsed.BucketVersioning, configuration.Versioning)
+		if err := index.ValidateConfiguration(configuration, parsed.BucketVersioning); err != nil {
+			return nil, err
+		}
+	}
 	if isEmptyBucket(parsed) {
 		return parsed, nil
 	}
@@ -36,8 +42,10 @@ func parseLine(encoded []byte, number int64) (*line, error) {
 }
 
 func isEmptyBucket(l *line) bool {
-	return l.Key == "" && l.EqualVT(
-		&line{BucketVersioning: l.BucketVersioning, BucketVersionCount: new(int64(0)), LineNumber: l.LineNumber})
+	return l.Key == "" && l.EqualVT(&line{
+		BucketVersioning: l.BucketVersioning, BucketConfiguration: l.BucketConfiguration,
+		BucketVersionCount: new(int64(0)), LineNumber: l.LineNumber,
+	})
 }
 
 // compareLines orders by key and then newest first.

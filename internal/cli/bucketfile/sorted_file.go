@@ -19,6 +19,8 @@ type SortedFile struct {
 	Digest       string
 	VersionCount int64
 	Versioning   cellindexv1.Bucket_Versioning
+	// Configuration is nil unless a line has one.
+	Configuration *cellindexv1.BucketConfiguration
 
 	runs *runFile
 }
@@ -43,7 +45,7 @@ func Read(
 	return f, nil
 }
 
-// checkLines also sets VersionCount and Versioning.
+// checkLines also sets the fields that describe the bucket.
 func (f *SortedFile) checkLines(ctx context.Context, options *cellindexv1.ImportOptions) error {
 	lines := checker{options: options}
 	for current, err := range f.runs.mergeRuns {
@@ -55,6 +57,7 @@ func (f *SortedFile) checkLines(ctx context.Context, options *cellindexv1.Import
 		}
 	}
 	f.VersionCount, f.Versioning = lines.versions.VersionCount, lines.getVersioning()
+	f.Configuration = lines.configurationLine.GetBucketConfiguration()
 	return lines.checkConfirmations()
 }
 

@@ -12,8 +12,10 @@ import (
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/encoding/protojson"
+	"google.golang.org/protobuf/proto"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/cell/index"
 )
 
 const linesPerEncoder = 64
@@ -35,6 +37,7 @@ func Write(output io.Writer, scanPages PageScanner, reportProgress func(count, t
 			}
 			first = versions[0]
 			first.BucketVersionCount = new(page.TotalVersionCount)
+			first.BucketConfiguration = index.ExtractFurtherSettings(page.Configuration)
 		}
 		lines, err := encodeLines(versions)
 		if err != nil {
@@ -72,10 +75,19 @@ func encodeLines(versions []*cellindexv1.ObjectVersion) ([]byte, error) {
 }
 
 func appendLine(output *bytes.Buffer, version *cellindexv1.ObjectVersion) error {
+	// JSON would silently omit them.
+	if hasUnknownFields(version) || hasUnknownFields(version.ExtendedAttributes) ||
+		hasUnknownFields(version.BucketConfiguration) {
+		return fmt.Errorf("the line of key %q has a field that this command does not know; upgrade it", version.Key)
+	}
 	encoded, err := protojson.Marshal(version)
 	if err != nil {
 		return err
 	}
 	// protojson varies its spaces between builds, which would make equal exports differ.
 	return errors.Join(json.Compact(output, encoded), output.WriteByte('\n'))
+}
+
+func hasUnknownFields(message proto.Message) bool {
+	return len(message.ProtoReflect().GetUnknown()) > 0
 }

@@ -1,0 +1,133 @@
+package index
+
+import (
+	"cmp"
+	"fmt"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// configurationProtocolVersion is the first with the record. Until then versioning is the only setting.
+const configurationProtocolVersion = peerpb.ProtocolV5
+
+// readConfiguration returns revision 0 if the settings have not changed since configurationProtocolVersion.
+//
+// Invariant: bucketRecord.versioning equals the result's, so that a write of an object reads one record and not two.
+// updateConfiguration maintains it.
+func (b *bucketReader) readConfiguration() (*cellindexv1.BucketConfiguration, error) {
+	encoded, found, err := b.reader.Get(configurationLayout.encodeKey(b.routingKey))
+	if !found {
+		return &cellindexv1.BucketConfiguration{Versioning: b.versioning}, err
+	}
+	stored := &cellindexv1.BucketConfiguration{}
+	if stored.UnmarshalVT(encoded) != nil {
+		return nil, newCorruptionError("bucket configuration", encoded)
+	}
+	return stored, nil
+}
+
+// configurationUpdate may modify and return its argument. The revision of its result is ignored.
+type configurationUpdate func(*cellindexv1.BucketConfiguration) *cellindexv1.BucketConfiguration
+
+// updateConfiguration is the only function that changes a setting. Each revision is a new sequence,
+// so none repeats after a deletion or a restore of the bucket.
+func (b *bucketWriter) updateConfiguration(update configurationUpdate) error {
+	stored, err := b.readConfiguration()
+	if err != nil {
+		return err
+	}
+	next := update(stored.CloneVT())
+	if next.Revision = stored.Revision; next.EqualVT(stored) {
+		return nil
+	}
+	b.versioning, b.modified = next.Versioning, true
+	if stored.Revision == 0 && b.protocolVersion < configurationProtocolVersion {
+		return nil
+	}
+	next.Revision = uint64(b.allocateSequence())
+	encoded, err := next.MarshalVT()
+	b.writer.Set(configurationLayout.encodeKey(b.routingKey), encoded)
+	return err
+}
+
+func (b *bucketWriter) putBucketVersioning(
+	request *cellindexv1.PutBucketVersioningRequest,
+) (*cellindexv1.Response, error) {
+	err := b.updateConfiguration(func(next *cellindexv1.BucketConfiguration) *cellindexv1.BucketConfiguration {
+		next.Versioning = cellindexv1.Bucket_SUSPENDED
+		if request.Enabled {
+			next.Versioning = cellindexv1.Bucket_ENABLED
+		}
+		return next
+	})
+	if err != nil {
+		return nil, err
+	}
+	return (&cellindexv1.PutBucketVersioningResponse{}).Envelope(), nil
+}
+
+func (d *bucketDeletion) deleteConfiguration() error {
+	storageKey := configurationLayout.encodeKey(d.routingKey)
+	_, found, err := d.reader.Get(storageKey)
+	if found {
+		d.writer.Delete(storageKey)
+	}
+	return err
+}
+
+func prepareConfigurationCopy(earlier *bucketReader) (recordCopy, error) {
+	restored, err := earlier.readConfiguration()
+	update := func(current *cellindexv1.BucketConfiguration) *cellindexv1.BucketConfiguration {
+		next := restored.CloneVT()
+		if next.Versioning == cellindexv1.Bucket_UNVERSIONED && current.Versioning != next.Versioning {
+			// An unversioned bucket can have no history, which a concurrent write may have added.
+			next.Versioning = cellindexv1.Bucket_SUSPENDED
+		}
+		return next
+	}
+	return func(b *bucketWriter) error { return b.updateConfiguration(update) }, err
+}
+
+func (b *bucketReader) exportConfiguration(firstPage *cellindexv1.ExportBucketResponse) (err error) {
+	firstPage.Versioning = b.versioning
+	firstPage.Configuration, err = b.readConfiguration()
+	return err
+}
+
+// importConfiguration keeps the settings of an empty bucket if the import has none.
+func (b *bucketWriter) importConfiguration(i *BucketImport) error {
+	return b.updateConfiguration(func(current *cellindexv1.BucketConfiguration) *cellindexv1.BucketConfiguration {
+		next := cmp.Or(i.configuration.CloneVT(), current)
+		next.Versioning = cmp.Or(i.encoder.versioning, current.Versioning) // A bucket never returns to UNVERSIONED.
+		return next
+	})
+}
+
+// ExtractFurtherSettings returns a copy of configuration without its revision and versioning, or nil if that is empty.
+func ExtractFurtherSettings(configuration *cellindexv1.BucketConfiguration) *cellindexv1.BucketConfiguration {
+	further := cmp.Or(configuration.CloneVT(), &cellindexv1.BucketConfiguration{})
+	further.Revision, further.Versioning = 0, cellindexv1.Bucket_UNVERSIONED
+	if further.SizeVT() == 0 {
+		return nil
+	}
+	return further
+}
+
+// ValidateConfiguration checks an imported configuration, which may be nil, and the versioning beside it.
+func ValidateConfiguration(imported *cellindexv1.BucketConfiguration, versioning cellindexv1.Bucket_Versioning) error {
+	if stated := imported.GetVersioning(); stated != cellindexv1.Bucket_UNVERSIONED && stated != versioning {
+		return newInvalidArgument("configuration.versioning is %v, expected the versioning %v", stated, versioning)
+	}
+	return checkNestedFields("configuration", imported)
+}
+
+func (b *bucketReader) verifyConfiguration(*usage) error {
+	stored, err := b.readConfiguration()
+	if err == nil && stored.Versioning != b.versioning {
+		return fmt.Errorf("%w: the configuration of bucket %q of account %q has versioning %v, expected %v",
+			kv.ErrCorruption, b.name, b.account, stored.Versioning, b.versioning)
+	}
+	return err
+}

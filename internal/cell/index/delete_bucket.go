@@ -1,0 +1,113 @@
+package index
+
+import (
+	"bytes"
+	"errors"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// bucketDeletion is the evaluation of one DeleteBucket.
+type bucketDeletion struct {
+	*bucketWriter
+	// abortedUploads is set by listUploads.
+	abortedUploads []garbageItem
+}
+
+func (b *bucketWriter) deleteBucket() (*cellindexv1.Response, error) {
+	d := &bucketDeletion{bucketWriter: b}
+	for _, kind := range recordKinds {
+		if check := kind.onDeletion.check; check != nil {
+			if err := check(d); err != nil {
+				return nil, err
+			}
+		}
+	}
+	for _, kind := range recordKinds {
+		if apply := kind.onDeletion.apply; apply != nil {
+			if err := apply(d); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return (&cellindexv1.DeleteBucketResponse{}).Envelope(), nil
+}
+
+func (d *bucketDeletion) markDeleted() error {
+	d.exists, d.modified = false, true
+	return nil
+}
+
+func (d *bucketDeletion) checkNoVersions() error {
+	if d.usage.countVersions() == 0 {
+		return nil
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
+		"bucket %q has %d versions and %d delete markers, expected none",
+		d.name, d.usage.current.count+d.usage.noncurrent.count, d.usage.deleteMarkerCount)
+}
+
+// listUploads scans without a limit only after a Lookahead has found that the deletion
+// succeeds, which it does once. A rejection has no effect, so it is ordered at the Lookahead's view.
+func (d *bucketDeletion) listUploads() error {
+	if d.usage.uploadCount > maxUploadsAbortedByDeletion {
+		return cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
+			"bucket %q has %d open uploads, and deletion aborts at most %d",
+			d.name, d.usage.uploadCount, maxUploadsAbortedByDeletion)
+	}
+	scanLimit := searchScanLimit
+	if check := d.lookahead.uploads; check != nil {
+		if check.rejection != nil {
+			return check.rejection
+		}
+		scanLimit = 0
+	}
+	return kv.LimitScans(d.reader, scanLimit, func() (err error) {
+		d.abortedUploads, err = d.listAbortedUploads()
+		return err
+	})
+}
+
+func (d *bucketDeletion) abortUploads() error {
+	for _, aborted := range d.abortedUploads {
+		d.discardParts(string(aborted.key), aborted.upload, aborted.records)
+	}
+	d.usage.uploadCount, d.usage.parts = 0, totals{}
+	return d.clearKeyspace(uploadKeyspace, int64(len(d.abortedUploads)))
+}
+
+func (d *bucketDeletion) deleteCompletions() error {
+	keyCount := d.usage.completionCount
+	d.usage.completionCount = 0
+	return d.clearKeyspace(completionKeyspace, keyCount)
+}
+
+// maxPointDeletionCount is the number of keys above which a range tombstone is
+// worth its cost to the store's later reads.
+const maxPointDeletionCount = 100
+
+// clearKeyspace deletes the keyCount keys that the bucket has in space.
+func (b *bucketWriter) clearKeyspace(space keyspace, keyCount int64) error {
+	bounds := encodeSpanRange(space, routing.SingleKeySpan(b.routingKey))
+	if keyCount > maxPointDeletionCount {
+		b.writer.DeleteRange(bounds)
+		return nil
+	}
+	var storageKeys [][]byte
+	err := kv.LimitScans(b.reader, searchScanLimit, func() error {
+		return kv.Scan(b.reader, bounds, func(storageKey, _ []byte) error {
+			storageKeys = append(storageKeys, bytes.Clone(storageKey))
+			return nil
+		})
+	})
+	if errors.Is(err, kv.ErrScanLimit) {
+		b.writer.DeleteRange(bounds)
+		return nil
+	}
+	for _, storageKey := range storageKeys {
+		b.writer.Delete(storageKey)
+	}
+	return err
+}

@@ -1,0 +1,157 @@
+package index
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+func TestEveryRecordKindIsComplete(t *testing.T) {
+	for _, kind := range recordKinds {
+		for field, value := range reflect.ValueOf(*kind).Fields() {
+			require.False(t, value.IsZero(), "kind %q lacks %s", kind.name, field.Name)
+		}
+		require.LessOrEqual(t, kind.minProtocolVersion, peerpb.CurrentProtocol, kind.name)
+	}
+}
+
+func TestEveryKeyspaceHasARecordKind(t *testing.T) {
+	var expected []keyspace
+	for space := bucketKeyspace; space < endOfKeyspaces; space++ {
+		expected = append(expected, space)
+	}
+	require.Equal(t, expected, Keyspaces())
+}
+
+// recordsByKind maps the name of a kind, and then a storage key, to a value.
+type recordsByKind map[string]map[string]string
+
+func (f *fixture) readRecords() recordsByKind {
+	f.evaluator.Flush(f.store)
+	records := recordsByKind{}
+	require.NoError(f.t, kv.Scan(f.store, kv.AllKeys(), func(key, value []byte) error {
+		name := findRecordKind(key).name
+		if records[name] == nil {
+			records[name] = map[string]string{}
+		}
+		records[name][string(key)] = string(value)
+		return nil
+	}))
+	return records
+}
+
+// populateBucket writes every kind of record that an existing bucket can have, all for the object key "k".
+func populateBucket(t *testing.T, protocolVersion uint32) *fixture {
+	f, parts := newEmptyFixture(t), map[int32]string{1: "part"}
+	f.scope.ProtocolVersion = protocolVersion
+	segment := newLastSegment(0, &pb.ObjectVersion{Key: "k", VersionId: "foreign", Location: []byte("A")})
+	segment.RequestId = "request"
+	require.NoError(t, f.importSegment(segment))
+	f.executeRequest(newCompletion(f.uploadParts(parts), parts))
+	f.uploadParts(map[int32]string{1: "open"})
+	f.deleteObject("k", f.putObject("k", "B"))
+	require.Len(t, f.fetchGarbage(0), 1)
+	require.NoError(t, f.applyRestoreStep(f.newRestore(f.copyState()), RestoreStep{}))
+	MarkRestoreInherited(f.store, f.getBucketScope().Key, f.scope.WallTime)
+	return f
+}
+
+func (f *fixture) deleteAllVersions() {
+	for _, listed := range f.executeRequest(&pb.ListObjectVersionsRequest{}).GetListObjectVersions().Versions {
+		f.deleteObject(listed.Key, listed.VersionId)
+	}
+}
+
+func TestEachRecordKindIsWrittenFromItsProtocolVersion(t *testing.T) {
+	for protocolVersion := peerpb.MinProtocol; protocolVersion <= peerpb.CurrentProtocol; protocolVersion++ {
+		importing := newEmptyFixture(t)
+		importing.scope.ProtocolVersion = protocolVersion
+		require.NoError(t, importing.importSegment(newSegment(0, &pb.ObjectVersion{Key: "k", Location: []byte("A")})))
+		records := importing.readRecords()
+		maps.Copy(records, populateBucket(t, protocolVersion).readRecords())
+		for _, kind := range recordKinds {
+			require.Equal(t, kind.minProtocolVersion <= protocolVersion, len(records[kind.name]) > 0,
+				"kind %q at protocol version %d; extend populateBucket for a new kind", kind.name, protocolVersion)
+		}
+	}
+}
+
+func TestOrderOfEachRecordKindMatchesItsKeys(t *testing.T) {
+	f := populateBucket(t, peerpb.CurrentProtocol)
+	records, routingKey := f.readRecords(), f.getBucketScope().Key
+	for _, kind := range recordKinds {
+		for key := range records[kind.name] {
+			space, actual := kind.layout.keyspace, keyOrder(0)
+			if key == string(append(encodeKeyPrefix(space, routingKey, 0), "k"...)) {
+				actual = byObjectKey
+			} else if encodeShiftedRange(space, routingKey, "k", "k\x00").Contains([]byte(key)) {
+				actual = byShiftedKey
+			}
+			objectKey, err := kind.decodeObjectKey([]byte(key))
+			require.NoError(t, err)
+			if actual == 0 {
+				require.Contains(t, []keyOrder{perPartition, notDivisible}, kind.order, kind.name)
+				require.Empty(t, objectKey, kind.name)
+			} else {
+				require.Equal(t, actual, kind.order, kind.name)
+				require.Equal(t, "k", string(objectKey), kind.name)
+			}
+		}
+	}
+}
+
+func TestBucketDeletionTreatsEachRecordKindAsItsRuleSays(t *testing.T) {
+	f := populateBucket(t, peerpb.CurrentProtocol)
+	f.requireRejection(pb.Error_BUCKET_NOT_EMPTY, &pb.DeleteBucketRequest{})
+	f.deleteAllVersions()
+	before := f.readRecords()
+	f.executeRequest(&pb.DeleteBucketRequest{})
+	after := f.readRecords()
+	for _, kind := range recordKinds {
+		for key, value := range before[kind.name] {
+			remaining, isFound := after[kind.name][key]
+			require.Equal(t, kind.onDeletion == keptOnDeletion, isFound && remaining == value, kind.name)
+		}
+	}
+}
+
+func TestRestoreReadsOnlyTheRestoredRanges(t *testing.T) {
+	f := populateBucket(t, peerpb.CurrentProtocol)
+	expected, earlier := f.exportVersions(), newEmptyFixture(t)
+	for _, bounds := range ListRestoredRanges(f.getBucketScope().Key) {
+		require.NoError(t, kv.Scan(f.store, bounds, func(key, value []byte) error {
+			earlier.store.Set(key, value)
+			return nil
+		}))
+	}
+	f.deleteAllVersions()
+	f.executeRequest(&pb.DeleteBucketRequest{})
+	f.restoreFrom(earlier)
+	requireEqualMessages(t, newSegment(0, expected...), newSegment(0, f.exportVersions()...))
+	require.Contains(t, earlier.readRecords(), "configuration")
+	require.NotContains(t, earlier.readRecords(), "garbage chunk")
+}
+
+func TestCanceledImportLeavesOnlyTheBucketRecord(t *testing.T) {
+	f := newEmptyFixture(t)
+	require.NoError(t, f.importSegment(newSegment(0, newMultipartVersion("k", "v2"), newMultipartVersion("k", "v1"))))
+	require.True(t, f.cancelImport())
+	require.Equal(t, []string{"bucket"}, slices.Collect(maps.Keys(f.readRecords())))
+}
+
+func TestRecordCountAddsUpTheKinds(t *testing.T) {
+	f := populateBucket(t, peerpb.CurrentProtocol)
+	f.evaluator.Flush(f.store)
+	var actual int64
+	addBucket := func(bucket BucketSummary) { actual += bucket.RecordCount }
+	require.NoError(t, ScanBuckets(f.store, routing.FullSpan, addBucket))
+	require.EqualValues(t, 5, actual, "two versions, an upload, its part and a garbage record")
+}

@@ -1,0 +1,38 @@
+package structure
+
+import (
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// The tests of package index check the writes that they execute. This one also covers code that none reaches.
+func TestOnlyTheirOwnersWriteVersionsAndSettings(t *testing.T) {
+	paths, err := filepath.Glob("../../internal/cell/index/*.go")
+	require.NoError(t, err)
+	for pattern, expectedFiles := range map[string][]string{
+		`\.encodeEntryKey\(`:  {"import_encoder.go", "version_change.go"},
+		`\.discardVersion\(`:  {"version_change.go"},
+		`usage\.countEntry\(`: {"import_encoder.go", "version_change.go"},
+
+		`(?i)(set|delete)\((b\.)?encode(Transient)?(Current|History)Key\(`: {"version_change.go"},
+
+		`configurationLayout\.`:         {"configuration.go"},
+		`\.versioning\b[\w., ]* = [^=]`: {"bucket.go", "bucket_record.go", "configuration.go"},
+	} {
+		var actualFiles []string
+		for _, path := range paths {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			if !strings.HasSuffix(path, "_test.go") && regexp.MustCompile(pattern).Match(content) {
+				actualFiles = append(actualFiles, filepath.Base(path))
+			}
+		}
+		assert.Equal(t, expectedFiles, actualFiles, "files that match %s", pattern)
+	}
+}
