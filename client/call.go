@@ -90,27 +90,6 @@ type contextError struct {
 func (e *contextError) Error() string   { return e.failure.Error() }
 func (e *contextError) Unwrap() []error { return []error{e.failure, e.cause} }
 
-// CommitDeadline returns the value for the CommitDeadline field of a mutation
-// that must commit within timeout or never. It calls the bucket's cell. Only a
-// caller that records the deadline, or that repeats calls itself, needs it.
-func (c *Client) CommitDeadline(ctx context.Context, account, bucket string, timeout time.Duration) (int64, error) {
-	for attemptCount := 1; ; attemptCount++ {
-		_, err := c.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: account, Bucket: bucket})
-		if err != nil && cellindexv1.AsError(err).Reason != cellindexv1.Error_NO_SUCH_BUCKET {
-			return 0, err
-		}
-		cell, owner := c.routes.lookupOwner(c.routes.hasher.Key(account, bucket))
-		if owner == nil {
-			return 0, cellindexv1.Errorf(cellindexv1.Error_INTERNAL,
-				"%v reported no span time for bucket %q", cell, bucket)
-		}
-		deadline := owner.estimateTime(c.now() + timeout)
-		if !owner.mayBeSplit.Load() || attemptCount == immediateAttempts {
-			return deadline, nil
-		}
-	}
-}
-
 // NewRequestID returns a random value for the RequestId field of a mutation.
 func NewRequestID() string {
 	var random [16]byte
@@ -276,6 +255,12 @@ func (c *call) getResult() (*cellindexv1.Response, error) {
 		return nil, c.failure
 	}
 	return c.response, nil
+}
+
+// isOfOtherHistory reports whether the caller's deadline belongs to another history than reply, so
+// that no further attempt can commit.
+func (c *call) isOfOtherHistory(reply *callpb.Reply) bool {
+	return c.commitDeadline == 0 && reply.SpanTime != 0 && reply.HistoryId != c.request.HistoryID()
 }
 
 // isPastDeadline reports whether no further attempt can commit.

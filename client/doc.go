@@ -17,6 +17,6 @@
 //   - NOT_APPLIED: the call had no effect, and never will.
 //   - UNKNOWN: the mutation may have taken effect, or may until its commit deadline.
 //
-// To be able to repeat a call whose outcome is unknown, set its RequestId and
-// CommitDeadline yourself; see [Client.CommitDeadline].
+// To be able to repeat a call whose outcome is unknown, set its RequestId,
+// CommitDeadline and HistoryId yourself; see [Client.NewDeadline].
 package client

@@ -102,16 +102,16 @@ func ExampleClient_Start() {
 
 // A call with the same request ID and commit deadline returns the first result,
 // so it is safe to repeat a conditional write whose outcome is unknown.
-func ExampleClient_CommitDeadline() {
+func ExampleClient_NewDeadline() {
 	ctx := context.Background()
 	index := connectAndCreateBucket(ctx, "locks")
 	defer index.Close()
 
-	deadline, err := index.CommitDeadline(ctx, "acme", "locks", 30*time.Second)
+	deadline, err := index.NewDeadline(ctx, "acme", "locks", 30*time.Second)
 	exitOnError(err)
 	request := &cellindexv1.PutObjectRequest{
 		Account: "acme", Bucket: "locks", Key: "owner", Etag: emptyETag, Location: []byte("first"), IfNoneMatch: "*",
-		RequestId: client.NewRequestID(), CommitDeadline: deadline,
+		RequestId: client.NewRequestID(), CommitDeadline: deadline.Time, HistoryId: deadline.HistoryID,
 	}
 	for range 2 {
 		_, err = index.PutObject(ctx, request)

@@ -115,10 +115,10 @@ func TestClient_KeepsDeadlineOnceAnAttemptMayHaveCommitted(t *testing.T) {
 func TestClient_KeepsRequestIDAndDeadlineOfCaller(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := region.connectClient(Config{}), region.findAccount(1)
-		deadline, err := c.CommitDeadline(t.Context(), account, testBucket, time.Second)
+		deadline, err := c.NewDeadline(t.Context(), account, testBucket, time.Second)
 		require.NoError(t, err)
 		request := newPut(account)
-		request.RequestId, request.CommitDeadline = NewRequestID(), deadline
+		request.RequestId, request.CommitDeadline = NewRequestID(), deadline.Time
 		for range 2 {
 			_, err = c.PutObject(t.Context(), request)
 			require.NoError(t, err)

@@ -47,6 +47,7 @@ type fakeRegion struct {
 	results  map[string]*cellindexv1.Response
 	// spanTimeOrigin is the simulated time at which span time was 0.
 	spanTimeOrigin time.Time
+	historyID      uint64
 	// attempts holds every call that a leader received.
 	attempts   []*callpb.Call
 	probeCount int
@@ -149,7 +150,8 @@ func newFakeRegion(t *testing.T) *fakeRegion {
 		mapped := routing.Cell{ID: id}
 		for i := range replicaCount {
 			address, zone := r.addNode(id).address, fmt.Sprint("zone-", i+1)
-			config.Nodes = append(config.Nodes, routing.Node{Name: address, Rack: address, Zone: zone, Address: address})
+			config.Nodes = append(config.Nodes,
+				routing.Node{Name: address, Rack: address, Zone: zone, Address: address})
 			mapped.Nodes = append(mapped.Nodes, address)
 		}
 		config.Cells = append(config.Cells, mapped)
@@ -365,6 +367,7 @@ func (n *fakeNode) executeCall(received *callpb.Call, reply *callpb.Reply) (*cel
 	}
 	reply.SpanTime = int64(time.Since(r.spanTimeOrigin) + r.timeOffsets[account])
 	reply.ClockId = uint64(r.spanTimeOrigin.UnixNano())
+	reply.HistoryId = r.historyID
 	if received.ReportSpan {
 		reply.Span = span.Proto()
 	}
@@ -385,6 +388,8 @@ func (r *fakeRegion) incrementCounter(
 	requestID := cmp.Or(received.RequestId, received.Request.RequestID())
 	deadline := cmp.Or(received.CommitDeadline, received.Request.CommitDeadline())
 	switch {
+	case received.CommitDeadline == 0 && received.Request.HistoryID() != r.historyID:
+		return nil, cellindexv1.NewError(cellindexv1.Error_OUTCOME_UNKNOWN, "the deadline is of another history")
 	case r.results[requestID] != nil:
 	case deadline < spanTime:
 		return nil, cellindexv1.NewError(cellindexv1.Error_DEADLINE_PASSED, "deadline has passed")

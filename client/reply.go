@@ -112,14 +112,14 @@ func (s *session) handleResultLocked(c *call, reply *callpb.Reply) {
 	if reply.AccountRateLimited {
 		s.limits.addAccountRefusal(c, s.now)
 	}
-	isRetried := s.retryLocked(c)
+	isRetried := s.retryLocked(c, reply)
 	if !isRetried {
 		s.failLocked(c, failure)
 	}
 }
 
-// retryLocked arranges the next attempt after c.failure, and reports whether there is one.
-func (s *session) retryLocked(c *call) bool {
+// retryLocked arranges the next attempt after c.failure, which is that of reply, and reports whether there is one.
+func (s *session) retryLocked(c *call, reply *callpb.Reply) bool {
 	switch c.failure.Reason {
 	case cellindexv1.Error_NOT_LEADER:
 		s.dropLeaderLocked(c.failure)
@@ -131,7 +131,7 @@ func (s *session) retryLocked(c *call) bool {
 	case cellindexv1.Error_MOVING, cellindexv1.Error_UNAVAILABLE:
 		s.backOffLocked(c)
 	case cellindexv1.Error_OUTCOME_UNKNOWN:
-		if c.isPastDeadline(s.now) {
+		if c.isPastDeadline(s.now) || c.isOfOtherHistory(reply) {
 			return false
 		}
 		s.backOffLocked(c)

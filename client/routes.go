@@ -27,8 +27,8 @@ type spanOwner struct {
 
 // spanClock relates the client's time to the span's, which stands still while its cell has no leader.
 type spanClock struct {
-	// id is the Reply.clock_id for which offset holds.
-	id uint64
+	// id is the Reply.clock_id for which offset holds, and historyID is the history of that clock.
+	id, historyID uint64
 	// offset is the span's time minus the client's time at the latest reply.
 	offset atomic.Int64
 }
@@ -40,13 +40,14 @@ func (c *spanClock) convertTime(clientTime time.Duration) int64 {
 func (o *spanOwner) observeTime(reply *callpb.Reply, now time.Duration) {
 	offset := reply.SpanTime - int64(now)
 	if clock := o.clock.Load(); clock != nil {
-		if clock.id == reply.ClockId && time.Duration(offset-clock.offset.Load()).Abs() < minClockJump {
+		isSameClock := clock.id == reply.ClockId && clock.historyID == reply.HistoryId
+		if isSameClock && time.Duration(offset-clock.offset.Load()).Abs() < minClockJump {
 			clock.offset.Store(offset)
 			return
 		}
 		o.mayBeSplit.Store(true)
 	}
-	clock := &spanClock{id: reply.ClockId}
+	clock := &spanClock{id: reply.ClockId, historyID: reply.HistoryId}
 	clock.offset.Store(offset)
 	o.clock.Store(clock)
 }

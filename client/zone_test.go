@@ -35,7 +35,8 @@ func TestClient_ReadsInItsZone(t *testing.T) {
 	} {
 		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 			var log strings.Builder
-			c, account := connectAndWrite(t, region, Config{Zone: zone, Logger: slog.New(slog.NewTextHandler(&log, nil))})
+			config := Config{Zone: zone, Logger: slog.New(slog.NewTextHandler(&log, nil))}
+			c, account := connectAndWrite(t, region, config)
 			require.Equal(t, expected, countReadsByNode(t, region, c, account), zone)
 			require.Equal(t, zone == "zone-4", strings.Contains(log.String(), "no node is in the client's zone"), zone)
 		})

@@ -60,8 +60,9 @@ func (m mutant) requireTestFailure(t *testing.T) {
 	command := exec.CommandContext(t.Context(), m.buildBinary(t, directory, "test", "-c", "-vet=off"),
 		"-test.run", m.Tests, "-test.count", strconv.Itoa(maxRunCount), "-test.failfast", "-test.timeout=3m")
 	command.Dir = directory
+	command.Env = append(os.Environ(), "RAPID_NOFAILFILE=true") // The failure is expected.
 	if m.UsesProcesses {
-		command.Env = append(os.Environ(), "DEVTEST_BINARY="+m.buildExecutable(t))
+		command.Env = append(command.Env, "DEVTEST_BINARY="+m.buildExecutable(t))
 	}
 	output, err := command.CombinedOutput()
 	failure := string(failurePattern.Find(output))

@@ -76,7 +76,9 @@ func startProxyRegionWithClientZone(t *testing.T, callDelay time.Duration, zone 
 	for _, node := range config.Nodes[1:] {
 		r.startNode(t, routingMap, node, nil)
 	}
-	clientConfig := client.Config{Endpoints: []string{"node-0:1"}, Network: r.network.NewEndpoint("clients"), Zone: zone}
+	clientConfig := client.Config{
+		Endpoints: []string{"node-0:1"}, Network: r.network.NewEndpoint("clients"), Zone: zone,
+	}
 	for range proxyClientCount {
 		connected, err := client.New(t.Context(), clientConfig)
 		require.NoError(t, err)

@@ -67,13 +67,14 @@ func (f *frontEnd) checkBucketListing(ctx context.Context) {
 }
 
 func (f *frontEnd) writeAndResolve(ctx context.Context) {
-	deadline, err := f.resolver.CommitDeadline(ctx, account, bucket, writeTimeout)
+	deadline, err := f.resolver.NewDeadline(ctx, account, bucket, writeTimeout)
 	if err != nil {
 		return
 	}
 	key := fmt.Sprint("object-", len(f.resolutions))
 	write := &cellindexv1.PutObjectRequest{
-		Account: account, Bucket: bucket, Key: key, Size: 1, Etag: key, Location: []byte(key), CommitDeadline: deadline,
+		Account: account, Bucket: bucket, Key: key, Size: 1, Etag: key, Location: []byte(key),
+		CommitDeadline: deadline.Time, HistoryId: deadline.HistoryID,
 	}
 	f.writer.Start(write.Envelope(), 0, func(*cellindexv1.Response, error) {})
 
@@ -83,7 +84,8 @@ func (f *frontEnd) writeAndResolve(ctx context.Context) {
 		BucketId:      f.bucketID,
 		Key:           key,
 		Location:      write.Location,
-		WriteDeadline: deadline,
+		WriteDeadline: deadline.Time,
+		HistoryId:     deadline.HistoryID,
 	}
 	for concurrent.Sleep(ctx, 100*time.Millisecond) {
 		resolved, _ := f.resolver.ResolveLocation(ctx, query)
