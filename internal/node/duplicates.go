@@ -7,19 +7,28 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/node/gossip"
+	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// acceptRaftStream refuses a process that runs on a copy of a node's data directory.
 func (n *Node) acceptRaftStream(stream *transport.Stream) (transport.Receiver, error) {
-	if !n.gossip.IsKnownAddress(stream.PeerAddress()) {
-		return nil, fmt.Errorf("%s knows no node at %s", n.self.Name, stream.PeerAddress())
+	if err := n.checkRaftPeer(stream); err != nil {
+		return nil, err
 	}
 	return n.host.AcceptRaftStream(stream)
 }
 
-// newDuplicateFilters does the same for gRPC calls, and refuses those from or to a fenced incarnation,
-// and those for another region.
+// checkRaftPeer refuses a process that is no node, or runs on a copy of a node's data directory.
+func (n *Node) checkRaftPeer(stream *transport.Stream) error {
+	if !n.gossip.IsKnownAddress(stream.PeerAddress()) {
+		return fmt.Errorf("%s knows no node at %s", n.self.Name, stream.PeerAddress())
+	}
+	return security.IdentifyConnection(stream.TLSState()).Authorize(security.Replicate)
+}
+
+// newDuplicateFilters refuses the gRPC calls of duplicates and of older nodes, those from or to a fenced
+// incarnation, and those for another region.
 // The interceptor signatures require the type any.
 func (n *Node) newDuplicateFilters() []grpc.ServerOption {
 	unary := func(ctx context.Context, request any, info *grpc.UnaryServerInfo, handle grpc.UnaryHandler) (any, error) {
@@ -39,6 +48,9 @@ func (n *Node) newDuplicateFilters() []grpc.ServerOption {
 
 func (n *Node) checkCall(ctx context.Context, method string) error {
 	if err := n.maps.CheckCallRegion(ctx); err != nil {
+		return err
+	}
+	if err := n.versions.CheckCaller(ctx, method, gossip.GetCaller); err != nil {
 		return err
 	}
 	if err := n.gossip.CheckCaller(ctx, method); err != nil {

@@ -37,6 +37,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/rpc/versioncheck"
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/crashlog"
 	"github.com/vokara/cellindex/internal/storage/directio"
@@ -60,6 +61,7 @@ type Node struct {
 	fences    *fence.Store
 	dialer    transport.Dialer
 	pool      *transport.Pool
+	versions  *versioncheck.Checker
 	caller    *peer.Caller
 	server    *transport.Server
 	engine    *storage.Engine
@@ -96,6 +98,7 @@ func Start(config Config) (*Node, error) {
 	for _, step := range []func() error{
 		n.openLoop,
 		n.openDirectory,
+		n.upgradeDirectory,
 		n.openNetwork,
 		n.openHost,
 		n.registerServices,
@@ -235,7 +238,8 @@ func (n *Node) openNetwork() error {
 	}
 	n.dialer = transport.Dialer{Network: n.config.Network, TLS: n.config.Credentials.ClientConfig, Loop: n.loop}
 	n.dialer.GRPCOptions = append(n.dialer.GRPCOptions, gossip.IdentifyCaller(n.self), n.fences.NewDialOption())
-	n.pool = transport.NewPool(n.dialer)
+	n.versions, n.dialer = versioncheck.New(n.dialer, n.config.Logger)
+	n.pool = n.versions.Pool()
 	n.runOnExit(n.pool.Close)
 	n.caller = peer.NewCaller(n.pool)
 	n.control = control.New(control.Config{Maps: n.maps, Fences: n.fences, Pool: n.pool, Logger: n.config.Logger})
@@ -308,6 +312,7 @@ func (n *Node) openHost() (err error) {
 		Peers:               peers,
 		Dialer:              n.dialer,
 		Pool:                n.pool,
+		CheckPeerVersion:    n.versions.CheckAddress,
 		Shipping:            n.shipping,
 		NewApplication:      n.newApplication,
 		InspectedKeyspaces:  cell.OwnershipKeyspaces,

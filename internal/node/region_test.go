@@ -96,7 +96,9 @@ func (r *testRegion) startAll() {
 	}
 }
 
-func (m *testMachine) start() {
+func (m *testMachine) start() { require.NoError(m.region.t, m.tryStart()) }
+
+func (m *testMachine) tryStart() (err error) {
 	config := m.config
 	config.Name, config.Rack, config.DataDirectory = m.name, m.describe().Rack, "/data"
 	config.ListenAddress, config.AdvertiseAddress = m.address, cmp.Or(config.AdvertiseAddress, m.address)
@@ -104,9 +106,8 @@ func (m *testMachine) start() {
 	m.endpoint = m.region.network.NewEndpoint(host)
 	config.FS, config.Network = m.disk, m.endpoint
 	config.CacheSizeBytes, config.Logger = 8<<20, slog.New(slog.NewTextHandler(m.region.t.Output(), nil))
-	var err error
 	m.node, err = Start(config)
-	require.NoError(m.region.t, err)
+	return err
 }
 
 // powerOff loses unsynced writes. Isolating the node first keeps it from

@@ -1,5 +1,7 @@
 package peerpb
 
+import "strings"
+
 // A protocol version names the log effects, stored encodings and peer calls that a
 // build understands.
 const (
@@ -54,3 +56,6 @@ func (d *CellDescriptor) FindCommonProtocol(getNodeVersion func(node string) uin
 	}
 	return common
 }
+
+// IsPeerMethod reports whether the full name of a gRPC method is that of a service in this package.
+func IsPeerMethod(method string) bool { return strings.HasPrefix(method, "/cellindex.peer.") }

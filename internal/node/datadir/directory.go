@@ -26,7 +26,7 @@ import (
 var (
 	// maxFormatVersion is the newest layout that this build reads.
 	maxFormatVersion = peerpb.FindStoredFormats(peerpb.CurrentProtocol).Directory
-	// initialFormatVersion is the layout of a directory before RaiseFormatVersion, which the previous release can open.
+	// initialFormatVersion is the layout of a new directory, which the previous release can open.
 	initialFormatVersion = peerpb.FindStoredFormats(peerpb.MinProtocol).Directory
 )
 
@@ -91,9 +91,7 @@ func (d *Directory) loadIdentity(nodeName string) error {
 		)
 	case stored.NodeName != nodeName:
 		return fmt.Errorf("it belongs to node %q, but this node is %q", stored.NodeName, nodeName)
-	case !isIntact || stored.FormatVersion < initialFormatVersion:
-		// An earlier build then refuses the directory, instead of failing on each replica.
-		stored.FormatVersion = max(stored.FormatVersion, initialFormatVersion)
+	case !isIntact:
 		return d.writeIdentity(*stored)
 	}
 	d.identity.Store(stored)

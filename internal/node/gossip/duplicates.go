@@ -211,9 +211,14 @@ func (a *Agent) CheckCaller(ctx context.Context, method string) error {
 		peerpb.NodeService_GetNodeReport_FullMethodName:
 		return nil // The check itself uses these.
 	}
-	if !strings.HasPrefix(method, "/cellindex.peer.") {
+	if !peerpb.IsPeerMethod(method) {
 		return nil
 	}
+	return a.verifyAddress(ctx, GetCaller(ctx))
+}
+
+// GetCaller returns the node that makes the incoming call of ctx, or the zero value for another program.
+func GetCaller(ctx context.Context) routing.Node {
 	getValue := func(key string) string { return strings.Join(metadata.ValueFromIncomingContext(ctx, key), "") }
-	return a.verifyAddress(ctx, routing.Node{Name: getValue(callerNameKey), Address: getValue(callerAddressKey)})
+	return routing.Node{Name: getValue(callerNameKey), Address: getValue(callerAddressKey)}
 }

@@ -23,6 +23,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/rpc/versioncheck"
 )
 
 // Host is what an Agent needs from the replicas of its node.
@@ -265,15 +266,13 @@ func (a *Agent) callExchange(
 	return response, a.checkProtocol(response.Recipient)
 }
 
-// checkProtocol stops an upgrade that skips a release at its first node, which then has no witnesses.
+// checkProtocol accepts no older node as a witness.
 func (a *Agent) checkProtocol(peer *peerpb.GossipState) error {
-	if peer.GetProtocolVersion() >= peerpb.MinProtocol {
-		return nil
+	if err := versioncheck.CheckVersion(peer.GetNode(), peer.GetProtocolVersion()); err != nil {
+		a.config.Logger.Error("refused a node", "address", peer.GetAddress(), "error", err)
+		return status.Error(codes.FailedPrecondition, err.Error())
 	}
-	message := fmt.Sprintf("%s has a protocol version below %d, which %s requires: upgrade one release at a time",
-		peer.GetNode(), peerpb.MinProtocol, a.config.Self.Name)
-	a.config.Logger.Error(message)
-	return status.Error(codes.FailedPrecondition, message)
+	return nil
 }
 
 func (a *Agent) describeSelf() *peerpb.GossipState {

@@ -79,10 +79,12 @@ type Config struct {
 	Peers          *gossip.PeerTable
 	Dialer         transport.Dialer
 	Pool           *transport.Pool
-	Shipping       *shipping.Service
-	NewApplication func(Environment) Application
-	Logger         *slog.Logger
-	Replicas       replica.NodeConfig
+	// CheckPeerVersion must accept a peer before V4RaftProtocol is dialed.
+	CheckPeerVersion transport.PeerCheck
+	Shipping         *shipping.Service
+	NewApplication   func(Environment) Application
+	Logger           *slog.Logger
+	Replicas         replica.NodeConfig
 	// IsBusyWithHandshakes is that of the node's transport.Server.
 	IsBusyWithHandshakes func() bool
 	// InspectedKeyspaces hold the state of an Application that a recovery must correct.

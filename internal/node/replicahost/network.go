@@ -10,12 +10,16 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
-	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// RaftProtocol names the streams that AcceptRaftStream handles.
-const RaftProtocol transport.Protocol = "raft"
+// These name the streams that AcceptRaftStream handles. Both carry the same messages.
+const (
+	// RaftProtocol is served from protocol version 5, so a stream of it needs no check of the peer's version.
+	RaftProtocol transport.Protocol = "raft/5"
+	// V4RaftProtocol is also that of every earlier release.
+	V4RaftProtocol transport.Protocol = "raft"
+)
 
 // network carries the Raft messages of all replicas over one stream per peer.
 type network struct {
@@ -33,15 +37,15 @@ func newNetwork(config Config) *network {
 		Protocol:     RaftProtocol,
 		LocalAddress: config.Self.Address,
 		Receiver:     n,
+
+		FallbackProtocol: V4RaftProtocol,
+		CheckFallback:    config.CheckPeerVersion,
 	})
 	return n
 }
 
-// AcceptRaftStream is the transport.Acceptor for RaftProtocol.
+// AcceptRaftStream adds the stream of a peer that the caller has authorized.
 func (h *Host) AcceptRaftStream(stream *transport.Stream) (transport.Receiver, error) {
-	if err := security.IdentifyConnection(stream.TLSState()).Authorize(security.Replicate); err != nil {
-		return nil, err
-	}
 	return h.network.mesh.Accept(stream)
 }
 

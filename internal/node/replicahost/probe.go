@@ -73,26 +73,34 @@ func (r *hostedReplica) probeNodes(nodes []routing.Node) []probeResult {
 // at which they may be. Gossip and the routing map contribute nodes that have
 // changed their address, and members that joined while this replica was down.
 func (r *hostedReplica) listPeers() []routing.Node {
-	var peers []routing.Node
 	members := r.getManifest().Cell.GetMembers()
+	peers := listStoredPeers(r.name.Cell, members, r.host.config.Maps.Current())
 	for _, member := range members {
-		peers = append(peers, routing.Node{Name: member.Node, Rack: member.Rack, Address: member.Address})
 		if address := r.host.config.Peers.Address(member.Node); address != "" {
 			peers = append(peers, routing.Node{Name: member.Node, Rack: member.Rack, Address: address})
 		}
 	}
-	if routingMap := r.host.config.Maps.Current(); routingMap != nil {
-		peers = append(peers, routingMap.CellNodes(r.name.Cell)...)
+	return removeDuplicatesAndSelf(peers, r.host.config.Self.Name)
+}
+
+// listStoredPeers returns the nodes of a cell by its members and by routingMap, which may be nil.
+func listStoredPeers(cell routing.CellID, members []*peerpb.Member, routingMap *routing.Map) (peers []routing.Node) {
+	for _, member := range members {
+		peers = append(peers, routing.Node{Name: member.Node, Rack: member.Rack, Address: member.Address})
+	}
+	if routingMap != nil {
+		peers = append(peers, routingMap.CellNodes(cell)...)
 		for _, member := range members {
 			if node, found := routingMap.Node(member.Node); found {
 				peers = append(peers, node)
 			}
 		}
 	}
-	return slices.DeleteFunc(
-		sortAndCompactNodes(peers),
-		func(node routing.Node) bool { return node.Name == r.host.config.Self.Name },
-	)
+	return peers
+}
+
+func removeDuplicatesAndSelf(nodes []routing.Node, self string) []routing.Node {
+	return slices.DeleteFunc(sortAndCompactNodes(nodes), func(node routing.Node) bool { return node.Name == self })
 }
 
 func sortAndCompactNodes(nodes []routing.Node) []routing.Node {

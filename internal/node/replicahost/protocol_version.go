@@ -9,6 +9,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/node/datadir"
 )
 
 // getProtocolVersion returns the protocol version of this node, or of a node with which it shares a cell.
@@ -91,4 +93,24 @@ func (h *Host) hasAllVoters(descriptor *peerpb.CellDescriptor) bool {
 		expected = max(expected, int(peerpb.ReadSettings(routingMap.ControlBackup()).ReplicaCount))
 	}
 	return len(descriptor.ListVoters()) >= expected
+}
+
+// ListMembersOfOlderCells returns the other members of the cells that directory holds below peerpb.MinProtocol,
+// once for each address at which they may be. routingMap may be nil. It writes nothing.
+func ListMembersOfOlderCells(directory *datadir.Directory, routingMap *routing.Map) ([]routing.Node, error) {
+	names, err := directory.ListReplicas()
+	if err != nil {
+		return nil, err
+	}
+	var nodes []routing.Node
+	for _, name := range names {
+		manifest, err := readManifest(directory, name, directory.ReplicaPath(name))
+		if err != nil {
+			return nil, err
+		}
+		if !manifest.Cell.SupportsProtocol(peerpb.MinProtocol) {
+			nodes = append(nodes, listStoredPeers(name.Cell, manifest.Cell.GetMembers(), routingMap)...)
+		}
+	}
+	return removeDuplicatesAndSelf(nodes, directory.NodeName()), nil
 }

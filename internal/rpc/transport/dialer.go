@@ -41,6 +41,8 @@ type Dialer struct {
 	Loop *scheduling.Loop
 	// GRPCOptions apply to the connections of a Pool.
 	GRPCOptions []grpc.DialOption
+	// ConnectionCheck, unless it is nil, applies to the connections of a Pool.
+	ConnectionCheck *ConnectionCheck
 }
 
 // OpenStream returns a stream to the server at address without waiting for the
@@ -48,15 +50,19 @@ type Dialer struct {
 // ErrNotConnected.
 func (d Dialer) OpenStream(address string, protocol Protocol, receiver Receiver) *Stream {
 	stream := newStream(address, d.Loop)
-	d.startStream(stream, hello{protocol: protocol}, receiver)
+	d.startStream(stream, hello{protocol: protocol}, receiver, nil)
 	return stream
 }
 
-func (d Dialer) startStream(stream *Stream, handshake hello, receiver Receiver) {
+// PeerCheck runs once a connection to address exists, and before anything is sent on it.
+type PeerCheck func(ctx context.Context, address string) error
+
+// startStream accepts a nil checkPeer.
+func (d Dialer) startStream(stream *Stream, handshake hello, receiver Receiver, checkPeer PeerCheck) {
 	stream.queue = handshake.encode()
 	stream.isDialing.Store(true)
 	go func() {
-		established, err := d.connect(stream)
+		established, err := d.connect(stream, checkPeer)
 		if err != nil {
 			stream.fail(fmt.Errorf("%w: %w", ErrNotConnected, err))
 			stream.finish(receiver)
@@ -75,7 +81,7 @@ func (d Dialer) dial(ctx context.Context, address string) (net.Conn, error) {
 	return d.Network.Dial(ctx, address)
 }
 
-func (d Dialer) connect(stream *Stream) (*socket, error) {
+func (d Dialer) connect(stream *Stream, checkPeer PeerCheck) (*socket, error) {
 	ctx, address := stream.ctx, stream.peerAddress
 	conn, err := d.dial(ctx, address)
 	if err != nil {
@@ -83,6 +89,12 @@ func (d Dialer) connect(stream *Stream) (*socket, error) {
 	}
 	stream.isDialing.Store(false)
 	defer limitHandshake(ctx, conn)()
+	if checkPeer != nil {
+		if err := checkPeer(ctx, address); err != nil {
+			conn.Close()
+			return nil, err
+		}
+	}
 	output := newBufferedConn(conn)
 	var secure *tls.Conn
 	if _, err = conn.Write([]byte{streamMarker}); err == nil && d.usesTLS() {

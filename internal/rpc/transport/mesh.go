@@ -18,6 +18,10 @@ const maxRedialRate = 200
 type MeshConfig struct {
 	Dialer   Dialer
 	Protocol Protocol
+	// FallbackProtocol, if set, is dialed after a peer has answered that it does not serve Protocol.
+	// CheckFallback must then accept the peer.
+	FallbackProtocol Protocol
+	CheckFallback    PeerCheck
 	// LocalAddress is the address at which peers reach this process.
 	LocalAddress string
 	// Receiver is called concurrently for all streams, dialed and accepted.
@@ -93,17 +97,23 @@ func (m *Mesh) Stream(address string) *Stream {
 		closed := newStream(address, m.config.Dialer.Loop)
 		closed.Close()
 		return closed
+	case m.config.FallbackProtocol != "" && peer.dialed != nil && isUnservedError(peer.dialed.Err(), m.config.Protocol):
+		m.dialLocked(peer, address, m.config.FallbackProtocol, m.config.CheckFallback)
 	case time.Since(peer.dialTime) < redialInterval:
 	case peer.dialed != nil && errors.Is(peer.dialed.Err(), ErrNotConnected) && !m.redials.Allow():
 	default:
-		handshake := hello{protocol: m.config.Protocol, address: m.config.LocalAddress}
-		stream := newStream(address, m.config.Dialer.Loop)
-		stream.window.enabled, stream.liveness.origin = m.config.FrameWindow, m.creationTime
-		m.config.Dialer.startStream(stream, handshake, m.config.Receiver)
-		m.dialedStreams.Go(func() { <-stream.Done() })
-		peer.dialed, peer.dialTime = stream, time.Now()
+		m.dialLocked(peer, address, m.config.Protocol, nil)
 	}
 	return peer.dialed
+}
+
+func (m *Mesh) dialLocked(peer *meshPeer, address string, protocol Protocol, checkPeer PeerCheck) {
+	handshake := hello{protocol: protocol, address: m.config.LocalAddress}
+	stream := newStream(address, m.config.Dialer.Loop)
+	stream.window.enabled, stream.liveness.origin = m.config.FrameWindow, m.creationTime
+	m.config.Dialer.startStream(stream, handshake, m.config.Receiver, checkPeer)
+	m.dialedStreams.Go(func() { <-stream.Done() })
+	peer.dialed, peer.dialTime = stream, time.Now()
 }
 
 func (m *Mesh) getPeerLocked(address string) *meshPeer {

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,6 +17,8 @@ import (
 )
 
 const (
+	// UserAgent begins the user agent of each call of a Pool. Releases before protocol version 5 send none.
+	UserAgent = "cellindex/5"
 	// grpcWindowSize fixes the flow-control windows, which turns off the pings
 	// with which gRPC otherwise estimates bandwidth.
 	grpcWindowSize = 4 << 20
@@ -46,7 +49,8 @@ func NewPool(dialer Dialer) *Pool {
 		connections: make(map[string]*grpc.ClientConn),
 		options: append([]grpc.DialOption{
 			grpc.WithContextDialer(dialer.dial),
-			grpc.WithTransportCredentials(newDialCredentials(dialer)),
+			grpc.WithTransportCredentials(statefulCredentials{newDialCredentials(dialer)}),
+			grpc.WithUserAgent(UserAgent),
 			grpc.WithStaticStreamWindowSize(grpcWindowSize),
 			grpc.WithStaticConnWindowSize(grpcWindowSize),
 			grpc.WithIdleTimeout(grpcIdleTimeout),
@@ -88,12 +92,16 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 	if connection, ok := p.connections[address]; ok {
 		return connection, nil
 	}
+	options, checker := p.options, &connectionChecker{ConnectionCheck: p.dialer.ConnectionCheck}
+	if checker.ConnectionCheck != nil {
+		options = append(slices.Clip(options), grpc.WithPerRPCCredentials(checker))
+	}
 	// The passthrough scheme leaves name resolution to the Network.
-	connection, err := grpc.NewClient("passthrough:///"+address, p.options...)
+	connection, err := grpc.NewClient("passthrough:///"+address, options...)
 	if err != nil {
 		return nil, fmt.Errorf("connect to %s: %w", address, err)
 	}
-	p.connections[address] = connection
+	p.connections[address], checker.connection = connection, connection
 	return connection, nil
 }
 
