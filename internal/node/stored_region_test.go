@@ -276,6 +276,9 @@ func (m *testMachine) extractDisk(zipFile *zip.ReadCloser) {
 			require.NoError(t, err)
 			require.NoError(t, m.disk.MkdirAll("/"+path.Dir(filePath), 0o750))
 			require.NoError(t, atomicfile.Write(m.disk, "/"+filePath, content))
+			for directory := "/" + path.Dir(filePath); directory != "/"; directory = path.Dir(directory) {
+				require.NoError(t, atomicfile.SyncDirectory(m.disk, path.Dir(directory)))
+			}
 		}
 	}
 }

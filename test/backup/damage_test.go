@@ -267,9 +267,11 @@ func TestRegionIsRestoredWithoutACellOnceThatLossIsAccepted(t *testing.T) {
 	}
 }
 
-// The releases with protocol versions 2 and 3 wrote these backups. Each log has a delete, an import and a move.
-func TestBackupOfLayout1IsRestorable(t *testing.T) { requireStoredBackup(t, "backup-layout1.zip") }
-func TestBackupOfLayout2IsRestorable(t *testing.T) { requireStoredBackup(t, "backup-layout2.zip") }
+// The releases with protocol versions 2 to 4 wrote these backups. Each log has a delete, an import and a move.
+// In the last, the cell that the bucket leaves has been recovered.
+func TestBackupOfLayout1IsRestorable(t *testing.T)   { requireStoredBackup(t, "backup-layout1.zip") }
+func TestBackupOfLayout2IsRestorable(t *testing.T)   { requireStoredBackup(t, "backup-layout2.zip") }
+func TestBackupOfProtocol4IsRestorable(t *testing.T) { requireStoredBackup(t, "backup-protocol4.zip") }
 
 func requireStoredBackup(t *testing.T, zipName string) {
 	t.Parallel()
