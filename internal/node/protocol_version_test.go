@@ -14,7 +14,8 @@ import (
 
 func TestOnlyACompleteCellRaisesItsProtocolVersion(t *testing.T) {
 	for _, test := range []struct{ voterCount, replicaCount, expected uint32 }{
-		{1, 0, peerpb.MinProtocol}, {2, 3, peerpb.MinProtocol}, {3, 5, peerpb.MinProtocol}, {3, 3, peerpb.CurrentProtocol},
+		{1, 0, peerpb.MinProtocol}, {2, 3, peerpb.MinProtocol}, {3, 5, peerpb.MinProtocol},
+		{3, 3, peerpb.CurrentProtocol},
 	} {
 		t.Run(fmt.Sprintf("%d of %d", test.voterCount, test.replicaCount), func(t *testing.T) {
 			runInRegion(t, 1, func(t *testing.T, r *testRegion) {

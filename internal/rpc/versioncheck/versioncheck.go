@@ -59,7 +59,9 @@ func New(dialer transport.Dialer, logger *slog.Logger) (*Checker, transport.Dial
 	dialer.GRPCOptions = append(dialer.GRPCOptions, grpc.WithChainUnaryInterceptor(c.checkReport))
 	dialer.ConnectionCheck = &transport.ConnectionCheck{
 		ExemptMethods: selfDescribingMethods,
-		Run:           func(ctx context.Context, connection *grpc.ClientConn) error { return fetchReport(ctx, connection) },
+		Run: func(ctx context.Context, connection *grpc.ClientConn) error {
+			return fetchReport(ctx, connection)
+		},
 	}
 	c.pool = transport.NewPool(dialer)
 	return c, dialer
