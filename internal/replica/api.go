@@ -172,12 +172,8 @@ func (r *Replica) ReportLeaderSilent() { r.sendLeaderReport(peerpb.RaftMessage_L
 
 func (r *Replica) sendLeaderReport(reportType peerpb.RaftMessage_Type) {
 	r.executor.runEvent(func() {
-		if r.role.leading != nil || !r.raft.hasLeader() {
-			return
-		}
-		isBacklog := reportType == peerpb.RaftMessage_LEADER_BACKLOGGED
-		if !isBacklog || r.transfers.backlogs.recordBacklog(r.raft.leaderID(), time.Now()) {
-			r.outbox.sendMessage(&peerpb.RaftMessage{Type: reportType, To: r.raft.leaderID(), Term: r.raft.term()})
+		if r.role.leading == nil && r.raft.hasLeader() {
+			r.reports.sendReportLocked(reportType)
 		}
 	})
 }

@@ -53,6 +53,9 @@ type Config struct {
 	ReportDamage func(Damage)
 	// LeaderDelayAllowance is the part of the leader's call delay that does not make it slow.
 	LeaderDelayAllowance time.Duration
+	// FollowersProbeLeader means that every follower reports an unreachable leader, not only one that a
+	// client asks. A transfer then needs the reports of most followers.
+	FollowersProbeLeader bool
 	Node                 NodeConfig
 	// Logger may be nil.
 	Logger *slog.Logger

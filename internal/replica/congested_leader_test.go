@@ -69,3 +69,15 @@ func TestFaultyVoterDoesNotMakeTheOtherFollowerSlow(t *testing.T) {
 		})
 	}
 }
+
+// A queue on the follower's own link delays its responses together with the calls that it forwards.
+func TestBacklogReportOfTheOnlyDelayedFollowerCausesNoElection(t *testing.T) {
+	runGroup(t, shortLatencyOptions, func(t *testing.T, g *group, leader *node) {
+		reporter := g.ListOthers(leader)[0]
+		delayMessages(g, func(sender *node) bool { return sender == reporter })
+		time.Sleep(2 * time.Second)
+		reporter.Replica().ReportLeaderBacklogged()
+		time.Sleep(time.Second)
+		require.Equal(t, leader.Name, g.WaitForLeader().Name)
+	})
+}

@@ -44,6 +44,8 @@
 //	roundTripMonitor   the round trip that extends the timeouts on a slow network
 //	election           campaigns and votes
 //	transferrer        leadership transfers
+//	transferPolicy     the rule by which a faulty leader leaves
+//	leaderReports      followers' reports of an unreachable leader
 //
 //	logWriter          appends and syncs
 //	logTruncator       retention of entries
@@ -70,7 +72,7 @@
 //
 // There is no Raft goroutine. One mutex, under which no I/O happens, guards all
 // parts, and the goroutine that has an event processes it: see executor.runEvent.
-// The logWriter, the machineWorker and the Ticker run as tasks of the node's
+// The logWriter, the logTruncator, the machineWorker and the Ticker run as tasks of the node's
 // scheduling.Loop, so a replica at rest has no goroutine. Transfers of files, scrubs,
 // catch-up reads, membership changes and the markReporter's timer each get a goroutine while they last.
 //
@@ -150,7 +152,7 @@
 //     TestElectionSucceedsWhenOnlyDemotedMemberKnowsLastCommit, TestRefusedPreVoteCommitsOnlyTheSameEntry.
 //   - MsgTimeoutNow is stepped again after each apply (election.followTransferOrder).
 //     TestTransferSucceedsWhileSuccessorAppliesSystemEntry.
-//   - A slow leader sends MsgTimeoutNow before its successor has acknowledged all entries
+//   - A leader sends MsgTimeoutNow before its successor has acknowledged all entries
 //     (transferrer.orderEarlyCampaignLocked).
 //     TestLeaderWithRoundTripsAboveTheTransferTimeoutLeaves.
 //   - A synthetic MsgForgetLeader raises the term without an election (raftNode.adoptTerm).

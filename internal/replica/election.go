@@ -22,6 +22,8 @@ const (
 	// The wait for an election's result doubles up to maxVoteBackoff times, so
 	// that one succeeds even if syncing a vote takes several election timeouts.
 	maxVoteBackoff = 4
+	// After the sync of a vote, that wait is at least voteSyncFactor times the duration of the sync.
+	voteSyncFactor = 2
 	// On a slow network, a replica gives a candidate candidateRoundTripCount round trips after a vote or pre-vote.
 	candidateRoundTripCount = 2
 )
@@ -162,6 +164,16 @@ func (e *election) postponeCampaign() {
 	if !e.raft.hasLeader() {
 		e.scheduleCampaign(electionTimeout << min(e.voteCount, maxVoteBackoff))
 		e.voteCount, e.voteTick = e.voteCount+1, e.local.tickCount
+	}
+}
+
+// observeLogSync extends the wait for an election's result, because the other voters may sync their votes as slowly.
+func (e *election) observeLogSync(duration time.Duration) {
+	if e.raft.hasLeader() || e.voteCount == 0 {
+		return
+	}
+	if delay := min(voteSyncFactor*duration, electionTimeout<<maxVoteBackoff); delay > time.Until(e.deadline) {
+		e.scheduleCampaign(delay)
 	}
 }
 

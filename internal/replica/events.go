@@ -79,6 +79,7 @@ func (r *Replica) deliverResponsesLocked(responses []*raftpb.Message) {
 
 func (r *Replica) observeLogSyncLocked(duration time.Duration) {
 	r.speed.logSync.Add(duration)
+	r.election.observeLogSync(duration)
 	r.local.counters.LogSyncs++
 	r.local.counters.LogSyncNanoseconds += uint64(duration)
 	if observe := r.config.Node.ObserveLogSync; observe != nil {
@@ -87,7 +88,7 @@ func (r *Replica) observeLogSyncLocked(duration time.Duration) {
 }
 
 func (r *Replica) isStalledLocked() bool {
-	return r.writer.isStalledLocked() || r.machine.isStalledLocked()
+	return r.writer.getStallLocked() > 0 || r.machine.getStallLocked() > 0
 }
 
 func (r *Replica) tickLocked(heartbeatDue bool) {
@@ -96,7 +97,7 @@ func (r *Replica) tickLocked(heartbeatDue bool) {
 	r.reads.recordTick()
 	r.assembler.recordTick()
 	r.roundTrips.recordTick(heartbeatDue)
-	r.writer.scheduleTruncationLocked()
+	r.truncator.startIfDueLocked()
 	switch {
 	case r.role.leading != nil:
 		r.tickLeaderLocked(r.role.leading, heartbeatDue)
@@ -107,11 +108,11 @@ func (r *Replica) tickLocked(heartbeatDue bool) {
 }
 
 func (r *Replica) tickLeaderLocked(lead *leadership, heartbeatDue bool) {
-	lead.peers.recordTick(r.raft.commitIndex())
+	lead.peers.recordTick(r.raft.commitIndex(), r.writer.lastQueuedIndex)
 	r.partSender.recordTick(&lead.peers)
 	r.reconciler.startIfNeededLocked(lead)
-	r.transfers.transferIfStalledLocked(lead)
-	r.transfers.transferIfSlowLocked(lead)
+	r.policy.leaveIfStalledLocked(lead)
+	r.policy.leaveIfSlowLocked(lead)
 	r.transfers.orderEarlyCampaignLocked(lead, r.writer.lastQueuedIndex)
 	if heartbeatDue {
 		r.sendHeartbeatLocked(lead)

@@ -3,6 +3,7 @@ package replica
 import (
 	"log/slog"
 	"sync/atomic"
+	"time"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
@@ -48,6 +49,14 @@ func (s *localState) publishTermState(state *TermState) {
 }
 
 func (s *localState) ticksSince(tick uint64) uint64 { return s.tickCount - tick }
+
+// measureStall returns the time since startTick once that has reached limitTicks, and otherwise 0.
+func (s *localState) measureStall(startTick, limitTicks uint64) time.Duration {
+	if s.ticksSince(startTick) < limitTicks {
+		return 0
+	}
+	return time.Duration(s.ticksSince(startTick)) * tickInterval
+}
 
 // getSilenceTimeoutTicks returns how long a working member may be silent.
 func (s *localState) getSilenceTimeoutTicks() uint64 { return electionTicks + s.slowRoundTripTicks }

@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"fmt"
 	"sort"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -8,6 +9,9 @@ import (
 )
 
 const (
+	// A replica tries to truncate its log after truncationTicks ticks or truncationSize bytes.
+	truncationTicks = 100
+	truncationSize  = 1 << 20
 	// A replica retains flushed entries for a lagging member up to the size of its
 	// store divided by retentionDivisor, because applying them is then cheaper than
 	// a snapshot. The limit is at least minRetainedSize.
@@ -21,10 +25,31 @@ const (
 // logTruncator decides which entries the log retains.
 type logTruncator struct {
 	executor *executor
+	local    *localState
 	role     *role
 	follower *follower
 	log      *logView
 	store    *storage.Store
+
+	// writtenSize counts the entry bytes since the last truncation began.
+	writtenSize int
+	isRunning   bool
+}
+
+// startIfDueLocked truncates the log beside the logWriter, which would otherwise wait for a sync per freed segment.
+func (t *logTruncator) startIfDueLocked() {
+	if t.isRunning || t.local.tickCount%truncationTicks != 0 && t.writtenSize < truncationSize {
+		return
+	}
+	t.isRunning, t.writtenSize = true, 0
+	t.executor.postTask(func() error {
+		t.executor.loop.PrepareToBlock()
+		if err := t.truncateLog(); err != nil {
+			return fmt.Errorf("truncate log: %w", err)
+		}
+		t.executor.runEvent(func() { t.isRunning = false })
+		return nil
+	})
 }
 
 // truncateLog drops the entries that the store has flushed and no member needs.

@@ -10,9 +10,6 @@ import (
 )
 
 const (
-	// The writer tries to truncate the log after truncationTicks ticks or truncationSize bytes.
-	truncationTicks = 100
-	truncationSize  = 1 << 20
 	// writeOverhead is what a write counts towards the backlog besides its entries.
 	writeOverhead = 512
 	// logStallTicks is how long a log write may take before the disk counts as stalled.
@@ -36,9 +33,6 @@ type logWriter struct {
 	queuedSize int
 	// lastQueuedIndex is the last index of the log once all writes are done.
 	lastQueuedIndex uint64
-	// writtenSize counts the entry bytes since truncation was last due.
-	writtenSize   int
-	truncationDue bool
 	// busy is true while work is queued or running. The running work began at startTick,
 	// and may take extraTicks longer than logStallTicks.
 	busy                  bool
@@ -58,8 +52,12 @@ type logWrite struct {
 
 func (w *logWriter) isBusyLocked() bool { return w.busy }
 
-func (w *logWriter) isStalledLocked() bool {
-	return w.busy && w.local.ticksSince(w.startTick) >= logStallTicks+w.extraTicks
+// getStallLocked returns the age of the running work if that counts as stalled, and otherwise 0.
+func (w *logWriter) getStallLocked() time.Duration {
+	if !w.busy {
+		return 0
+	}
+	return w.local.measureStall(w.startTick, logStallTicks+w.extraTicks)
 }
 
 func (w *logWriter) queueWriteLocked(message *raftpb.Message, hardState *raftpb.HardState, mustSync bool) {
@@ -88,20 +86,12 @@ func (w *logWriter) wakeWorkerLocked() {
 	}
 }
 
-func (w *logWriter) scheduleTruncationLocked() {
-	if w.local.tickCount%truncationTicks == 0 || w.writtenSize >= truncationSize {
-		w.truncationDue, w.writtenSize = true, 0
-		w.wakeWorkerLocked()
-	}
-}
-
 // startWrites makes all queued writes durable with one sync.
 func (w *logWriter) startWrites() error {
 	var writes []logWrite
-	truncationDue, hasLargeEntry := false, false
+	hasLargeEntry := false
 	isRunning := w.executor.runEvent(func() {
 		writes, w.queue, w.queuedSize = w.queue, nil, 0
-		truncationDue, w.truncationDue = w.truncationDue, false
 		for _, write := range writes {
 			w.extraTicks += countExtraStallTicks(write.entries)
 		}
@@ -121,46 +111,19 @@ func (w *logWriter) startWrites() error {
 		if err != nil {
 			return fmt.Errorf("write log: %w", err)
 		}
-		w.finishSync(writes, time.Since(startTime), truncationDue)
+		duration := time.Since(startTime)
+		w.executor.runEvent(func() { w.finishWritesLocked(writes, duration) })
 		return nil
 	}
 	if !w.log.durable.CanStartSync(w.disk) {
 		w.executor.loop.PrepareToBlock()
-		return finish(w.log.durable.Sync())
+		return finish(w.log.durable.SyncWithQueue(w.disk))
 	}
 	w.executor.workers.Add(1)
 	w.log.durable.StartSync(w.disk, func(err error) {
 		w.executor.runWork(func() error { return finish(err) })
 	})
 	return nil
-}
-
-// finishSync delivers the responses of durable writes, and starts the next ones.
-func (w *logWriter) finishSync(writes []logWrite, duration time.Duration, truncationDue bool) {
-	w.executor.runEvent(func() {
-		w.finishWritesLocked(writes, duration)
-		if truncationDue {
-			w.executor.postTask(w.truncateLog)
-		} else {
-			w.continueLocked()
-		}
-	})
-}
-
-func (w *logWriter) truncateLog() error {
-	w.executor.loop.PrepareToBlock()
-	if err := w.truncator.truncateLog(); err != nil {
-		return fmt.Errorf("truncate log: %w", err)
-	}
-	w.executor.runEvent(w.continueLocked)
-	return nil
-}
-
-func (w *logWriter) continueLocked() {
-	w.busy = false
-	if len(w.queue) > 0 || w.truncationDue {
-		w.wakeWorkerLocked()
-	}
 }
 
 func (w *logWriter) appendWrites(writes []logWrite) error {
@@ -178,15 +141,20 @@ func (w *logWriter) appendWrites(writes []logWrite) error {
 	return nil
 }
 
+// finishWritesLocked delivers the responses of durable writes, and starts the next ones.
 func (w *logWriter) finishWritesLocked(writes []logWrite, duration time.Duration) {
 	synced := false
 	for _, write := range writes {
 		w.log.appendEntries(write.entries)
-		w.writtenSize += getPayloadSize(write.entries)
+		w.truncator.writtenSize += getPayloadSize(write.entries)
 		w.deliverResponses(write.responses)
 		synced = synced || write.mustSync
 	}
 	if synced {
 		w.observeSync(duration)
+	}
+	w.busy = false
+	if len(w.queue) > 0 {
+		w.wakeWorkerLocked()
 	}
 }

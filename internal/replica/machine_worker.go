@@ -1,5 +1,7 @@
 package replica
 
+import "time"
+
 // machineWorker runs the tasks that use the StateMachine or write to the store on the loop, one at a time.
 type machineWorker struct {
 	executor  *executor
@@ -14,8 +16,12 @@ type machineWorker struct {
 	isBusy bool
 }
 
-func (w *machineWorker) isStalledLocked() bool {
-	return w.isBusy && w.timer.isExpiredLocked()
+// getStallLocked returns the age of the task if that counts as stalled, and otherwise 0.
+func (w *machineWorker) getStallLocked() time.Duration {
+	if !w.isBusy {
+		return 0
+	}
+	return w.timer.getStallLocked()
 }
 
 // wakeIfNeededLocked posts a task if new work can begin.

@@ -51,17 +51,9 @@ func (r *Replica) receiveMessageLocked(message *peerpb.RaftMessage) {
 	case peerpb.RaftMessage_PING_RESPONSE:
 		r.speed.receiveProbeResponse(message)
 		r.roundTrips.receiveResponse(message)
-	case peerpb.RaftMessage_LEADER_UNREACHABLE:
+	case peerpb.RaftMessage_LEADER_UNREACHABLE, peerpb.RaftMessage_LEADER_SILENT, peerpb.RaftMessage_LEADER_BACKLOGGED:
 		if peer := r.role.observeResponseLocked(message); peer != nil {
-			r.transfers.transferToReporterLocked(r.role.leading, peer.id)
-		}
-	case peerpb.RaftMessage_LEADER_SILENT:
-		if peer := r.role.observeResponseLocked(message); peer != nil {
-			r.transfers.transferIfSilentLocked(r.role.leading, peer)
-		}
-	case peerpb.RaftMessage_LEADER_BACKLOGGED:
-		if peer := r.role.observeResponseLocked(message); peer != nil {
-			r.transfers.transferIfBackloggedLocked(r.role.leading, peer.id)
+			r.reports.receiveReportLocked(r.role.leading, peer, message.Type)
 		}
 	case peerpb.RaftMessage_DIGEST_REQUEST:
 		r.scrubber.answerDigestRequestLocked(message)

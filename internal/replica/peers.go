@@ -64,9 +64,10 @@ func (s *peerSet) trackMembers() {
 	}
 }
 
-func (s *peerSet) recordTick(commitIndex uint64) {
+func (s *peerSet) recordTick(commitIndex, lastIndex uint64) {
 	s.recentCommits[s.local.tickCount%maxLagTicks] = commitIndex
 	for _, peer := range s.byID {
+		peer.acknowledgements.recordTick(peer.matchIndex, lastIndex)
 		if peer.stalled {
 			peer.stalledTickCount++
 		} else {
@@ -84,7 +85,11 @@ func (s *peerSet) isActive(peer *peer) bool { return !peer.isDisconnected && !s.
 // hasConnectedMajorityOfOthers reports whether an election can succeed without the leader.
 // It ignores a short silence, which the leader's own congested link can cause.
 func (s *peerSet) hasConnectedMajorityOfOthers() bool {
-	return s.quorum.hasMajority(false, func(voter *respondent) bool { return !voter.isDisconnected })
+	return s.hasMajority(false, func(voter *peer) bool { return !voter.isDisconnected })
+}
+
+func (s *peerSet) hasMajority(includesLeader bool, matches func(*peer) bool) bool {
+	return s.quorum.hasMajority(includesLeader, func(voter *respondent) bool { return matches(s.byID[voter.id]) })
 }
 
 func (s *peerSet) hasEntryTransfer() bool {
@@ -120,7 +125,10 @@ type peer struct {
 	// stalledTickCount is how long stalled has been true.
 	stalledTickCount uint64
 	// matchIndex is the last entry that the member has synced.
-	matchIndex uint64
+	matchIndex       uint64
+	acknowledgements acknowledgementTimer
+	// reportEndTick is the tick until which the member's report of an unreachable leader counts.
+	reportEndTick uint64
 
 	// These are from the member's speedMonitor.
 	localDelay, probedRoundTrip, queueDelay time.Duration
@@ -162,4 +170,28 @@ func (p *peer) recordProgress(response *peerpb.RaftMessage) {
 	} else if !response.Reject {
 		p.matchIndex = max(p.matchIndex, response.Index)
 	}
+}
+
+// acknowledgementTimer counts the ticks that a member takes to acknowledge an entry. It times one entry at a time.
+type acknowledgementTimer struct {
+	// currentTicks is the age of the entry at timedIndex until it is acknowledged.
+	timedIndex, currentTicks uint64
+	// peakTicks is the highest recent result. It is kept for as long as it took, up to maxLagTicks. holdTicks remain.
+	peakTicks, holdTicks uint64
+}
+
+func (t *acknowledgementTimer) recordTick(matchIndex, lastIndex uint64) {
+	t.holdTicks -= min(t.holdTicks, 1)
+	if matchIndex < t.timedIndex {
+		t.currentTicks++
+		return
+	}
+	if t.currentTicks >= t.peakTicks || t.holdTicks == 0 {
+		t.peakTicks, t.holdTicks = t.currentTicks, min(t.currentTicks, maxLagTicks)
+	}
+	t.timedIndex, t.currentTicks = lastIndex, 0
+}
+
+func (t *acknowledgementTimer) estimateDelay() time.Duration {
+	return time.Duration(max(t.currentTicks, t.peakTicks)) * tickInterval
 }

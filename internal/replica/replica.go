@@ -35,6 +35,8 @@ type Replica struct {
 	roundTrips roundTripMonitor
 	election   election
 	transfers  transferrer
+	policy     transferPolicy
+	reports    leaderReports
 
 	// The log and copies of the store.
 	scrubber       scrubber

@@ -24,8 +24,8 @@ const (
 	congestionFactor = 5
 	// slowTickLimit is the excess of slow ticks over others at which a leader transfers the leadership.
 	slowTickLimit = 10
-	// declineTicks is how long a replica declines the leadership after it has left it for
-	// being slow or unreachable. It bounds the rate of transfers that do not help.
+	// declineTicks is how long a replica declines the leadership after the transferPolicy
+	// has started a transfer. It bounds the rate of transfers that do not help.
 	declineTicks = 300
 	// A campaign waits for campaignPenaltyFactor times the call and queue delay beyond slowMargin.
 	// maxCampaignPenalty gives the other voters time to repeat a refused pre-vote.

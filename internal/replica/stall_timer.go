@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -46,8 +48,8 @@ func (t *stallTimer) extendTask(extraTicks uint64) {
 	t.executor.runEvent(func() { t.restartLocked(extraTicks) })
 }
 
-func (t *stallTimer) isExpiredLocked() bool {
-	return t.local.ticksSince(t.startTick) >= machineStallTicks+t.extraTicks
+func (t *stallTimer) getStallLocked() time.Duration {
+	return t.local.measureStall(t.startTick, machineStallTicks+t.extraTicks)
 }
 
 // progressReader calls reportProgress each time its iterators have passed progressSize bytes of values.

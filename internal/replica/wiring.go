@@ -62,9 +62,24 @@ func (r *Replica) connectRoles() {
 		local: &r.local, outbox: &r.outbox, process: r.config.Node.ProcessDelay, congestion: r.config.Node.Congestion,
 		hasOtherHotReplica: r.config.Node.HasOtherHotReplica, getCellQueueDelay: r.config.Node.GetQueueDelay,
 	}
-	r.transfers = transferrer{
-		local: &r.local, raft: &r.raft, outbox: &r.outbox, speed: &r.speed, isStalled: r.isStalledLocked,
-		delayAllowance: r.config.LeaderDelayAllowance,
+	r.transfers = transferrer{local: &r.local, raft: &r.raft, outbox: &r.outbox, speed: &r.speed}
+	r.policy = transferPolicy{
+		local:           &r.local,
+		speed:           &r.speed,
+		transfers:       &r.transfers,
+		getLogStall:     r.writer.getStallLocked,
+		getMachineStall: r.machine.getStallLocked,
+		delayAllowance:  r.config.LeaderDelayAllowance,
+	}
+	r.reports = leaderReports{
+		local:     &r.local,
+		raft:      &r.raft,
+		outbox:    &r.outbox,
+		speed:     &r.speed,
+		transfers: &r.transfers,
+		policy:    &r.policy,
+
+		followersProbeLeader: r.config.FollowersProbeLeader,
 	}
 }
 
@@ -102,6 +117,7 @@ func (r *Replica) connectLog() {
 	r.snapshots = snapshotReceiver{executor: &r.executor, local: &r.local, raft: &r.raft, log: &r.log}
 	r.truncator = logTruncator{
 		executor: &r.executor,
+		local:    &r.local,
 		role:     &r.role,
 		follower: &r.follower,
 		log:      &r.log,

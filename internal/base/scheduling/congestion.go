@@ -18,6 +18,9 @@ const (
 	// peers' excess delay, up to maxTransferInterval.
 	transferIntervalFactor = 50
 	maxTransferInterval    = 4 * time.Second
+	// A delay of at least minFaultDelay, and of faultFactor times the peers' excess delay, is the node's own fault.
+	minFaultDelay = 600 * time.Millisecond
+	faultFactor   = 10
 )
 
 // CongestionMeter tells a node whether its peers are slow too. Among saturated nodes some
@@ -58,16 +61,17 @@ func (m *CongestionMeter) GetExcessDelay() time.Duration {
 	return m.excessDelay
 }
 
-// AllowTransfer reports whether the node may pass a leadership to a peer now, and if so counts
-// that. Congested peers get one at a time, because all at once would overload them in turn.
-func (m *CongestionMeter) AllowTransfer(now time.Time) bool {
+// AllowTransfer reports whether the node may pass a leadership that delays calls by delay to a peer now, and if so
+// counts that. Congested peers get one at a time, because all at once would overload them in turn.
+func (m *CongestionMeter) AllowTransfer(delay time.Duration, now time.Time) bool {
 	if m == nil {
 		return true
 	}
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	interval := min(transferIntervalFactor*m.excessDelay.Truncate(time.Millisecond), maxTransferInterval)
-	if interval > 0 && now.Sub(m.transferTime) < interval {
+	isFault := delay >= max(minFaultDelay, faultFactor*m.excessDelay)
+	if !isFault && interval > 0 && now.Sub(m.transferTime) < interval {
 		return false
 	}
 	m.transferTime = now

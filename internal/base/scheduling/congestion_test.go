@@ -20,9 +20,10 @@ func TestCongestionMeter_PacesTransfersOnlyWhileManyPeersAreSlow(t *testing.T) {
 			}
 		}
 		require.Equal(t, expectedExcess, meter.GetExcessDelay())
-		require.True(t, meter.AllowTransfer(now))
-		require.Equal(t, expectedExcess == 0, meter.AllowTransfer(now))
-		require.True(t, meter.AllowTransfer(now.Add(2*time.Second)))
+		require.True(t, meter.AllowTransfer(100*time.Millisecond, now))
+		require.Equal(t, expectedExcess == 0, meter.AllowTransfer(100*time.Millisecond, now))
+		require.True(t, meter.AllowTransfer(100*time.Millisecond, now.Add(2*time.Second)))
+		require.True(t, meter.AllowTransfer(minFaultDelay, now.Add(2*time.Second)))
 	}
 }
 

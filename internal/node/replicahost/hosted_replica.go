@@ -200,6 +200,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		Logger:       r.logger,
 
 		LeaderDelayAllowance: getLeaderDelayAllowance(r.name.Cell),
+		FollowersProbeLeader: r.name.Cell == routing.ControlCell,
 	})
 	if err != nil {
 		return err

@@ -3,11 +3,10 @@ package raftlog
 import "github.com/vokara/cellindex/internal/storage/directio"
 
 // CanStartSync reports whether queue, which may be nil, can perform the next sync without blocking
-// the caller. It cannot if the sync must open or extend a file, or if the file lacks direct I/O.
+// the caller. It cannot if the sync is part of a rotation, or if the file lacks direct I/O.
 func (l *Log) CanStartSync(queue *directio.Queue) bool {
-	active := l.segments[len(l.segments)-1]
-	fitsInFile := active.size+int64(len(l.record))+blockSize <= active.capacity
-	return len(l.record) == recordHeaderSize || fitsInFile && queue.CanWrite(active.direct.Load())
+	isRotating := l.rotation != nil || !l.markerSync.hasSucceeded() || l.isLastRecord(l.active)
+	return len(l.record) == recordHeaderSize || !isRotating && queue.CanWrite(l.active.direct.Load())
 }
 
 // StartSync is Sync with its result passed to complete, which can run before StartSync returns.
@@ -17,11 +16,8 @@ func (l *Log) StartSync(queue *directio.Queue, complete func(error)) {
 		complete(nil)
 		return
 	}
-	active, err := l.prepareActiveSegment()
-	if err != nil {
-		complete(err)
-		return
-	}
+	active := l.active
+	l.prepareSpareIfNeeded(active)
 	write := l.prepareWrite(active)
 	finish := func(err error) {
 		if err == nil {

@@ -9,20 +9,24 @@
 // valid one is corruption and not a torn write. A syncMarker extends that test to
 // the last record.
 //
-// One goroutine at a time may call Append, Sync, Reset, Truncate and Close, and
-// only Close after an error. The other methods are safe for concurrent use and
-// see synced state. Of those, only Entries waits for I/O.
+// A Sync waits for the duration of one sync of the disk, also when it changes the segment. See rotation.go.
+//
+// One goroutine at a time may call Append, Sync, Reset and Close, and only Close after an
+// error. One other may call Truncate meanwhile, but not during Close. The other methods are safe
+// for concurrent use and see synced state. Of those, only Entries waits for I/O.
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
 	"sync"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/vokara/cellindex/internal/storage/directio"
 )
 
 // maxIdleBufferSize bounds the memory that a log keeps after a large record.
@@ -39,13 +43,17 @@ type Log struct {
 	slot   []byte
 	spares sparePool
 	marker syncMarker
-	// rotationTime is when the last segment became full.
-	rotationTime time.Time
+	// active is the last of segments.
+	active *segment
+	// rotation is non-nil if the next record goes to a new segment.
+	rotation *rotation
+	// markerSync is nil or the last step of the rotation to active.
+	markerSync *backgroundStep
 
 	// filesMu is read-locked during reads of segment files, and locked to close one.
 	filesMu sync.RWMutex
 	// mu guards index, segments and their extents. It is never held during I/O. The
-	// writer reads those fields without it.
+	// writer reads the extent of active without it.
 	mu    sync.RWMutex
 	index logIndex
 	// segments have consecutive sequence numbers. Records go to the last.
@@ -73,16 +81,46 @@ func (l *Log) Reset(index, term uint64) error {
 }
 
 // Sync atomically makes all appended state durable.
-func (l *Log) Sync() error {
+func (l *Log) Sync() error { return l.SyncWithQueue(nil) }
+
+// SyncWithQueue is Sync with its writes passed to queue where possible. queue may be nil.
+func (l *Log) SyncWithQueue(queue *directio.Queue) error {
 	if len(l.record) == recordHeaderSize {
 		return nil
 	}
-	active, err := l.prepareActiveSegment()
-	if err != nil {
-		return err
+	previous, target := l.rotation, l.active
+	if previous != nil {
+		if err := previous.header.wait(); err != nil {
+			return fmt.Errorf("create %s: %w", l.getSegmentPath(target.sequence+1), err)
+		}
+		target, l.rotation = previous.next, nil
 	}
-	l.enableDirectIO(active)
-	return l.finishSync(active, l.syncRecord(active))
+	tail, err := l.writeRecord(queue, target)
+	err = cmp.Or(err, l.markerSync.wait())
+	if previous != nil {
+		err = cmp.Or(err, l.finishRotation(previous))
+	}
+	if err == nil {
+		err = l.publishRecord(target, tail)
+	}
+	if err = l.finishSync(target, err); err == nil && l.rotation != nil {
+		l.startNaming(l.rotation, target)
+	}
+	return err
+}
+
+// writeRecord makes l.record durable in target, and returns the new tail. It may start a rotation.
+func (l *Log) writeRecord(queue *directio.Queue, target *segment) (tail []byte, _ error) {
+	l.enableDirectIO(target, l.getSegmentPath(target.sequence))
+	l.prepareSpareIfNeeded(target)
+	isLastRecord := l.isLastRecord(target)
+	write := l.prepareWrite(target)
+	if isLastRecord {
+		if err := l.startRotation(queue, target); err != nil {
+			return nil, err
+		}
+	}
+	return write.tail, target.writeDurably(queue, write.offset, write.parts[:]...)
 }
 
 // finishSync follows the attempt to add a record to active, whose result was err.
@@ -99,7 +137,7 @@ func (l *Log) finishSync(active *segment, err error) error {
 // syncRecord makes l.record durable in active, and then visible.
 func (l *Log) syncRecord(active *segment) error {
 	write := l.prepareWrite(active)
-	if err := active.writeDurably(write.offset, write.parts[:]...); err != nil {
+	if err := active.writeDurably(nil, write.offset, write.parts[:]...); err != nil {
 		return err
 	}
 	return l.publishRecord(active, write.tail)
@@ -132,13 +170,11 @@ func (l *Log) Truncate(index uint64) error {
 	l.index.truncate(min(max(index, l.index.baseIndex), l.index.lastIndex()))
 	l.mu.Unlock()
 
-	for i := 0; i < maxFreedCount && len(l.segments) > 1 && l.segments[1].header.LastIndex <= l.index.baseIndex; i++ {
-		oldest := l.segments[0]
-		l.filesMu.Lock()
-		l.mu.Lock()
-		l.segments = l.segments[1:]
-		l.mu.Unlock()
-		l.filesMu.Unlock()
+	for range maxFreedCount {
+		oldest := l.removeTruncatedSegment()
+		if oldest == nil {
+			break
+		}
 		if err := errors.Join(oldest.close(), l.recycleSegment(oldest)); err != nil {
 			return fmt.Errorf("free %s: %w", l.getSegmentPath(oldest.sequence), err)
 		}
@@ -146,14 +182,33 @@ func (l *Log) Truncate(index uint64) error {
 	return l.removeExcessSpare()
 }
 
+// removeTruncatedSegment returns the first segment after it has removed it, or nil if that holds an entry.
+func (l *Log) removeTruncatedSegment() *segment {
+	l.mu.RLock()
+	oldest, isTruncated := l.segments[0], len(l.segments) > 1 && l.segments[1].header.LastIndex <= l.index.baseIndex
+	l.mu.RUnlock()
+	if !isTruncated {
+		return nil
+	}
+	l.filesMu.Lock()
+	defer l.filesMu.Unlock()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments = l.segments[1:]
+	return oldest
+}
+
 // Close closes the files without syncing.
 func (l *Log) Close() error {
-	_ = l.spares.awaitPreparation() // A spare holds no data.
+	l.awaitBackgroundSteps()
 	l.filesMu.Lock()
 	defer l.filesMu.Unlock()
 	var errs []error
 	if l.marker.file != nil {
 		errs = append(errs, l.marker.file.Close())
+	}
+	if l.rotation != nil && l.rotation.next != nil {
+		errs = append(errs, l.rotation.next.close())
 	}
 	for _, segment := range l.segments {
 		errs = append(errs, segment.close())

@@ -134,13 +134,25 @@ func openLog(t *testing.T, fs vfs.FS) *Log {
 	return log
 }
 
+// syncAndSettle makes the sizes of the segments independent of the scheduling of background steps.
+func syncAndSettle(t *testing.T, log *Log) {
+	target := log.active
+	if log.rotation != nil {
+		target = log.rotation.next
+	}
+	log.prepareSpareIfNeeded(target)
+	log.awaitBackgroundSteps()
+	require.NoError(t, log.Sync())
+	log.awaitBackgroundSteps()
+}
+
 func createLogWithEntries(t *testing.T, count uint64) (*Log, *faultfs.FS) {
 	fs := faultfs.New(1)
 	log, err := Create(fs, testDirectory)
 	require.NoError(t, err)
 	for index := range count {
 		log.Append(nil, []*raftpb.Entry{newEntry(index+1, 1)})
-		require.NoError(t, log.Sync())
+		syncAndSettle(t, log)
 	}
 	return log, fs
 }
@@ -157,7 +169,7 @@ func (s *segment) listVulnerableOffsets() []int64 {
 }
 
 func TestDamageToSyncedDataIsCorruption(t *testing.T) {
-	log, fs := createLogWithEntries(t, 15)
+	log, fs := createLogWithEntries(t, 13)
 	require.Len(t, log.segments, 2)
 	for _, damaged := range log.segments {
 		for _, offset := range damaged.listVulnerableOffsets() {

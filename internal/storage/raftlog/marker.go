@@ -21,8 +21,8 @@ const (
 
 // syncMarker is a file with two records. The first has the salt of a segment and, as its
 // payload, the size up to which that segment is synced. The second has the segment's sequence.
-// The file is written after each sync, and is itself synced only before a segment takes
-// records. It can be old, torn or empty, but never claims too much.
+// The file is written after each sync, and is itself synced only before a segment's second record
+// counts as synced. It can be old, torn or empty, but never claims too much.
 type syncMarker struct {
 	file    vfs.File
 	content [2 * markerRecordSize]byte
@@ -38,14 +38,6 @@ func (m *syncMarker) recordSize(synced *segment) error {
 	encodeMarkerRecord(m.content[markerRecordSize:], sequenceSalt, synced.sequence)
 	_, err := m.file.WriteAt(m.content[:], 0)
 	return err
-}
-
-// recordSegment durably records that added exists. Its directory entry must be synced.
-func (m *syncMarker) recordSegment(added *segment) error {
-	if err := m.recordSize(added); err != nil {
-		return err
-	}
-	return m.file.SyncData()
 }
 
 // verifySize fails if the log, whose valid records end at size in last, ends before the synced ones.

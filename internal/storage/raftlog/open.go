@@ -49,7 +49,7 @@ func (l *Log) create() error {
 	if err := l.openMarker(); err != nil {
 		return err
 	}
-	if _, err := l.addSegment(1, 0, (*segment).syncFile); err != nil {
+	if err := l.addSegment(1, 0, (*segment).syncFile); err != nil {
 		return err
 	}
 	return atomicfile.SyncDirectory(l.fs, l.fs.PathDir(l.directory))
@@ -63,7 +63,7 @@ func (l *Log) load() error {
 	slices.Sort(names)
 	for _, name := range names {
 		if strings.HasSuffix(name, spareSuffix) {
-			l.spares.paths = append(l.spares.paths, l.fs.PathJoin(l.directory, name))
+			l.spares.addPath(l.fs.PathJoin(l.directory, name))
 		} else if sequence, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 64); err == nil {
 			if err := l.loadSegment(sequence); err != nil {
 				return fmt.Errorf("segment %s: %w", name, err)
@@ -81,7 +81,7 @@ func (l *Log) load() error {
 // After a failed sync the page cache can hold that record although the disk does not,
 // and a further sync does not write it. Rewriting it in place could destroy it.
 func (l *Log) continueInNewSegment() error {
-	last := l.segments[len(l.segments)-1]
+	last := l.active
 	validSize, syncContent := last.size, (*segment).syncFile
 	if len(l.record) > recordHeaderSize {
 		validSize, syncContent = last.size+int64(len(l.record)), l.syncRecord
@@ -92,8 +92,7 @@ func (l *Log) continueInNewSegment() error {
 	if err := l.marker.verifySize(last, validSize); err != nil {
 		return err
 	}
-	_, err := l.addSegment(last.sequence+1, last.size, syncContent)
-	return err
+	return l.addSegment(last.sequence+1, last.size, syncContent)
 }
 
 // loadSegment applies the records of a segment, except for the last, which it leaves in l.record.
@@ -102,6 +101,7 @@ func (l *Log) loadSegment(sequence uint64) error {
 	if err != nil {
 		return err
 	}
+	l.activateSegment(loaded)
 	content := make([]byte, loaded.capacity)
 	if count, err := loaded.file.ReadAt(content, 0); count < len(content) {
 		return err

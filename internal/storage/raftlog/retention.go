@@ -6,7 +6,6 @@ import (
 	"io"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -14,12 +13,8 @@ import (
 )
 
 const (
-	// maxFreedCount bounds the time for which one Truncate delays the next Sync.
+	// maxFreedCount bounds the syncs of one Truncate.
 	maxFreedCount = 4
-	// A log is busy for busyDuration after it fills a segment. It then keeps up to
-	// maxBusySpareCount spares, as many as one flush frees during an incoming move.
-	busyDuration      = 10 * time.Second
-	maxBusySpareCount = 32
 	// keptSegmentCount is how many flushed segments Trim leaves for lagging members.
 	keptSegmentCount = 16
 )
@@ -37,24 +32,6 @@ func (l *Log) SizeBetween(low, high uint64) (size int64) {
 		size += l.segments[sequence-l.segments[0].sequence].size
 	}
 	return size
-}
-
-func (l *Log) getSpareLimit() int {
-	if time.Since(l.rotationTime) < busyDuration {
-		return maxBusySpareCount
-	}
-	return maxSpareCount
-}
-
-// removeExcessSpare removes at most one.
-func (l *Log) removeExcessSpare() error {
-	last := len(l.spares.paths) - 1
-	if last < l.getSpareLimit() {
-		return nil
-	}
-	path := l.spares.paths[last]
-	l.spares.paths = l.spares.paths[:last]
-	return l.fs.Remove(path)
 }
 
 // Trim deletes old segments of a closed log without reading their records, so

@@ -18,8 +18,8 @@ func createFullLog(t *testing.T) *Log {
 	require.NoError(t, err)
 	data := make([]byte, maxSegmentCapacity)
 	for index := uint64(1); index <= fullSegmentCount; index++ {
-		log.Append(nil, []*raftpb.Entry{{Index: &index, Data: data[:min(minSegmentCapacity<<index, len(data))]}})
-		require.NoError(t, log.Sync())
+		log.Append(nil, []*raftpb.Entry{{Index: &index, Data: data}})
+		syncAndSettle(t, log)
 	}
 	return log
 }

@@ -35,9 +35,6 @@ func (l *Log) VerifyFiles(ctx context.Context, limiter *rate.Limiter) error {
 
 func (l *Log) verifySegment(ctx context.Context, target *segment, limiter *rate.Limiter) error {
 	synced, _ := l.getExtent(target)
-	if synced.size == recordsOffset {
-		return nil // addSegment lists a segment before it has its header and its name.
-	}
 	file, err := scrubio.Open(ctx, l.fs, l.getSegmentPath(target.sequence), limiter)
 	if err != nil {
 		return err

@@ -15,7 +15,7 @@ import (
 )
 
 func TestVerifyFilesFindsDamageInAnOpenLog(t *testing.T) {
-	log, fs := createLogWithEntries(t, 15)
+	log, fs := createLogWithEntries(t, 13)
 	for _, damaged := range log.segments {
 		for _, offset := range damaged.listVulnerableOffsets() {
 			require.NoError(t, faultfs.FlipByte(damaged.file, offset))

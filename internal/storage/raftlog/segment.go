@@ -8,7 +8,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -18,15 +17,10 @@ import (
 
 const (
 	segmentSuffix = ".log"
-	spareSuffix   = ".spare"
 	// Segment capacity doubles from minSegmentCapacity to maxSegmentCapacity, so that an idle replica
 	// takes little space.
 	minSegmentCapacity = 64 << 10
 	maxSegmentCapacity = 4 << 20
-	// maxSpareCount is the limit of a log that is not busy. See getSpareLimit.
-	maxSpareCount = 4
-	// zeroSyncSize bounds the zeros that another log's sync can queue behind.
-	zeroSyncSize = 512 << 10
 )
 
 // segment is one open file of the log.
@@ -54,9 +48,14 @@ type extent struct {
 
 func (e extent) getTailOffset() int64 { return e.size - int64(len(e.tail)) }
 
-// writeDurably syncs the concatenation of parts at the start of a block.
-func (s *segment) writeDurably(offset int64, parts ...[]byte) error {
-	if direct := s.direct.Load(); direct != nil {
+// writeDurably syncs the concatenation of parts at the start of a block. queue may be nil.
+func (s *segment) writeDurably(queue *directio.Queue, offset int64, parts ...[]byte) error {
+	switch direct := s.direct.Load(); {
+	case queue.CanWrite(direct):
+		result := make(chan error, 1)
+		queue.StartWrite(direct, func(err error) { result <- err }, offset, parts...)
+		return <-result
+	case direct != nil:
 		return direct.WriteBlocks(offset, parts...)
 	}
 	if _, err := s.file.WriteAt(slices.Concat(parts...), offset); err != nil {
@@ -87,9 +86,9 @@ func (s *segment) closeDirect() error {
 
 // enableDirectIO leaves active buffered if the system lacks direct I/O, or if the
 // log's file system is a wrapper, whose faults must not be bypassed.
-func (l *Log) enableDirectIO(active *segment) {
+func (l *Log) enableDirectIO(active *segment, path string) {
 	active.directOnce.Do(func() {
-		if direct, err := directio.Open(l.fs, l.getSegmentPath(active.sequence)); err == nil {
+		if direct, err := directio.Open(l.fs, path); err == nil {
 			active.direct.Store(direct)
 		}
 	})
@@ -102,115 +101,11 @@ func (l *Log) disableDirectIO(full *segment) error {
 	return full.closeDirect()
 }
 
-// sparePool holds the files that become the next segments.
-type sparePool struct {
-	paths []string
-	// prepared is non-nil from the start of filling the last file in the
-	// background until its result is received.
-	prepared chan error
-}
-
-func (p *sparePool) awaitPreparation() (err error) {
-	if p.prepared != nil {
-		err, p.prepared = <-p.prepared, nil
-	}
-	return err
-}
-
 func (l *Log) getSegmentPath(sequence uint64) string {
 	return l.fs.PathJoin(l.directory, fmt.Sprintf("%012d%s", sequence, segmentSuffix))
 }
 
-// newSparePath returns an unused file name.
-func (l *Log) newSparePath() string {
-	return l.fs.PathJoin(l.directory, fmt.Sprintf("%016x%s", rand.Uint64(), spareSuffix))
-}
-
-// prepareActiveSegment returns the segment for the next record.
-func (l *Log) prepareActiveSegment() (*segment, error) {
-	active := l.segments[len(l.segments)-1]
-	if active.size >= active.capacity/2 && len(l.spares.paths) == 0 {
-		l.prepareSpare(min(max(2*active.capacity, minSegmentCapacity), maxSegmentCapacity))
-	}
-	if active.size < active.capacity {
-		return active, nil
-	}
-	if err := l.disableDirectIO(active); err != nil {
-		return nil, err
-	}
-	l.rotationTime = time.Now()
-	next, err := l.addSegment(active.sequence+1, active.size, (*segment).syncFile)
-	if err != nil {
-		return nil, fmt.Errorf("create %s: %w", l.getSegmentPath(active.sequence+1), err)
-	}
-	return next, nil
-}
-
-func (l *Log) prepareSpare(capacity int64) {
-	path, prepared := l.newSparePath(), make(chan error, 1)
-	l.spares = sparePool{paths: []string{path}, prepared: prepared}
-	go func() { prepared <- createZeroedFile(l.fs, path, capacity) }()
-}
-
-func createZeroedFile(fs vfs.FS, path string, size int64) error {
-	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
-	if err != nil {
-		return err
-	}
-	// Large writes would make Linux cache the file in large folios, and each
-	// record would then count as hundreds of KiB of dirty memory.
-	zeros := make([]byte, 4<<10)
-	for written := int64(0); written < size && err == nil; {
-		_, err = file.WriteAt(zeros, written)
-		written += int64(len(zeros))
-		if err == nil && (written%zeroSyncSize == 0 || written >= size) {
-			err = file.Sync()
-		}
-	}
-	return errors.Join(err, file.Close())
-}
-
-// addSegment turns a spare into the last segment. It calls syncContent before the
-// file gets its name, so a segment with an invalid header is corrupt.
-func (l *Log) addSegment(sequence uint64, previousSize int64, syncContent func(*segment) error) (*segment, error) {
-	if len(l.spares.paths) == 0 {
-		l.prepareSpare(minSegmentCapacity)
-	}
-	if err := l.spares.awaitPreparation(); err != nil {
-		return nil, err
-	}
-	sparePath := l.spares.paths[0]
-	l.spares.paths = l.spares.paths[1:]
-	added, err := l.openSegment(sparePath, sequence)
-	if err != nil {
-		return nil, err
-	}
-	lastIndex := l.index.lastIndex()
-	added.header = segmentHeader{
-		Magic: segmentMagic, Version: formatVersion, Salt: rand.Uint64(), PreviousSize: uint64(previousSize),
-		LastIndex: lastIndex, LastTerm: l.index.getTerm(lastIndex), HardState: l.index.hardState,
-	}
-	prefix := make([]byte, recordsOffset)
-	copy(prefix, added.header.encode())
-	for slot := range slotCount {
-		copy(prefix[getSlotOffset(slot):], appendSlot(nil, added.header.Salt, recordsOffset, nil))
-	}
-	if _, err := added.file.WriteAt(prefix, 0); err != nil {
-		return nil, err
-	}
-	if err := syncContent(added); err != nil {
-		return nil, err
-	}
-	if err := l.fs.Rename(sparePath, l.getSegmentPath(sequence)); err != nil {
-		return nil, err
-	}
-	if err := atomicfile.SyncDirectory(l.fs, l.directory); err != nil {
-		return nil, err
-	}
-	return added, l.marker.recordSegment(added)
-}
-
-// openSegment appends the file at path to the segments, without any records.
+// openSegment returns the file at path as a segment without records.
 func (l *Log) openSegment(path string, sequence uint64) (*segment, error) {
 	info, err := l.fs.Stat(path)
 	if err != nil {
@@ -220,26 +115,67 @@ func (l *Log) openSegment(path string, sequence uint64) (*segment, error) {
 	if err != nil {
 		return nil, err
 	}
-	opened := &segment{sequence: sequence, file: file, extent: extent{size: recordsOffset}, capacity: info.Size()}
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	l.segments = append(l.segments, opened)
-	return opened, nil
+	return &segment{sequence: sequence, file: file, extent: extent{size: recordsOffset}, capacity: info.Size()}, nil
 }
 
-// recycleSegment makes a closed segment a spare, or deletes it. Syncing the
-// directory keeps the remaining segments consecutive after a crash.
-func (l *Log) recycleSegment(closed *segment) (err error) {
-	path := l.getSegmentPath(closed.sequence)
-	if closed.capacity < maxSegmentCapacity || len(l.spares.paths) >= l.getSpareLimit() {
-		err = l.fs.Remove(path)
-	} else {
-		sparePath := l.newSparePath()
-		l.spares.paths = append(l.spares.paths, sparePath)
-		err = l.fs.Rename(path, sparePath)
+// activateSegment appends added to the segments.
+func (l *Log) activateSegment(added *segment) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.segments, l.active = append(l.segments, added), added
+}
+
+// newSegmentHeader returns the header of a segment that follows previousSize bytes, whose result is index.
+func newSegmentHeader(index *logIndex, previousSize int64) segmentHeader {
+	return segmentHeader{
+		Magic: segmentMagic, Version: formatVersion, Salt: rand.Uint64(), PreviousSize: uint64(previousSize),
+		LastIndex: index.lastIndex(), LastTerm: index.getTerm(index.lastIndex()), HardState: index.hardState,
 	}
+}
+
+// encodePrefix returns the blocks that precede the records of a new segment.
+func (h segmentHeader) encodePrefix() []byte {
+	prefix := make([]byte, recordsOffset)
+	copy(prefix, h.encode())
+	for slot := range slotCount {
+		copy(prefix[getSlotOffset(slot):], appendSlot(nil, h.Salt, recordsOffset, nil))
+	}
+	return prefix
+}
+
+// nameSegment durably renames the spare at sparePath, and writes the marker without syncing it. The content of
+// added must be synced, so that a segment with an invalid header is corrupt.
+func (l *Log) nameSegment(added *segment, sparePath string) error {
+	if err := l.fs.Rename(sparePath, l.getSegmentPath(added.sequence)); err != nil {
+		return err
+	}
+	if err := atomicfile.SyncDirectory(l.fs, l.directory); err != nil {
+		return err
+	}
+	return l.marker.recordSize(added)
+}
+
+// addSegment turns a spare into the active segment of a log that is being opened.
+func (l *Log) addSegment(sequence uint64, previousSize int64, syncContent func(*segment) error) error {
+	l.prepareSpare(minSegmentCapacity)
+	if err := l.spares.preparation.wait(); err != nil {
+		return err
+	}
+	sparePath := l.spares.takePath()
+	added, err := l.openSegment(sparePath, sequence)
 	if err != nil {
 		return err
 	}
-	return atomicfile.SyncDirectory(l.fs, l.directory)
+	added.header = newSegmentHeader(&l.index, previousSize)
+	l.activateSegment(added)
+	if _, err := added.file.WriteAt(added.header.encodePrefix(), 0); err != nil {
+		return err
+	}
+	if err := syncContent(added); err != nil {
+		return err
+	}
+	if err := l.nameSegment(added, sparePath); err != nil {
+		return err
+	}
+	return l.marker.file.SyncData()
 }

@@ -2,6 +2,8 @@ package raftlog
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -18,7 +20,8 @@ import (
 // sync, the written pages stay readable, and no later sync writes them.
 type cachingFS struct {
 	vfs.FS
-	failsSyncs bool
+	failsSyncs atomic.Bool
+	mutex      sync.Mutex
 	// unsynced holds the writes since the last sync, and lost those whose sync failed.
 	unsynced, lost []blockWrite
 }
@@ -47,6 +50,8 @@ func (f cachedFile) WriteAt(data []byte, offset int64) (int, error) {
 	skippedSize := offset % blockSize
 	write := blockWrite{f, offset - skippedSize, make([]byte, directio.AlignUp(int(skippedSize)+len(data)))}
 	_, _ = f.ReadAt(write.previousContent, write.offset) // The write may extend the file.
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
 	f.fs.unsynced = append(f.fs.unsynced, write)
 	f.fs.lost = slices.DeleteFunc(f.fs.lost, func(lost blockWrite) bool {
 		return lost.file.name == f.name && lost.offset == offset && len(lost.previousContent) == len(data)
@@ -55,10 +60,17 @@ func (f cachedFile) WriteAt(data []byte, offset int64) (int, error) {
 }
 
 func (f cachedFile) SyncData() (err error) {
-	if f.fs.failsSyncs {
-		f.fs.lost, err = append(f.fs.lost, f.fs.unsynced...), syscall.EIO
+	f.fs.mutex.Lock()
+	defer f.fs.mutex.Unlock()
+	if f.fs.failsSyncs.Load() {
+		err = syscall.EIO
 	}
-	f.fs.unsynced = nil
+	f.fs.unsynced = slices.DeleteFunc(f.fs.unsynced, func(write blockWrite) bool {
+		if write.file == f && err != nil {
+			f.fs.lost = append(f.fs.lost, write)
+		}
+		return write.file == f
+	})
 	return err
 }
 
@@ -82,14 +94,14 @@ func failSyncAfter(t *testing.T, syncedCount uint64) (*cachingFS, model) {
 	require.NoError(t, err)
 	for index := range syncedCount {
 		log.Append(nil, []*raftpb.Entry{newEntry(index+1, 1)})
-		require.NoError(t, log.Sync())
+		syncAndSettle(t, log)
 		synced.terms = append(synced.terms, 1)
 	}
-	fs.failsSyncs = true
+	fs.failsSyncs.Store(true)
 	log.Append(nil, []*raftpb.Entry{newEntry(syncedCount+1, 1)})
 	require.ErrorIs(t, log.Sync(), syscall.EIO)
 	require.NoError(t, log.Close())
-	fs.failsSyncs = false
+	fs.failsSyncs.Store(false)
 	return fs, synced
 }
 

@@ -14,7 +14,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 type portFaultCase struct {
@@ -203,7 +202,7 @@ func TestControlLeaderStaysAfterAnOutageOfAFollower(t *testing.T) {
 	})
 }
 
-func TestKnownIssueControlNodesThatCannotDialEachOtherExchangeTheLeadership(t *testing.T) {
+func TestControlLeaderStaysIfOnlyOneFollowerCannotDialIt(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
 		before := region.waitForControlCell()
 		followers := slices.DeleteFunc(slices.Clone(region.ControlMachines()), func(machine *Machine) bool {
@@ -212,6 +211,6 @@ func TestKnownIssueControlNodesThatCannotDialEachOtherExchangeTheLeadership(t *t
 		pair := []string{before.Leader, followers[0].Name}
 		region.DegradeLinks(ListLinks(pair, pair), faultnet.Conditions{DialsBlocked: true})
 		time.Sleep(150 * time.Second)
-		knownissue.ExpectFailure(t, "control-leadership-exchange", region.waitForControlCell().Term > before.Term+1)
+		require.Equal(t, before.Term, region.waitForControlCell().Term)
 	})
 }

@@ -21,8 +21,28 @@ BufferedWriteIsNotSynced:
 SegmentNameIsNotSynced:
   package: internal/storage/raftlog
   original: err := atomicfile.SyncDirectory(l.fs, l.directory);
-  replacement: err := error(nil);
+  replacement: _, err := atomicfile.SyncDirectory, error(nil);
   tests: TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState
+
+RecordPrecedesTheNameOfItsSegment:
+  package: internal/storage/raftlog
+  original: err := started.name.wait(); err != nil { _ = started.next.close()
+  replacement: err := error(nil); err != nil { _ = started.next.close()
+  tests: TestPowerLossDuringARotationLosesNoSyncedEntry
+
+SegmentIsNamedBeforeItsPredecessorIsSynced:
+  package: internal/storage/raftlog
+  original: return write.tail, target.writeDurably(
+  replacement: >-
+    if l.rotation != nil { l.startNaming(l.rotation, target); _ = l.rotation.marker.wait() };
+    return write.tail, target.writeDurably(
+  tests: TestPowerLossDuringARotationLosesNoSyncedEntry
+
+SecondRecordPrecedesTheMarker:
+  package: internal/storage/raftlog
+  original: err = cmp.Or(err, l.markerSync.wait())
+  replacement: ''
+  tests: TestLostSegmentWithTwoSyncedRecordsIsCorruption
 
 ResponsePrecedesSync:
   package: internal/replica
