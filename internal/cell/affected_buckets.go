@@ -15,8 +15,8 @@ import (
 // maxAffectedBucketCount keeps the list of names at about 6 MB.
 const maxAffectedBucketCount = 30_000
 
-// ContentKeyspaces hold the keys that DescribeContent needs.
-var ContentKeyspaces = []byte{headKeyspace, index.BucketRecordRange().Start[0]}
+// contentKeyspaces hold the keys that DescribeContent needs.
+var contentKeyspaces = []byte{headKeyspace, index.BucketRecordRange().Start[0]}
 
 // DescribeContent returns the buckets that a replica stores in span, and the time of its last entry.
 // It returns nil for a store without a head: the control cell's, or one that awaits its first snapshot.

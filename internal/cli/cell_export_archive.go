@@ -11,8 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -25,7 +23,7 @@ import (
 )
 
 func newCellExportArchiveCommand(env *environment) *cobra.Command {
-	var keepsUncommitted bool
+	var getUncommittedAction func() cellindexv1.UncommittedWrites_Action
 	command := &cobra.Command{
 		Use:   "export-archive DIRECTORY " + string(bucketAddress) + " FILE",
 		Short: "Export a bucket from an archived replica",
@@ -33,9 +31,10 @@ func newCellExportArchiveCommand(env *environment) *cobra.Command {
 archive/ of a node or a copy of one. The command runs on that machine.
 'cellindex bucket import' loads the result; - is the standard output.
 
-If the replica's log ends with writes that are not known to be committed, the command
-asks the region which of them a later leader has discarded, and omits those as
-'cellindex cell recover --from-archive' does. Otherwise it contacts no node.`,
+If the replica's log ends with writes to the bucket that are not known to be committed,
+the command asks the region which of them a later leader has discarded, and omits those.
+If any remain, it lists their keys, and requires --keep-uncommitted or
+--discard-uncommitted. Otherwise it contacts no node.`,
 		Example: "  cellindex cell export-archive /var/lib/cellindex/archive/cell-017.1 acme/photos photos.jsonl",
 		Args:    cobra.ExactArgs(3),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -48,28 +47,64 @@ asks the region which of them a later leader has discarded, and omits those as
 				return err
 			}
 			export := &bulkCommand{dataAddress: address, path: arguments[2], env: env, progressTime: time.Now()}
-			fetch := func(owner *peerpb.HostTarget, uncommittedKeyspaces []byte) ([]*peerpb.TermStart, error) {
-				if keepsUncommitted || !recovery.IncludesBucketData(uncommittedKeyspaces) {
-					return nil, nil
-				}
-				termStarts, err := fetchTermStarts(command.Context(), env, owner)
+			return replicahost.OpenArchive(vfs.Default, directory, func(archive replicahost.Archive) error {
+				termStarts, err := export.chooseTermStarts(command.Context(), archive, getUncommittedAction())
 				if err != nil {
-					return nil, withExitCode(exitRefused, fmt.Errorf("the archive ends with writes that a later "+
-						"leader can have discarded, and only its region knows which: %w. Pass the --endpoints of that "+
-						"region, or --keep-uncommitted, whose output can reference freed locations", err))
+					return err
 				}
-				return termStarts, nil
-			}
-			return replicahost.ReadArchive(vfs.Default, directory, fetch, func(reader kv.Reader) error {
-				return export.writeFile(func(visit func(*cellindexv1.ExportBucketResponse) error) error {
-					return scanArchivedPages(command.Context(), reader, address, visit)
+				return archive.Read(termStarts, func(reader kv.Reader) error {
+					return export.writeFile(func(visit func(*cellindexv1.ExportBucketResponse) error) error {
+						return scanArchivedPages(command.Context(), reader, address, visit)
+					})
 				})
 			})
 		},
 	}
-	command.Flags().BoolVar(&keepsUncommitted, "keep-uncommitted", false,
-		"Contact no node, and export every write of the log, even one that has failed")
+	getUncommittedAction = addUncommittedFlags(command)
 	return command
+}
+
+// chooseTermStarts returns those that end the log of archive where action and the records of its region say.
+func (c *bulkCommand) chooseTermStarts(
+	ctx context.Context, archive replicahost.Archive, action cellindexv1.UncommittedWrites_Action,
+) ([]*peerpb.TermStart, error) {
+	inspection, err := archive.Inspect(cell.InspectReplica, nil)
+	if err != nil || c.selectBucketWrites(inspection.UncommittedWrites) == nil {
+		return nil, err
+	}
+	if action == cellindexv1.UncommittedWrites_DISCARD {
+		return []*peerpb.TermStart{recovery.NewTruncation(inspection)}, nil
+	}
+	termStarts, err := fetchTermStarts(ctx, c.env, archive.Manifest.GetOwner())
+	if err != nil {
+		fmt.Fprintf(c.env.stderr, "The region of the archive has not said which writes a later leader has discarded: %v\n", err)
+	}
+	if inspection, err = archive.Inspect(cell.InspectReplica, termStarts); err != nil {
+		return nil, err
+	}
+	writes := c.selectBucketWrites(inspection.UncommittedWrites)
+	if refusal := recovery.CheckUncommittedAction(writes, action); refusal != nil {
+		// The standard output can be the exported file.
+		printErr := printSections(c.env.stderr, tabulateUncommittedWrites(writes, len(writes.Keys)))
+		return nil, withExitCode(exitRefused, errors.Join(refusal, printErr))
+	}
+	return termStarts, nil
+}
+
+// selectBucketWrites returns nil unless writes can include some of the bucket.
+func (c *bulkCommand) selectBucketWrites(writes *cellindexv1.UncommittedWrites) *cellindexv1.UncommittedWrites {
+	selected := &cellindexv1.UncommittedWrites{KeyCount: writes.GetKeyCount()}
+	for _, key := range writes.GetKeys() {
+		if key.Bucket == "" || (key.Account == c.account && key.Bucket == c.bucket) {
+			selected.Keys = append(selected.Keys, key)
+		} else {
+			selected.KeyCount--
+		}
+	}
+	if selected.KeyCount == 0 {
+		return nil
+	}
+	return selected
 }
 
 func fetchTermStarts(ctx context.Context, env *environment, owner *peerpb.HostTarget) ([]*peerpb.TermStart, error) {
@@ -86,9 +121,6 @@ func fetchTermStarts(ctx context.Context, env *environment, owner *peerpb.HostTa
 		termStarts = append(termStarts, &peerpb.TermStart{
 			CellId: owner.CellId, Incarnation: start.Incarnation, Term: start.Term, FirstIndex: start.FirstIndex,
 		})
-	}
-	if status.Code(err) == codes.Unimplemented {
-		return nil, fmt.Errorf("the endpoint is a router or runs the previous release: %w", err)
 	}
 	return termStarts, err
 }

@@ -12,6 +12,7 @@ import (
 func newCellRecoverCommand(env *environment) *cobra.Command {
 	request := &cellindexv1.RecoverCellRequest{}
 	var options recoveryOptions
+	var getUncommittedAction func() cellindexv1.UncommittedWrites_Action
 	command := &cobra.Command{
 		Use:   "recover CELL",
 		Short: "Restart a cell whose majority is destroyed, accepting data loss",
@@ -22,15 +23,17 @@ cell without any replica, see 'cellindex cell recreate'.
 
 Without --discard, the command prints its plan, changes nothing and exits 3. It
 is refused while a majority of intact voters is reachable, while most of the region
-is not, and while a missing node is paused or reachable from anywhere.
+is not, and while a missing node is paused or reachable from anywhere. The plan says
+if it also needs --confirm-stopped, and --keep-uncommitted or --discard-uncommitted.
 
 With --from-archive, a replica that returned after an earlier recovery replaces the
 cell's replicas, even if they serve. They are archived in turn.`,
 		Example: `  cellindex cell recover cell-017 --dry-run
-  cellindex cell recover cell-017 --discard node-212,node-540`,
+  cellindex cell recover cell-017 --discard node-212,node-540 --confirm-stopped node-212,node-540`,
 		Args: requireCellArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request.Cell, request.DiscardedNodes = arguments[0], options.discardedNodes
+			request.UncommittedAction = getUncommittedAction()
 			call := func(connection *grpc.ClientConn) (*cellindexv1.CellRecoveryPlan, error) {
 				return cellindexv1.NewRecoveryServiceClient(connection).RecoverCell(command.Context(), request)
 			}
@@ -42,6 +45,8 @@ cell's replicas, even if they serve. They are archived in turn.`,
 		},
 	}
 	options.addFlags(command)
+	addConfirmStoppedFlag(command, &request.StoppedNodes)
+	getUncommittedAction = addUncommittedFlags(command)
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	command.Flags().StringVar(
 		&request.SourceNode,

@@ -20,7 +20,7 @@ Without --discard, the command prints its plan, changes nothing and exits 3. It 
 refused while a reachable node has a readable replica, while most of the region is
 unreachable, and while a missing node is paused or reachable from anywhere.`,
 		Example: `  cellindex cell recreate cell-017 --dry-run
-  cellindex cell recreate cell-017 --discard node-101,node-212,node-540`,
+  cellindex cell recreate cell-017 --discard node-101,node-212,node-540 --confirm-stopped node-101`,
 		Args: requireCellArgument,
 		RunE: func(command *cobra.Command, arguments []string) error {
 			request.Cell, request.DiscardedNodes = arguments[0], options.discardedNodes
@@ -34,6 +34,7 @@ unreachable, and while a missing node is paused or reachable from anywhere.`,
 		},
 	}
 	options.addFlags(command)
+	addConfirmStoppedFlag(command, &request.StoppedNodes)
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	return command
 }

@@ -54,6 +54,7 @@ refused in the same cases as 'cellindex cell recreate'.`,
 		"Refuse a state before the `RFC3339` time that the plan names")
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	addAcceptLossFlag(command, &request.AcceptedLosses)
+	addConfirmStoppedFlag(command, &request.StoppedNodes)
 	return command
 }
 

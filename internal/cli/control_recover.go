@@ -21,7 +21,8 @@ and fence the old one. The automation settings, running operations and moves are
 kept, and printed. No object is affected.
 
 The command is refused (exit code 3) while a majority of the control cell is
-intact, or while half of the nodes are unreachable.`,
+intact, while half of the nodes are unreachable, and unless --confirm-stopped names
+each of its voters that is unreachable.`,
 		Example: "  cellindex control recover --dry-run",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -39,6 +40,7 @@ intact, or while half of the nodes are unreachable.`,
 		},
 	}
 	command.Flags().BoolVar(&request.DryRun, "dry-run", false, "Print the plan without applying it")
+	addConfirmStoppedFlag(command, &request.StoppedNodes)
 	return command
 }
 
@@ -62,6 +64,9 @@ func printControlRecovery(output io.Writer, recovery *cellindexv1.ControlRecover
 		summary.addRow(
 			"These are the defaults, because no node has a copy of the settings. Repeat any pause, setting or drain.",
 		)
+	}
+	if isDryRun {
+		summary = append(summary, describeUnreachableNodes(recovery.UnreachableNodes)...)
 	}
 	if len(recovery.Operations) == 0 {
 		return summary.print(output)

@@ -13,6 +13,7 @@ import (
 	grpcstatus "google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/peer"
@@ -41,6 +42,10 @@ func planAndApply(
 	plan, err := requestPlan(true)
 	if err != nil {
 		return nil, err
+	}
+	if plan.ProtocolVersion < peerpb.ProtocolV5 {
+		return nil, grpcstatus.Error(codes.FailedPrecondition, "a node of an earlier release has planned it: "+
+			"use an upgraded endpoint for 'cell recover', and upgrade the control cell's nodes for the other commands")
 	}
 	pool := env.newPool()
 	defer pool.Close()
@@ -95,13 +100,19 @@ func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) err
 	if plan.FreedLocationRisk != "" {
 		sections = append(sections, describeFreedLocationRisk(plan))
 	}
-	if plan.BackupTime != nil {
-		return printSections(output, append(sections, summarizeRestoration(plan)))
+	sections = append(sections, tabulateUncommittedWrites(plan.UncommittedWrites, maxPrintedKeyCount)...)
+	switch {
+	case plan.BackupTime != nil:
+		sections = append(sections, summarizeRestoration(plan))
+	case plan.Source == nil:
+		sections = append(sections, summarizeRecreation(plan))
+	default:
+		sections = append(sections, summarizeRecovery(plan))
 	}
-	if plan.Source == nil {
-		return printSections(output, append(sections, summarizeRecreation(plan)))
+	if decisions := describeDecisions(plan); len(decisions) > 0 && !plan.Applied {
+		sections = append(sections, decisions)
 	}
-	return printSections(output, append(sections, summarizeRecovery(plan)))
+	return printSections(output, sections)
 }
 
 func describeFreedLocationRisk(plan *cellindexv1.CellRecoveryPlan) table {

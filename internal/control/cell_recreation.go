@@ -37,8 +37,7 @@ func (c *Controller) RecreateCell(
 			return nil, err
 		}
 		plan := restart.Summary
-		// An empty cell cannot tell how much span time was lost, so it needs the jump of protocol version 4.
-		if plan.Voters, err = l.placeLostCell(ctx, lost.ID, peerpb.ProtocolV4); err != nil {
+		if plan.Voters, err = l.placeLostCell(ctx, lost.ID); err != nil {
 			return nil, newRefusal(err.Error(), nil)
 		}
 		effects, err := l.newCellEffects(lost.ID)
@@ -60,15 +59,16 @@ func (r *region) listReachableNodes() []routing.Node {
 	return slices.DeleteFunc(r.routingMap.Nodes(), func(node routing.Node) bool { return r.reports[node.Name] == nil })
 }
 
-// placeLostCell chooses the nodes of a cell as if it had no replicas. They have at least protocolVersion.
-func (l *leader) placeLostCell(ctx context.Context, id routing.CellID, protocolVersion uint32) ([]string, error) {
+// placeLostCell chooses the nodes of a cell as if it had no replicas. They run this release.
+func (l *leader) placeLostCell(ctx context.Context, id routing.CellID) ([]string, error) {
 	otherCells := slices.DeleteFunc(
 		l.newPlanner().dataLayout.Cells(),
 		func(cell placement.CellPlacement) bool { return cell.ID == id },
 	)
 	return l.placeOnWorkingDisks(ctx, func(failedNodes []string) ([]string, error) {
 		nodes := l.describeNodes(isDataNode, failedNodes...)
-		return placement.NewLayout(nodes, otherCells, int(l.state.ReplicaCount)).PlaceRestoredCell(id, protocolVersion)
+		layout := placement.NewLayout(nodes, otherCells, int(l.state.ReplicaCount))
+		return layout.PlaceRestoredCell(id, peerpb.CurrentProtocol)
 	})
 }
 

@@ -75,7 +75,7 @@ func TestLostCellAvoidsFailedDisks(t *testing.T) {
 		failedNodes := r.failDisksOfEmptyNodes()
 		r.StopNodes(r.listFirstCellVoters()...)
 		placeCell := func(ctx context.Context, l *leader) (*[]string, error) {
-			nodes, err := l.placeLostCell(ctx, 1, 0)
+			nodes, err := l.placeLostCell(ctx, 1)
 			return &nodes, err
 		}
 		nodes, err := runCommand(t.Context(), r.controller, placeCell)
@@ -109,7 +109,8 @@ func TestRecoveredControlCellAvoidsFailedDisks(t *testing.T) {
 		plan, err := r.controller.RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{DryRun: true})
 		require.NoError(t, err)
 		r.SetMachine(controltest.Machine{HasFailedDisk: true}, plan.Voters[0])
-		recovery, err := r.controller.RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{})
+		recovery, err := r.controller.RecoverControl(t.Context(),
+			&cellindexv1.RecoverControlRequest{StoppedNodes: plan.UnreachableNodes})
 		require.NoError(t, err)
 		require.NotContains(t, recovery.Voters, plan.Voters[0])
 	})

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
@@ -44,14 +45,17 @@ func (b *MapBackup) DescribeFailure() string {
 // Run returns once ctx ends.
 func (b *MapBackup) Run(ctx context.Context) {
 	var written *routing.Map
+	var writer *leader
 	var writeTime, failureStart time.Time
 	for concurrent.Sleep(ctx, mapBackupInterval) {
 		current, backupEnd := b.Controller.config.Maps.Current(), b.getBackupEnd()
 		var err error
-		if !backupEnd.IsZero() && (current != written || time.Since(writeTime) >= mapCheckInterval) {
+		leading := b.Controller.leader.Load()
+		isDue := current != written || leading != writer || time.Since(writeTime) >= mapCheckInterval
+		if leading != nil && !backupEnd.IsZero() && isDue {
 			failureStart = cmp.Or(failureStart, time.Now())
-			if err = b.writeMap(ctx, current, backupEnd); err == nil {
-				written, writeTime = current, time.Now()
+			if err = b.writeMap(ctx, leading, current, backupEnd); err == nil {
+				written, writer, writeTime = current, leading, time.Now()
 			}
 		}
 		if b.hasUnretiredBackup() {
@@ -111,7 +115,7 @@ func (r *region) isWritingEveryBackup() bool {
 	})
 }
 
-func (b *MapBackup) writeMap(ctx context.Context, routingMap *routing.Map, backupEnd time.Time) error {
+func (b *MapBackup) writeMap(ctx context.Context, writer *leader, routingMap *routing.Map, backupEnd time.Time) error {
 	state, err := restoreBackup(routingMap)
 	if err != nil || state.Retention.GetBackupUrl() == "" {
 		return err
@@ -124,6 +128,7 @@ func (b *MapBackup) writeMap(ctx context.Context, routingMap *routing.Map, backu
 	if err := stored.WriteMap(ctx, routingMap, b.WallClock()); err != nil {
 		return fmt.Errorf("the routing map is not backed up: %w", err)
 	}
+	writer.backedUpMap.Store(routingMap)
 	if err := stored.CheckActive(ctx, state.Retention); err != nil {
 		return err
 	}
@@ -133,6 +138,21 @@ func (b *MapBackup) writeMap(ctx context.Context, routingMap *routing.Map, backu
 	now := slices.MinFunc([]time.Time{backupEnd, b.WallClock()}, time.Time.Compare)
 	expiryErr := stored.Expire(ctx, routingMap, state.Retention, now)
 	return cmp.Or(expiryErr, b.newService().confirmProvisionalBackup(ctx, stored, state.Retention))
+}
+
+// checkBackupListsCell fails if a restore of the region could omit the cell name, and so any span that moves to it.
+func (r *region) checkBackupListsCell(name string) error {
+	url := r.findRetention().GetBackupUrl()
+	if url == "" {
+		return nil
+	}
+	id, err := routing.ParseCellID(name)
+	if stored := r.backedUpMap.Load(); stored == nil || stored.CellNodes(id) == nil ||
+		peerpb.ReadSettings(stored.ControlBackup()).Retention.GetBackupUrl() != url {
+		return fmt.Errorf("the backup store is not known to have a routing map that lists %s: "+
+			"see 'cellindex backup status'", name)
+	}
+	return err
 }
 
 func (b *MapBackup) newService() BackupService {

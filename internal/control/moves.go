@@ -65,9 +65,11 @@ func (m *mover) advanceMoves(ctx context.Context) error {
 		if !isMoveRunning(move) || m.isAnnouncing(move) {
 			continue
 		}
-		if move.State == cellindexv1.Move_ANNOUNCING && move.CancelReason == "" && m.mapQuorumErr != nil {
-			move.WaitReason = m.mapQuorumErr.Error()
-			continue
+		if move.State == cellindexv1.Move_ANNOUNCING && move.CancelReason == "" {
+			if err := cmp.Or(m.mapQuorumErr, m.checkBackupListsCell(move.Destination)); err != nil {
+				move.WaitReason = err.Error()
+				continue
+			}
 		}
 		calls.Go(func() (err error) {
 			routes[i], err = m.reconcileMove(ctx, move)

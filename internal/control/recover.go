@@ -13,6 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/placement"
+	"github.com/vokara/cellindex/internal/control/recovery"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/fence"
 )
@@ -30,8 +31,12 @@ func (c *Controller) RecoverControl(
 		return nil, err
 	}
 	epoch := r.chooseControlEpoch()
-	if err := r.checkRecovery(ctx); err != nil {
+	unreachableNodes, err := r.checkRecovery(ctx)
+	if err != nil {
 		return nil, err
+	}
+	if err := recovery.CheckStoppedNodes(unreachableNodes, request.StoppedNodes); err != nil && !request.DryRun {
+		return nil, newRefusal(err.Error(), nil)
 	}
 	recoveredMap, err := r.planRecovery(ctx, epoch)
 	if err == nil && !request.DryRun {
@@ -45,6 +50,9 @@ func (c *Controller) RecoverControl(
 	}
 	controlCell, _ := recoveredMap.Cell(routing.ControlCell)
 	response := r.describeRecovery(epoch, controlCell.Nodes)
+	for _, node := range unreachableNodes {
+		response.UnreachableNodes = append(response.UnreachableNodes, node.Name)
+	}
 	if request.DryRun {
 		return response, nil
 	}
@@ -124,7 +132,7 @@ func (r *region) countRecoveryQuorum(names []string) (count, total int) {
 }
 
 func (r *region) describeRecovery(controlEpoch uint64, voters []string) *cellindexv1.ControlRecovery {
-	recovery := &cellindexv1.ControlRecovery{
+	described := &cellindexv1.ControlRecovery{
 		ControlEpoch: controlEpoch,
 		Voters:       voters,
 		MoveCount:    uint32(len(r.state.Moves)),
@@ -134,38 +142,38 @@ func (r *region) describeRecovery(controlEpoch uint64, voters []string) *cellind
 	}
 	for _, operation := range r.state.Operations {
 		if permitsStop(operation.Kind) {
-			recovery.ReservationCount++
+			described.ReservationCount++
 		}
 	}
-	return recovery
+	return described
 }
 
-func (r *region) checkRecovery(ctx context.Context) error {
+// checkRecovery refuses unless the control cell has lost its majority. It returns the voters that no node can reach.
+func (r *region) checkRecovery(ctx context.Context) (unreachableNodes []*cellindexv1.RoutingNode, _ error) {
 	controlCell := r.findCell(routing.ControlCell)
 	if err := r.checkMajorityLost(controlCell.Replicas); err != nil {
-		return err
+		return nil, err
 	}
 	// Two sides of a partition must not both create a control cell.
 	if count, total := r.countRecoveryQuorum(slices.Collect(maps.Keys(r.reports))); count <= total/2 {
-		return newRefusal(
+		return nil, newRefusal(
 			fmt.Sprintf("%d of the %d other nodes are reachable, expected more than half", count, total), nil,
 		)
 	}
-	var missingNodes []*cellindexv1.RoutingNode
 	for _, name := range controlCell.Status.Voters {
 		if node, found := r.routingMap.Node(name); found && r.reports[name] == nil {
-			missingNodes = append(missingNodes, &cellindexv1.RoutingNode{Name: name, Address: node.Address})
+			unreachableNodes = append(unreachableNodes, node.Proto())
 		}
 	}
-	responses, err := r.newRecoveryRegion().QueryObservers(ctx, r.listReachableNodes(), missingNodes)
+	responses, err := r.newRecoveryRegion().QueryObservers(ctx, r.listReachableNodes(), unreachableNodes)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	replicas := maps.Collect(maps.All(controlCell.Replicas))
 	for _, response := range responses {
 		maps.Copy(replicas, response.ControlReplicas)
 	}
-	return r.checkMajorityLost(replicas)
+	return unreachableNodes, r.checkMajorityLost(replicas)
 }
 
 // checkMajorityLost takes the control cell's replicas by node name. An election needs a majority in

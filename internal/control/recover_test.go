@@ -35,6 +35,13 @@ func TestRecoveredControlCellFencesCellsAndImportsPermits(t *testing.T) {
 				recovery, _ = r.controller.RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{DryRun: true})
 				return recovery.GetReservationCount() == 1
 			})
+			require.Equal(t, minority[:MinReplicaCount], recovery.UnreachableNodes)
+			request.StoppedNodes = recovery.UnreachableNodes[1:]
+			_, err = r.controller.RecoverControl(t.Context(), request)
+			require.ErrorContains(t, err, "no node can reach "+minority[0]+".")
+			require.Zero(t, r.controller.config.Fences.GetIncarnation(routing.ControlCell))
+
+			request.StoppedNodes = recovery.UnreachableNodes
 			recovery, err = r.controller.RecoverControl(t.Context(), request)
 			require.NoError(t, err)
 			require.EqualValues(t, 2, recovery.ControlEpoch)
@@ -57,7 +64,8 @@ func TestRecoveredControlCellKeepsSettingsAndDrains(t *testing.T) {
 		pausedDrain := r.requireAccepted(drain, "node-12")
 		r.StopNodes("node-01", "node-02")
 
-		recovery, err := r.controller.RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{})
+		recovery, err := r.controller.RecoverControl(t.Context(),
+			&cellindexv1.RecoverControlRequest{StoppedNodes: []string{"node-01", "node-02"}})
 		require.NoError(t, err)
 		require.False(t, recovery.SettingsLost)
 		require.True(t, recovery.Automation.GetPaused())
@@ -96,7 +104,8 @@ func TestStalePermitDoesNotReturnAReleasedNodeToItsRemoval(t *testing.T) {
 		require.Error(t, err)
 		time.Sleep(settleDuration)
 
-		recovery, err := r.controller.RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{})
+		recovery, err := r.controller.RecoverControl(t.Context(),
+			&cellindexv1.RecoverControlRequest{StoppedNodes: []string{"node-01", "node-02"}})
 		require.NoError(t, err)
 		require.Len(t, recovery.Operations, 1)
 		require.Equal(t, []string{"node-10"}, recovery.Operations[0].Nodes)
@@ -106,7 +115,7 @@ func TestStalePermitDoesNotReturnAReleasedNodeToItsRemoval(t *testing.T) {
 func TestLostCellDoesNotStartOnANodeThatWasReservedSinceItsPlan(t *testing.T) {
 	runInRegion(t, smallTopology, func(t *testing.T, r *testRegion) {
 		voters, err := runCommand(t.Context(), r.controller, func(ctx context.Context, l *leader) (*[]string, error) {
-			planned, err := l.placeLostCell(ctx, 1, 0)
+			planned, err := l.placeLostCell(ctx, 1)
 			return &planned, err
 		})
 		require.NoError(t, err)

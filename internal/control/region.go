@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -22,6 +23,8 @@ type region struct {
 	failures failureDetector
 	costs    capacity.Model
 	caller   *peer.Caller
+	// backedUpMap is the last routing map that MapBackup has stored during this leadership, or nil.
+	backedUpMap atomic.Pointer[routing.Map]
 }
 
 func newRegion(config Config, log replicatedLog) *region {

@@ -175,11 +175,7 @@ func (c *cellRestoration) planPlacement(ctx context.Context, l *leader) (*cellin
 	if err != nil {
 		return nil, err
 	}
-	protocolVersion, err := cell.ParseProtocolVersion(state)
-	if err != nil {
-		return nil, err
-	}
-	if c.voters, err = l.placeLostCell(ctx, c.id, protocolVersion); err != nil {
+	if c.voters, err = l.placeLostCell(ctx, c.id); err != nil {
 		return nil, newRefusal(err.Error(), nil)
 	}
 	restart.Summary.Voters = c.voters
@@ -197,6 +193,9 @@ func (c *cellRestoration) planRestart(ctx context.Context, l *leader) (recovery.
 		}
 		restart.Summary.FreedLocationRisk = fmt.Sprintf("%v, and a recovery has replaced its incarnation %d of %v",
 			backup.ErrProvisional, c.source.Point.GetIncarnation(), c.id)
+	}
+	if err := recovery.CheckStoppedNodes(restart.Summary.UnreachableNodes, c.request.StoppedNodes); err != nil && !c.request.DryRun {
+		return restart, newRefusal(err.Error(), nil)
 	}
 	return restart, recovery.CheckAcceptance(restart.Summary, c.request.AcceptFreedLocations)
 }

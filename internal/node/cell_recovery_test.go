@@ -17,9 +17,20 @@ import (
 	"github.com/vokara/cellindex/internal/replica"
 )
 
-func (r *testRegion) recoverCell(discardedNodes ...string) (*cellindexv1.CellRecoveryPlan, error) {
-	request := &cellindexv1.RecoverCellRequest{Cell: testCell.String(), DiscardedNodes: discardedNodes}
+// newRecoveryRequest confirms that discardedNodes are stopped, and keeps uncommitted writes.
+func newRecoveryRequest(id routing.CellID, discardedNodes ...string) *cellindexv1.RecoverCellRequest {
+	return &cellindexv1.RecoverCellRequest{
+		Cell: id.String(), DiscardedNodes: discardedNodes, StoppedNodes: discardedNodes,
+		UncommittedAction: cellindexv1.UncommittedWrites_KEEP,
+	}
+}
+
+func (r *testRegion) requestRecovery(request *cellindexv1.RecoverCellRequest) (*cellindexv1.CellRecoveryPlan, error) {
 	return (&recoveryService{node: r.w.node}).RecoverCell(r.t.Context(), request)
+}
+
+func (r *testRegion) recoverCell(discardedNodes ...string) (*cellindexv1.CellRecoveryPlan, error) {
+	return r.requestRecovery(newRecoveryRequest(testCell, discardedNodes...))
 }
 
 func TestRecoverCellAfterItsMajorityIsWiped(t *testing.T) {
@@ -124,12 +135,12 @@ func TestDiscardedMajorityIsArchivedWhenItReturns(t *testing.T) {
 }
 
 func (r *testRegion) recoverNewestArchive(id routing.CellID) {
-	service := &recoveryService{node: r.w.node}
-	request := &cellindexv1.RecoverCellRequest{Cell: id.String(), Archive: recovery.NewestArchive, DryRun: true}
-	plan, err := service.RecoverCell(r.t.Context(), request)
+	plan, err := r.requestRecovery(
+		&cellindexv1.RecoverCellRequest{Cell: id.String(), Archive: recovery.NewestArchive, DryRun: true})
 	require.NoError(r.t, err)
-	request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
-	_, err = service.RecoverCell(r.t.Context(), request)
+	request := newRecoveryRequest(id, plan.DiscardedNodes...)
+	request.Archive = recovery.NewestArchive
+	_, err = r.requestRecovery(request)
 	require.NoError(r.t, err)
 }
 
@@ -207,7 +218,7 @@ func TestServingCellStopsWhenTheMapLeadsToALaterIncarnation(t *testing.T) {
 		effects, err := cell.InitialEffects(testCell, time.Hour, routing.FullSpan)
 		require.NoError(t, err)
 		descriptor := replica.NewDescriptor(testCell, &peerpb.Member{Node: r.w.name, Address: r.w.address})
-		descriptor.Incarnation++
+		descriptor.Incarnation, descriptor.ProtocolVersion = 2, peerpb.CurrentProtocol
 		require.NoError(t, r.w.node.host.BootstrapReplica(t.Context(), descriptor, effects))
 		recreated, err := r.routingMap.Apply(routing.Change{
 			SetCells: []routing.Cell{{ID: testCell, Nodes: []string{r.w.name}}},

@@ -9,7 +9,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // recoverWithoutAAndB leaves a and b powered off, and c the only voter.
@@ -82,7 +81,7 @@ func TestDiscardedMajorityOfARemovedCellIsArchived(t *testing.T) {
 	})
 }
 
-func TestPartitionedMajorityIsArchivedWithItsWritesWhenItReturns(t *testing.T) {
+func TestPartitionedMajorityIsDiscardedOnlyOnConfirmationAndArchivedWhenItReturns(t *testing.T) {
 	runInLargeRegion(t, func(t *testing.T, r *testRegion) {
 		setPartitioned := func(isBlocked bool) {
 			for _, other := range r.listMachines()[2:] {
@@ -94,12 +93,19 @@ func TestPartitionedMajorityIsArchivedWithItsWritesWhenItReturns(t *testing.T) {
 		setPartitioned(true)
 		time.Sleep(5 * time.Second)
 		require.NoError(t, r.putObject(testCell, "discarded"))
+		request := newRecoveryRequest(testCell, "a", "b")
+		for _, request.StoppedNodes = range [][]string{nil, {"a"}} {
+			_, err := r.requestRecovery(request)
+			require.ErrorContains(t, err, "--confirm-stopped")
+			require.Zero(t, r.w.node.fences.GetIncarnation(testCell))
+		}
+
+		// After a false confirmation, the majority serves its side.
 		_, err := r.recoverCell("a", "b")
 		require.NoError(t, err)
-
 		r.c.powerOff()
 		r.connectClient()
-		knownissue.ExpectFailure(t, "old-replicas-serve", r.putObject(testCell, "discarded") == nil)
+		require.NoError(t, r.putObject(testCell, "discarded"))
 		setPartitioned(false)
 		r.a.waitForState(testCell, peerpb.ReplicaReport_SUSPECT)
 		r.b.waitForState(testCell, peerpb.ReplicaReport_SUSPECT)

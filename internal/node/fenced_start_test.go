@@ -15,10 +15,10 @@ func TestNodeStartsNoReplicaOfAFencedIncarnation(t *testing.T) {
 		r.a.node.fences.Merge(t.Context(), &peerpb.Fence{CellId: uint32(testCell), Incarnation: 3})
 		host, target := r.a.node.host, &peerpb.HostTarget{RegionId: r.id, Node: "a", CellId: uint32(testCell)}
 		descriptor := replica.NewDescriptor(testCell, &peerpb.Member{Node: "a", Address: r.a.address})
-		descriptor.Incarnation = 2
+		descriptor.Incarnation, descriptor.ProtocolVersion = 2, peerpb.CurrentProtocol
 
 		_, err := host.RecoverReplica(t.Context(), &peerpb.RecoverReplicaRequest{
-			Target: target, Sequence: 1, Cell: descriptor.CloneVT(),
+			Target: target, Sequence: 1, Cell: descriptor.CloneVT(), SenderProtocolVersion: peerpb.CurrentProtocol,
 		})
 		require.ErrorContains(t, err, expected)
 		require.ErrorContains(t, host.BootstrapReplica(t.Context(), descriptor.CloneVT(), nil), expected)
@@ -27,5 +27,23 @@ func TestNodeStartsNoReplicaOfAFencedIncarnation(t *testing.T) {
 			Target: target, BootId: host.GetBootID(), Cell: descriptor, ReplicaId: 1,
 		})
 		require.ErrorContains(t, err, expected)
+	})
+}
+
+func TestNodeStartsNoIncarnationThatAnEarlierReleaseOrders(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		const expected = "expected protocol version 5"
+		host, target := r.a.node.host, &peerpb.HostTarget{RegionId: r.id, Node: "a", CellId: uint32(testCell)}
+		descriptor := replica.NewDescriptor(testCell, &peerpb.Member{Node: "a", Address: r.a.address})
+		// An earlier release copies the version of the cell in a recovery, and else sets its own.
+		descriptor.Incarnation, descriptor.ProtocolVersion = 2, peerpb.ProtocolV5
+		_, err := host.RecoverReplica(t.Context(),
+			&peerpb.RecoverReplicaRequest{Target: target, Sequence: 1, Cell: descriptor})
+		require.ErrorContains(t, err, expected)
+
+		descriptor.ProtocolVersion = peerpb.ProtocolV4
+		require.ErrorContains(t, host.BootstrapReplica(t.Context(), descriptor, nil), expected)
+		descriptor.Incarnation = 1
+		require.ErrorContains(t, host.RestoreReplica(t.Context(), descriptor, "/staged", nil), expected)
 	})
 }

@@ -9,7 +9,6 @@ import (
 	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
@@ -74,8 +73,7 @@ func (r *testRegion) routeMovedSpanTo(id routing.CellID) {
 }
 
 func (r *testRegion) recoverFromC(id routing.CellID) *cellindexv1.CellRecoveryPlan {
-	request := &cellindexv1.RecoverCellRequest{Cell: id.String(), DiscardedNodes: []string{"a", "b"}}
-	plan, err := (&recoveryService{node: r.w.node}).RecoverCell(r.t.Context(), request)
+	plan, err := r.requestRecovery(newRecoveryRequest(id, "a", "b"))
 	require.NoError(r.t, err)
 	r.connectClient()
 	return plan
@@ -102,10 +100,9 @@ func TestSourceThatLostItsHandoffDoesNotServeTheBucket(t *testing.T) {
 
 		disk := r.c.disk.copySyncedData()
 		const path = "/data/archive/cell-001.1"
-		fetchNothing := func(*peerpb.HostTarget, []byte) ([]*peerpb.TermStart, error) { return nil, nil }
-		require.NoError(t, replicahost.ReadArchive(disk, path, fetchNothing, func(reader kv.Reader) error {
-			content, err := cell.DescribeContent(reader, routing.FullSpan)
-			require.EqualValues(t, 1, content.GetBucketCount(), "the relinquished copy must be archived")
+		require.NoError(t, replicahost.OpenArchive(disk, path, func(archive replicahost.Archive) error {
+			inspection, err := archive.Inspect(cell.InspectReplica, nil)
+			require.EqualValues(t, 1, inspection.Content.GetBucketCount(), "the relinquished copy must be archived")
 			return err
 		}))
 		request := &cellindexv1.RecoverCellRequest{Cell: testCell.String(), Archive: "cell-001.1", DryRun: true}

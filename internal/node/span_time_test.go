@@ -45,9 +45,9 @@ func (r *testRegion) recoverFromStoppedC() {
 		machine.start()
 	}
 	time.Sleep(2 * time.Second)
-	_, err := (&recoveryService{node: r.w.node}).RecoverCell(r.t.Context(), &cellindexv1.RecoverCellRequest{
-		Cell: testCell.String(), DiscardedNodes: []string{"a", "b"}, AcceptFreedLocations: true,
-	})
+	request := newRecoveryRequest(testCell, "a", "b")
+	request.AcceptFreedLocations = true
+	_, err := r.requestRecovery(request)
 	require.NoError(r.t, err)
 }
 

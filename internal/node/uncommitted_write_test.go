@@ -13,7 +13,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/recovery"
 	"github.com/vokara/cellindex/internal/replica"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // discardWrite leaves a PUT only in the log of leader, which is powered off, and lets its deadline pass.
@@ -63,8 +62,8 @@ func (r *testRegion) deleteTermStarts() {
 	r.w.start()
 }
 
-// recoverFromSurvivor destroys the other machines of the cell.
-func recoverFromSurvivor(r *testRegion, survivor *testMachine, others []*testMachine) error {
+// destroyOthers destroys the other machines of the cell, and returns the request that recovers it from survivor.
+func destroyOthers(survivor *testMachine, others []*testMachine) *cellindexv1.RecoverCellRequest {
 	var names []string
 	for _, other := range others {
 		other.powerOff()
@@ -75,8 +74,27 @@ func recoverFromSurvivor(r *testRegion, survivor *testMachine, others []*testMac
 		machine.start()
 	}
 	time.Sleep(5 * time.Second)
-	_, err := r.recoverCell(names...)
+	return newRecoveryRequest(testCell, names...)
+}
+
+func recoverFromSurvivor(r *testRegion, survivor *testMachine, others []*testMachine) error {
+	_, err := r.requestRecovery(destroyOthers(survivor, others))
 	return err
+}
+
+// requireUncommittedKey checks that request needs an action, and that its plan lists only key.
+func (r *testRegion) requireUncommittedKey(request *cellindexv1.RecoverCellRequest, key string) {
+	request = request.CloneVT()
+	request.UncommittedAction = cellindexv1.UncommittedWrites_ACTION_UNSPECIFIED
+	_, err := r.requestRecovery(request)
+	require.ErrorContains(r.t, err, "--discard-uncommitted")
+	request.DryRun = true
+	plan, err := r.requestRecovery(request)
+	require.NoError(r.t, err)
+	expected := &cellindexv1.UncommittedWrites{KeyCount: 1, Keys: []*cellindexv1.UncommittedWrites_Key{
+		{Account: testAccount, Bucket: r.findBucket(testCell), Key: key},
+	}}
+	require.True(r.t, expected.EqualVT(plan.UncommittedWrites), plan.UncommittedWrites)
 }
 
 func TestRecoveryFromAFormerLeaderOmitsTheWriteThatItsSuccessorDiscarded(t *testing.T) {
@@ -84,7 +102,10 @@ func TestRecoveryFromAFormerLeaderOmitsTheWriteThatItsSuccessorDiscarded(t *test
 		leader, followers, _ := discardWrite(t, r)
 		r.w.powerOff()
 		r.w.start()
-		require.NoError(t, recoverFromSurvivor(r, leader, followers))
+		request := destroyOthers(leader, followers)
+		request.UncommittedAction = cellindexv1.UncommittedWrites_ACTION_UNSPECIFIED
+		_, err := r.requestRecovery(request)
+		require.NoError(t, err)
 		require.NoError(t, r.putObject(testCell, "new"))
 		r.requireKeys(testCell, "new")
 	})
@@ -100,7 +121,10 @@ func TestRecoveryFromAFormerLeaderKeepsItsLastAcknowledgedWrite(t *testing.T) {
 		require.NoError(t, r.putObject(testCell, "lost"))
 		time.Sleep(time.Second)
 		require.Contains(t, r.w.listDirectory("/data"), "term-starts")
-		require.NoError(t, recoverFromSurvivor(r, leader, followers))
+		request := destroyOthers(leader, followers)
+		r.requireUncommittedKey(request, "acknowledged")
+		_, err := r.requestRecovery(request)
+		require.NoError(t, err)
 		r.requireKeys(testCell, "acknowledged")
 	})
 }
@@ -108,25 +132,46 @@ func TestRecoveryFromAFormerLeaderKeepsItsLastAcknowledgedWrite(t *testing.T) {
 func TestRecoveryOfAnArchiveOmitsTheWriteThatASuccessorDiscarded(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		leader, followers, _ := discardWrite(t, r)
-		request := archiveFormerLeader(r, leader, followers)
-		plan, err := (&recoveryService{node: r.w.node}).RecoverCell(t.Context(), request)
-		require.NoError(t, err)
-		request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
-		_, err = (&recoveryService{node: r.w.node}).RecoverCell(t.Context(), request)
-		require.NoError(t, err)
+		archiveFormerLeader(r, leader, followers)
+		r.recoverNewestArchive(testCell)
 		r.requireKeys(testCell)
 	})
 }
 
 // The survivor's log does not show whether its successor has kept or discarded the last entry.
-func TestLocationStaysPendingWhileARecoveryCanCommitItsWrite(t *testing.T) {
+func TestOperatorDecidesOnAWriteThatASuccessorCanHaveDiscarded(t *testing.T) {
+	for action, expectedKeys := range map[cellindexv1.UncommittedWrites_Action][]string{
+		cellindexv1.UncommittedWrites_KEEP: {"key"}, cellindexv1.UncommittedWrites_DISCARD: nil,
+	} {
+		t.Run(action.String(), func(t *testing.T) {
+			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				leader, followers, resolveLocation := discardWrite(t, r)
+				require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, resolveLocation())
+				r.deleteTermStarts()
+				request := destroyOthers(leader, followers)
+				r.requireUncommittedKey(request, "key")
+				request.UncommittedAction = action
+				_, err := r.requestRecovery(request)
+				require.NoError(t, err)
+				r.requireKeys(testCell, expectedKeys...)
+			})
+		})
+	}
+}
+
+func TestRecoveryOfAnArchiveDiscardsItsUncommittedWrite(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		leader, followers, resolveLocation := discardWrite(t, r)
-		require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, resolveLocation())
+		leader, followers, _ := discardWrite(t, r)
 		r.deleteTermStarts()
-		require.NoError(t, recoverFromSurvivor(r, leader, followers))
-		knownissue.ExpectFailure(t, "recovery-commits-failed-write",
-			resolveLocation() == cellindexv1.ResolveLocationResponse_REFERENCED)
+		plan, err := r.requestRecovery(archiveFormerLeader(r, leader, followers))
+		require.NoError(t, err)
+		request := newRecoveryRequest(testCell, plan.DiscardedNodes...)
+		request.Archive, request.AcceptFreedLocations = recovery.NewestArchive, true
+		r.requireUncommittedKey(request, "key")
+		request.UncommittedAction = cellindexv1.UncommittedWrites_DISCARD
+		_, err = r.requestRecovery(request)
+		require.NoError(t, err)
+		r.requireKeys(testCell)
 	})
 }
 
@@ -184,7 +229,7 @@ func TestLocationStaysPendingUntilTheMapShowsThatAFormerLeaderIsReplaced(t *test
 	})
 }
 
-func TestKnownIssueRecoveryAfterEveryRecordOfAReplacementIsLost(t *testing.T) {
+func TestRecoveryListsAFailedWriteAfterEveryRecordOfAReplacementIsLost(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		leader, followers, resolveLocation := discardWrite(t, r)
 		r.replaceFormerLeader(leader)
@@ -195,10 +240,7 @@ func TestKnownIssueRecoveryAfterEveryRecordOfAReplacementIsLost(t *testing.T) {
 		r.w.wipeDisk()
 		r.w.start()
 		r.pushMap(r.w)
-		require.NoError(t, recoverFromSurvivor(r, leader, followers))
-		r.connectClient()
-		knownissue.ExpectFailure(t, "recovery-commits-failed-write",
-			resolveLocation() == cellindexv1.ResolveLocationResponse_REFERENCED)
+		r.requireUncommittedKey(destroyOthers(leader, followers), "key")
 	})
 }
 

@@ -14,12 +14,14 @@ import (
 // Inspection describes the state from which Recover would start.
 type Inspection struct {
 	LastTerm, LastIndex uint64
+	// CommitIndex is the last entry that is known to be committed.
+	CommitIndex uint64
 	// State holds writes that reproduce the inspected keyspaces as of LastIndex.
 	State kv.Batch
 	// CommittedStateSize is the length of the prefix of State that is known to be committed.
 	CommittedStateSize int
-	// UncommittedKeyspaces lists those that the entries write which are not known to be committed.
-	UncommittedKeyspaces []byte
+	// UncommittedKeys has the key of each write after CommitIndex, or the start of its range.
+	UncommittedKeys [][]byte
 }
 
 // Inspect reads keyspaces, which must be small, as if every entry of log that termStarts have not discarded
@@ -33,13 +35,13 @@ func Inspect(
 	if err != nil {
 		return inspection, err
 	}
-	inspection.CommittedStateSize = len(inspection.State)
+	inspection.CommitIndex, inspection.CommittedStateSize = appliedIndex, len(inspection.State)
 	if !containsEntry(log, appliedIndex, appliedTerm) {
 		inspection.LastTerm, inspection.LastIndex = appliedTerm, appliedIndex
 		return inspection, nil
 	}
-	commitIndex := log.HardState().GetCommit()
-	inspection.LastIndex, err = findLastKeptIndex(log, max(appliedIndex, commitIndex), termStarts)
+	inspection.CommitIndex = min(max(appliedIndex, log.HardState().GetCommit()), log.LastIndex())
+	inspection.LastIndex, err = findLastKeptIndex(log, inspection.CommitIndex, termStarts)
 	if err != nil {
 		return inspection, err
 	}
@@ -52,10 +54,10 @@ func Inspect(
 			if err := copyEffects(&inspection.State, entries[i:i+1], keyspaces); err != nil {
 				return err
 			}
-			if entry.GetIndex() <= commitIndex {
+			if entry.GetIndex() <= inspection.CommitIndex {
 				inspection.CommittedStateSize = len(inspection.State)
 			} else if !isSystemEntry(entry) {
-				inspection.addUncommittedKeyspaces(entry.Data)
+				inspection.addUncommittedKeys(entry.Data)
 			}
 		}
 		return nil
@@ -81,11 +83,11 @@ func findLastKeptIndex(log *raftlog.Log, commitIndex uint64, termStarts []*peerp
 	return lastIndex, nil
 }
 
-// addUncommittedKeyspaces leaves a malformed operation to copyEffects.
-func (i *Inspection) addUncommittedKeyspaces(effects kv.Batch) {
+// addUncommittedKeys leaves a malformed operation to copyEffects.
+func (i *Inspection) addUncommittedKeys(effects kv.Batch) {
 	for operation, err := range effects.All() {
-		if err == nil && len(operation.Key) > 0 && !slices.Contains(i.UncommittedKeyspaces, operation.Key[0]) {
-			i.UncommittedKeyspaces = append(i.UncommittedKeyspaces, operation.Key[0])
+		if err == nil && operation.Kind != kv.OperationIngestTable && operation.Kind != kv.OperationTableChunk {
+			i.UncommittedKeys = append(i.UncommittedKeys, slices.Clone(operation.Key))
 		}
 	}
 }

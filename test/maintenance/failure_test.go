@@ -5,6 +5,7 @@ package maintenance
 import (
 	"os"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -116,7 +117,8 @@ func TestRecoveredControlCellKeepsReservations(t *testing.T) {
 	require.NotZero(t, s.RunCLI("node", "remove", voters[0]).ExitCode)
 	s.load.RequireProgress()
 
-	s.RequireCLI("control", "recover")
+	require.Contains(t, s.requireRefusal("control", "recover"), "--confirm-stopped")
+	s.RequireCLI("control", "recover", "--confirm-stopped", strings.Join(s.initial.Control.Voters, ","))
 	s.WaitUntil(devcluster.IsFullyReplicated)
 	require.Contains(t, s.requireRefusal("maintenance", "begin", voters[1]), voters[0])
 	s.RequireCLI("maintenance", "end", voters[0])

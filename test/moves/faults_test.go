@@ -152,12 +152,14 @@ func TestRecoveredControlCellFinishesTheMove(t *testing.T) {
 	load := verifytest.StartLoad(t, r.Region)
 	bucket := r.findBucketIn(sourceCell, load.Buckets())
 	move, breakpoint := r.startMoveUntil(bucket, "copying")
+	arguments := []string{"control", "recover"}
 	for _, node := range r.findVoters(routing.ControlCell) {
 		node.Kill()
 		require.NoError(t, os.RemoveAll(node.DataDirectory))
+		arguments = append(arguments, "--confirm-stopped", node.Name)
 	}
 	r.clearFaults()
-	r.RequireCLI("control", "recover")
+	r.RequireCLI(arguments...)
 
 	r.waitForState(move.Id, cellindexv1.Move_COPYING)
 	require.NoError(t, breakpoint.Resume())

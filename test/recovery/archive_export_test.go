@@ -78,30 +78,31 @@ func TestExportOfAnArchiveOmitsTheWriteThatASuccessorDiscarded(t *testing.T) {
 		require.NoError(t, follower.Start())
 	}
 	region.WaitUntil(func(*cellindexv1.RegionStatus) bool {
-		return region.RunCLI("cell", "recreate", "cell-001", "--discard", strings.Join(cell.Voters, ",")).ExitCode == 0
+		return region.RunCLI("cell", "recreate", "cell-001", "--discard", strings.Join(cell.Voters, ","),
+			"--confirm-stopped", leader.Name).ExitCode == 0
 	})
 	require.NoError(t, leader.Start())
 	region.WaitUntil(func(*cellindexv1.RegionStatus) bool { return anyNodeHasPath(region, "archive", "cell-001.1") })
 
 	archive := filepath.Join(leader.DataDirectory, "archive", "cell-001.1")
 	export := []string{"cell", "export-archive", archive, "acme/photos", "-"}
-	requireDiscardedWriteOmitted := func() {
-		exported := region.RequireCLI(export...)
+	requireDiscardedWriteOmitted := func(flags ...string) {
+		exported := region.RequireCLI(slices.Concat(export, flags)...)
 		require.Contains(t, exported, "acknowledged")
 		require.NotContains(t, exported, "discarded")
 	}
 	requireDiscardedWriteOmitted()
-	keepUncommitted := append(slices.Clone(export), "--keep-uncommitted")
-	require.Contains(t, region.RequireCLI(keepUncommitted...), "discarded")
-	requireDiscardedWriteOmitted()
+	requireDiscardedWriteOmitted("--keep-uncommitted")
 
 	for _, node := range region.Nodes[:len(region.Nodes)-1] {
 		node.Kill()
 	}
 	refusal := region.RunCLI(export...)
 	require.Equal(t, 3, refusal.ExitCode)
+	require.Empty(t, refusal.Stdout)
 	require.Contains(t, refusal.Stderr, "expected more than half")
+	require.Regexp(t, `acme +photos +\w+\n(?s:.*)--keep-uncommitted`, refusal.Stderr)
 	region.Nodes[len(region.Nodes)-1].Kill()
-	require.Contains(t, region.RunCLI(export...).Stderr, "--keep-uncommitted")
-	require.Contains(t, region.RequireCLI(keepUncommitted...), "discarded")
+	require.Contains(t, region.RequireCLI(append(export, "--keep-uncommitted")...), "discarded")
+	requireDiscardedWriteOmitted("--discard-uncommitted")
 }

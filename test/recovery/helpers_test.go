@@ -20,12 +20,13 @@ func wipeNodes(t *testing.T, region *devtest.Region, nodes ...*devcluster.Proces
 	require.NoError(t, region.WipeNodes(ctx, nodes...))
 }
 
-// getPrintedCommand runs a recovery without --discard, and returns the arguments that confirm it.
+// getPrintedCommand runs a recovery without --discard, and returns the arguments of the command in its plan.
 func getPrintedCommand(t *testing.T, region *devtest.Region, arguments ...string) []string {
 	plan := region.RunCLI(arguments...)
 	require.Equal(t, 3, plan.ExitCode, plan.Stderr)
 	_, command, found := strings.Cut(plan.Stdout, "  cellindex ")
 	require.True(t, found, plan.Stderr)
+	command, _, _ = strings.Cut(command, "\n")
 	return strings.Fields(command)
 }
 

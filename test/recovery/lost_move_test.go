@@ -54,7 +54,8 @@ func TestRegionIsRecoveredFromOneNodeThatMissedAMove(t *testing.T) {
 		})
 	})
 	for _, cell := range []string{"cell-001", "cell-002"} {
-		require.Contains(t, region.RequireCLI(getPrintedCommand(t, region, "cell", "recover", cell)...), "AWAITS")
+		command := append(getPrintedCommand(t, region, "cell", "recover", cell), "--keep-uncommitted")
+		require.Contains(t, region.RequireCLI(command...), "AWAITS")
 	}
 	require.Contains(t, region.RequireCLI("control", "recover"), "Automation is paused")
 

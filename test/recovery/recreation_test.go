@@ -80,7 +80,14 @@ func TestReplicasThatReturnAfterARecreationNeverAnswer(t *testing.T) {
 		node.Kill()
 	}
 
-	region.RequireCLI(getPrintedCommand(t, region, "cell", "recreate", "cell-001")...)
+	command := getPrintedCommand(t, region, "cell", "recreate", "cell-001")
+	refusal = region.RunCLI(command...)
+	require.Equal(t, 3, refusal.ExitCode)
+	require.Contains(t, refusal.Stderr, "--confirm-stopped")
+	for _, node := range oldNodes {
+		command = append(command, "--confirm-stopped", node.Name)
+	}
+	region.RequireCLI(command...)
 	region.RequireCLI("bucket", "create", "acme/new")
 	for _, node := range oldNodes {
 		require.NoError(t, node.Start())
@@ -99,11 +106,11 @@ func TestReplicasThatReturnAfterARecreationNeverAnswer(t *testing.T) {
 	source := region.FindNode(plan[slices.Index(plan, "--from")+1])
 	archive := filepath.Join(source.DataDirectory, "archive", "cell-001.1")
 	exported := filepath.Join(t.TempDir(), "lost")
-	region.RequireCLI("cell", "export-archive", archive, "acme/lost", exported)
+	region.RequireCLI("cell", "export-archive", archive, "acme/lost", exported, "--keep-uncommitted")
 	region.RequireCLI("bucket", "import", "acme/imported", exported, "--accept-unverified-locations")
 	region.RequireCLI("object", "get", "acme/imported/key")
 
-	require.Contains(t, region.RequireCLI(plan...), "Affected buckets: 1.")
+	require.Contains(t, region.RequireCLI(append(plan, "--keep-uncommitted")...), "Affected buckets: 1.")
 	region.RequireCLI("automation", "resume")
 	region.WaitUntil(devcluster.IsFullyReplicated)
 	region.RequireCLI("object", "get", "acme/lost/key")

@@ -1256,8 +1256,10 @@ type RecreateCellRequest struct {
 	DiscardedNodes []string `protobuf:"bytes,3,rep,name=discarded_nodes,json=discardedNodes,proto3" json:"discarded_nodes,omitempty"`
 	// Required if the plan has a freed_location_risk, unless dry_run is set.
 	AcceptFreedLocations bool `protobuf:"varint,4,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The nodes that the operator has stopped. It must include the plan's unreachable_nodes, unless dry_run is set.
+	StoppedNodes  []string `protobuf:"bytes,5,rep,name=stopped_nodes,json=stoppedNodes,proto3" json:"stopped_nodes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RecreateCellRequest) Reset() {
@@ -1318,6 +1320,13 @@ func (x *RecreateCellRequest) GetAcceptFreedLocations() bool {
 	return false
 }
 
+func (x *RecreateCellRequest) GetStoppedNodes() []string {
+	if x != nil {
+		return x.StoppedNodes
+	}
+	return nil
+}
+
 type RepairSpansRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Return the plan without applying it.
@@ -1373,8 +1382,10 @@ func (x *RepairSpansRequest) GetLossyOwners() []string {
 }
 
 type RecoverControlRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	DryRun        bool                   `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	DryRun bool                   `protobuf:"varint,1,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	// The nodes that the operator has stopped. It must include the plan's unreachable_nodes, unless dry_run is set.
+	StoppedNodes  []string `protobuf:"bytes,2,rep,name=stopped_nodes,json=stoppedNodes,proto3" json:"stopped_nodes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1416,6 +1427,13 @@ func (x *RecoverControlRequest) GetDryRun() bool {
 	return false
 }
 
+func (x *RecoverControlRequest) GetStoppedNodes() []string {
+	if x != nil {
+		return x.StoppedNodes
+	}
+	return nil
+}
+
 type ControlRecovery struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	ControlEpoch uint64                 `protobuf:"varint,1,opt,name=control_epoch,json=controlEpoch,proto3" json:"control_epoch,omitempty"`
@@ -1427,9 +1445,11 @@ type ControlRecovery struct {
 	Automation *Automation  `protobuf:"bytes,5,opt,name=automation,proto3" json:"automation,omitempty"`
 	Operations []*Operation `protobuf:"bytes,6,rep,name=operations,proto3" json:"operations,omitempty"`
 	// No routing map had a copy of the settings and drains, so the defaults apply.
-	SettingsLost  bool `protobuf:"varint,7,opt,name=settings_lost,json=settingsLost,proto3" json:"settings_lost,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	SettingsLost bool `protobuf:"varint,7,opt,name=settings_lost,json=settingsLost,proto3" json:"settings_lost,omitempty"`
+	// The voters of the old control cell that no node can reach.
+	UnreachableNodes []string `protobuf:"bytes,8,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ControlRecovery) Reset() {
@@ -1509,6 +1529,13 @@ func (x *ControlRecovery) GetSettingsLost() bool {
 		return x.SettingsLost
 	}
 	return false
+}
+
+func (x *ControlRecovery) GetUnreachableNodes() []string {
+	if x != nil {
+		return x.UnreachableNodes
+	}
+	return nil
 }
 
 type Refusal_Cell struct {
@@ -1717,17 +1744,19 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x10calls_per_second\x18\x03 \x01(\rR\x0ecallsPerSecond\"=\n" +
 	"\n" +
 	"RateLimits\x12/\n" +
-	"\x06limits\x18\x01 \x03(\v2\x17.cellindex.v1.RateLimitR\x06limits\"\xa1\x01\n" +
+	"\x06limits\x18\x01 \x03(\v2\x17.cellindex.v1.RateLimitR\x06limits\"\xc6\x01\n" +
 	"\x13RecreateCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
 	"\x0fdiscarded_nodes\x18\x03 \x03(\tR\x0ediscardedNodes\x124\n" +
-	"\x16accept_freed_locations\x18\x04 \x01(\bR\x14acceptFreedLocations\"P\n" +
+	"\x16accept_freed_locations\x18\x04 \x01(\bR\x14acceptFreedLocations\x12#\n" +
+	"\rstopped_nodes\x18\x05 \x03(\tR\fstoppedNodes\"P\n" +
 	"\x12RepairSpansRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12!\n" +
-	"\flossy_owners\x18\x02 \x03(\tR\vlossyOwners\"0\n" +
+	"\flossy_owners\x18\x02 \x03(\tR\vlossyOwners\"U\n" +
 	"\x15RecoverControlRequest\x12\x17\n" +
-	"\adry_run\x18\x01 \x01(\bR\x06dryRun\"\xb2\x02\n" +
+	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12#\n" +
+	"\rstopped_nodes\x18\x02 \x03(\tR\fstoppedNodes\"\xdf\x02\n" +
 	"\x0fControlRecovery\x12#\n" +
 	"\rcontrol_epoch\x18\x01 \x01(\x04R\fcontrolEpoch\x12\x16\n" +
 	"\x06voters\x18\x02 \x03(\tR\x06voters\x12+\n" +
@@ -1740,7 +1769,8 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"operations\x18\x06 \x03(\v2\x17.cellindex.v1.OperationR\n" +
 	"operations\x12#\n" +
-	"\rsettings_lost\x18\a \x01(\bR\fsettingsLost2\xb7\x06\n" +
+	"\rsettings_lost\x18\a \x01(\bR\fsettingsLost\x12+\n" +
+	"\x11unreachable_nodes\x18\b \x03(\tR\x10unreachableNodes2\xb7\x06\n" +
 	"\fAdminService\x12N\n" +
 	"\x0eStartOperation\x12#.cellindex.v1.StartOperationRequest\x1a\x17.cellindex.v1.Operation\x12M\n" +
 	"\fReleaseNodes\x12!.cellindex.v1.ReleaseNodesRequest\x1a\x1a.cellindex.v1.NodeSelector\x12P\n" +

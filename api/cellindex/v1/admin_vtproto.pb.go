@@ -462,6 +462,11 @@ func (m *RecreateCellRequest) CloneVT() *RecreateCellRequest {
 		copy(tmpContainer, rhs)
 		r.DiscardedNodes = tmpContainer
 	}
+	if rhs := m.StoppedNodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StoppedNodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -501,6 +506,11 @@ func (m *RecoverControlRequest) CloneVT() *RecoverControlRequest {
 	}
 	r := new(RecoverControlRequest)
 	r.DryRun = m.DryRun
+	if rhs := m.StoppedNodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StoppedNodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -533,6 +543,11 @@ func (m *ControlRecovery) CloneVT() *ControlRecovery {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Operations = tmpContainer
+	}
+	if rhs := m.UnreachableNodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.UnreachableNodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1200,6 +1215,15 @@ func (this *RecreateCellRequest) EqualVT(that *RecreateCellRequest) bool {
 	if this.AcceptFreedLocations != that.AcceptFreedLocations {
 		return false
 	}
+	if len(this.StoppedNodes) != len(that.StoppedNodes) {
+		return false
+	}
+	for i, vx := range this.StoppedNodes {
+		vy := that.StoppedNodes[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1246,6 +1270,15 @@ func (this *RecoverControlRequest) EqualVT(that *RecoverControlRequest) bool {
 	}
 	if this.DryRun != that.DryRun {
 		return false
+	}
+	if len(this.StoppedNodes) != len(that.StoppedNodes) {
+		return false
+	}
+	for i, vx := range this.StoppedNodes {
+		vy := that.StoppedNodes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1303,6 +1336,15 @@ func (this *ControlRecovery) EqualVT(that *ControlRecovery) bool {
 	}
 	if this.SettingsLost != that.SettingsLost {
 		return false
+	}
+	if len(this.UnreachableNodes) != len(that.UnreachableNodes) {
+		return false
+	}
+	for i, vx := range this.UnreachableNodes {
+		vy := that.UnreachableNodes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2439,6 +2481,15 @@ func (m *RecreateCellRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.StoppedNodes) > 0 {
+		for iNdEx := len(m.StoppedNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StoppedNodes[iNdEx])
+			copy(dAtA[i:], m.StoppedNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoppedNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x2a
+		}
+	}
 	if m.AcceptFreedLocations {
 		i--
 		if m.AcceptFreedLocations {
@@ -2560,6 +2611,15 @@ func (m *RecoverControlRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.StoppedNodes) > 0 {
+		for iNdEx := len(m.StoppedNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StoppedNodes[iNdEx])
+			copy(dAtA[i:], m.StoppedNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoppedNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if m.DryRun {
 		i--
 		if m.DryRun {
@@ -2602,6 +2662,15 @@ func (m *ControlRecovery) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.UnreachableNodes) > 0 {
+		for iNdEx := len(m.UnreachableNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.UnreachableNodes[iNdEx])
+			copy(dAtA[i:], m.UnreachableNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnreachableNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x42
+		}
 	}
 	if m.SettingsLost {
 		i--
@@ -3132,6 +3201,12 @@ func (m *RecreateCellRequest) SizeVT() (n int) {
 	if m.AcceptFreedLocations {
 		n += 2
 	}
+	if len(m.StoppedNodes) > 0 {
+		for _, s := range m.StoppedNodes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3163,6 +3238,12 @@ func (m *RecoverControlRequest) SizeVT() (n int) {
 	_ = l
 	if m.DryRun {
 		n += 2
+	}
+	if len(m.StoppedNodes) > 0 {
+		for _, s := range m.StoppedNodes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3201,6 +3282,12 @@ func (m *ControlRecovery) SizeVT() (n int) {
 	}
 	if m.SettingsLost {
 		n += 2
+	}
+	if len(m.UnreachableNodes) > 0 {
+		for _, s := range m.UnreachableNodes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6093,6 +6180,38 @@ func (m *RecreateCellRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptFreedLocations = bool(v != 0)
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoppedNodes = append(m.StoppedNodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6267,6 +6386,38 @@ func (m *RecoverControlRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoppedNodes = append(m.StoppedNodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6497,6 +6648,38 @@ func (m *ControlRecovery) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.SettingsLost = bool(v != 0)
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnreachableNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnreachableNodes = append(m.UnreachableNodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

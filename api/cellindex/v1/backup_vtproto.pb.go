@@ -319,6 +319,11 @@ func (m *RestoreCellRequest) CloneVT() *RestoreCellRequest {
 		copy(tmpContainer, rhs)
 		r.AcceptedLosses = tmpContainer
 	}
+	if rhs := m.StoppedNodes; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.StoppedNodes = tmpContainer
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -847,6 +852,15 @@ func (this *RestoreCellRequest) EqualVT(that *RestoreCellRequest) bool {
 	}
 	if this.DryRun != that.DryRun {
 		return false
+	}
+	if len(this.StoppedNodes) != len(that.StoppedNodes) {
+		return false
+	}
+	for i, vx := range this.StoppedNodes {
+		vy := that.StoppedNodes[i]
+		if vx != vy {
+			return false
+		}
 	}
 	if this.AcceptFreedLocations != that.AcceptFreedLocations {
 		return false
@@ -1953,6 +1967,15 @@ func (m *RestoreCellRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if len(m.StoppedNodes) > 0 {
+		for iNdEx := len(m.StoppedNodes) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.StoppedNodes[iNdEx])
+			copy(dAtA[i:], m.StoppedNodes[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.StoppedNodes[iNdEx])))
+			i--
+			dAtA[i] = 0x1a
+		}
+	}
 	if m.DryRun {
 		i--
 		if m.DryRun {
@@ -2553,6 +2576,12 @@ func (m *RestoreCellRequest) SizeVT() (n int) {
 	}
 	if m.DryRun {
 		n += 2
+	}
+	if len(m.StoppedNodes) > 0 {
+		for _, s := range m.StoppedNodes {
+			l = len(s)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	if m.AcceptFreedLocations {
 		n += 3
@@ -5109,6 +5138,38 @@ func (m *RestoreCellRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DryRun = bool(v != 0)
+		case 3:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StoppedNodes", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StoppedNodes = append(m.StoppedNodes, string(dAtA[iNdEx:postIndex]))
+			iNdEx = postIndex
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptFreedLocations", wireType)

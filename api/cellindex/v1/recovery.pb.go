@@ -22,6 +22,55 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
+type UncommittedWrites_Action int32
+
+const (
+	UncommittedWrites_ACTION_UNSPECIFIED UncommittedWrites_Action = 0
+	UncommittedWrites_KEEP               UncommittedWrites_Action = 1
+	UncommittedWrites_DISCARD            UncommittedWrites_Action = 2
+)
+
+// Enum value maps for UncommittedWrites_Action.
+var (
+	UncommittedWrites_Action_name = map[int32]string{
+		0: "ACTION_UNSPECIFIED",
+		1: "KEEP",
+		2: "DISCARD",
+	}
+	UncommittedWrites_Action_value = map[string]int32{
+		"ACTION_UNSPECIFIED": 0,
+		"KEEP":               1,
+		"DISCARD":            2,
+	}
+)
+
+func (x UncommittedWrites_Action) Enum() *UncommittedWrites_Action {
+	p := new(UncommittedWrites_Action)
+	*p = x
+	return p
+}
+
+func (x UncommittedWrites_Action) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (UncommittedWrites_Action) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_cellindex_v1_recovery_proto_enumTypes[0].Descriptor()
+}
+
+func (UncommittedWrites_Action) Type() protoreflect.EnumType {
+	return &file_api_cellindex_v1_recovery_proto_enumTypes[0]
+}
+
+func (x UncommittedWrites_Action) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use UncommittedWrites_Action.Descriptor instead.
+func (UncommittedWrites_Action) EnumDescriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{6, 0}
+}
+
 type SpanRecovery_Outcome int32
 
 const (
@@ -69,11 +118,11 @@ func (x SpanRecovery_Outcome) String() string {
 }
 
 func (SpanRecovery_Outcome) Descriptor() protoreflect.EnumDescriptor {
-	return file_api_cellindex_v1_recovery_proto_enumTypes[0].Descriptor()
+	return file_api_cellindex_v1_recovery_proto_enumTypes[1].Descriptor()
 }
 
 func (SpanRecovery_Outcome) Type() protoreflect.EnumType {
-	return &file_api_cellindex_v1_recovery_proto_enumTypes[0]
+	return &file_api_cellindex_v1_recovery_proto_enumTypes[1]
 }
 
 func (x SpanRecovery_Outcome) Number() protoreflect.EnumNumber {
@@ -82,7 +131,7 @@ func (x SpanRecovery_Outcome) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use SpanRecovery_Outcome.Descriptor instead.
 func (SpanRecovery_Outcome) EnumDescriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{8, 0}
 }
 
 type ListTermStartsRequest struct {
@@ -301,6 +350,10 @@ type RecoverCellRequest struct {
 	// Replace the cell's replicas, even if they serve, by the archived one with this
 	// name. "newest" selects the most complete one.
 	Archive string `protobuf:"bytes,5,opt,name=archive,proto3" json:"archive,omitempty"`
+	// The nodes that the operator has stopped. It must include the plan's unreachable_nodes, unless dry_run is set.
+	StoppedNodes []string `protobuf:"bytes,6,rep,name=stopped_nodes,json=stoppedNodes,proto3" json:"stopped_nodes,omitempty"`
+	// Required if the plan has uncommitted_writes, unless dry_run is set.
+	UncommittedAction UncommittedWrites_Action `protobuf:"varint,7,opt,name=uncommitted_action,json=uncommittedAction,proto3,enum=cellindex.v1.UncommittedWrites_Action" json:"uncommitted_action,omitempty"`
 	// Required if the plan has a freed_location_risk, unless dry_run is set.
 	AcceptFreedLocations bool `protobuf:"varint,60,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -372,6 +425,20 @@ func (x *RecoverCellRequest) GetArchive() string {
 	return ""
 }
 
+func (x *RecoverCellRequest) GetStoppedNodes() []string {
+	if x != nil {
+		return x.StoppedNodes
+	}
+	return nil
+}
+
+func (x *RecoverCellRequest) GetUncommittedAction() UncommittedWrites_Action {
+	if x != nil {
+		return x.UncommittedAction
+	}
+	return UncommittedWrites_ACTION_UNSPECIFIED
+}
+
 func (x *RecoverCellRequest) GetAcceptFreedLocations() bool {
 	if x != nil {
 		return x.AcceptFreedLocations
@@ -389,7 +456,8 @@ type CellRecoveryPlan struct {
 	Replicas []*CellRecoveryPlan_Replica `protobuf:"bytes,4,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// The other voters. A write that only they stored is lost.
 	DiscardedNodes []string `protobuf:"bytes,5,rep,name=discarded_nodes,json=discardedNodes,proto3" json:"discarded_nodes,omitempty"`
-	// The nodes that no node can reach. A caller that can must not apply the plan.
+	// The cell's nodes that no node can reach. They may still serve it. A caller that can reach one must not
+	// apply the plan.
 	UnreachableNodes []*RoutingNode `protobuf:"bytes,9,rep,name=unreachable_nodes,json=unreachableNodes,proto3" json:"unreachable_nodes,omitempty"`
 	// Absent if they are unknown, as when the cell is recreated.
 	AffectedBuckets *AffectedBuckets `protobuf:"bytes,10,opt,name=affected_buckets,json=affectedBuckets,proto3" json:"affected_buckets,omitempty"`
@@ -398,6 +466,10 @@ type CellRecoveryPlan struct {
 	Spans []*SpanRecovery `protobuf:"bytes,7,rep,name=spans,proto3" json:"spans,omitempty"`
 	// The nodes of the first voters of the new incarnation.
 	Voters []string `protobuf:"bytes,8,rep,name=voters,proto3" json:"voters,omitempty"`
+	// Absent if source has none.
+	UncommittedWrites *UncommittedWrites `protobuf:"bytes,11,opt,name=uncommitted_writes,json=uncommittedWrites,proto3" json:"uncommitted_writes,omitempty"`
+	// The protocol version of the new incarnation. 0 in the plan of a release before version 5.
+	ProtocolVersion uint32 `protobuf:"varint,12,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Present if the cell is restored. The backup has every write that was acknowledged before it.
 	BackupTime *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
 	// Why the result can reference locations that were delivered as garbage. Empty if it cannot.
@@ -506,6 +578,20 @@ func (x *CellRecoveryPlan) GetVoters() []string {
 	return nil
 }
 
+func (x *CellRecoveryPlan) GetUncommittedWrites() *UncommittedWrites {
+	if x != nil {
+		return x.UncommittedWrites
+	}
+	return nil
+}
+
+func (x *CellRecoveryPlan) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
+}
+
 func (x *CellRecoveryPlan) GetBackupTime() *timestamppb.Timestamp {
 	if x != nil {
 		return x.BackupTime
@@ -518,6 +604,61 @@ func (x *CellRecoveryPlan) GetFreedLocationRisk() string {
 		return x.FreedLocationRisk
 	}
 	return ""
+}
+
+// UncommittedWrites are the writes at the end of a replica's log that are not known to be committed.
+// Each can have been acknowledged, or can have failed.
+type UncommittedWrites struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	KeyCount uint64                 `protobuf:"varint,1,opt,name=key_count,json=keyCount,proto3" json:"key_count,omitempty"`
+	// At most 5,000 of them, sorted.
+	Keys          []*UncommittedWrites_Key `protobuf:"bytes,2,rep,name=keys,proto3" json:"keys,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UncommittedWrites) Reset() {
+	*x = UncommittedWrites{}
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UncommittedWrites) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UncommittedWrites) ProtoMessage() {}
+
+func (x *UncommittedWrites) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UncommittedWrites.ProtoReflect.Descriptor instead.
+func (*UncommittedWrites) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *UncommittedWrites) GetKeyCount() uint64 {
+	if x != nil {
+		return x.KeyCount
+	}
+	return 0
+}
+
+func (x *UncommittedWrites) GetKeys() []*UncommittedWrites_Key {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
 }
 
 // AffectedBuckets lists the buckets in the data from which a cell would restart, and those that
@@ -538,7 +679,7 @@ type AffectedBuckets struct {
 
 func (x *AffectedBuckets) Reset() {
 	*x = AffectedBuckets{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -550,7 +691,7 @@ func (x *AffectedBuckets) String() string {
 func (*AffectedBuckets) ProtoMessage() {}
 
 func (x *AffectedBuckets) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -563,7 +704,7 @@ func (x *AffectedBuckets) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AffectedBuckets.ProtoReflect.Descriptor instead.
 func (*AffectedBuckets) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AffectedBuckets) GetSince() *timestamppb.Timestamp {
@@ -614,7 +755,7 @@ type SpanRecovery struct {
 
 func (x *SpanRecovery) Reset() {
 	*x = SpanRecovery{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +767,7 @@ func (x *SpanRecovery) String() string {
 func (*SpanRecovery) ProtoMessage() {}
 
 func (x *SpanRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +780,7 @@ func (x *SpanRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRecovery.ProtoReflect.Descriptor instead.
 func (*SpanRecovery) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SpanRecovery) GetSpan() *Span {
@@ -675,7 +816,7 @@ type SpanRepairPlan struct {
 
 func (x *SpanRepairPlan) Reset() {
 	*x = SpanRepairPlan{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +828,7 @@ func (x *SpanRepairPlan) String() string {
 func (*SpanRepairPlan) ProtoMessage() {}
 
 func (x *SpanRepairPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +841,7 @@ func (x *SpanRepairPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRepairPlan.ProtoReflect.Descriptor instead.
 func (*SpanRepairPlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *SpanRepairPlan) GetSpans() []*SpanRepair {
@@ -736,7 +877,7 @@ type SpanRepair struct {
 
 func (x *SpanRepair) Reset() {
 	*x = SpanRepair{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -748,7 +889,7 @@ func (x *SpanRepair) String() string {
 func (*SpanRepair) ProtoMessage() {}
 
 func (x *SpanRepair) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -761,7 +902,7 @@ func (x *SpanRepair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanRepair.ProtoReflect.Descriptor instead.
 func (*SpanRepair) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *SpanRepair) GetSpan() *Span {
@@ -797,7 +938,7 @@ type ListTermStartsResponse_TermStart struct {
 
 func (x *ListTermStartsResponse_TermStart) Reset() {
 	*x = ListTermStartsResponse_TermStart{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -809,7 +950,7 @@ func (x *ListTermStartsResponse_TermStart) String() string {
 func (*ListTermStartsResponse_TermStart) ProtoMessage() {}
 
 func (x *ListTermStartsResponse_TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -860,7 +1001,7 @@ type ScrubCellResponse_Replica struct {
 
 func (x *ScrubCellResponse_Replica) Reset() {
 	*x = ScrubCellResponse_Replica{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -872,7 +1013,7 @@ func (x *ScrubCellResponse_Replica) String() string {
 func (*ScrubCellResponse_Replica) ProtoMessage() {}
 
 func (x *ScrubCellResponse_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -934,7 +1075,7 @@ type CellRecoveryPlan_Replica struct {
 
 func (x *CellRecoveryPlan_Replica) Reset() {
 	*x = CellRecoveryPlan_Replica{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -946,7 +1087,7 @@ func (x *CellRecoveryPlan_Replica) String() string {
 func (*CellRecoveryPlan_Replica) ProtoMessage() {}
 
 func (x *CellRecoveryPlan_Replica) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1011,6 +1152,68 @@ func (x *CellRecoveryPlan_Replica) GetArchive() string {
 	return ""
 }
 
+type UncommittedWrites_Key struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Both are empty if the replica has no readable record of the bucket.
+	Account string `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Empty if the writes change only other records of the bucket, such as its parts or its garbage.
+	Key           string `protobuf:"bytes,3,opt,name=key,proto3" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UncommittedWrites_Key) Reset() {
+	*x = UncommittedWrites_Key{}
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UncommittedWrites_Key) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UncommittedWrites_Key) ProtoMessage() {}
+
+func (x *UncommittedWrites_Key) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UncommittedWrites_Key.ProtoReflect.Descriptor instead.
+func (*UncommittedWrites_Key) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *UncommittedWrites_Key) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *UncommittedWrites_Key) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *UncommittedWrites_Key) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type AffectedBuckets_Account struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -1021,7 +1224,7 @@ type AffectedBuckets_Account struct {
 
 func (x *AffectedBuckets_Account) Reset() {
 	*x = AffectedBuckets_Account{}
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1033,7 +1236,7 @@ func (x *AffectedBuckets_Account) String() string {
 func (*AffectedBuckets_Account) ProtoMessage() {}
 
 func (x *AffectedBuckets_Account) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_recovery_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1046,7 +1249,7 @@ func (x *AffectedBuckets_Account) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AffectedBuckets_Account.ProtoReflect.Descriptor instead.
 func (*AffectedBuckets_Account) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{6, 0}
+	return file_api_cellindex_v1_recovery_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *AffectedBuckets_Account) GetName() string {
@@ -1091,15 +1294,17 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x18\n" +
-	"\ajoining\x18\x04 \x01(\bR\ajoining\"\xdb\x01\n" +
+	"\ajoining\x18\x04 \x01(\bR\ajoining\"\xd7\x02\n" +
 	"\x12RecoverCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
 	"\x0fdiscarded_nodes\x18\x03 \x03(\tR\x0ediscardedNodes\x12\x1f\n" +
 	"\vsource_node\x18\x04 \x01(\tR\n" +
 	"sourceNode\x12\x18\n" +
-	"\aarchive\x18\x05 \x01(\tR\aarchive\x124\n" +
-	"\x16accept_freed_locations\x18< \x01(\bR\x14acceptFreedLocations\"\x94\x06\n" +
+	"\aarchive\x18\x05 \x01(\tR\aarchive\x12#\n" +
+	"\rstopped_nodes\x18\x06 \x03(\tR\fstoppedNodes\x12U\n" +
+	"\x12uncommitted_action\x18\a \x01(\x0e2&.cellindex.v1.UncommittedWrites.ActionR\x11uncommittedAction\x124\n" +
+	"\x16accept_freed_locations\x18< \x01(\bR\x14acceptFreedLocations\"\x8f\a\n" +
 	"\x10CellRecoveryPlan\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12>\n" +
@@ -1111,7 +1316,9 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	" \x01(\v2\x1d.cellindex.v1.AffectedBucketsR\x0faffectedBuckets\x12\x18\n" +
 	"\aapplied\x18\x06 \x01(\bR\aapplied\x120\n" +
 	"\x05spans\x18\a \x03(\v2\x1a.cellindex.v1.SpanRecoveryR\x05spans\x12\x16\n" +
-	"\x06voters\x18\b \x03(\tR\x06voters\x12;\n" +
+	"\x06voters\x18\b \x03(\tR\x06voters\x12N\n" +
+	"\x12uncommitted_writes\x18\v \x01(\v2\x1f.cellindex.v1.UncommittedWritesR\x11uncommittedWrites\x12)\n" +
+	"\x10protocol_version\x18\f \x01(\rR\x0fprotocolVersion\x12;\n" +
 	"\vbackup_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"backupTime\x12.\n" +
 	"\x13freed_location_risk\x18< \x01(\tR\x11freedLocationRisk\x1a\xb9\x01\n" +
@@ -1123,7 +1330,18 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\tlast_term\x18\x05 \x01(\x04R\blastTerm\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x06 \x01(\x04R\tlastIndex\x12\x18\n" +
-	"\aarchive\x18\a \x01(\tR\aarchive\"\xac\x02\n" +
+	"\aarchive\x18\a \x01(\tR\aarchive\"\xed\x01\n" +
+	"\x11UncommittedWrites\x12\x1b\n" +
+	"\tkey_count\x18\x01 \x01(\x04R\bkeyCount\x127\n" +
+	"\x04keys\x18\x02 \x03(\v2#.cellindex.v1.UncommittedWrites.KeyR\x04keys\x1aI\n" +
+	"\x03Key\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x10\n" +
+	"\x03key\x18\x03 \x01(\tR\x03key\"7\n" +
+	"\x06Action\x12\x16\n" +
+	"\x12ACTION_UNSPECIFIED\x10\x00\x12\b\n" +
+	"\x04KEEP\x10\x01\x12\v\n" +
+	"\aDISCARD\x10\x02\"\xac\x02\n" +
 	"\x0fAffectedBuckets\x120\n" +
 	"\x05since\x18\x01 \x01(\v2\x1a.google.protobuf.TimestampR\x05since\x12#\n" +
 	"\raccount_count\x18\x02 \x01(\x04R\faccountCount\x12!\n" +
@@ -1170,55 +1388,61 @@ func file_api_cellindex_v1_recovery_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_recovery_proto_rawDescData
 }
 
-var file_api_cellindex_v1_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cellindex_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_cellindex_v1_recovery_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
+var file_api_cellindex_v1_recovery_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
 var file_api_cellindex_v1_recovery_proto_goTypes = []any{
-	(SpanRecovery_Outcome)(0),                // 0: cellindex.v1.SpanRecovery.Outcome
-	(*ListTermStartsRequest)(nil),            // 1: cellindex.v1.ListTermStartsRequest
-	(*ListTermStartsResponse)(nil),           // 2: cellindex.v1.ListTermStartsResponse
-	(*ScrubCellRequest)(nil),                 // 3: cellindex.v1.ScrubCellRequest
-	(*ScrubCellResponse)(nil),                // 4: cellindex.v1.ScrubCellResponse
-	(*RecoverCellRequest)(nil),               // 5: cellindex.v1.RecoverCellRequest
-	(*CellRecoveryPlan)(nil),                 // 6: cellindex.v1.CellRecoveryPlan
-	(*AffectedBuckets)(nil),                  // 7: cellindex.v1.AffectedBuckets
-	(*SpanRecovery)(nil),                     // 8: cellindex.v1.SpanRecovery
-	(*SpanRepairPlan)(nil),                   // 9: cellindex.v1.SpanRepairPlan
-	(*SpanRepair)(nil),                       // 10: cellindex.v1.SpanRepair
-	(*ListTermStartsResponse_TermStart)(nil), // 11: cellindex.v1.ListTermStartsResponse.TermStart
-	(*ScrubCellResponse_Replica)(nil),        // 12: cellindex.v1.ScrubCellResponse.Replica
-	(*CellRecoveryPlan_Replica)(nil),         // 13: cellindex.v1.CellRecoveryPlan.Replica
-	(*AffectedBuckets_Account)(nil),          // 14: cellindex.v1.AffectedBuckets.Account
-	(*RoutingNode)(nil),                      // 15: cellindex.v1.RoutingNode
-	(*timestamppb.Timestamp)(nil),            // 16: google.protobuf.Timestamp
-	(*Span)(nil),                             // 17: cellindex.v1.Span
+	(UncommittedWrites_Action)(0),            // 0: cellindex.v1.UncommittedWrites.Action
+	(SpanRecovery_Outcome)(0),                // 1: cellindex.v1.SpanRecovery.Outcome
+	(*ListTermStartsRequest)(nil),            // 2: cellindex.v1.ListTermStartsRequest
+	(*ListTermStartsResponse)(nil),           // 3: cellindex.v1.ListTermStartsResponse
+	(*ScrubCellRequest)(nil),                 // 4: cellindex.v1.ScrubCellRequest
+	(*ScrubCellResponse)(nil),                // 5: cellindex.v1.ScrubCellResponse
+	(*RecoverCellRequest)(nil),               // 6: cellindex.v1.RecoverCellRequest
+	(*CellRecoveryPlan)(nil),                 // 7: cellindex.v1.CellRecoveryPlan
+	(*UncommittedWrites)(nil),                // 8: cellindex.v1.UncommittedWrites
+	(*AffectedBuckets)(nil),                  // 9: cellindex.v1.AffectedBuckets
+	(*SpanRecovery)(nil),                     // 10: cellindex.v1.SpanRecovery
+	(*SpanRepairPlan)(nil),                   // 11: cellindex.v1.SpanRepairPlan
+	(*SpanRepair)(nil),                       // 12: cellindex.v1.SpanRepair
+	(*ListTermStartsResponse_TermStart)(nil), // 13: cellindex.v1.ListTermStartsResponse.TermStart
+	(*ScrubCellResponse_Replica)(nil),        // 14: cellindex.v1.ScrubCellResponse.Replica
+	(*CellRecoveryPlan_Replica)(nil),         // 15: cellindex.v1.CellRecoveryPlan.Replica
+	(*UncommittedWrites_Key)(nil),            // 16: cellindex.v1.UncommittedWrites.Key
+	(*AffectedBuckets_Account)(nil),          // 17: cellindex.v1.AffectedBuckets.Account
+	(*RoutingNode)(nil),                      // 18: cellindex.v1.RoutingNode
+	(*timestamppb.Timestamp)(nil),            // 19: google.protobuf.Timestamp
+	(*Span)(nil),                             // 20: cellindex.v1.Span
 }
 var file_api_cellindex_v1_recovery_proto_depIdxs = []int32{
-	11, // 0: cellindex.v1.ListTermStartsResponse.term_starts:type_name -> cellindex.v1.ListTermStartsResponse.TermStart
-	12, // 1: cellindex.v1.ScrubCellResponse.replicas:type_name -> cellindex.v1.ScrubCellResponse.Replica
-	13, // 2: cellindex.v1.CellRecoveryPlan.source:type_name -> cellindex.v1.CellRecoveryPlan.Replica
-	13, // 3: cellindex.v1.CellRecoveryPlan.replicas:type_name -> cellindex.v1.CellRecoveryPlan.Replica
-	15, // 4: cellindex.v1.CellRecoveryPlan.unreachable_nodes:type_name -> cellindex.v1.RoutingNode
-	7,  // 5: cellindex.v1.CellRecoveryPlan.affected_buckets:type_name -> cellindex.v1.AffectedBuckets
-	8,  // 6: cellindex.v1.CellRecoveryPlan.spans:type_name -> cellindex.v1.SpanRecovery
-	16, // 7: cellindex.v1.CellRecoveryPlan.backup_time:type_name -> google.protobuf.Timestamp
-	16, // 8: cellindex.v1.AffectedBuckets.since:type_name -> google.protobuf.Timestamp
-	14, // 9: cellindex.v1.AffectedBuckets.accounts:type_name -> cellindex.v1.AffectedBuckets.Account
-	17, // 10: cellindex.v1.SpanRecovery.span:type_name -> cellindex.v1.Span
-	0,  // 11: cellindex.v1.SpanRecovery.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
-	10, // 12: cellindex.v1.SpanRepairPlan.spans:type_name -> cellindex.v1.SpanRepair
-	17, // 13: cellindex.v1.SpanRepair.span:type_name -> cellindex.v1.Span
-	0,  // 14: cellindex.v1.SpanRepair.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
-	3,  // 15: cellindex.v1.RecoveryService.ScrubCell:input_type -> cellindex.v1.ScrubCellRequest
-	5,  // 16: cellindex.v1.RecoveryService.RecoverCell:input_type -> cellindex.v1.RecoverCellRequest
-	1,  // 17: cellindex.v1.RecoveryService.ListTermStarts:input_type -> cellindex.v1.ListTermStartsRequest
-	4,  // 18: cellindex.v1.RecoveryService.ScrubCell:output_type -> cellindex.v1.ScrubCellResponse
-	6,  // 19: cellindex.v1.RecoveryService.RecoverCell:output_type -> cellindex.v1.CellRecoveryPlan
-	2,  // 20: cellindex.v1.RecoveryService.ListTermStarts:output_type -> cellindex.v1.ListTermStartsResponse
-	18, // [18:21] is the sub-list for method output_type
-	15, // [15:18] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	13, // 0: cellindex.v1.ListTermStartsResponse.term_starts:type_name -> cellindex.v1.ListTermStartsResponse.TermStart
+	14, // 1: cellindex.v1.ScrubCellResponse.replicas:type_name -> cellindex.v1.ScrubCellResponse.Replica
+	0,  // 2: cellindex.v1.RecoverCellRequest.uncommitted_action:type_name -> cellindex.v1.UncommittedWrites.Action
+	15, // 3: cellindex.v1.CellRecoveryPlan.source:type_name -> cellindex.v1.CellRecoveryPlan.Replica
+	15, // 4: cellindex.v1.CellRecoveryPlan.replicas:type_name -> cellindex.v1.CellRecoveryPlan.Replica
+	18, // 5: cellindex.v1.CellRecoveryPlan.unreachable_nodes:type_name -> cellindex.v1.RoutingNode
+	9,  // 6: cellindex.v1.CellRecoveryPlan.affected_buckets:type_name -> cellindex.v1.AffectedBuckets
+	10, // 7: cellindex.v1.CellRecoveryPlan.spans:type_name -> cellindex.v1.SpanRecovery
+	8,  // 8: cellindex.v1.CellRecoveryPlan.uncommitted_writes:type_name -> cellindex.v1.UncommittedWrites
+	19, // 9: cellindex.v1.CellRecoveryPlan.backup_time:type_name -> google.protobuf.Timestamp
+	16, // 10: cellindex.v1.UncommittedWrites.keys:type_name -> cellindex.v1.UncommittedWrites.Key
+	19, // 11: cellindex.v1.AffectedBuckets.since:type_name -> google.protobuf.Timestamp
+	17, // 12: cellindex.v1.AffectedBuckets.accounts:type_name -> cellindex.v1.AffectedBuckets.Account
+	20, // 13: cellindex.v1.SpanRecovery.span:type_name -> cellindex.v1.Span
+	1,  // 14: cellindex.v1.SpanRecovery.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
+	12, // 15: cellindex.v1.SpanRepairPlan.spans:type_name -> cellindex.v1.SpanRepair
+	20, // 16: cellindex.v1.SpanRepair.span:type_name -> cellindex.v1.Span
+	1,  // 17: cellindex.v1.SpanRepair.outcome:type_name -> cellindex.v1.SpanRecovery.Outcome
+	4,  // 18: cellindex.v1.RecoveryService.ScrubCell:input_type -> cellindex.v1.ScrubCellRequest
+	6,  // 19: cellindex.v1.RecoveryService.RecoverCell:input_type -> cellindex.v1.RecoverCellRequest
+	2,  // 20: cellindex.v1.RecoveryService.ListTermStarts:input_type -> cellindex.v1.ListTermStartsRequest
+	5,  // 21: cellindex.v1.RecoveryService.ScrubCell:output_type -> cellindex.v1.ScrubCellResponse
+	7,  // 22: cellindex.v1.RecoveryService.RecoverCell:output_type -> cellindex.v1.CellRecoveryPlan
+	3,  // 23: cellindex.v1.RecoveryService.ListTermStarts:output_type -> cellindex.v1.ListTermStartsResponse
+	21, // [21:24] is the sub-list for method output_type
+	18, // [18:21] is the sub-list for method input_type
+	18, // [18:18] is the sub-list for extension type_name
+	18, // [18:18] is the sub-list for extension extendee
+	0,  // [0:18] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_recovery_proto_init() }
@@ -1232,8 +1456,8 @@ func file_api_cellindex_v1_recovery_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_recovery_proto_rawDesc), len(file_api_cellindex_v1_recovery_proto_rawDesc)),
-			NumEnums:      1,
-			NumMessages:   14,
+			NumEnums:      2,
+			NumMessages:   16,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -758,9 +758,11 @@ type InspectReplicasResponse struct {
 	// Those of the cell that the node has stored.
 	TermStarts []*TermStart `protobuf:"bytes,2,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
 	// What the node has observed of the wall clocks of the cell's nodes.
-	ClockPeriods  []*ClockPeriod `protobuf:"bytes,3,rep,name=clock_periods,json=clockPeriods,proto3" json:"clock_periods,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	ClockPeriods []*ClockPeriod `protobuf:"bytes,3,rep,name=clock_periods,json=clockPeriods,proto3" json:"clock_periods,omitempty"`
+	// The CurrentProtocol of the node's build, or 0 before version 5.
+	ProtocolVersion uint32 `protobuf:"varint,4,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *InspectReplicasResponse) Reset() {
@@ -812,6 +814,13 @@ func (x *InspectReplicasResponse) GetClockPeriods() []*ClockPeriod {
 		return x.ClockPeriods
 	}
 	return nil
+}
+
+func (x *InspectReplicasResponse) GetProtocolVersion() uint32 {
+	if x != nil {
+		return x.ProtocolVersion
+	}
+	return 0
 }
 
 // ClockPeriod lasts from one step of a wall clock to the next. Its times are Unix times in nanoseconds.
@@ -1112,10 +1121,12 @@ type ReplicaInspection struct {
 	Content *v1.AffectedBuckets `protobuf:"bytes,8,opt,name=content,proto3" json:"content,omitempty"`
 	// The length of the prefix of state that is known to be committed.
 	CommittedStateSize uint64 `protobuf:"varint,60,opt,name=committed_state_size,json=committedStateSize,proto3" json:"committed_state_size,omitempty"`
-	// The keyspaces that the other entries write.
-	UncommittedKeyspaces []byte `protobuf:"bytes,61,opt,name=uncommitted_keyspaces,json=uncommittedKeyspaces,proto3" json:"uncommitted_keyspaces,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The last entry that is known to be committed.
+	CommitIndex uint64 `protobuf:"varint,9,opt,name=commit_index,json=commitIndex,proto3" json:"commit_index,omitempty"`
+	// Absent if the later entries change no bucket.
+	UncommittedWrites *v1.UncommittedWrites `protobuf:"bytes,10,opt,name=uncommitted_writes,json=uncommittedWrites,proto3" json:"uncommitted_writes,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *ReplicaInspection) Reset() {
@@ -1211,9 +1222,16 @@ func (x *ReplicaInspection) GetCommittedStateSize() uint64 {
 	return 0
 }
 
-func (x *ReplicaInspection) GetUncommittedKeyspaces() []byte {
+func (x *ReplicaInspection) GetCommitIndex() uint64 {
 	if x != nil {
-		return x.UncommittedKeyspaces
+		return x.CommitIndex
+	}
+	return 0
+}
+
+func (x *ReplicaInspection) GetUncommittedWrites() *v1.UncommittedWrites {
+	if x != nil {
+		return x.UncommittedWrites
 	}
 	return nil
 }
@@ -1523,9 +1541,11 @@ type RecoverReplicaRequest struct {
 	Effects   []byte `protobuf:"bytes,4,opt,name=effects,proto3" json:"effects,omitempty"`
 	LastIndex uint64 `protobuf:"varint,5,opt,name=last_index,json=lastIndex,proto3" json:"last_index,omitempty"`
 	// The sequence is that of an archived directory.
-	FromArchive   bool `protobuf:"varint,6,opt,name=from_archive,json=fromArchive,proto3" json:"from_archive,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	FromArchive bool `protobuf:"varint,6,opt,name=from_archive,json=fromArchive,proto3" json:"from_archive,omitempty"`
+	// The CurrentProtocol of the sender's build, or 0 before version 5.
+	SenderProtocolVersion uint32 `protobuf:"varint,7,opt,name=sender_protocol_version,json=senderProtocolVersion,proto3" json:"sender_protocol_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *RecoverReplicaRequest) Reset() {
@@ -1598,6 +1618,13 @@ func (x *RecoverReplicaRequest) GetFromArchive() bool {
 		return x.FromArchive
 	}
 	return false
+}
+
+func (x *RecoverReplicaRequest) GetSenderProtocolVersion() uint32 {
+	if x != nil {
+		return x.SenderProtocolVersion
+	}
+	return 0
 }
 
 type RecoverReplicaResponse struct {
@@ -2051,12 +2078,13 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\"\x1a\n" +
-	"\x18ReportDivergenceResponse\"\xdf\x01\n" +
+	"\x18ReportDivergenceResponse\"\x8a\x02\n" +
 	"\x17InspectReplicasResponse\x12@\n" +
 	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\x12=\n" +
 	"\vterm_starts\x18\x02 \x03(\v2\x1c.cellindex.peer.v1.TermStartR\n" +
 	"termStarts\x12C\n" +
-	"\rclock_periods\x18\x03 \x03(\v2\x1e.cellindex.peer.v1.ClockPeriodR\fclockPeriods\"\xaf\x01\n" +
+	"\rclock_periods\x18\x03 \x03(\v2\x1e.cellindex.peer.v1.ClockPeriodR\fclockPeriods\x12)\n" +
+	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion\"\xaf\x01\n" +
 	"\vClockPeriod\x12\x1d\n" +
 	"\n" +
 	"first_time\x18\x01 \x01(\x03R\tfirstTime\x12\x1b\n" +
@@ -2077,7 +2105,7 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12;\n" +
 	"\n" +
 	"term_start\x18\x02 \x01(\v2\x1c.cellindex.peer.v1.TermStartR\ttermStart\"\x18\n" +
-	"\x16StoreTermStartResponse\"\x9a\x03\n" +
+	"\x16StoreTermStartResponse\"\xde\x03\n" +
 	"\x11ReplicaInspection\x12\x1a\n" +
 	"\bsequence\x18\x01 \x01(\x04R\bsequence\x12>\n" +
 	"\bmanifest\x18\x02 \x01(\v2\".cellindex.peer.v1.ReplicaManifestR\bmanifest\x12\x1d\n" +
@@ -2089,8 +2117,10 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x05state\x18\x06 \x01(\fR\x05state\x12\x18\n" +
 	"\aarchive\x18\a \x01(\tR\aarchive\x127\n" +
 	"\acontent\x18\b \x01(\v2\x1d.cellindex.v1.AffectedBucketsR\acontent\x120\n" +
-	"\x14committed_state_size\x18< \x01(\x04R\x12committedStateSize\x123\n" +
-	"\x15uncommitted_keyspaces\x18= \x01(\fR\x14uncommittedKeyspaces\"\x19\n" +
+	"\x14committed_state_size\x18< \x01(\x04R\x12committedStateSize\x12!\n" +
+	"\fcommit_index\x18\t \x01(\x04R\vcommitIndex\x12N\n" +
+	"\x12uncommitted_writes\x18\n" +
+	" \x01(\v2\x1f.cellindex.v1.UncommittedWritesR\x11uncommittedWritesJ\x04\b=\x10>\"\x19\n" +
 	"\x17ArchiveReplicasResponse\"F\n" +
 	"\x13CheckStoppedRequest\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingNodeR\x05nodes\"\x83\x02\n" +
@@ -2105,7 +2135,7 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x11ProbePeersRequest\x12/\n" +
 	"\x05nodes\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingNodeR\x05nodes\"=\n" +
 	"\x12ProbePeersResponse\x12'\n" +
-	"\x0freachable_nodes\x18\x01 \x03(\tR\x0ereachableNodes\"\xfd\x01\n" +
+	"\x0freachable_nodes\x18\x01 \x03(\tR\x0ereachableNodes\"\xb5\x02\n" +
 	"\x15RecoverReplicaRequest\x125\n" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x125\n" +
@@ -2113,7 +2143,8 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\aeffects\x18\x04 \x01(\fR\aeffects\x12\x1d\n" +
 	"\n" +
 	"last_index\x18\x05 \x01(\x04R\tlastIndex\x12!\n" +
-	"\ffrom_archive\x18\x06 \x01(\bR\vfromArchive\"\x18\n" +
+	"\ffrom_archive\x18\x06 \x01(\bR\vfromArchive\x126\n" +
+	"\x17sender_protocol_version\x18\a \x01(\rR\x15senderProtocolVersion\"\x18\n" +
 	"\x16RecoverReplicaResponse\"\x8b\x02\n" +
 	"\x0fReplicaManifest\x12\x1d\n" +
 	"\n" +
@@ -2212,7 +2243,8 @@ var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*CellDescriptor)(nil),           // 38: cellindex.peer.v1.CellDescriptor
 	(*SnapshotHeader)(nil),           // 39: cellindex.peer.v1.SnapshotHeader
 	(*v1.AffectedBuckets)(nil),       // 40: cellindex.v1.AffectedBuckets
-	(*v1.RoutingNode)(nil),           // 41: cellindex.v1.RoutingNode
+	(*v1.UncommittedWrites)(nil),     // 41: cellindex.v1.UncommittedWrites
+	(*v1.RoutingNode)(nil),           // 42: cellindex.v1.RoutingNode
 }
 var file_internal_base_peerpb_host_proto_depIdxs = []int32{
 	36, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
@@ -2236,53 +2268,54 @@ var file_internal_base_peerpb_host_proto_depIdxs = []int32{
 	15, // 18: cellindex.peer.v1.StoreTermStartRequest.term_start:type_name -> cellindex.peer.v1.TermStart
 	29, // 19: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
 	40, // 20: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
-	41, // 21: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	35, // 22: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	41, // 23: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	0,  // 24: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	38, // 25: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	38, // 26: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	30, // 27: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
-	0,  // 28: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
-	0,  // 29: cellindex.peer.v1.ExchangeMarksRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	31, // 30: cellindex.peer.v1.ExchangeMarksRequest.marks:type_name -> cellindex.peer.v1.LogMark
-	31, // 31: cellindex.peer.v1.ExchangeMarksResponse.marks:type_name -> cellindex.peer.v1.LogMark
-	37, // 32: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
-	0,  // 33: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
-	32, // 34: cellindex.peer.v1.HostService.ExchangeMarks:input_type -> cellindex.peer.v1.ExchangeMarksRequest
-	4,  // 35: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
-	6,  // 36: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
-	8,  // 37: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
-	11, // 38: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
-	0,  // 39: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 40: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 41: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
-	17, // 42: cellindex.peer.v1.HostService.StoreTermStart:input_type -> cellindex.peer.v1.StoreTermStartRequest
-	21, // 43: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
-	25, // 44: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
-	23, // 45: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
-	2,  // 46: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
-	27, // 47: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 48: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	33, // 49: cellindex.peer.v1.HostService.ExchangeMarks:output_type -> cellindex.peer.v1.ExchangeMarksResponse
-	5,  // 50: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	10, // 51: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
-	9,  // 52: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
-	12, // 53: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	13, // 54: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	13, // 55: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	20, // 56: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
-	18, // 57: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
-	22, // 58: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
-	26, // 59: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
-	24, // 60: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
-	3,  // 61: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
-	28, // 62: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	48, // [48:63] is the sub-list for method output_type
-	33, // [33:48] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	41, // 21: cellindex.peer.v1.ReplicaInspection.uncommitted_writes:type_name -> cellindex.v1.UncommittedWrites
+	42, // 22: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	35, // 23: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	42, // 24: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	0,  // 25: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	38, // 26: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	38, // 27: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	30, // 28: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
+	0,  // 29: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
+	0,  // 30: cellindex.peer.v1.ExchangeMarksRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	31, // 31: cellindex.peer.v1.ExchangeMarksRequest.marks:type_name -> cellindex.peer.v1.LogMark
+	31, // 32: cellindex.peer.v1.ExchangeMarksResponse.marks:type_name -> cellindex.peer.v1.LogMark
+	37, // 33: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
+	0,  // 34: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
+	32, // 35: cellindex.peer.v1.HostService.ExchangeMarks:input_type -> cellindex.peer.v1.ExchangeMarksRequest
+	4,  // 36: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
+	6,  // 37: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
+	8,  // 38: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
+	11, // 39: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
+	0,  // 40: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 41: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 42: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
+	17, // 43: cellindex.peer.v1.HostService.StoreTermStart:input_type -> cellindex.peer.v1.StoreTermStartRequest
+	21, // 44: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
+	25, // 45: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
+	23, // 46: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
+	2,  // 47: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
+	27, // 48: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 49: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	33, // 50: cellindex.peer.v1.HostService.ExchangeMarks:output_type -> cellindex.peer.v1.ExchangeMarksResponse
+	5,  // 51: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	10, // 52: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
+	9,  // 53: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
+	12, // 54: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	13, // 55: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	13, // 56: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	20, // 57: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
+	18, // 58: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
+	22, // 59: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
+	26, // 60: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
+	24, // 61: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
+	3,  // 62: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
+	28, // 63: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	49, // [49:64] is the sub-list for method output_type
+	34, // [34:49] is the sub-list for method input_type
+	34, // [34:34] is the sub-list for extension type_name
+	34, // [34:34] is the sub-list for extension extendee
+	0,  // [0:34] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_host_proto_init() }

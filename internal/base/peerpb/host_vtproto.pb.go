@@ -301,6 +301,7 @@ func (m *InspectReplicasResponse) CloneVT() *InspectReplicasResponse {
 		return (*InspectReplicasResponse)(nil)
 	}
 	r := new(InspectReplicasResponse)
+	r.ProtocolVersion = m.ProtocolVersion
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*ReplicaInspection, len(rhs))
 		for k, v := range rhs {
@@ -443,6 +444,7 @@ func (m *ReplicaInspection) CloneVT() *ReplicaInspection {
 	r.LastIndex = m.LastIndex
 	r.Archive = m.Archive
 	r.CommittedStateSize = m.CommittedStateSize
+	r.CommitIndex = m.CommitIndex
 	if rhs := m.State; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -455,10 +457,12 @@ func (m *ReplicaInspection) CloneVT() *ReplicaInspection {
 			r.Content = proto.Clone(rhs).(*v1.AffectedBuckets)
 		}
 	}
-	if rhs := m.UncommittedKeyspaces; rhs != nil {
-		tmpBytes := make([]byte, len(rhs))
-		copy(tmpBytes, rhs)
-		r.UncommittedKeyspaces = tmpBytes
+	if rhs := m.UncommittedWrites; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.UncommittedWrites }); ok {
+			r.UncommittedWrites = vtpb.CloneVT()
+		} else {
+			r.UncommittedWrites = proto.Clone(rhs).(*v1.UncommittedWrites)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -628,6 +632,7 @@ func (m *RecoverReplicaRequest) CloneVT() *RecoverReplicaRequest {
 	r.Cell = m.Cell.CloneVT()
 	r.LastIndex = m.LastIndex
 	r.FromArchive = m.FromArchive
+	r.SenderProtocolVersion = m.SenderProtocolVersion
 	if rhs := m.Effects; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1182,6 +1187,9 @@ func (this *InspectReplicasResponse) EqualVT(that *InspectReplicasResponse) bool
 			}
 		}
 	}
+	if this.ProtocolVersion != that.ProtocolVersion {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1358,10 +1366,19 @@ func (this *ReplicaInspection) EqualVT(that *ReplicaInspection) bool {
 	} else if !proto.Equal(this.Content, that.Content) {
 		return false
 	}
-	if this.CommittedStateSize != that.CommittedStateSize {
+	if this.CommitIndex != that.CommitIndex {
 		return false
 	}
-	if string(this.UncommittedKeyspaces) != string(that.UncommittedKeyspaces) {
+	if equal, ok := interface{}(this.UncommittedWrites).(interface {
+		EqualVT(*v1.UncommittedWrites) bool
+	}); ok {
+		if !equal.EqualVT(that.UncommittedWrites) {
+			return false
+		}
+	} else if !proto.Equal(this.UncommittedWrites, that.UncommittedWrites) {
+		return false
+	}
+	if this.CommittedStateSize != that.CommittedStateSize {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1582,6 +1599,9 @@ func (this *RecoverReplicaRequest) EqualVT(that *RecoverReplicaRequest) bool {
 		return false
 	}
 	if this.FromArchive != that.FromArchive {
+		return false
+	}
+	if this.SenderProtocolVersion != that.SenderProtocolVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2521,6 +2541,11 @@ func (m *InspectReplicasResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ProtocolVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.ClockPeriods) > 0 {
 		for iNdEx := len(m.ClockPeriods) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.ClockPeriods[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2842,21 +2867,39 @@ func (m *ReplicaInspection) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.UncommittedKeyspaces) > 0 {
-		i -= len(m.UncommittedKeyspaces)
-		copy(dAtA[i:], m.UncommittedKeyspaces)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UncommittedKeyspaces)))
-		i--
-		dAtA[i] = 0x3
-		i--
-		dAtA[i] = 0xea
-	}
 	if m.CommittedStateSize != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommittedStateSize))
 		i--
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe0
+	}
+	if m.UncommittedWrites != nil {
+		if vtmsg, ok := interface{}(m.UncommittedWrites).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.UncommittedWrites)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x52
+	}
+	if m.CommitIndex != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CommitIndex))
+		i--
+		dAtA[i] = 0x48
 	}
 	if m.Content != nil {
 		if vtmsg, ok := interface{}(m.Content).(interface {
@@ -3275,6 +3318,11 @@ func (m *RecoverReplicaRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SenderProtocolVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SenderProtocolVersion))
+		i--
+		dAtA[i] = 0x38
 	}
 	if m.FromArchive {
 		i--
@@ -3941,6 +3989,9 @@ func (m *InspectReplicasResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ProtocolVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4077,12 +4128,21 @@ func (m *ReplicaInspection) SizeVT() (n int) {
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.CommitIndex != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CommitIndex))
+	}
+	if m.UncommittedWrites != nil {
+		if size, ok := interface{}(m.UncommittedWrites).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.UncommittedWrites)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.CommittedStateSize != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.CommittedStateSize))
-	}
-	l = len(m.UncommittedKeyspaces)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4231,6 +4291,9 @@ func (m *RecoverReplicaRequest) SizeVT() (n int) {
 	}
 	if m.FromArchive {
 		n += 2
+	}
+	if m.SenderProtocolVersion != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.SenderProtocolVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6122,6 +6185,25 @@ func (m *InspectReplicasResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
+			}
+			m.ProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6942,6 +7024,69 @@ func (m *ReplicaInspection) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CommitIndex", wireType)
+			}
+			m.CommitIndex = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CommitIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedWrites", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.UncommittedWrites == nil {
+				m.UncommittedWrites = &v1.UncommittedWrites{}
+			}
+			if unmarshal, ok := interface{}(m.UncommittedWrites).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.UncommittedWrites); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field CommittedStateSize", wireType)
@@ -6961,40 +7106,6 @@ func (m *ReplicaInspection) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 61:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UncommittedKeyspaces", wireType)
-			}
-			var byteLen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				byteLen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if byteLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + byteLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.UncommittedKeyspaces = append(m.UncommittedKeyspaces[:0], dAtA[iNdEx:postIndex]...)
-			if m.UncommittedKeyspaces == nil {
-				m.UncommittedKeyspaces = []byte{}
-			}
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7844,6 +7955,25 @@ func (m *RecoverReplicaRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.FromArchive = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SenderProtocolVersion", wireType)
+			}
+			m.SenderProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SenderProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -40,95 +40,67 @@ func (c *restoredCell) setEnd(end backup.End) (err error) {
 	return err
 }
 
+// regionRestore is the state of one call that restores a region.
+type regionRestore struct {
+	request   *cellindexv1.InitializeRegionRequest
+	nodes     []initialNode
+	stored    *backup.Region
+	sourceMap *routing.Map
+	// cells has an element for each of sourceMap.DataCells.
+	cells []restoredCell
+	// routingMap is that of the new region, once placeCells has run.
+	routingMap *routing.Map
+}
+
 // planRestoredRegion has the nodes stage the end of each cell's backup, and returns a region
 // that starts from those stores. It keeps the cells and the hash seed, and has a new ID.
 func planRestoredRegion(
 	ctx context.Context, request *cellindexv1.InitializeRegionRequest, nodes []initialNode,
-) (*regionPlan, error) {
-	stored, err := backup.FindRegion(ctx, request.BackupUrl, request.BackupRegionId)
-	if err != nil {
-		return nil, err
-	}
-	defer stored.Close()
-	sourceMap, cells, err := findRestorePoints(ctx, stored)
-	if err != nil {
-		return nil, err
-	}
-	if restore := findInterruptedRestore(nodes, sourceMap.RegionID()); restore != nil {
-		return resumeRestore(ctx, request, stored, nodes, restore, cells)
-	}
-	request = addReplicaCount(request, sourceMap)
-	// Listings show most losses before the long staging, which finds the rest.
-	if _, err := checkLosses(ctx, request, stored, cells); err != nil {
-		return nil, err
-	}
-	routingMap, err := stageRegion(ctx, request, stored, nodes, sourceMap, cells)
-	if err != nil {
-		return nil, err
-	}
-	unacceptedLosses, err := checkLosses(ctx, request, stored, cells)
-	if err != nil {
-		return nil, err
-	}
-	retention, err := newRestoredRetention(request.BackupUrl, sourceMap, cells)
-	if err != nil {
-		return nil, err
-	}
-	restore := encodeRestore(sourceMap, cells, retention, unacceptedLosses)
-	if risk := checkNoFreedLocations(ctx, stored, cells, retention); risk != nil && !request.AcceptFreedLocations {
-		return nil, risk
-	}
-	return newRestoredPlan(request, nodes, routingMap, sourceMap, cells, restore)
-}
-
-// addReplicaCount returns a copy of request that defaults to the replica count of source.
-func addReplicaCount(
-	request *cellindexv1.InitializeRegionRequest, source *routing.Map,
-) *cellindexv1.InitializeRegionRequest {
-	request = request.CloneVT()
-	request.ReplicaCount = cmp.Or(
-		request.ReplicaCount, peerpb.ReadSettings(source.ControlBackup()).ReplicaCount, control.MinReplicaCount)
-	return request
-}
-
-// newRestoredPlan requires cells to be staged.
-func newRestoredPlan(
-	request *cellindexv1.InitializeRegionRequest, nodes []initialNode,
-	routingMap, sourceMap *routing.Map, cells []restoredCell, restore *peerpb.InitialRestore,
-) (*regionPlan, error) {
-	effectsByCell, unfinishedRestores, err := newRestoredEffects(sourceMap, cells, restore)
-	if err != nil {
-		return nil, err
-	}
-	effectsByCell[routing.ControlCell], err = control.RestoredEffects(
-		routingMap, sourceMap, int(request.ReplicaCount), restore.Retention)
-	if err != nil {
-		return nil, err
-	}
-	plan := newRegionPlan(routingMap, effectsByCell, listReports(nodes))
-	plan.restore, restore.UnfinishedRestores = restore, unfinishedRestores
-	for _, restored := range cells {
-		for _, order := range plan.replicasByNode[restored.Nodes[0]] {
-			if order.Cell.CellId == uint32(restored.ID) {
-				order.StagedStore = restored.Point
-			}
+) (_ *regionPlan, err error) {
+	for _, node := range nodes {
+		if actual := node.report.ProtocolVersion; actual < peerpb.CurrentProtocol {
+			return nil, fmt.Errorf("%s has protocol version %d, expected %d: restart it with this release",
+				node.report.Name, actual, peerpb.CurrentProtocol)
 		}
 	}
-	return plan, nil
+	r := &regionRestore{request: request.CloneVT(), nodes: nodes}
+	if r.stored, err = backup.FindRegion(ctx, request.BackupUrl, request.BackupRegionId); err != nil {
+		return nil, err
+	}
+	defer r.stored.Close()
+	if err := r.findEnds(ctx); err != nil {
+		return nil, err
+	}
+	record := findInterruptedRestore(nodes, r.sourceMap.RegionID())
+	if record == nil {
+		record, err = r.stageLatestEnds(ctx)
+	} else {
+		err = r.stageRecordedEnds(ctx, record)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if record.UnacceptedLosses, err = r.checkLosses(ctx); err != nil {
+		return nil, err
+	}
+	if risk := checkNoFreedLocations(ctx, r.stored, r.cells, record.Retention); risk != nil && !request.AcceptFreedLocations {
+		return nil, risk
+	}
+	return r.newPlan(record)
 }
 
-func findRestorePoints(ctx context.Context, stored *backup.Region) (*routing.Map, []restoredCell, error) {
-	sourceMap, err := stored.ReadNewestMap(ctx)
-	if err != nil {
-		return nil, nil, err
+func (r *regionRestore) findEnds(ctx context.Context) (err error) {
+	if r.sourceMap, err = r.stored.ReadNewestMap(ctx); err != nil {
+		return err
 	}
-	ends, err := stored.FindEnds(ctx, sourceMap)
-	listed, cells := sourceMap.DataCells(), make([]restoredCell, len(ends))
+	ends, err := r.stored.FindEnds(ctx, r.sourceMap)
+	listed := r.sourceMap.DataCells()
+	r.cells = make([]restoredCell, len(ends))
 	for i, end := range ends {
-		cells[i].Cell = listed[i]
-		err = errors.Join(err, cells[i].setEnd(end))
+		r.cells[i].Cell = listed[i]
+		err = errors.Join(err, r.cells[i].setEnd(end))
 	}
-	return sourceMap, cells, err
+	return err
 }
 
 func listEnds(cells []restoredCell) (ends []backup.End) {
@@ -138,71 +110,101 @@ func listEnds(cells []restoredCell) (ends []backup.End) {
 	return ends
 }
 
-func newRestoredMap(
-	request *cellindexv1.InitializeRegionRequest, nodes []*peerpb.NodeReport, source *routing.Map, cells []restoredCell,
-) (*routing.Map, error) {
-	// The region ID covers the points, so a repeated call cannot give one cell replicas of two states.
-	request = request.CloneVT()
-	request.CellCount, request.ShardsPerAccount = uint32(len(cells)), uint32(source.Hasher().ShardsPerAccount())
-	for _, restored := range cells {
-		request.BackupUrl += fmt.Sprintln(restored.Point.GetSnapshot(), restored.Point.GetLastIndex())
-	}
-	placed, err := newRoutingMap(request, nodes)
+// checkLosses is backup.CheckLosses for the region and its cells.
+func (r *regionRestore) checkLosses(ctx context.Context) (unaccepted []string, _ error) {
+	losses, err := r.stored.ListLosses(ctx, listEnds(r.cells))
 	if err != nil {
 		return nil, err
 	}
+	return backup.CheckLosses(r.request.AcceptedLosses, losses...)
+}
+
+func (r *regionRestore) getReplicaCount() uint32 {
+	sourceCount := peerpb.ReadSettings(r.sourceMap.ControlBackup()).ReplicaCount
+	return cmp.Or(r.request.ReplicaCount, sourceCount, control.MinReplicaCount)
+}
+
+// placeCells sets routingMap and the nodes of the cells.
+func (r *regionRestore) placeCells() error {
+	request, source := r.request.CloneVT(), r.sourceMap
+	request.CellCount, request.ReplicaCount = uint32(len(r.cells)), r.getReplicaCount()
+	request.ShardsPerAccount = uint32(source.Hasher().ShardsPerAccount())
+	// The region ID covers the points, so a repeated call cannot give one cell replicas of two states.
+	for _, restored := range r.cells {
+		request.BackupUrl += fmt.Sprintln(restored.Point.GetSnapshot(), restored.Point.GetLastIndex())
+	}
+	placed, err := newRoutingMap(request, listReports(r.nodes))
+	if err != nil {
+		return err
+	}
 	config := routing.MapConfig{
 		RegionID: placed.RegionID(), Version: placed.Version(), Hasher: source.Hasher(), Nodes: placed.Nodes(),
+		Cells: placed.Cells(),
 	}
-	config.Cells = placed.Cells()
 	for i, listed := range source.Cells() {
 		config.Cells[i].ID = listed.ID
 	}
 	for route := range source.Routes() {
 		config.Routes = append(config.Routes, routing.Route{Span: route.Span, Cell: route.Cell, Epoch: route.Epoch})
 	}
-	return routing.NewMap(config)
+	if r.routingMap, err = routing.NewMap(config); err != nil {
+		return err
+	}
+	for i := range r.cells {
+		r.cells[i].Cell, _ = r.routingMap.Cell(r.cells[i].ID)
+	}
+	return nil
 }
 
-func recoverOwnership(source *routing.Map, cells []restoredCell) ([]ownership.Recovery, error) {
+func (r *regionRestore) recoverOwnership() ([]ownership.Recovery, error) {
 	var states []ownership.ReplicaState
 	var lostCells []routing.CellID
-	for _, restored := range cells {
+	for _, restored := range r.cells {
 		if restored.isLost() || restored.lacksSpan {
 			lostCells = append(lostCells, restored.ID)
 		}
-		incarnation := ownership.Incarnation(restored.Point.GetIncarnation())
-		state, err := cell.ParseReplicaState(restored.state, incarnation)
+		state, err := cell.ParseReplicaState(restored.state, ownership.Incarnation(restored.Point.GetIncarnation()))
 		if err != nil {
 			return nil, err
 		}
 		states = append(states, state)
 	}
-	return ownership.RecoverAll(states, slices.Collect(source.Routes()), lostCells...)
+	return ownership.RecoverAll(states, slices.Collect(r.sourceMap.Routes()), lostCells...)
 }
 
-// newRestoredEffects ends the moves of cells, and gives them the settings of initial.
-func newRestoredEffects(
-	source *routing.Map, cells []restoredCell, initial *peerpb.InitialRestore,
-) (_ map[routing.CellID]kv.Batch, unfinishedRestores []*cellindexv1.RestoreBucketRequest, _ error) {
-	recoveries, err := recoverOwnership(source, cells)
+// newPlan ends the moves of the staged cells, and gives them the settings of record.
+func (r *regionRestore) newPlan(record *peerpb.InitialRestore) (*regionPlan, error) {
+	recoveries, err := r.recoverOwnership()
 	if err != nil {
-		return nil, nil, fmt.Errorf("the backup is incomplete: %w", err)
+		return nil, fmt.Errorf("the backup is incomplete: %w", err)
 	}
 	effectsByCell := map[routing.CellID]kv.Batch{}
-	for i, restored := range cells {
+	record.UnfinishedRestores = nil
+	for i, restored := range r.cells {
 		effects, err := cell.RecoveryEffects(recoveries[i])
-		if err := errors.Join(err, cell.WriteRetention(&effects, initial.Retention)); err != nil {
-			return nil, nil, err
+		if err := errors.Join(err, cell.WriteRetention(&effects, record.Retention)); err != nil {
+			return nil, err
 		}
 		cell.DeleteBackupRecords(&effects)
 		for _, restore := range restored.unfinishedRestores {
-			if key := source.Hasher().Key(restore.Account, restore.Bucket); recoveries[i].State.FindOwned(key) != nil {
+			key := r.sourceMap.Hasher().Key(restore.Account, restore.Bucket)
+			if recoveries[i].State.FindOwned(key) != nil {
 				index.MarkRestoreInherited(&effects, key, restore.Time.AsTime())
-				unfinishedRestores = append(unfinishedRestores, restore)
+				record.UnfinishedRestores = append(record.UnfinishedRestores, restore)
 			}
 		}
 		effectsByCell[restored.ID] = slices.Concat(restored.state, effects)
 	}
-	return effectsByCell, unfinishedRestores, nil
+	effectsByCell[routing.ControlCell], err = control.RestoredEffects(
+		r.routingMap, r.sourceMap, int(r.getReplicaCount()), record.Retention)
+	plan := newRegionPlan(r.routingMap, effectsByCell, listReports(r.nodes))
+	plan.restore = record
+	for _, restored := range r.cells {
+		for _, order := range plan.replicasByNode[restored.Nodes[0]] {
+			if order.Cell.CellId == uint32(restored.ID) {
+				order.StagedStore = restored.Point
+			}
+		}
+	}
+	return plan, err
 }

@@ -1,12 +1,10 @@
 package bootstrap
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"slices"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/backup"
@@ -15,18 +13,15 @@ import (
 // The backup of a running region advances between two calls, and all replicas of a cell must start from
 // one state. The first data node therefore stores what the first call has chosen.
 
-func encodeRestore(
-	source *routing.Map, cells []restoredCell, retention *cellindexv1.RetentionSettings, unacceptedLosses []string,
-) *peerpb.InitialRestore {
-	restore := &peerpb.InitialRestore{
-		SourceMap: source.Proto(), Retention: retention, UnacceptedLosses: unacceptedLosses,
-	}
-	for _, restored := range cells {
+func (r *regionRestore) encodeRecord() (*peerpb.InitialRestore, error) {
+	retention, err := newRestoredRetention(r.request.BackupUrl, r.sourceMap, r.cells)
+	record := &peerpb.InitialRestore{SourceMap: r.sourceMap.Proto(), Retention: retention}
+	for _, restored := range r.cells {
 		encoded := restored.Encode()
 		encoded.Id, encoded.LacksSpan = uint32(restored.ID), restored.lacksSpan
-		restore.Cells = append(restore.Cells, encoded)
+		record.Cells = append(record.Cells, encoded)
 	}
-	return restore
+	return record, err
 }
 
 // findInterruptedRestore returns nil unless an earlier call has begun to restore the region with sourceID.
@@ -39,45 +34,30 @@ func findInterruptedRestore(nodes []initialNode, sourceID string) *peerpb.Initia
 	return nil
 }
 
-// resumeRestore returns the plan of the call that has stored restore, if it still passes the checks of a first call.
-// latest are the current ends of the backup.
-func resumeRestore(
-	ctx context.Context, request *cellindexv1.InitializeRegionRequest, stored *backup.Region, nodes []initialNode,
-	restore *peerpb.InitialRestore, latest []restoredCell,
-) (*regionPlan, error) {
-	sourceMap, err := routing.ParseMap(restore.SourceMap)
-	if err != nil {
-		return nil, err
+// stageRecordedEnds replaces the latest ends by those of the call that has stored record.
+func (r *regionRestore) stageRecordedEnds(ctx context.Context, record *peerpb.InitialRestore) (err error) {
+	if r.sourceMap, err = routing.ParseMap(record.SourceMap); err != nil {
+		return err
 	}
-	cells, err := parseRestoredCells(restore, latest)
-	if err != nil {
-		return nil, err
+	latest := r.cells
+	if r.cells, err = parseRestoredCells(record, latest); err != nil {
+		return err
 	}
-	request = addReplicaCount(request, sourceMap)
-	routingMap, err := placeRestoredCells(request, nodes, sourceMap, cells)
-	if err != nil {
-		return nil, err
+	if err := r.placeCells(); err != nil {
+		return err
 	}
-	if restore.UnacceptedLosses, err = checkLosses(ctx, request, stored, cells); err != nil {
-		return nil, err
+	isUnchanged := slices.EqualFunc(r.cells, latest, func(a, b restoredCell) bool { return a.Point.EqualVT(b.Point) })
+	if !isUnchanged && !r.request.AcceptFreedLocations {
+		err = backup.CheckSources(ctx, backup.ListSources(record.Retention), "")
 	}
-	hasAdvanced := !slices.EqualFunc(cells, latest, func(a, b restoredCell) bool { return a.Point.EqualVT(b.Point) })
-	var risk error
-	if hasAdvanced {
-		risk = backup.CheckSources(ctx, backup.ListSources(restore.Retention), "")
-	}
-	if err = risk; risk == nil || request.AcceptFreedLocations {
-		err = stageCells(ctx, nodes, cells)
+	if err == nil {
+		err = r.stageCells(ctx)
 	}
 	if err != nil {
-		return nil, fmt.Errorf("resume an interrupted init: %w. To restore the backup's current end instead, "+
+		return fmt.Errorf("resume an interrupted init: %w. To restore the backup's current end instead, "+
 			"empty the data directories", err)
 	}
-	risk = cmp.Or(risk, checkNoFreedLocations(ctx, stored, cells, restore.Retention))
-	if risk != nil && !request.AcceptFreedLocations {
-		return nil, risk
-	}
-	return newRestoredPlan(request, nodes, routingMap, sourceMap, cells, restore)
+	return nil
 }
 
 func parseRestoredCells(restore *peerpb.InitialRestore, latest []restoredCell) ([]restoredCell, error) {

@@ -59,6 +59,7 @@ func (n *node) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*pe
 		Address:           n.self.Address,
 		RoutingMapVersion: n.encodeMapVersionLocked(),
 		FenceDigest:       n.fences.GetDigest(),
+		ProtocolVersion:   peerpb.CurrentProtocol,
 		Disk: &peerpb.DiskReport{
 			TotalBytes:     config.DiskBytes,
 			AvailableBytes: config.DiskBytes - min(config.DiskBytes, uint64(len(n.cells))*config.ReplicaBytes),

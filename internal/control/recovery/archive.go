@@ -53,7 +53,7 @@ func (r Region) recoverArchive(
 
 // archiveCell checks request, fences the cell for recovery, and has every node archive its replicas.
 func (r Region) archiveCell(ctx context.Context, recovery plan, request *cellindexv1.RecoverCellRequest) error {
-	if err := checkDiscardedNodes(recovery.summary, request.DiscardedNodes); err != nil {
+	if err := checkRecoveryRequest(recovery.summary, request); err != nil {
 		return err
 	}
 	s := recovery.inventory
@@ -91,8 +91,11 @@ func (r Region) planArchiveRecovery(
 	if err := r.checkLoss(ctx, s, recovery.summary); err != nil {
 		return plan{}, err
 	}
+	if err := r.completeSource(ctx, &recovery, request); err != nil {
+		return plan{}, err
+	}
 	latest, _ := s.findMostCompleteCopy("")
-	archived, archivedErr := source.parseState(id)
+	archived, archivedErr := recovery.source.parseState(id)
 	current, currentErr := latest.parseState(id)
 	err := errors.Join(archivedErr, currentErr)
 	switch {

@@ -32,7 +32,7 @@ func (h *scriptedHost) InspectReplicas(context.Context, *peerpb.HostTarget) (*pe
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.beforeInspection()
-	return (&peerpb.InspectReplicasResponse{Replicas: h.replicas}).CloneVT(), nil
+	return (&peerpb.InspectReplicasResponse{Replicas: h.replicas, ProtocolVersion: peerpb.CurrentProtocol}).CloneVT(), nil
 }
 
 func (h *scriptedHost) ExchangeFences(

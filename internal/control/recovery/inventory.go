@@ -29,6 +29,8 @@ type cellInventory struct {
 	// mappedNodes host the cell according to the routing map.
 	mappedNodes    []string
 	reachableNodes map[string]routing.Node
+	// protocolVersions has that of each reachable node, or 0 before version 5.
+	protocolVersions map[string]uint32
 	// copies is sorted by node and sequence.
 	copies []replicaCopy
 	// fence is the latest that a recovery had proposed before the inspection, or nil. copies can lack its incarnation.
@@ -138,6 +140,7 @@ func (r Region) inspectDirectories(
 	mapped, _ := r.Map.Cell(cell)
 	result := cellInventory{
 		cell: cell, mappedNodes: mapped.Nodes, reachableNodes: map[string]routing.Node{}, fence: fence,
+		protocolVersions: map[string]uint32{},
 	}
 	for _, node := range nodes {
 		response, usedStarts := inspections[node.Name], []*peerpb.TermStart(nil)
@@ -145,7 +148,7 @@ func (r Region) inspectDirectories(
 			response, usedStarts = shortened[node.Name], termStarts
 		}
 		if response != nil {
-			result.reachableNodes[node.Name] = node
+			result.reachableNodes[node.Name], result.protocolVersions[node.Name] = node, response.ProtocolVersion
 			result.clockPeriods = append(result.clockPeriods, response.ClockPeriods...)
 			for _, inspection := range response.Replicas {
 				result.copies = append(result.copies, replicaCopy{inspection, node, usedStarts})

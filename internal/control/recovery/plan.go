@@ -108,12 +108,14 @@ func (s cellInventory) newPlan(source replicaCopy) plan {
 	current := s.findNewestDescriptor()
 	descriptor, members := s.newIncarnation(current, source), s.addMappedVoters(current.Members)
 	summary := &cellindexv1.CellRecoveryPlan{
-		Cell:            s.cell.String(),
-		Incarnation:     descriptor.Incarnation,
-		Source:          source.describe(),
-		Replicas:        s.describeReplicas(members),
-		Voters:          []string{source.node.Name},
-		AffectedBuckets: s.describeAffectedBuckets(source),
+		Cell:              s.cell.String(),
+		Incarnation:       descriptor.Incarnation,
+		Source:            source.describe(),
+		Replicas:          s.describeReplicas(members),
+		Voters:            []string{source.node.Name},
+		AffectedBuckets:   s.describeAffectedBuckets(source),
+		UncommittedWrites: source.UncommittedWrites,
+		ProtocolVersion:   peerpb.CurrentProtocol,
 	}
 	for _, member := range members {
 		if member.IsVoter() && member.Node != source.node.Name {
@@ -145,9 +147,10 @@ func (s cellInventory) planRecreation() (*cellindexv1.CellRecoveryPlan, error) {
 		}
 	}
 	return &cellindexv1.CellRecoveryPlan{
-		Cell:           s.cell.String(),
-		Replicas:       s.describeReplicas(s.addMappedVoters(nil)),
-		DiscardedNodes: sortAndCompact(s.mappedNodes),
+		Cell:            s.cell.String(),
+		Replicas:        s.describeReplicas(s.addMappedVoters(nil)),
+		DiscardedNodes:  sortAndCompact(s.mappedNodes),
+		ProtocolVersion: peerpb.CurrentProtocol,
 	}, nil
 }
 

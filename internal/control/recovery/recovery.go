@@ -53,10 +53,13 @@ func (r Region) RecoverCell(
 	if err := r.checkLeaderless(ctx, s); err != nil {
 		return nil, err
 	}
+	if err := r.completeSource(ctx, &recovery, request); err != nil {
+		return nil, err
+	}
 	if err := r.addEffects(ctx, &recovery, request); err != nil || request.DryRun {
 		return recovery.summary, err
 	}
-	if err := checkDiscardedNodes(recovery.summary, request.DiscardedNodes); err != nil {
+	if err := checkRecoveryRequest(recovery.summary, request); err != nil {
 		return nil, err
 	}
 	if err := r.fenceCell(ctx, s, recovery.descriptor.Incarnation, recovery.effects, recovery.fork); err != nil {
@@ -93,6 +96,8 @@ func (r Region) startIncarnation(ctx context.Context, recovery plan) (*cellindex
 		LastIndex:   source.LastIndex,
 		Cell:        recovery.descriptor,
 		Effects:     recovery.effects,
+
+		SenderProtocolVersion: peerpb.CurrentProtocol,
 	}
 	order.Target.TermStarts = source.termStarts
 	if _, err := peerpb.NewHostServiceClient(connection).RecoverReplica(ctx, order); err != nil {
@@ -136,7 +141,8 @@ func (r Region) PlanRecreation(
 	restart.fork = &peerpb.Fork{
 		Time: timestamppb.New(r.WallClock()), Retention: r.findNewestRetention(restart.inventory),
 	}
-	return restart, checkDiscardedNodes(restart.Summary, request.DiscardedNodes)
+	return restart, refuseAll(checkDiscardedNodes(restart.Summary, request.DiscardedNodes),
+		CheckStoppedNodes(restart.Summary.UnreachableNodes, request.StoppedNodes))
 }
 
 // planWithoutReplicas refuses unless the cell has lost its majority, and every replica that reaches backupEnd.
@@ -155,8 +161,27 @@ func (r Region) planWithoutReplicas(
 
 func checkDiscardedNodes(summary *cellindexv1.CellRecoveryPlan, requested []string) error {
 	if actual, expected := sortAndCompact(requested), summary.DiscardedNodes; !slices.Equal(actual, expected) {
-		return newRefusal("the request discards the replicas on %v, but recovering %s discards those on %v",
+		return fmt.Errorf("the request discards the replicas on %v, but recovering %s discards those on %v",
 			actual, summary.Cell, expected)
 	}
 	return nil
+}
+
+func checkRecoveryRequest(summary *cellindexv1.CellRecoveryPlan, request *cellindexv1.RecoverCellRequest) error {
+	return refuseAll(checkDiscardedNodes(summary, request.DiscardedNodes),
+		CheckStoppedNodes(summary.UnreachableNodes, request.StoppedNodes),
+		CheckUncommittedAction(summary.UncommittedWrites, request.UncommittedAction))
+}
+
+// completeSource checks the nodes of recovery, and discards the uncommitted writes if request says so.
+func (r Region) completeSource(ctx context.Context, recovery *plan, request *cellindexv1.RecoverCellRequest) (err error) {
+	s := recovery.inventory
+	if err := s.checkUpgraded(recovery.descriptor.Members); err != nil {
+		return err
+	}
+	if recovery.source.UncommittedWrites != nil && request.UncommittedAction == cellindexv1.UncommittedWrites_DISCARD {
+		recovery.source, err = r.discardUncommitted(ctx, s.cell, recovery.source)
+		recovery.summary.Source = recovery.source.describe()
+	}
+	return err
 }

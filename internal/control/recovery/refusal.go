@@ -2,6 +2,10 @@ package recovery
 
 import (
 	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
 	"google.golang.org/grpc"
@@ -39,6 +43,23 @@ func (r Region) checkLoss(ctx context.Context, s cellInventory, plan *cellindexv
 		}
 	}
 	return err
+}
+
+// CheckStoppedNodes fails unless stopped includes every node of unreachable. A node that is cut off from all others
+// looks like a destroyed one. Even one can be a majority: as the only voter of an incarnation, or together
+// with members that have joined behind the partition.
+func CheckStoppedNodes(unreachable []*cellindexv1.RoutingNode, stopped []string) error {
+	var unconfirmed []string
+	for _, node := range unreachable {
+		if !slices.Contains(stopped, node.Name) {
+			unconfirmed = append(unconfirmed, node.Name)
+		}
+	}
+	if len(unconfirmed) == 0 {
+		return nil
+	}
+	return fmt.Errorf("a replica that is only cut off would keep serving, and no node can reach %s. "+
+		"Stop those nodes for good, and name all unreachable ones in --confirm-stopped", strings.Join(unconfirmed, ", "))
 }
 
 // QueryObservers has each of observers look for missingNodes. It fails unless most of them answer.
@@ -87,4 +108,27 @@ func (r Region) fetchLeader(ctx context.Context, node routing.Node, cell routing
 
 func newRefusal(format string, arguments ...any) error {
 	return grpcstatus.Errorf(codes.FailedPrecondition, format, arguments...)
+}
+
+// refuseAll returns one refusal with each of reasons that is not nil, or nil.
+func refuseAll(reasons ...error) error {
+	if err := errors.Join(reasons...); err != nil {
+		return newRefusal("%s", strings.ReplaceAll(err.Error(), "\n", ". Also, "))
+	}
+	return nil
+}
+
+// checkUpgraded refuses members whose nodes could not run an incarnation of the current protocol version.
+func (s cellInventory) checkUpgraded(members []*peerpb.Member) error {
+	var outdated []string
+	for _, member := range members {
+		if s.protocolVersions[member.Node] < peerpb.CurrentProtocol {
+			outdated = append(outdated, member.Node)
+		}
+	}
+	if len(outdated) == 0 {
+		return nil
+	}
+	return newRefusal("the new incarnation of %s needs protocol version %d: restart %s with this release",
+		s.cell, peerpb.CurrentProtocol, strings.Join(outdated, ", "))
 }

@@ -9,12 +9,10 @@ import (
 	"google.golang.org/grpc"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
-	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/rpc/peer"
@@ -49,7 +47,7 @@ func (r Region) protectLocations(
 			return backup.FetchRecordedEnd(ctx, r.Pool, r.Map, inventory.cell, newest, controlRecord)
 		},
 	}
-	source.HasUnprotectedEntries = recovery.source.hasUncommittedWrites() && !r.isAwaited(inventory, recovery.source)
+	source.HasUnprotectedEntries = recovery.source.UncommittedWrites != nil && !r.isAwaited(inventory, recovery.source)
 	state, err := recovery.source.parseState(inventory.cell)
 	source.HasMovedSpan = err != nil || r.hasMovedSpan(state.State)
 	recovery.fork = inventory.newFork(incarnation, r.findCommitTime(recovery.source), newest)
@@ -114,15 +112,6 @@ func CheckAcceptance(summary *cellindexv1.CellRecoveryPlan, isAccepted bool) err
 	}
 	return newRefusal("the result can reference freed locations: %s. Pass --accept-freed-locations",
 		summary.FreedLocationRisk)
-}
-
-func (c replicaCopy) hasUncommittedWrites() bool { return IncludesBucketData(c.UncommittedKeyspaces) }
-
-// IncludesBucketData reports whether writes to keyspaces can change a bucket.
-func IncludesBucketData(keyspaces []byte) bool {
-	return slices.ContainsFunc(index.SpanRanges(routing.FullSpan), func(bounds kv.Range) bool {
-		return slices.Contains(keyspaces, bounds.Start[0])
-	})
 }
 
 // isAwaited reports whether every leader of the spans of source has waited for it before it called a location

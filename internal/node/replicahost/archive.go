@@ -24,7 +24,7 @@ import (
 func (h *Host) InspectArchives(
 	ctx context.Context, target *peerpb.HostTarget,
 ) (*peerpb.InspectReplicasResponse, error) {
-	response, directory := &peerpb.InspectReplicasResponse{}, h.config.Directory
+	response, directory := &peerpb.InspectReplicasResponse{ProtocolVersion: peerpb.CurrentProtocol}, h.config.Directory
 	return response, h.withDirectories(ctx, target, func(cell routing.CellID) error {
 		names, err := directory.ListArchives()
 		if err != nil {
@@ -132,18 +132,25 @@ func linkFiles(fs vfs.FS, checkpoint *storage.Checkpoint, directory string) erro
 	return cmp.Or(err, atomicfile.SyncDirectory(fs, directory))
 }
 
-// TermStartFetcher returns the term starts of the cell of an archived replica. owner is nil if its manifest is
-// unreadable. uncommittedKeyspaces are those of replica.Inspection.
-type TermStartFetcher func(owner *peerpb.HostTarget, uncommittedKeyspaces []byte) ([]*peerpb.TermStart, error)
+// Archive is an open archived replica.
+type Archive struct {
+	// Manifest is nil if it is unreadable.
+	Manifest *peerpb.ReplicaManifest
+	files    *replicaFiles
+}
 
-// ReadArchive applies the log of the archived replica at path as a recovery would, and calls read with the result.
-// It needs no running node. It uses a copy of the store, because an applied entry counts as committed.
-func ReadArchive(fs vfs.FS, path string, fetchTermStarts TermStartFetcher, read func(kv.Reader) error) error {
+// OpenArchive needs no running node. It passes use a copy of the store, because an applied entry counts as committed.
+func OpenArchive(fs vfs.FS, path string, use func(Archive) error) error {
 	if fs.PathBase(fs.PathDir(path)) == datadir.ReplicasName {
 		return fmt.Errorf("%s is a replica that its node may still use, expected a directory in archive/", path)
 	}
 	if _, err := fs.Stat(fs.PathJoin(path, logName)); err != nil {
 		return fmt.Errorf("%s is not an archived replica: %w", path, err)
+	}
+	manifest := &peerpb.ReplicaManifest{}
+	content, err := atomicfile.ReadChecksummed(fs, fs.PathJoin(path, manifestName))
+	if err != nil || manifest.UnmarshalVT(content) != nil {
+		manifest = nil
 	}
 	engine := storage.NewEngine(storage.EngineConfig{FS: fs, Logger: slog.New(slog.DiscardHandler)})
 	defer engine.Close()
@@ -152,30 +159,23 @@ func ReadArchive(fs vfs.FS, path string, fetchTermStarts TermStartFetcher, read 
 		return err
 	}
 	err = files.store.WithScratchCopy(func(scratch *storage.Store) error {
-		if err := applyArchivedLog(fs, path, &replicaFiles{files.log, scratch}, fetchTermStarts); err != nil {
-			return err
-		}
-		view := scratch.NewView()
-		defer view.Close()
-		return read(view)
+		return use(Archive{manifest, &replicaFiles{files.log, scratch}})
 	})
 	return errors.Join(err, files.close())
 }
 
-func applyArchivedLog(fs vfs.FS, path string, files *replicaFiles, fetchTermStarts TermStartFetcher) error {
-	inspection, err := replica.Inspect(files.log, files.store, nil)
-	if err != nil {
+// Inspect describes the state that Read would show with the same termStarts.
+func (a Archive) Inspect(inspectReplica InspectFunc, termStarts []*peerpb.TermStart) (*peerpb.ReplicaInspection, error) {
+	inspection := &peerpb.ReplicaInspection{Manifest: a.Manifest}
+	return inspection, a.files.inspect(inspectReplica, &peerpb.HostTarget{TermStarts: termStarts}, inspection)
+}
+
+// Read applies the log as a recovery with termStarts would, and calls read with the result. It must be the last call.
+func (a Archive) Read(termStarts []*peerpb.TermStart, read func(kv.Reader) error) error {
+	if err := replica.ApplyLog(a.files.log, a.files.store, selectTermStarts(termStarts, a.Manifest)...); err != nil {
 		return err
 	}
-	manifest := &peerpb.ReplicaManifest{}
-	content, err := atomicfile.ReadChecksummed(fs, fs.PathJoin(path, manifestName))
-	if err != nil || manifest.UnmarshalVT(content) != nil {
-		manifest = nil
-	}
-	termStarts, err := fetchTermStarts(manifest.GetOwner(), inspection.UncommittedKeyspaces)
-	if err != nil {
-		return err
-	}
-	return replica.ApplyLog(files.log, files.store,
-		selectTermStarts(&peerpb.HostTarget{TermStarts: termStarts}, manifest)...)
+	view := a.files.store.NewView()
+	defer view.Close()
+	return read(view)
 }

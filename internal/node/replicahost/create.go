@@ -47,6 +47,12 @@ func (h *Host) createVoter(
 			h.config.Self.Name,
 		)
 	}
+	isRestart := storePath != "" || descriptor.Incarnation > 1
+	if isRestart && routing.CellID(descriptor.CellId) != routing.ControlCell {
+		if err := checkRestartOrder(descriptor.ProtocolVersion); err != nil {
+			return err
+		}
+	}
 	if err := h.directorySlot.Acquire(ctx, 1); err != nil {
 		return err
 	}

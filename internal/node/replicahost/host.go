@@ -26,8 +26,6 @@ import (
 
 	"golang.org/x/sync/semaphore"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
@@ -87,11 +85,7 @@ type Config struct {
 	Replicas         replica.NodeConfig
 	// IsBusyWithHandshakes is that of the node's transport.Server.
 	IsBusyWithHandshakes func() bool
-	// InspectedKeyspaces hold the state of an Application that a recovery must correct.
-	InspectedKeyspaces []byte
-	// DescribeContent tells an operator what a recovery affects. It reads only ContentKeyspaces.
-	DescribeContent  func(kv.Reader, routing.Span) (*cellindexv1.AffectedBuckets, error)
-	ContentKeyspaces []byte
+	InspectReplica       InspectFunc
 
 	// Zero selects a default for each of the following.
 	DiskReserveBytes    int64

@@ -9,20 +9,27 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
+
+// InspectFunc describes in inspection what the files of an Application hold after termStarts have shortened log.
+// It lists only the buckets in span.
+type InspectFunc func(
+	log *raftlog.Log, store *storage.Store, span routing.Span, termStarts []*peerpb.TermStart,
+	inspection *peerpb.ReplicaInspection,
+) error
 
 // InspectReplicas implements peerpb.HostServiceServer.
 func (h *Host) InspectReplicas(
 	ctx context.Context,
 	target *peerpb.HostTarget,
 ) (*peerpb.InspectReplicasResponse, error) {
-	response := &peerpb.InspectReplicasResponse{}
+	response := &peerpb.InspectReplicasResponse{ProtocolVersion: peerpb.CurrentProtocol}
 	if h.config.Directory.RegionID() == "" && target.Node == h.config.Self.Name {
 		return response, nil // The node has an empty data directory.
 	}
@@ -67,7 +74,7 @@ func (r *hostedReplica) inspectReplica(
 	inspect := func(started *replica.Replica) {
 		defer close(done)
 		log, store := started.Files()
-		err = r.host.inspectFiles(&replicaFiles{log, store}, target, inspection)
+		err = (&replicaFiles{log, store}).inspect(r.host.config.InspectReplica, target, inspection)
 	}
 	select {
 	case r.waitingTasks <- inspect:
@@ -86,35 +93,17 @@ func (h *Host) inspectDirectory(path string, target *peerpb.HostTarget, inspecti
 		return err
 	}
 	defer files.closeOrLog(h.config.Logger)
-	return h.inspectFiles(files, target, inspection)
+	return files.inspect(h.config.InspectReplica, target, inspection)
 }
 
-func (h *Host) inspectFiles(
-	files *replicaFiles, target *peerpb.HostTarget, inspection *peerpb.ReplicaInspection,
+func (f *replicaFiles) inspect(
+	inspectReplica InspectFunc, target *peerpb.HostTarget, inspection *peerpb.ReplicaInspection,
 ) error {
 	span, err := routing.ParseSpan(cmp.Or(target.ContentSpan, routing.FullSpan.Proto()))
 	if err != nil {
 		return err
 	}
-	termStarts := selectTermStarts(target, inspection.Manifest)
-	result, err := replica.Inspect(files.log, files.store, h.config.InspectedKeyspaces, termStarts...)
-	if err != nil {
-		return err
-	}
-	inspection.LastTerm, inspection.LastIndex, inspection.State = result.LastTerm, result.LastIndex, result.State
-	inspection.CommittedStateSize = uint64(result.CommittedStateSize)
-	inspection.UncommittedKeyspaces = result.UncommittedKeyspaces
-	describeContent := func(reader kv.Reader) (err error) {
-		inspection.Content, err = h.config.DescribeContent(reader, span)
-		return err
-	}
-	err = replica.ReadWithLog(files.log, files.store, h.config.ContentKeyspaces, result.LastIndex, describeContent)
-	if err != nil {
-		// The replica may be the only one left, so it must stay recoverable.
-		inspection.Content = nil
-		h.config.Logger.Warn("failed to list the buckets of a replica", "error", err)
-	}
-	return nil
+	return inspectReplica(f.log, f.store, span, selectTermStarts(target.TermStarts, inspection.Manifest), inspection)
 }
 
 // RecoverReplica implements peerpb.HostServiceServer. If it is interrupted, the
@@ -128,7 +117,10 @@ func (h *Host) RecoverReplica(
 }
 
 func (h *Host) recoverSource(ctx context.Context, cell routing.CellID, request *peerpb.RecoverReplicaRequest) error {
-	if err := h.checkFence(request.Cell); err != nil {
+	if err := cmp.Or(checkRestartOrder(request.SenderProtocolVersion), h.checkFence(request.Cell)); err != nil {
+		return err
+	}
+	if err := h.config.Directory.RaiseFormatVersion(ctx, request.Cell.GetProtocolVersion()); err != nil {
 		return err
 	}
 	if request.FromArchive {
@@ -152,6 +144,16 @@ func (h *Host) recoverSource(ctx context.Context, cell routing.CellID, request *
 		return err
 	}
 	return h.restartAsIncarnation(listed[index], request)
+}
+
+// checkRestartOrder refuses a new incarnation of a data cell that a release before ProtocolV5 has planned.
+// Its plan lacks the confirmations, the check of the locations and the history IDs of this one.
+func checkRestartOrder(protocolVersion uint32) error {
+	if protocolVersion >= peerpb.ProtocolV5 {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "the node that runs the command has an earlier release, "+
+		"expected protocol version %d: restart it with this release, and repeat the command", peerpb.ProtocolV5)
 }
 
 // restartAsIncarnation restarts source from its files even if rewriting them fails.
@@ -186,7 +188,7 @@ func (r *hostedReplica) rewriteFiles(manifest *peerpb.ReplicaManifest, request *
 	if err != nil {
 		return err
 	}
-	termStarts := selectTermStarts(request.Target, r.getManifest())
+	termStarts := selectTermStarts(request.Target.TermStarts, r.getManifest())
 	if err := errors.Join(r.startIncarnation(files, request, termStarts), files.close()); err != nil {
 		return err
 	}

@@ -102,9 +102,9 @@ func (h *Host) StoreTermStart(
 	return &peerpb.StoreTermStartResponse{}, h.termStarts.addTermStart(ctx, request.TermStart)
 }
 
-// selectTermStarts returns those of target that belong to the incarnation of manifest.
-func selectTermStarts(target *peerpb.HostTarget, manifest *peerpb.ReplicaManifest) []*peerpb.TermStart {
-	return slices.DeleteFunc(slices.Clone(target.GetTermStarts()), func(start *peerpb.TermStart) bool {
+// selectTermStarts returns those that belong to the incarnation of manifest.
+func selectTermStarts(termStarts []*peerpb.TermStart, manifest *peerpb.ReplicaManifest) []*peerpb.TermStart {
+	return slices.DeleteFunc(slices.Clone(termStarts), func(start *peerpb.TermStart) bool {
 		return start.Incarnation != manifest.GetCell().GetIncarnation()
 	})
 }

@@ -260,7 +260,7 @@ func (r *backupRun) restoreLostCells() (stop func()) {
 		status, _ := cellindexv1.NewStatusServiceClient(connection).GetStatus(ctx, &cellindexv1.GetStatusRequest{})
 		for _, cell := range status.GetCells() {
 			if !cell.Serving && status.Observer == status.Control.Leader {
-				request := &cellindexv1.RestoreCellRequest{Cell: cell.Id}
+				request := &cellindexv1.RestoreCellRequest{Cell: cell.Id, StoppedNodes: ListHosts(r.Machines...)}
 				_, err := cellindexv1.NewBackupServiceClient(connection).RestoreCell(ctx, request)
 				r.logger.Info("requested the restore of a cell", "cell", cell.Id, "error", err)
 			}

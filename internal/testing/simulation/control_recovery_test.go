@@ -30,8 +30,7 @@ func TestRecoveredControlCellSupersedesTheOldOne(t *testing.T) {
 			Run(t, drainConfig, func(t *testing.T, region *Region) {
 				damage(region.ControlMachines())
 				time.Sleep(3 * time.Second)
-				adminService := cellindexv1.NewAdminServiceClient(region.Connect(region.Machines[0]))
-				recovery, err := adminService.RecoverControl(t.Context(), &cellindexv1.RecoverControlRequest{})
+				recovery, err := region.recoverControlOn(region.Machines[0])
 				require.NoError(t, err)
 
 				region.StartAll()

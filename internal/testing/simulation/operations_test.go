@@ -105,8 +105,7 @@ func (i *injector) recoverControl() {
 	time.Sleep(witnessPeriod)
 	observer := i.WaitUntil("any node answers", func(*cellindexv1.RegionStatus) bool { return true }).Observer
 	// The call is refused if enough of the control cell has moved to other nodes.
-	adminService := cellindexv1.NewAdminServiceClient(i.Connect(i.FindMachine(observer)))
-	_, err := adminService.RecoverControl(i.t.Context(), &cellindexv1.RecoverControlRequest{})
+	_, err := i.recoverControlOn(i.FindMachine(observer))
 	i.logger.Info("requested the recovery of the control cell", "error", err)
 	i.ConnectToControl()
 }

@@ -103,6 +103,7 @@ func (p restoreProbe) recoverCell(id routing.CellID) {
 	p.WaitUntil("the recovery is accepted", func(*cellindexv1.RegionStatus) bool {
 		request := &cellindexv1.RecoverCellRequest{
 			Cell: id.String(), DryRun: true, AcceptFreedLocations: p.acceptsFreedLocations,
+			StoppedNodes: ListHosts(p.Machines...), UncommittedAction: cellindexv1.UncommittedWrites_KEEP,
 		}
 		plan, err := recoveries.RecoverCell(p.t.Context(), request)
 		if err == nil {

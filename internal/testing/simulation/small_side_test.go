@@ -116,6 +116,7 @@ func TestRecoveryLosesNoBucketToAMoveOnTheSmallSide(t *testing.T) {
 				PowerOff(voters[:2]...)
 				request := &cellindexv1.RecoverCellRequest{
 					Cell: lost.String(), DiscardedNodes: ListHosts(voters[:2]...), AcceptFreedLocations: true,
+					StoppedNodes: ListHosts(voters[:2]...), UncommittedAction: cellindexv1.UncommittedWrites_KEEP,
 				}
 				recoveries := cellindexv1.NewRecoveryServiceClient(region.Connect(largeSide[0]))
 				_, err = recoveries.RecoverCell(t.Context(), request)

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"strings"
@@ -10,7 +11,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 var singleCellWithSpareNodes = Config{CellCount: 1, NodeCount: 6}
@@ -31,14 +31,15 @@ func (p restoreProbe) addDestination() {
 	p.WaitForCell(p.destination)
 }
 
-// loseUnmappedDestination moves the bucket to a cell that no stored map lists, which delivers the location "replaced".
-// It then destroys the region and the named directories of that cell's backup.
+// loseUnmappedDestination moves the bucket to a new cell, which delivers the location "replaced". It then destroys
+// the region, the routing maps that list that cell, and the named directories of its backup.
 func (p restoreProbe) loseUnmappedDestination(
 	isSourceStalled bool, directories ...string,
 ) *cellindexv1.InitializeRegionRequest {
 	p.putETag("replaced")
 	p.waitForBackup()
-	acceptUploads := p.refuseUploadsOf(func(machine *Machine) bool { return machine.isControlOnly })
+	mapsPath, earlierMapsPath := p.listBlobs("routing-maps")[0], p.t.TempDir()
+	require.NoError(p.t, os.CopyFS(earlierMapsPath, os.DirFS(mapsPath)))
 	if isSourceStalled {
 		p.applyToVoters(p.source, (*Machine).RefuseUploads)
 	}
@@ -51,7 +52,9 @@ func (p restoreProbe) loseUnmappedDestination(
 	time.Sleep(3 * restoreWindow)
 	require.Equal(p.t, 1, p.countGarbage())
 	p.wipeRegion()
-	acceptUploads()
+	p.refuseUploadsOf(func(*Machine) bool { return false })
+	require.NoError(p.t, errors.Join(os.RemoveAll(mapsPath), os.RemoveAll(p.listBlobs("map-versions")[0])))
+	require.NoError(p.t, os.CopyFS(mapsPath, os.DirFS(earlierMapsPath)))
 	for _, directory := range directories {
 		require.NoError(p.t, os.RemoveAll(p.listBlobs(p.destination.String(), directory)[0]))
 	}
@@ -59,14 +62,16 @@ func (p restoreProbe) loseUnmappedDestination(
 	return &cellindexv1.InitializeRegionRequest{Addresses: p.listAddresses(), BackupUrl: p.store.getURL()}
 }
 
-// initializeWithNamedLosses accepts in request the losses that a first attempt names.
+// initializeWithNamedLosses accepts in request the losses that the refusals name.
 func (p restoreProbe) initializeWithNamedLosses(request *cellindexv1.InitializeRegionRequest) error {
-	err := p.initializeFromBackup(request)
-	if _, names, hasLoss := strings.Cut(fmt.Sprint(err), "--accept-loss "); hasLoss {
+	for {
+		err := p.initializeFromBackup(request)
+		_, names, hasLoss := strings.Cut(fmt.Sprint(err), "--accept-loss ")
+		if !hasLoss || names == strings.Join(request.AcceptedLosses, ",") {
+			return err
+		}
 		request.AcceptedLosses = strings.Split(names, ",")
-		return p.initializeFromBackup(request)
 	}
-	return err
 }
 
 func TestRegionRestoreConsidersWhatAnUnmappedCellHasReleased(t *testing.T) {
@@ -114,22 +119,39 @@ func TestNewCellWithoutASnapshotIsNoLoss(t *testing.T) {
 	})
 }
 
-func TestKnownIssueUnmappedCellWithoutMarksIsIgnored(t *testing.T) {
-	t.Run("old copy", func(t *testing.T) {
-		Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
-			p := startRestoreProbe(region, restoreWindow)
-			err := p.initializeFromBackup(p.loseUnmappedDestination(true, "snapshots", "marks"))
-			knownissue.ExpectFailure(t, "unmapped-cell-lost", err == nil)
-			p.requireETag("replaced")
+func TestMoveWaitsUntilAStoredMapListsItsDestination(t *testing.T) {
+	Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		acceptUploads := p.refuseUploadsOf(func(machine *Machine) bool { return machine.isControlOnly })
+		p.addDestination()
+		time.Sleep(time.Minute)
+		listMoves := func() []*cellindexv1.Move {
+			response, err := cellindexv1.NewMoveServiceClient(p.ConnectToControl()).ListMoves(
+				t.Context(), &cellindexv1.ListMovesRequest{})
+			require.NoError(t, err)
+			require.NotEmpty(t, response.Moves)
+			return response.Moves
+		}
+		for _, move := range listMoves() {
+			require.Equal(t, cellindexv1.Move_ANNOUNCING, move.State)
+			require.Contains(t, move.WaitReason, "routing map that lists cell-002")
+		}
+		acceptUploads()
+		p.WaitUntil("the move has finished", func(*cellindexv1.RegionStatus) bool {
+			return listMoves()[0].State == cellindexv1.Move_SUCCEEDED
 		})
 	})
-	t.Run("no copy", func(t *testing.T) {
-		Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
-			p := startRestoreProbe(region, restoreWindow)
-			request := p.loseUnmappedDestination(false, "snapshots", "marks")
-			message := fmt.Sprint(p.initializeWithNamedLosses(request))
-			knownissue.ExpectFailure(t, "unmapped-cell-lost",
-				strings.Contains(message, "no cell has a complete copy") && !strings.Contains(message, "--accept-loss"))
-		})
+}
+
+func TestRegionRestoreNamesTheLossOfAnOwnerOfWhichTheStoreHasNothing(t *testing.T) {
+	Run(t, singleCellWithSpareNodes, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		request := p.loseUnmappedDestination(false, "snapshots", "marks")
+		require.NoError(t, p.initializeWithNamedLosses(request))
+		require.Contains(t, request.AcceptedLosses, "cell-002:0")
+		p.reconnect()
+		_, err := p.writer.client.CreateBucket(t.Context(),
+			&cellindexv1.CreateBucketRequest{Account: bulkName, Bucket: bulkName})
+		require.NoError(t, err, "the span of the lost bucket is served empty")
 	})
 }

@@ -139,3 +139,31 @@ FencedIncarnationCalls:
   original: fence.WithSender(ctx, state.Cell, leader.Replica().Descriptor().Incarnation)
   replacement: ctx
   tests: TestDestinationIsNotActivatedByADiscardedSource
+
+UnreachableVoterNeedsNoConfirmation:
+  package: internal/control/recovery
+  original: '!slices.Contains(stopped, node.Name)'
+  replacement: len(stopped) == 0
+  test_package: internal/node
+  tests: TestPartitionedMajorityIsDiscardedOnlyOnConfirmationAndArchivedWhenItReturns
+
+UncommittedWritesNeedNoDecision:
+  package: internal/cell
+  original: inspection.UncommittedWrites = describeUncommittedWrites(keysByBucket, bucketsByKey)
+  replacement: ''
+  test_package: internal/node
+  tests: TestOperatorDecidesOnAWriteThatASuccessorCanHaveDiscarded
+
+EarlierReleaseRestartsCell:
+  package: internal/node/replicahost
+  original: protocolVersion >= peerpb.ProtocolV5
+  replacement: 'true'
+  test_package: internal/node
+  tests: TestNodeStartsNoIncarnationThatAnEarlierReleaseOrders
+
+MoveStartsBeforeItsDestinationIsBackedUp:
+  package: internal/control
+  original: stored.CellNodes(id) == nil
+  replacement: id == 0
+  test_package: internal/testing/simulation
+  tests: TestMoveWaitsUntilAStoredMapListsItsDestination

@@ -69,8 +69,9 @@ func (f *fault) confirmRecoveryPlan(ctx context.Context, cell string) error {
 	}
 	f.Logger.Info("recovering cell", "cell", cell, "discarded_nodes", plan.DiscardedNodes)
 	// The region's grace period is shorter than any recovery.
+	discardedNodes := strings.Join(plan.DiscardedNodes, ",")
 	_, err := f.Region.RunCommand(ctx, "cell", "recover", cell,
-		"--accept-freed-locations", "--discard", strings.Join(plan.DiscardedNodes, ","))
+		"--accept-freed-locations", "--keep-uncommitted", "--discard", discardedNodes)
 	return err
 }
 
