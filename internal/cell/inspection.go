@@ -37,7 +37,9 @@ func InspectReplica(
 		inspection.Content, err = DescribeContent(reader, span)
 		for key := range keysByBucket {
 			err = errors.Join(err, index.ScanBuckets(reader, routing.SingleKeySpan(key), func(b index.BucketSummary) {
-				bucketsByKey[key] = &cellindexv1.UncommittedWrites_Key{Account: string(b.Account), Bucket: string(b.Name)}
+				bucketsByKey[key] = &cellindexv1.UncommittedWrites_Key{
+					Account: string(b.Account), Bucket: string(b.Name),
+				}
 			}))
 		}
 		return err

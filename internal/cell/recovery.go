@@ -58,15 +58,6 @@ func RecoveryEffects(recovery ownership.Recovery) (kv.Batch, error) {
 // RequestTimeJump makes the first leader of a new incarnation resume its spans.
 func RequestTimeJump(effects *kv.Batch) { effects.Set(recoveryKey, nil) }
 
-// ParseRecoveredOwnership returns the state that effects set. They include a result of RecoveryEffects.
-func ParseRecoveredOwnership(effects kv.Batch) (*ownership.State, error) {
-	values := valueMap{}
-	if err := effects.ApplyTo(values); err != nil {
-		return nil, err
-	}
-	return readOwnership(values)
-}
-
 // hasUnrecordedRemoval reports whether the routing map lists a node that has left the cell. A recovery
 // from its replica would assume that every leader has waited for it.
 func (l *Leader) hasUnrecordedRemoval() bool {

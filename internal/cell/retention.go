@@ -179,22 +179,14 @@ func WriteRetention(writer kv.Writer, settings *cellindexv1.RetentionSettings) e
 	return writeMessage(writer, settingsKey, newCellSettings(settings))
 }
 
-// WriteRecoveredRetention is WriteRetention for an incarnation that serves no call before startTime.
-// startTime takes effect only with BindIncarnationStart.
-func WriteRecoveredRetention(writer kv.Writer, settings *cellindexv1.RetentionSettings, startTime time.Time) error {
+// WriteRecoveredRetention is WriteRetention for an incarnation that serves no call before startTime,
+// a Unix time in nanoseconds.
+func WriteRecoveredRetention(
+	writer kv.Writer, settings *cellindexv1.RetentionSettings, incarnation uint64, startTime int64,
+) error {
 	recovered := newCellSettings(settings)
-	recovered.IncarnationStartTime = startTime.UnixNano()
+	recovered.DatedIncarnation, recovered.IncarnationStartTime = incarnation, startTime
 	return writeMessage(writer, settingsKey, recovered)
-}
-
-// BindIncarnationStart appends to effects that their WriteRecoveredRetention, if any, dates incarnation.
-func BindIncarnationStart(effects *kv.Batch, incarnation uint64) error {
-	settings, err := ParseSettings(*effects)
-	if err != nil || settings.IncarnationStartTime == 0 {
-		return err
-	}
-	settings.DatedIncarnation = incarnation
-	return writeMessage(effects, settingsKey, settings)
 }
 
 // ParseSettings decodes writes that reproduce the OwnershipKeyspaces of a replica.

@@ -77,7 +77,7 @@ func (c *bulkCommand) chooseTermStarts(
 	}
 	termStarts, err := fetchTermStarts(ctx, c.env, archive.Manifest.GetOwner())
 	if err != nil {
-		fmt.Fprintf(c.env.stderr, "The region of the archive has not said which writes a later leader has discarded: %v\n", err)
+		fmt.Fprintf(c.env.stderr, "The region has not said which writes a later leader has discarded: %v\n", err)
 	}
 	if inspection, err = archive.Inspect(cell.InspectReplica, termStarts); err != nil {
 		return nil, err

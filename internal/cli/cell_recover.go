@@ -47,6 +47,7 @@ cell's replicas, even if they serve. They are archived in turn.`,
 	options.addFlags(command)
 	addConfirmStoppedFlag(command, &request.StoppedNodes)
 	getUncommittedAction = addUncommittedFlags(command)
+	addUnverifiedLocationsFlag(command, &request.AcceptUnverifiedLocations)
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	command.Flags().StringVar(
 		&request.SourceNode,

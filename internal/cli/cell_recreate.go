@@ -35,6 +35,7 @@ unreachable, and while a missing node is paused or reachable from anywhere.`,
 	}
 	options.addFlags(command)
 	addConfirmStoppedFlag(command, &request.StoppedNodes)
+	addUnverifiedLocationsFlag(command, &request.AcceptUnverifiedLocations)
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	return command
 }

@@ -33,7 +33,9 @@ and wait until every cell serves. The nodes must span at least three racks.
 Repeating the command resumes it, and does not change an existing region.
 
 With --from-backup, the region gets the cells, data and settings of a backup under a
-new region ID. Its backup is disabled and its garbage is paused.`,
+new region ID. Its backup is disabled and its garbage is paused. No backup shows all
+garbage that its region has released, so without --accept-unverified-locations the
+command prints what it would restore and what to check, and exits 3.`,
 		Example: "  cellindex init --endpoints 10.0.1.1:7001,10.0.2.1:7001,10.0.3.1:7001 --cells 16",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -97,6 +99,7 @@ new region ID. Its backup is disabled and its garbage is paused.`,
 		"Maximum time to wait for the nodes and cells; 2h with --from-backup")
 	flags.StringVar(&request.BackupUrl, "from-backup", "", "Start from the end of the backup at `URL`")
 	addBackupRegionFlag(command, &request.BackupRegionId)
+	addUnverifiedLocationsFlag(command, &request.AcceptUnverifiedLocations)
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	addAcceptLossFlag(command, &request.AcceptedLosses)
 	command.MarkFlagsOneRequired("cells", "from-backup")

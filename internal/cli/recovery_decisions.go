@@ -57,7 +57,7 @@ func describeUnreachableNodes(names []string) table {
 		return nil
 	}
 	return table{
-		{fmt.Sprintf("Unreachable: %s. If those nodes are only cut off, they keep serving.", strings.Join(names, ", "))},
+		{"Unreachable: " + strings.Join(names, ", ") + ". If those nodes are only cut off, they keep serving."},
 		{"Stop them for good, and then add --confirm-stopped with their names."},
 	}
 }
@@ -73,7 +73,7 @@ func tabulateUncommittedWrites(writes *cellindexv1.UncommittedWrites, maxRowCoun
 	}
 	summary := table{{fmt.Sprintf("Keys with writes that are not known to be committed: %d.", writes.KeyCount)}}
 	if len(printed) < len(writes.Keys) {
-		summary.addRow(fmt.Sprintf("The table has %d of them, and --output json has %d.", len(printed), len(writes.Keys)))
+		summary.addRow(fmt.Sprintf("The table has %d, and --output json has %d.", len(printed), len(writes.Keys)))
 	}
 	return []table{rows, summary}
 }

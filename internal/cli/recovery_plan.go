@@ -97,9 +97,7 @@ func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) err
 			{"gets the span instead if it is a later owner or has a newer copy."},
 		})
 	}
-	if plan.FreedLocationRisk != "" {
-		sections = append(sections, describeFreedLocationRisk(plan))
-	}
+	sections = append(sections, describeLocationRisk(plan)...)
 	sections = append(sections, tabulateUncommittedWrites(plan.UncommittedWrites, maxPrintedKeyCount)...)
 	switch {
 	case plan.BackupTime != nil:
@@ -115,23 +113,39 @@ func printRecoveryPlan(output io.Writer, plan *cellindexv1.CellRecoveryPlan) err
 	return printSections(output, sections)
 }
 
-func describeFreedLocationRisk(plan *cellindexv1.CellRecoveryPlan) table {
-	if plan.Source == nil {
-		return table{{"The result can reference freed locations: " + plan.FreedLocationRisk + "."}}
+// describeLocationRisk returns nothing if the locations are safe.
+func describeLocationRisk(plan *cellindexv1.CellRecoveryPlan) []table {
+	var rows table
+	switch {
+	case plan.FreedLocationRisk != "":
+		rows.addRow("The result can reference freed locations: " + plan.FreedLocationRisk + ".")
+	case plan.UnverifiedLocationRisk != "":
+		rows.addRow("The locations are unverified: " + plan.UnverifiedLocationRisk + ".")
+		rows.addRow("Check whether a collector has freed the garbage of any lost write.")
+	default:
+		return nil
 	}
-	return table{
-		{"The replica can reference freed locations: " + plan.FreedLocationRisk + "."},
-		{"If the cell has a later backup, 'cellindex cell restore' avoids that."},
+	if plan.Source != nil {
+		rows.addRow("If the cell has a later backup, 'cellindex cell restore' can avoid that.")
+	}
+	return []table{rows}
+}
+
+// formatLocationFlag returns the flag that accepts the locations of plan, followed by a space, or "".
+func formatLocationFlag(plan *cellindexv1.CellRecoveryPlan) string {
+	switch {
+	case plan.FreedLocationRisk != "":
+		return "--accept-freed-locations "
+	case plan.UnverifiedLocationRisk != "":
+		return "--accept-unverified-locations "
+	default:
+		return ""
 	}
 }
 
 // formatConfirmation returns the flags that apply plan.
 func formatConfirmation(plan *cellindexv1.CellRecoveryPlan) string {
-	discardFlag := "--discard=" + strings.Join(plan.DiscardedNodes, ",")
-	if plan.FreedLocationRisk != "" {
-		return "--accept-freed-locations " + discardFlag
-	}
-	return discardFlag
+	return formatLocationFlag(plan) + "--discard=" + strings.Join(plan.DiscardedNodes, ",")
 }
 
 func tabulateInspectedReplicas(replicas []*cellindexv1.CellRecoveryPlan_Replica) table {

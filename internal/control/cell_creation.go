@@ -38,7 +38,7 @@ func (r *region) newCellEffects(id routing.CellID) (kv.Batch, error) {
 	}
 	effects, err := cell.InitialEffects(id, time.Duration(*r.state.GarbageGracePeriod))
 	if retention := r.findRetention(); err == nil && retention != nil {
-		err = cell.WriteRecoveredRetention(&effects, retention, time.Now())
+		err = cell.WriteRetention(&effects, retention)
 	}
 	return effects, err
 }

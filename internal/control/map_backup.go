@@ -141,12 +141,18 @@ func (b *MapBackup) writeMap(ctx context.Context, writer *leader, routingMap *ro
 }
 
 // checkBackupListsCell fails if a restore of the region could omit the cell name, and so any span that moves to it.
+// A cell that owns a span has passed this check, or was in the first map of the backup.
 func (r *region) checkBackupListsCell(name string) error {
 	url := r.findRetention().GetBackupUrl()
 	if url == "" {
 		return nil
 	}
 	id, err := routing.ParseCellID(name)
+	for route := range r.routingMap.Routes() {
+		if route.Cell == id {
+			return nil
+		}
+	}
 	if stored := r.backedUpMap.Load(); stored == nil || stored.CellNodes(id) == nil ||
 		peerpb.ReadSettings(stored.ControlBackup()).Retention.GetBackupUrl() != url {
 		return fmt.Errorf("the backup store is not known to have a routing map that lists %s: "+

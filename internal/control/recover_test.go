@@ -120,10 +120,9 @@ func TestLostCellDoesNotStartOnANodeThatWasReservedSinceItsPlan(t *testing.T) {
 		})
 		require.NoError(t, err)
 		r.requireAccepted(maintenance, (*voters)[0])
-		_, err = runCommand(t.Context(), r.controller, func(ctx context.Context, l *leader) (*uint64, error) {
-			placed := routing.Cell{ID: 1, Nodes: *voters}
-			incarnation, err := l.startIncarnation(ctx, recovery.Restart{}, placed, nil, nil)
-			return &incarnation, err
+		restart := &recovery.Restart{Summary: &cellindexv1.CellRecoveryPlan{Voters: *voters}}
+		_, err = runCommand(t.Context(), r.controller, func(ctx context.Context, l *leader) (*recovery.Restart, error) {
+			return restart, l.startIncarnation(ctx, 1, restart, nil)
 		})
 		require.ErrorContains(t, err, "a planned node has become reserved")
 		require.EqualValues(t, 1, r.ListCells()[1].Incarnation)

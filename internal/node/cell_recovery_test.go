@@ -18,10 +18,11 @@ import (
 )
 
 // newRecoveryRequest confirms that discardedNodes are stopped, and keeps uncommitted writes.
+// No control cell runs, so the locations are unverified.
 func newRecoveryRequest(id routing.CellID, discardedNodes ...string) *cellindexv1.RecoverCellRequest {
 	return &cellindexv1.RecoverCellRequest{
 		Cell: id.String(), DiscardedNodes: discardedNodes, StoppedNodes: discardedNodes,
-		UncommittedAction: cellindexv1.UncommittedWrites_KEEP,
+		UncommittedAction: cellindexv1.UncommittedWrites_KEEP, AcceptUnverifiedLocations: true,
 	}
 }
 

@@ -166,7 +166,7 @@ func TestRecoveryOfAnArchiveDiscardsItsUncommittedWrite(t *testing.T) {
 		plan, err := r.requestRecovery(archiveFormerLeader(r, leader, followers))
 		require.NoError(t, err)
 		request := newRecoveryRequest(testCell, plan.DiscardedNodes...)
-		request.Archive, request.AcceptFreedLocations = recovery.NewestArchive, true
+		request.Archive = recovery.NewestArchive
 		r.requireUncommittedKey(request, "key")
 		request.UncommittedAction = cellindexv1.UncommittedWrites_DISCARD
 		_, err = r.requestRecovery(request)
@@ -193,16 +193,6 @@ func (r *testRegion) mapCellTo(machines ...*testMachine) {
 	next, err := r.w.node.maps.Current().Apply(routing.Change{SetCells: []routing.Cell{mapped}})
 	require.NoError(r.t, err)
 	require.NoError(r.t, r.w.node.maps.Set(next))
-}
-
-// A leader stops waiting for a replica once it has replaced it.
-func TestRecoveryFromARemovedLeaderWithUncommittedEntriesNeedsTheFlag(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		leader, followers, _ := discardWrite(t, r)
-		r.deleteTermStarts()
-		r.mapCellTo(followers[0], followers[1], r.w)
-		require.ErrorContains(t, recoverFromSurvivor(r, leader, followers), "--accept-freed-locations")
-	})
 }
 
 // replaceFormerLeader moves its replica to w. No routing map shows that, because the control cell does not run.
@@ -255,36 +245,6 @@ func TestLocationOfAWriteFromBeforeARecoveryStaysPending(t *testing.T) {
 	})
 }
 
-// The destination's leader does not wait for a member of the source.
-func TestRecoveryWithUncommittedWritesOfAMovedSpanNeedsTheFlag(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		leader, followers, _ := discardWrite(t, r)
-		r.deleteTermStarts()
-		returned, err := r.w.node.maps.Current().Apply(routing.Change{
-			SetRoutes: []routing.Route{{Span: routing.FullSpan, Cell: testCell, Epoch: 3}},
-		})
-		require.NoError(t, err)
-		require.NoError(t, r.w.node.maps.Set(returned))
-		require.ErrorContains(t, recoverFromSurvivor(r, leader, followers), "--accept-freed-locations")
-	})
-}
-
-// The destination can have served the span, although no reachable map shows the end of its move.
-func TestRecoveryWithUncommittedWritesOfAnAnnouncedMoveNeedsTheFlag(t *testing.T) {
-	runInRegion(t, 2, func(t *testing.T, r *testRegion) {
-		leader, followers, _ := discardWrite(t, r)
-		r.deleteTermStarts()
-		followers[0].powerOff()
-		followers[1].powerOff()
-		route := routing.InitialRoutes(2)[0]
-		route.MoveDestination = testCell + 1
-		announced, err := r.w.node.maps.Current().Apply(routing.Change{SetRoutes: []routing.Route{route}})
-		require.NoError(t, err)
-		require.NoError(t, r.w.node.maps.Set(announced))
-		require.ErrorContains(t, recoverFromSurvivor(r, leader, followers), "--accept-freed-locations")
-	})
-}
-
 // archiveFormerLeader returns the dry run of a recovery from that archive.
 func archiveFormerLeader(r *testRegion, leader *testMachine, followers []*testMachine) *cellindexv1.RecoverCellRequest {
 	r.mapCellTo(followers[0], followers[1], r.w)
@@ -296,16 +256,6 @@ func archiveFormerLeader(r *testRegion, leader *testMachine, followers []*testMa
 	require.NoError(r.t, err)
 	leader.start()
 	leader.waitForArchive()
+	time.Sleep(5 * time.Second) // The learner becomes a voter, which a plan then lists.
 	return &cellindexv1.RecoverCellRequest{Cell: testCell.String(), Archive: recovery.NewestArchive, DryRun: true}
-}
-
-func TestRecoveryOfAnArchiveWithUncommittedWritesNeedsTheFlag(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		leader, followers, _ := discardWrite(t, r)
-		r.deleteTermStarts()
-		plan, err := (&recoveryService{node: r.w.node}).RecoverCell(
-			t.Context(), archiveFormerLeader(r, leader, followers))
-		require.NoError(t, err)
-		require.NotEmpty(t, plan.FreedLocationRisk)
-	})
 }

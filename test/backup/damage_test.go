@@ -82,7 +82,7 @@ func TestRestoresRefuseAGapUntilItsLossIsAccepted(t *testing.T) {
 			require.Equal(t, []string{"before"}, f.listKeys(bucket))
 
 			f.wipeRegion()
-			f.RequireCLI(f.requireGapRefusal("init", "--from-backup", copied.url)...)
+			f.RequireCLI(f.requireGapRefusal("init", unverified, "--from-backup", copied.url)...)
 			require.Equal(t, []string{"before"}, newFixture(t, f.Region).listKeys(bucket))
 		})
 	}
@@ -99,7 +99,8 @@ func TestRegionIsRestoredUpToATruncatedLastSegmentAndNamesTheLoss(t *testing.T) 
 	segments := listBlobs(t, store, "segments/*")
 	require.NoError(t, filedamage.Truncate(segments[len(segments)-1]))
 
-	f.requireFailure(1, "is restored and serves, but cell-001 loses its writes", "init", "--from-backup", store.url)
+	f.requireFailure(1, "is restored and serves, but cell-001 loses its writes",
+		"init", unverified, "--from-backup", store.url)
 	require.Equal(t, []string{"before"}, newFixture(t, f.Region).listKeys(bucket))
 }
 
@@ -115,10 +116,10 @@ func TestRepeatedInitNamesTheLossThatAnInterruptedOneHasNotPrinted(t *testing.T)
 	require.NoError(t, filedamage.Truncate(segments[len(segments)-1]))
 	f.restoreWithoutAcknowledgement(store)
 
-	f.requireFailure(3, "already form region", "init", "--from-backup", store.url+"-other")
-	result := f.requireFailure(1, "but cell-001 loses its writes", "init", "--from-backup", store.url)
+	f.requireFailure(3, "already form region", "init", unverified, "--from-backup", store.url+"-other")
+	result := f.requireFailure(1, "but cell-001 loses its writes", "init", unverified, "--from-backup", store.url)
 	require.Contains(t, result.Stdout, "may be lost")
-	f.requireFailure(3, "already form region", "init", "--from-backup", store.url)
+	f.requireFailure(3, "already form region", "init", unverified, "--from-backup", store.url)
 }
 
 func TestRepeatedInitAfterAnUnacknowledgedRestoreFails(t *testing.T) {
@@ -129,13 +130,13 @@ func TestRepeatedInitAfterAnUnacknowledgedRestoreFails(t *testing.T) {
 	f.waitForBackup()
 	f.wipeRegion()
 	f.restoreWithoutAcknowledgement(store)
-	result := f.requireFailure(3, "an earlier command has restored", "init", "--from-backup", store.url)
+	result := f.requireFailure(3, "an earlier command has restored", "init", unverified, "--from-backup", store.url)
 	require.Contains(t, result.Stdout, "may be lost")
 }
 
 func (f fixture) restoreWithoutAcknowledgement(store backupStore) {
 	t := f.t
-	request := &cellindexv1.InitializeRegionRequest{BackupUrl: store.url}
+	request := &cellindexv1.InitializeRegionRequest{BackupUrl: store.url, AcceptUnverifiedLocations: true}
 	for _, node := range f.Nodes {
 		request.Addresses = append(request.Addresses, node.Address)
 	}
@@ -196,18 +197,18 @@ func TestRestoresRefuseDeletedLastSegmentsUntilTheirLossIsAccepted(t *testing.T)
 			require.NoError(t, os.CopyFS(cellDirectory, os.DirFS(shortened)))
 			f.requireFailure(1, "failed verification", "backup", "verify", copied.url)
 
-			restore := func(arguments ...string) {
+			restore := func(hasRecordOfRelease bool, arguments ...string) {
 				arguments = f.requireGapRefusal(arguments...)
-				if test.freesLocation {
+				if test.freesLocation && hasRecordOfRelease {
 					f.requireFailure(3, "can reference freed locations", arguments...)
 					arguments = append(arguments, "--accept-freed-locations")
 				}
 				f.RequireCLI(arguments...)
 				require.Equal(t, []string{"before"}, newFixture(t, f.Region).listKeys(bucket))
 			}
-			restore("cell", "restore", "cell-001", "--confirm")
+			restore(true, "cell", "restore", "cell-001", "--confirm")
 			f.wipeRegion()
-			restore("init", "--from-backup", copied.url)
+			restore(!test.deletesMark, "init", unverified, "--from-backup", copied.url)
 		})
 	}
 }
@@ -222,7 +223,7 @@ func TestRegionRestoreRefusesACellWhoseUploadsEndedBeforeTheOthers(t *testing.T)
 	earlyEnd := f.fetchBackupStatus().Cells[0].RestorableUntil.AsTime()
 	f.wipeRegion()
 	f.requireFailure(1, "cell-001 loses any writes after", "backup", "verify", store.url)
-	arguments := f.requireLossRefusal("cell-001 loses any writes after", "init", "--from-backup", store.url)
+	arguments := f.requireLossRefusal("cell-001 loses any writes after", "init", unverified, "--from-backup", store.url)
 	require.NotContains(t, arguments[len(arguments)-1], "cell-002")
 	require.Contains(t, f.RequireCLI(arguments...), "Writes after "+earlyEnd.Format(time.RFC3339Nano))
 }
@@ -255,7 +256,8 @@ func TestRegionIsRestoredWithoutACellOnceThatLossIsAccepted(t *testing.T) {
 			f.wipeRegion()
 			damage(t, store)
 
-			f.RequireCLI(f.requireLossRefusal("cell-001 loses every bucket", "init", "--from-backup", store.url)...)
+			f.RequireCLI(f.requireLossRefusal("cell-001 loses every bucket",
+				"init", unverified, "--from-backup", store.url)...)
 			f = newFixture(t, f.Region)
 			f.requireOneOwnerOfEachSpan()
 			require.Equal(t, []string{"key"}, f.listKeys(kept))

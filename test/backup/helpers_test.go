@@ -194,3 +194,6 @@ func (f fixture) requireFailure(exitCode int, expected string, arguments ...stri
 }
 
 func formatNow() string { return time.Now().Format(time.RFC3339Nano) }
+
+// unverified is the flag that every restore of a region needs.
+const unverified = "--accept-unverified-locations"

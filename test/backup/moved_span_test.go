@@ -1,14 +1,13 @@
 package backup_test
 
 import (
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 )
 
-// The source stops within the restore window, so its marks show none of the garbage that the destination releases.
-func TestOldSurvivorThatMissedAMoveNeedsTheFlag(t *testing.T) {
+// The destination serves the span, so nothing that it releases concerns the recovered source.
+func TestOldSurvivorThatMissedAMoveRelinquishesItsSpan(t *testing.T) {
 	t.Parallel()
 	f := startSeparateCells(t)
 	f.RequireCLI("backup", "enable", newDirectoryStore(t).url, "--restore-window", "8s")
@@ -19,10 +18,7 @@ func TestOldSurvivorThatMissedAMoveNeedsTheFlag(t *testing.T) {
 	f.RequireCLI("object", "delete", account+"/"+bucket+"/key")
 	f.RequireCLI("bucket", "move", account+"/"+bucket)
 	command := f.loseMajority(survivor, lostVoters)
-	f.waitUntil(func() bool {
-		return strings.Contains(f.RunCLI("cell", "recover", lostCell.String(), "--dry-run").Stdout, "can have moved")
-	})
-	require.Contains(t, f.RunCLI(command...).Stderr, "--accept-freed-locations")
-	f.RequireCLI(append(command, "--accept-freed-locations")...)
+	require.Contains(t, f.RequireCLI(command...), "relinquished")
 	f.WaitForCell(lostCell)
+	require.Empty(t, f.listKeys(bucket))
 }

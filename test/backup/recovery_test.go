@@ -29,7 +29,9 @@ func (f fixture) loseMajority(survivor *devcluster.Process, lostVoters []string)
 	require.NoError(f.t, survivor.Start())
 	f.destroyDisks(lostVoters...)
 	f.waitUntil(func() bool { return f.RunCLI("cell", "recover", lostCell.String(), "--dry-run").ExitCode == 0 })
-	return []string{"cell", "recover", lostCell.String(), "--keep-uncommitted", "--discard", strings.Join(lostVoters, ",")}
+	return []string{
+		"cell", "recover", lostCell.String(), "--keep-uncommitted", "--discard", strings.Join(lostVoters, ","),
+	}
 }
 
 func TestRecoveredCellKeepsAPauseThatItsSurvivorMissed(t *testing.T) {

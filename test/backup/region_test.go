@@ -96,8 +96,9 @@ func TestRegionIsRestoredFromBackupsThatEndOnBothSidesOfAMove(t *testing.T) {
 	require.NoError(t, errors.Join(os.Rename(newer, older+"~"), os.Rename(older, newer), os.Rename(older+"~", older)))
 	f.wipeRegion()
 	// The older backup ends early enough to be a named loss only if the move was slow.
-	if result := f.RunCLI("init", "--from-backup", store.url); result.ExitCode != 0 {
-		f.RequireCLI(f.requireLossRefusal("cell-001 loses any writes after", "init", "--from-backup", store.url)...)
+	if result := f.RunCLI("init", unverified, "--from-backup", store.url); result.ExitCode != 0 {
+		f.RequireCLI(f.requireLossRefusal("cell-001 loses any writes after",
+			"init", unverified, "--from-backup", store.url)...)
 	}
 	restored := newFixture(t, f.Region)
 	restored.requireOneOwnerOfEachSpan()
@@ -105,7 +106,7 @@ func TestRegionIsRestoredFromBackupsThatEndOnBothSidesOfAMove(t *testing.T) {
 
 	f.requireFailure(1, "no cell has a complete copy of span", "backup", "verify", earlier.url)
 	f.wipeRegion()
-	f.RequireCLI(f.requireLossRefusal("cell-002 loses", "init", "--from-backup", earlier.url)...)
+	f.RequireCLI(f.requireLossRefusal("cell-002 loses", "init", unverified, "--from-backup", earlier.url)...)
 	restored = newFixture(t, f.Region)
 	restored.requireOneOwnerOfEachSpan()
 	require.Equal(t, []string{"key"}, restored.listKeys(kept))

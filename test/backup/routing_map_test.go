@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/storage/blob"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 	"github.com/vokara/cellindex/internal/testing/s3test"
@@ -50,13 +51,25 @@ func TestRegionIsRestoredWithACellThatNoStoredMapLists(t *testing.T) {
 	storeURL := startStoreThatRefusesMaps(t, &refusesMaps)
 	f, _ := startOneCell(t)
 	f.RequireCLI("backup", "enable", storeURL)
-	refusesMaps.Store(true)
+	store, err := blob.Open(storeURL)
+	require.NoError(t, err)
+	defer store.Close()
+	mapsDirectory := f.fetchBackupStatus().RegionId + "/routing-maps"
+	earlierMaps, err := store.List(t.Context(), mapsDirectory, "")
+	require.NoError(t, err)
 	f.RequireCLI("cell", "add")
+	refusesMaps.Store(true)
+	f.RequireCLI("limit", "set", account, "5000") // The control cell now fails to store its map.
+	f.WaitUntil(hasProblem("backup_failing"))
+	laterMaps, err := store.List(t.Context(), mapsDirectory, earlierMaps[0].Name)
+	require.NoError(t, err)
+	for _, entry := range laterMaps {
+		require.NoError(t, store.Delete(t.Context(), mapsDirectory+"/"+entry.Name))
+	}
 	f = newFixture(t, f.Region)
 	bucket := f.createBucketIn(otherCell, "added")
 	f.putObject(bucket, "key", "key")
 	f.waitForBackup()
-	f.WaitUntil(hasProblem("backup_failing"))
 	require.Contains(t, f.RequireCLI("backup", "status"), "Access denied.")
 	f.waitUntil(func() bool {
 		result := f.RunCLI("backup", "verify")
@@ -65,7 +78,7 @@ func TestRegionIsRestoredWithACellThatNoStoredMapLists(t *testing.T) {
 	})
 
 	f.wipeRegion()
-	f.RequireCLI(f.requireLossRefusal("the backup lacks routing map", "init", "--from-backup", storeURL)...)
+	f.RequireCLI(f.requireLossRefusal("the backup lacks routing map", "init", unverified, "--from-backup", storeURL)...)
 	restored := newFixture(t, f.Region)
 	restored.requireOneOwnerOfEachSpan()
 	require.Equal(t, []string{"key"}, restored.listKeys(bucket))
@@ -86,7 +99,8 @@ func TestRegionRestoreRefusesAnEarlierRoutingMapUntilItIsAccepted(t *testing.T) 
 	removeAll(t, maps[len(maps)-1])
 
 	f.requireFailure(1, "the backup lacks routing map", "backup", "verify", store.url)
-	f.RequireCLI(f.requireLossRefusal("loses the changes of its settings", "init", "--from-backup", store.url)...)
+	f.RequireCLI(f.requireLossRefusal("loses the changes of its settings",
+		"init", unverified, "--from-backup", store.url)...)
 }
 
 func TestDamageInTheBackupOfARemovedCellIsAProblemUntilTheFileIsBack(t *testing.T) {
@@ -116,7 +130,7 @@ func TestVerificationCoversARemovedCell(t *testing.T) {
 	f.waitForBackup() // The control cell has then written its map.
 	require.Contains(t, f.RequireCLI("backup", "verify"), "cell-002")
 	f.wipeRegion()
-	require.Contains(t, f.RequireCLI("init", "--from-backup", store.url), "with 1 cell")
+	require.Contains(t, f.RequireCLI("init", unverified, "--from-backup", store.url), "with 1 cell")
 
 	require.NoError(t, os.RemoveAll(filepath.Join(regionDirectory, "cell-002")))
 	failure := f.requireFailure(1, "failed verification", "backup", "verify", store.url)

@@ -1,7 +1,9 @@
 package verification
 
 import (
+	"errors"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -55,10 +57,14 @@ func newInitArguments(region *devtest.Region, url string) []string {
 	return []string{"init", "--from-backup", url, "--endpoints", strings.Join(addresses, ",")}
 }
 
-// startCellOf returns a region that runs binary, with one cell on its first three nodes, and its backup's URL.
-func startCellOf(t *testing.T, binary string) (_ *devtest.Region, url string) {
-	config := devcluster.Config{Binary: binary, Layout: devcluster.Layout{NodeCount: 3, CellCount: 1}}
+// startPreviousCell returns a region of the previous release with one cell on its first three nodes, and
+// its backup's URL. Its commands run this release.
+func startPreviousCell(t *testing.T) (_ *devtest.Region, url string) {
+	link := filepath.Join(t.TempDir(), "cellindex")
+	require.NoError(t, os.Symlink(getPreviousBinary(t), link))
+	config := devcluster.Config{Binary: link, Layout: devcluster.Layout{NodeCount: 3, CellCount: 1}}
 	region, url := devtest.Start(t, config), "file://"+t.TempDir()
+	require.NoError(t, errors.Join(os.Remove(link), os.Symlink(devtest.GetBinary(t), link)))
 	region.RequireCLI("bucket", "create", "acme/photos")
 	region.RequireCLI("backup", "enable", url)
 	return region, url
@@ -81,7 +87,7 @@ func requireUpgradedBucket(t *testing.T, region *devtest.Region) {
 func TestCellIsRecoveredOnlyByUpgradedNodes(t *testing.T) {
 	t.Parallel()
 	previous, current := getPreviousBinary(t), devtest.GetBinary(t)
-	region, _ := startCellOf(t, previous)
+	region, _ := startPreviousCell(t)
 	restartEmptyNodes(t, previous, region.Nodes[1:3]...)
 	coordinator := region.Nodes[3]
 	arguments := []string{
@@ -101,7 +107,7 @@ func TestCellIsRecoveredOnlyByUpgradedNodes(t *testing.T) {
 func TestBackupIsRestoredOnlyByUpgradedNodes(t *testing.T) {
 	t.Parallel()
 	previous, current := getPreviousBinary(t), devtest.GetBinary(t)
-	region, url := startCellOf(t, previous)
+	region, url := startPreviousCell(t)
 	arguments := []string{"cell", "restore", "cell-001", "--confirm", "--accept-freed-locations"}
 	restartEmptyNodes(t, previous, region.Nodes[:3]...)
 	requireRefusal(t, region, "a node of an earlier release has planned it", arguments...)

@@ -1257,9 +1257,11 @@ type RecreateCellRequest struct {
 	// Required if the plan has a freed_location_risk, unless dry_run is set.
 	AcceptFreedLocations bool `protobuf:"varint,4,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
 	// The nodes that the operator has stopped. It must include the plan's unreachable_nodes, unless dry_run is set.
-	StoppedNodes  []string `protobuf:"bytes,5,rep,name=stopped_nodes,json=stoppedNodes,proto3" json:"stopped_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoppedNodes []string `protobuf:"bytes,5,rep,name=stopped_nodes,json=stoppedNodes,proto3" json:"stopped_nodes,omitempty"`
+	// Required if the plan has an unverified_location_risk, unless dry_run or accept_freed_locations is set.
+	AcceptUnverifiedLocations bool `protobuf:"varint,6,opt,name=accept_unverified_locations,json=acceptUnverifiedLocations,proto3" json:"accept_unverified_locations,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *RecreateCellRequest) Reset() {
@@ -1325,6 +1327,13 @@ func (x *RecreateCellRequest) GetStoppedNodes() []string {
 		return x.StoppedNodes
 	}
 	return nil
+}
+
+func (x *RecreateCellRequest) GetAcceptUnverifiedLocations() bool {
+	if x != nil {
+		return x.AcceptUnverifiedLocations
+	}
+	return false
 }
 
 type RepairSpansRequest struct {
@@ -1744,13 +1753,14 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x10calls_per_second\x18\x03 \x01(\rR\x0ecallsPerSecond\"=\n" +
 	"\n" +
 	"RateLimits\x12/\n" +
-	"\x06limits\x18\x01 \x03(\v2\x17.cellindex.v1.RateLimitR\x06limits\"\xc6\x01\n" +
+	"\x06limits\x18\x01 \x03(\v2\x17.cellindex.v1.RateLimitR\x06limits\"\x86\x02\n" +
 	"\x13RecreateCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
 	"\x0fdiscarded_nodes\x18\x03 \x03(\tR\x0ediscardedNodes\x124\n" +
 	"\x16accept_freed_locations\x18\x04 \x01(\bR\x14acceptFreedLocations\x12#\n" +
-	"\rstopped_nodes\x18\x05 \x03(\tR\fstoppedNodes\"P\n" +
+	"\rstopped_nodes\x18\x05 \x03(\tR\fstoppedNodes\x12>\n" +
+	"\x1baccept_unverified_locations\x18\x06 \x01(\bR\x19acceptUnverifiedLocations\"P\n" +
 	"\x12RepairSpansRequest\x12\x17\n" +
 	"\adry_run\x18\x01 \x01(\bR\x06dryRun\x12!\n" +
 	"\flossy_owners\x18\x02 \x03(\tR\vlossyOwners\"U\n" +

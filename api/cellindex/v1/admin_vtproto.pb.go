@@ -457,6 +457,7 @@ func (m *RecreateCellRequest) CloneVT() *RecreateCellRequest {
 	r.Cell = m.Cell
 	r.DryRun = m.DryRun
 	r.AcceptFreedLocations = m.AcceptFreedLocations
+	r.AcceptUnverifiedLocations = m.AcceptUnverifiedLocations
 	if rhs := m.DiscardedNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -1223,6 +1224,9 @@ func (this *RecreateCellRequest) EqualVT(that *RecreateCellRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AcceptUnverifiedLocations != that.AcceptUnverifiedLocations {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2481,6 +2485,16 @@ func (m *RecreateCellRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptUnverifiedLocations {
+		i--
+		if m.AcceptUnverifiedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x30
+	}
 	if len(m.StoppedNodes) > 0 {
 		for iNdEx := len(m.StoppedNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.StoppedNodes[iNdEx])
@@ -3206,6 +3220,9 @@ func (m *RecreateCellRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AcceptUnverifiedLocations {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6212,6 +6229,26 @@ func (m *RecreateCellRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoppedNodes = append(m.StoppedNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptUnverifiedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptUnverifiedLocations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -947,16 +947,18 @@ type RestoreCellRequest struct {
 	Cell  string                 `protobuf:"bytes,1,opt,name=cell,proto3" json:"cell,omitempty"`
 	// Return the plan without applying it.
 	DryRun bool `protobuf:"varint,2,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	// Restore even a state whose garbage has since been released.
+	// Required if the plan has a freed_location_risk, unless dry_run is set.
 	AcceptFreedLocations bool `protobuf:"varint,20,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
 	// See InitializeRegionRequest.
 	AcceptedLosses []string `protobuf:"bytes,40,rep,name=accepted_losses,json=acceptedLosses,proto3" json:"accepted_losses,omitempty"`
 	// The backup_time of the confirmed plan. An earlier state is refused.
 	MinBackupTime *timestamppb.Timestamp `protobuf:"bytes,41,opt,name=min_backup_time,json=minBackupTime,proto3" json:"min_backup_time,omitempty"`
 	// The nodes that the operator has stopped. It must include the plan's unreachable_nodes, unless dry_run is set.
-	StoppedNodes  []string `protobuf:"bytes,3,rep,name=stopped_nodes,json=stoppedNodes,proto3" json:"stopped_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StoppedNodes []string `protobuf:"bytes,3,rep,name=stopped_nodes,json=stoppedNodes,proto3" json:"stopped_nodes,omitempty"`
+	// Required if the plan has an unverified_location_risk, unless dry_run or accept_freed_locations is set.
+	AcceptUnverifiedLocations bool `protobuf:"varint,4,opt,name=accept_unverified_locations,json=acceptUnverifiedLocations,proto3" json:"accept_unverified_locations,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *RestoreCellRequest) Reset() {
@@ -1029,6 +1031,13 @@ func (x *RestoreCellRequest) GetStoppedNodes() []string {
 		return x.StoppedNodes
 	}
 	return nil
+}
+
+func (x *RestoreCellRequest) GetAcceptUnverifiedLocations() bool {
+	if x != nil {
+		return x.AcceptUnverifiedLocations
+	}
+	return false
 }
 
 type AllocateRestoreIDRequest struct {
@@ -1357,14 +1366,15 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\aproblem\x18\x05 \x01(\tR\aproblem\x12\x16\n" +
 	"\x06damage\x18\x14 \x01(\tR\x06damage\x12\x1a\n" +
 	"\bdiverged\x18\x15 \x01(\bR\bdiverged\x12D\n" +
-	"\x10problem_duration\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\x0fproblemDuration\"\x89\x02\n" +
+	"\x10problem_duration\x18\x16 \x01(\v2\x19.google.protobuf.DurationR\x0fproblemDuration\"\xc9\x02\n" +
 	"\x12RestoreCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x124\n" +
 	"\x16accept_freed_locations\x18\x14 \x01(\bR\x14acceptFreedLocations\x12'\n" +
 	"\x0faccepted_losses\x18( \x03(\tR\x0eacceptedLosses\x12B\n" +
 	"\x0fmin_backup_time\x18) \x01(\v2\x1a.google.protobuf.TimestampR\rminBackupTime\x12#\n" +
-	"\rstopped_nodes\x18\x03 \x03(\tR\fstoppedNodes\"L\n" +
+	"\rstopped_nodes\x18\x03 \x03(\tR\fstoppedNodes\x12>\n" +
+	"\x1baccept_unverified_locations\x18\x04 \x01(\bR\x19acceptUnverifiedLocations\"L\n" +
 	"\x18AllocateRestoreIDRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\":\n" +

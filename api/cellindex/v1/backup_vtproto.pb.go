@@ -314,6 +314,7 @@ func (m *RestoreCellRequest) CloneVT() *RestoreCellRequest {
 	r.DryRun = m.DryRun
 	r.AcceptFreedLocations = m.AcceptFreedLocations
 	r.MinBackupTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.MinBackupTime).CloneVT())
+	r.AcceptUnverifiedLocations = m.AcceptUnverifiedLocations
 	if rhs := m.AcceptedLosses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
 		copy(tmpContainer, rhs)
@@ -861,6 +862,9 @@ func (this *RestoreCellRequest) EqualVT(that *RestoreCellRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.AcceptUnverifiedLocations != that.AcceptUnverifiedLocations {
+		return false
 	}
 	if this.AcceptFreedLocations != that.AcceptFreedLocations {
 		return false
@@ -1967,6 +1971,16 @@ func (m *RestoreCellRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xa0
 	}
+	if m.AcceptUnverifiedLocations {
+		i--
+		if m.AcceptUnverifiedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.StoppedNodes) > 0 {
 		for iNdEx := len(m.StoppedNodes) - 1; iNdEx >= 0; iNdEx-- {
 			i -= len(m.StoppedNodes[iNdEx])
@@ -2582,6 +2596,9 @@ func (m *RestoreCellRequest) SizeVT() (n int) {
 			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.AcceptUnverifiedLocations {
+		n += 2
 	}
 	if m.AcceptFreedLocations {
 		n += 3
@@ -5170,6 +5187,26 @@ func (m *RestoreCellRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.StoppedNodes = append(m.StoppedNodes, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptUnverifiedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptUnverifiedLocations = bool(v != 0)
 		case 20:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptFreedLocations", wireType)

@@ -126,6 +126,8 @@ type InitializeRegionRequest struct {
 	BackupUrl string `protobuf:"bytes,20,opt,name=backup_url,json=backupUrl,proto3" json:"backup_url,omitempty"`
 	// Required if backup_url holds the backups of several regions.
 	BackupRegionId string `protobuf:"bytes,21,opt,name=backup_region_id,json=backupRegionId,proto3" json:"backup_region_id,omitempty"`
+	// Required with backup_url, unless accept_freed_locations is set: only the source region knows what it has released.
+	AcceptUnverifiedLocations bool `protobuf:"varint,22,opt,name=accept_unverified_locations,json=acceptUnverifiedLocations,proto3" json:"accept_unverified_locations,omitempty"`
 	// Restore even a backup whose garbage has since been released.
 	AcceptFreedLocations bool `protobuf:"varint,25,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
 	// The names that a refusal lists, such as CELL:INDEX for a cell that loses the entries after INDEX.
@@ -211,6 +213,13 @@ func (x *InitializeRegionRequest) GetBackupRegionId() string {
 		return x.BackupRegionId
 	}
 	return ""
+}
+
+func (x *InitializeRegionRequest) GetAcceptUnverifiedLocations() bool {
+	if x != nil {
+		return x.AcceptUnverifiedLocations
+	}
+	return false
 }
 
 func (x *InitializeRegionRequest) GetAcceptFreedLocations() bool {
@@ -340,7 +349,7 @@ const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	"\x19AcknowledgeRestoreRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1b\n" +
 	"\tregion_id\x18\x02 \x01(\tR\bregionId\"\x1c\n" +
-	"\x1aAcknowledgeRestoreResponse\"\x9a\x03\n" +
+	"\x1aAcknowledgeRestoreResponse\"\xda\x03\n" +
 	"\x17InitializeRegionRequest\x12\x1c\n" +
 	"\taddresses\x18\x01 \x03(\tR\taddresses\x12\x1d\n" +
 	"\n" +
@@ -350,7 +359,8 @@ const file_api_cellindex_v1_bootstrap_proto_rawDesc = "" +
 	" garbage_grace_period_nanoseconds\x18\x05 \x01(\x03R\x1dgarbageGracePeriodNanoseconds\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x14 \x01(\tR\tbackupUrl\x12(\n" +
-	"\x10backup_region_id\x18\x15 \x01(\tR\x0ebackupRegionId\x124\n" +
+	"\x10backup_region_id\x18\x15 \x01(\tR\x0ebackupRegionId\x12>\n" +
+	"\x1baccept_unverified_locations\x18\x16 \x01(\bR\x19acceptUnverifiedLocations\x124\n" +
 	"\x16accept_freed_locations\x18\x19 \x01(\bR\x14acceptFreedLocations\x12'\n" +
 	"\x0faccepted_losses\x18\x1e \x03(\tR\x0eacceptedLosses\"\xfd\x02\n" +
 	"\x18InitializeRegionResponse\x12\x1b\n" +

@@ -70,6 +70,7 @@ func (m *InitializeRegionRequest) CloneVT() *InitializeRegionRequest {
 	r.GarbageGracePeriodNanoseconds = m.GarbageGracePeriodNanoseconds
 	r.BackupUrl = m.BackupUrl
 	r.BackupRegionId = m.BackupRegionId
+	r.AcceptUnverifiedLocations = m.AcceptUnverifiedLocations
 	r.AcceptFreedLocations = m.AcceptFreedLocations
 	if rhs := m.Addresses; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -201,6 +202,9 @@ func (this *InitializeRegionRequest) EqualVT(that *InitializeRegionRequest) bool
 		return false
 	}
 	if this.BackupRegionId != that.BackupRegionId {
+		return false
+	}
+	if this.AcceptUnverifiedLocations != that.AcceptUnverifiedLocations {
 		return false
 	}
 	if this.AcceptFreedLocations != that.AcceptFreedLocations {
@@ -419,6 +423,18 @@ func (m *InitializeRegionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xc8
+	}
+	if m.AcceptUnverifiedLocations {
+		i--
+		if m.AcceptUnverifiedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb0
 	}
 	if len(m.BackupRegionId) > 0 {
 		i -= len(m.BackupRegionId)
@@ -640,6 +656,9 @@ func (m *InitializeRegionRequest) SizeVT() (n int) {
 	l = len(m.BackupRegionId)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AcceptUnverifiedLocations {
+		n += 3
 	}
 	if m.AcceptFreedLocations {
 		n += 3
@@ -1063,6 +1082,26 @@ func (m *InitializeRegionRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.BackupRegionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 22:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptUnverifiedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptUnverifiedLocations = bool(v != 0)
 		case 25:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptFreedLocations", wireType)

@@ -354,6 +354,8 @@ type RecoverCellRequest struct {
 	StoppedNodes []string `protobuf:"bytes,6,rep,name=stopped_nodes,json=stoppedNodes,proto3" json:"stopped_nodes,omitempty"`
 	// Required if the plan has uncommitted_writes, unless dry_run is set.
 	UncommittedAction UncommittedWrites_Action `protobuf:"varint,7,opt,name=uncommitted_action,json=uncommittedAction,proto3,enum=cellindex.v1.UncommittedWrites_Action" json:"uncommitted_action,omitempty"`
+	// Required if the plan has an unverified_location_risk, unless dry_run or accept_freed_locations is set.
+	AcceptUnverifiedLocations bool `protobuf:"varint,8,opt,name=accept_unverified_locations,json=acceptUnverifiedLocations,proto3" json:"accept_unverified_locations,omitempty"`
 	// Required if the plan has a freed_location_risk, unless dry_run is set.
 	AcceptFreedLocations bool `protobuf:"varint,60,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
 	unknownFields        protoimpl.UnknownFields
@@ -439,6 +441,13 @@ func (x *RecoverCellRequest) GetUncommittedAction() UncommittedWrites_Action {
 	return UncommittedWrites_ACTION_UNSPECIFIED
 }
 
+func (x *RecoverCellRequest) GetAcceptUnverifiedLocations() bool {
+	if x != nil {
+		return x.AcceptUnverifiedLocations
+	}
+	return false
+}
+
 func (x *RecoverCellRequest) GetAcceptFreedLocations() bool {
 	if x != nil {
 		return x.AcceptFreedLocations
@@ -472,10 +481,12 @@ type CellRecoveryPlan struct {
 	ProtocolVersion uint32 `protobuf:"varint,12,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Present if the cell is restored. The backup has every write that was acknowledged before it.
 	BackupTime *timestamppb.Timestamp `protobuf:"bytes,20,opt,name=backup_time,json=backupTime,proto3" json:"backup_time,omitempty"`
-	// Why the result can reference locations that were delivered as garbage. Empty if it cannot.
+	// The record which shows that garbage from after the state has been released, or empty.
 	FreedLocationRisk string `protobuf:"bytes,60,opt,name=freed_location_risk,json=freedLocationRisk,proto3" json:"freed_location_risk,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Why the index can show neither that, nor that the state is safe. With both empty, it is safe.
+	UnverifiedLocationRisk string `protobuf:"bytes,13,opt,name=unverified_location_risk,json=unverifiedLocationRisk,proto3" json:"unverified_location_risk,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *CellRecoveryPlan) Reset() {
@@ -602,6 +613,13 @@ func (x *CellRecoveryPlan) GetBackupTime() *timestamppb.Timestamp {
 func (x *CellRecoveryPlan) GetFreedLocationRisk() string {
 	if x != nil {
 		return x.FreedLocationRisk
+	}
+	return ""
+}
+
+func (x *CellRecoveryPlan) GetUnverifiedLocationRisk() string {
+	if x != nil {
+		return x.UnverifiedLocationRisk
 	}
 	return ""
 }
@@ -1294,7 +1312,7 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04node\x18\x02 \x01(\tR\x04node\x12\x16\n" +
 	"\x06digest\x18\x03 \x01(\tR\x06digest\x12\x18\n" +
-	"\ajoining\x18\x04 \x01(\bR\ajoining\"\xd7\x02\n" +
+	"\ajoining\x18\x04 \x01(\bR\ajoining\"\x97\x03\n" +
 	"\x12RecoverCellRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x17\n" +
 	"\adry_run\x18\x02 \x01(\bR\x06dryRun\x12'\n" +
@@ -1303,8 +1321,9 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"sourceNode\x12\x18\n" +
 	"\aarchive\x18\x05 \x01(\tR\aarchive\x12#\n" +
 	"\rstopped_nodes\x18\x06 \x03(\tR\fstoppedNodes\x12U\n" +
-	"\x12uncommitted_action\x18\a \x01(\x0e2&.cellindex.v1.UncommittedWrites.ActionR\x11uncommittedAction\x124\n" +
-	"\x16accept_freed_locations\x18< \x01(\bR\x14acceptFreedLocations\"\x8f\a\n" +
+	"\x12uncommitted_action\x18\a \x01(\x0e2&.cellindex.v1.UncommittedWrites.ActionR\x11uncommittedAction\x12>\n" +
+	"\x1baccept_unverified_locations\x18\b \x01(\bR\x19acceptUnverifiedLocations\x124\n" +
+	"\x16accept_freed_locations\x18< \x01(\bR\x14acceptFreedLocations\"\xc9\a\n" +
 	"\x10CellRecoveryPlan\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12>\n" +
@@ -1321,7 +1340,8 @@ const file_api_cellindex_v1_recovery_proto_rawDesc = "" +
 	"\x10protocol_version\x18\f \x01(\rR\x0fprotocolVersion\x12;\n" +
 	"\vbackup_time\x18\x14 \x01(\v2\x1a.google.protobuf.TimestampR\n" +
 	"backupTime\x12.\n" +
-	"\x13freed_location_risk\x18< \x01(\tR\x11freedLocationRisk\x1a\xb9\x01\n" +
+	"\x13freed_location_risk\x18< \x01(\tR\x11freedLocationRisk\x128\n" +
+	"\x18unverified_location_risk\x18\r \x01(\tR\x16unverifiedLocationRisk\x1a\xb9\x01\n" +
 	"\aReplica\x12\x12\n" +
 	"\x04node\x18\x01 \x01(\tR\x04node\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x1c\n" +

@@ -153,6 +153,7 @@ func (m *RecoverCellRequest) CloneVT() *RecoverCellRequest {
 	r.SourceNode = m.SourceNode
 	r.Archive = m.Archive
 	r.UncommittedAction = m.UncommittedAction
+	r.AcceptUnverifiedLocations = m.AcceptUnverifiedLocations
 	r.AcceptFreedLocations = m.AcceptFreedLocations
 	if rhs := m.DiscardedNodes; rhs != nil {
 		tmpContainer := make([]string, len(rhs))
@@ -212,6 +213,7 @@ func (m *CellRecoveryPlan) CloneVT() *CellRecoveryPlan {
 	r.ProtocolVersion = m.ProtocolVersion
 	r.BackupTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.BackupTime).CloneVT())
 	r.FreedLocationRisk = m.FreedLocationRisk
+	r.UnverifiedLocationRisk = m.UnverifiedLocationRisk
 	if rhs := m.Replicas; rhs != nil {
 		tmpContainer := make([]*CellRecoveryPlan_Replica, len(rhs))
 		for k, v := range rhs {
@@ -618,6 +620,9 @@ func (this *RecoverCellRequest) EqualVT(that *RecoverCellRequest) bool {
 	if this.UncommittedAction != that.UncommittedAction {
 		return false
 	}
+	if this.AcceptUnverifiedLocations != that.AcceptUnverifiedLocations {
+		return false
+	}
 	if this.AcceptFreedLocations != that.AcceptFreedLocations {
 		return false
 	}
@@ -762,6 +767,9 @@ func (this *CellRecoveryPlan) EqualVT(that *CellRecoveryPlan) bool {
 		return false
 	}
 	if this.ProtocolVersion != that.ProtocolVersion {
+		return false
+	}
+	if this.UnverifiedLocationRisk != that.UnverifiedLocationRisk {
 		return false
 	}
 	if !(*timestamppb1.Timestamp)(this.BackupTime).EqualVT((*timestamppb1.Timestamp)(that.BackupTime)) {
@@ -1353,6 +1361,16 @@ func (m *RecoverCellRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe0
 	}
+	if m.AcceptUnverifiedLocations {
+		i--
+		if m.AcceptUnverifiedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
 	if m.UncommittedAction != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UncommittedAction))
 		i--
@@ -1536,6 +1554,13 @@ func (m *CellRecoveryPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if len(m.UnverifiedLocationRisk) > 0 {
+		i -= len(m.UnverifiedLocationRisk)
+		copy(dAtA[i:], m.UnverifiedLocationRisk)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.UnverifiedLocationRisk)))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.ProtocolVersion != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ProtocolVersion))
@@ -2202,6 +2227,9 @@ func (m *RecoverCellRequest) SizeVT() (n int) {
 	if m.UncommittedAction != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UncommittedAction))
 	}
+	if m.AcceptUnverifiedLocations {
+		n += 2
+	}
 	if m.AcceptFreedLocations {
 		n += 3
 	}
@@ -2304,6 +2332,10 @@ func (m *CellRecoveryPlan) SizeVT() (n int) {
 	}
 	if m.ProtocolVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
+	}
+	l = len(m.UnverifiedLocationRisk)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	if m.BackupTime != nil {
 		l = (*timestamppb1.Timestamp)(m.BackupTime).SizeVT()
@@ -3371,6 +3403,26 @@ func (m *RecoverCellRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptUnverifiedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptUnverifiedLocations = bool(v != 0)
 		case 60:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field AcceptFreedLocations", wireType)
@@ -4042,6 +4094,38 @@ func (m *CellRecoveryPlan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnverifiedLocationRisk", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.UnverifiedLocationRisk = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field BackupTime", wireType)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/locationcheck"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // A store can be rolled back, so it never proves a state safe. Its marks and retirements only show releases.
@@ -55,7 +57,7 @@ func (r *Region) CheckLocations(
 		return locationcheck.Verdict{}, err
 	}
 	cells = slices.Clone(cells)
-	oldCopyErr := findOldCopy(cells)
+	oldCopyErr := cmp.Or(findOldCopy(cells), findHandedOffCopy(cells))
 	for _, restored := range slices.DeleteFunc(cells, func(c RestoredCell) bool { return c.Point == nil }) {
 		settings, err := cell.ParseSettings(restored.State)
 		if err != nil {
@@ -98,6 +100,29 @@ func findOldCopy(cells []RestoredCell) error {
 			return fmt.Errorf("the state of %v can have an old copy of a span that %s lacks, "+
 				"and garbage has been released until %s",
 				holder.getCell(), incomplete[otherIndex].Name, formatTime(releasedTime.toTime()))
+		}
+	}
+	return nil
+}
+
+// findHandedOffCopy fails if a cell without a snapshot has released garbage, and another cell keeps the data of a
+// span that it has handed off to that cell, also in a dispute. That copy is as old as the handoff.
+func findHandedOffCopy(cells []RestoredCell) error {
+	hasReleased := map[routing.CellID]bool{}
+	for _, lost := range cells {
+		hasReleased[lost.cell] = lost.Point == nil && lost.mark.releasedCellTime > 0
+	}
+	isDisputed := func(dispute ownership.Dispute) bool { return dispute.HasData && hasReleased[dispute.Peer] }
+	isHandedOff := func(move ownership.Outgoing) bool {
+		return move.Phase == ownership.HandedOff && hasReleased[move.Destination]
+	}
+	for _, holder := range cells {
+		state, err := cell.ParseReplicaState(holder.State, 0)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(state.Disputes, isDisputed) || slices.ContainsFunc(state.Outgoing, isHandedOff) {
+			return fmt.Errorf("%v has an old copy of a span whose owner has released garbage", state.Cell)
 		}
 	}
 	return nil

@@ -14,11 +14,8 @@ func DescribeStorageKey(storageKey []byte) (bucket routing.Key, objectKey string
 		return routing.Key{}, "", false
 	}
 	var decoded []byte
-	switch storageKey[0] {
-	case currentKeyspace:
-		decoded = storageKey[keyPrefixSize:]
-	case historyKeyspace, uploadKeyspace:
-		decoded, _, _ = decodeShiftedKey(nil, storageKey) // The bound of a deleted range has no object key.
+	if kind := findRecordKind(storageKey); kind != nil {
+		decoded, _ = kind.decodeObjectKey(storageKey) // The bound of a deleted range can lack an object key.
 	}
 	if !utf8.Valid(decoded) {
 		decoded = nil

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -14,8 +15,10 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/locationcheck"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control"
+	"github.com/vokara/cellindex/internal/control/recovery"
 )
 
 // restoredCell is a data cell of a backup.
@@ -83,8 +86,8 @@ func planRestoredRegion(
 	if record.UnacceptedLosses, err = r.checkLosses(ctx); err != nil {
 		return nil, err
 	}
-	if risk := checkNoFreedLocations(ctx, r.stored, r.cells, record.Retention); risk != nil && !request.AcceptFreedLocations {
-		return nil, risk
+	if err := r.checkLocations(ctx, record); err != nil {
+		return nil, err
 	}
 	return r.newPlan(record)
 }
@@ -117,6 +120,26 @@ func (r *regionRestore) checkLosses(ctx context.Context) (unaccepted []string, _
 		return nil, err
 	}
 	return backup.CheckLosses(r.request.AcceptedLosses, losses...)
+}
+
+// checkConfirmation refuses before the long staging, which can still find further losses and releases.
+func (r *regionRestore) checkConfirmation(ctx context.Context) error {
+	plan := fmt.Errorf("the %d cells of region %s would lose the writes after %s, and only that region knows which "+
+		"garbage it has released. Check that this is the last backup that it has written, that the store has not "+
+		"returned to an earlier state, and that it frees nothing more",
+		len(r.cells), r.sourceMap.RegionID(), backup.FindCopyTime(listEnds(r.cells)).AsTime().Format(time.RFC3339))
+	_, lossErr := r.checkLosses(ctx)
+	return errors.Join(locationcheck.NewUnverified(plan).CheckAccepted(r.request), lossErr)
+}
+
+// checkLocations needs the staged cells.
+func (r *regionRestore) checkLocations(ctx context.Context, record *peerpb.InitialRestore) error {
+	cells := make([]backup.RestoredCell, len(r.cells))
+	for i, restored := range r.cells {
+		cells[i] = backup.RestoredCell{End: restored.End, State: restored.state}
+	}
+	verdict, err := r.stored.CheckLocations(ctx, cells, record.Retention.EarlierSources)
+	return cmp.Or(err, verdict.CheckAccepted(r.request))
 }
 
 func (r *regionRestore) getReplicaCount() uint32 {
@@ -181,8 +204,11 @@ func (r *regionRestore) newPlan(record *peerpb.InitialRestore) (*regionPlan, err
 	effectsByCell := map[routing.CellID]kv.Batch{}
 	record.UnfinishedRestores = nil
 	for i, restored := range r.cells {
-		effects, err := cell.RecoveryEffects(recoveries[i])
-		if err := errors.Join(err, cell.WriteRetention(&effects, record.Retention)); err != nil {
+		initial := recovery.InitialState{
+			SourceEffects: restored.state, Ownership: recoveries[i], Retention: record.Retention,
+		}
+		effects, err := initial.Encode()
+		if err != nil {
 			return nil, err
 		}
 		cell.DeleteBackupRecords(&effects)
@@ -193,7 +219,7 @@ func (r *regionRestore) newPlan(record *peerpb.InitialRestore) (*regionPlan, err
 				record.UnfinishedRestores = append(record.UnfinishedRestores, restore)
 			}
 		}
-		effectsByCell[restored.ID] = slices.Concat(restored.state, effects)
+		effectsByCell[restored.ID] = effects
 	}
 	effectsByCell[routing.ControlCell], err = control.RestoredEffects(
 		r.routingMap, r.sourceMap, int(r.getReplicaCount()), record.Retention)

@@ -1,6 +1,7 @@
 package bootstrap
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -43,7 +44,7 @@ func (r *regionRestore) stageRecordedEnds(ctx context.Context, record *peerpb.In
 	if r.cells, err = parseRestoredCells(record, latest); err != nil {
 		return err
 	}
-	if err := r.placeCells(); err != nil {
+	if err := cmp.Or(r.placeCells(), r.checkConfirmation(ctx)); err != nil {
 		return err
 	}
 	isUnchanged := slices.EqualFunc(r.cells, latest, func(a, b restoredCell) bool { return a.Point.EqualVT(b.Point) })

@@ -23,8 +23,7 @@ const maxStagingCount = 8
 
 // stageLatestEnds places the cells and has their nodes stage them. It returns the record of the chosen ends.
 func (r *regionRestore) stageLatestEnds(ctx context.Context) (*peerpb.InitialRestore, error) {
-	// Listings show most losses before the long staging, which finds the rest.
-	if _, err := r.checkLosses(ctx); err != nil {
+	if err := r.checkConfirmation(ctx); err != nil {
 		return nil, err
 	}
 	for range maxStagingCount {

@@ -8,10 +8,8 @@ import (
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 )
 
@@ -19,22 +17,14 @@ import (
 var ErrRoutesChanged = grpcstatus.Error(codes.Aborted,
 	"the routes of the cell have changed during its recovery: repeat the command")
 
-// FenceRestart is like fenceCell, for the cell of restart.
-func (r Region) FenceRestart(ctx context.Context, restart Restart, incarnation uint64) error {
-	return r.fenceCell(ctx, restart.inventory, incarnation, restart.Effects, restart.fork)
-}
-
-// fenceCell stores incarnation as the cell's fence on most nodes. The incarnation may start with
-// effects only if it succeeds, which shows that the fence has stopped no state that s lacks.
-func (r Region) fenceCell(
-	ctx context.Context, s cellInventory, incarnation uint64, effects kv.Batch, fork *peerpb.Fork,
-) error {
-	state, err := cell.ParseRecoveredOwnership(effects)
-	if err != nil {
+// Fence checks the confirmation, and stores the incarnation as the cell's fence on most nodes.
+// Its success shows that the fence has stopped no state that the plan lacks.
+func (p *Restart) Fence(ctx context.Context) error {
+	if err := p.CheckConfirmation(); err != nil {
 		return err
 	}
+	r, s, id, incarnation := p.region, p.inventory, p.inventory.cell, p.Summary.Incarnation
 	// The checks before the fence leave the result of a concurrent recovery running.
-	id := s.cell
 	if err := r.checkUnchanged(ctx, s); err != nil {
 		return err
 	}
@@ -42,11 +32,8 @@ func (r Region) fenceCell(
 		return grpcstatus.Errorf(codes.Aborted, "the fence of %s is %d, expected %d: "+
 			"repeat the command, unless another recovery has succeeded", id, actual, s.fence.GetIncarnation())
 	}
-	claims := state.ListUnroutedClaims(r.Map.Routes(), r.Fences.GetKnownClaims(id))
-	proposed := &peerpb.Fence{
-		CellId: uint32(id), Incarnation: incarnation,
-		PreviousNodes: s.mappedNodes, Forks: s.appendFork(incarnation, fork),
-	}
+	claims := p.ownership.State.ListUnroutedClaims(r.Map.Routes(), r.Fences.GetKnownClaims(id))
+	proposed := &peerpb.Fence{CellId: uint32(id), Incarnation: incarnation}
 	mapVersions := r.Fences.Raise(ctx, r.Pool, r.Map.RegionID(), s.listReachableNodes(), proposed, claims...)
 	if 2*len(mapVersions) <= r.Map.NodeCount() {
 		return grpcstatus.Errorf(codes.Aborted,

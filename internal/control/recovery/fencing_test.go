@@ -15,6 +15,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // scriptedHost has at most one replica of cell 1, which ignores fences.
@@ -32,7 +33,8 @@ func (h *scriptedHost) InspectReplicas(context.Context, *peerpb.HostTarget) (*pe
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.beforeInspection()
-	return (&peerpb.InspectReplicasResponse{Replicas: h.replicas, ProtocolVersion: peerpb.CurrentProtocol}).CloneVT(), nil
+	response := &peerpb.InspectReplicasResponse{Replicas: h.replicas, ProtocolVersion: peerpb.CurrentProtocol}
+	return response.CloneVT(), nil
 }
 
 func (h *scriptedHost) ExchangeFences(
@@ -81,22 +83,31 @@ func recoverTestCell(ctx context.Context, region Region) error {
 	return err
 }
 
-func fenceForRestoration(ctx context.Context, region Region) error {
-	restart, err := region.PlanRestoration(ctx, &backup.PastState{
-		Ownership: newEmptyState(1), End: backup.End{Point: &peerpb.RestorePoint{Incarnation: 1, LastIndex: 20}},
-	})
+// newBackupSource returns a backup of cell 1 that ends at index 20 with state.
+func newBackupSource(state ownership.ReplicaState) BackupSource {
+	end := backup.End{Point: &peerpb.RestorePoint{Incarnation: 1, LastIndex: 20}}
+	request := &cellindexv1.RestoreCellRequest{}
+	return BackupSource{RestoreCellRequest: request, State: &backup.PastState{Ownership: state, End: end}}
+}
+
+func newEmptySource() EmptySource {
+	return EmptySource{RecreateCellRequest: &cellindexv1.RecreateCellRequest{DiscardedNodes: []string{"node-1"}}}
+}
+
+func planAndFence(ctx context.Context, region Region, source Source) error {
+	restart, err := region.PlanRestart(ctx, 1, source)
 	if err != nil {
 		return err
 	}
-	return region.FenceRestart(ctx, restart, 1000)
+	return restart.Fence(ctx)
+}
+
+func fenceForRestoration(ctx context.Context, region Region) error {
+	return planAndFence(ctx, region, newBackupSource(newEmptyState(1)))
 }
 
 func fenceForRecreation(ctx context.Context, region Region) error {
-	restart, err := region.PlanRecreation(ctx, 1, &cellindexv1.RecreateCellRequest{DiscardedNodes: []string{"node-1"}})
-	if err != nil {
-		return err
-	}
-	return region.FenceRestart(ctx, restart, 1000)
+	return planAndFence(ctx, region, newEmptySource())
 }
 
 func TestRecoveryDiscardsNoReplicaThatStartedAfterItsInspection(t *testing.T) {

@@ -35,33 +35,12 @@ type cellInventory struct {
 	copies []replicaCopy
 	// fence is the latest that a recovery had proposed before the inspection, or nil. copies can lack its incarnation.
 	fence *peerpb.Fence
-	// clockPeriods describe the clocks of the cell's nodes.
-	clockPeriods []*peerpb.ClockPeriod
 	// mayBeServing is set if the replicas are to be archived and inspected again, so their logs may grow.
 	mayBeServing bool
-	// backupEnd is set if the cell is to be restored from its backup.
-	backupEnd *peerpb.RestorePoint
 }
 
-func (s cellInventory) isFenced(c replicaCopy) bool {
-	return c.Manifest.Cell.GetIncarnation() < s.fence.GetIncarnation()
-}
-
-// wasMember reports whether the routing map listed the node of c for as long as its incarnation served,
-// and no copy shows that c was rebuilt on that node.
-func (s cellInventory) wasMember(c replicaCopy) bool {
-	if slices.ContainsFunc(s.copies, func(other replicaCopy) bool {
-		descriptor := other.Manifest.Cell
-		return descriptor.GetIncarnation() == c.Manifest.Cell.GetIncarnation() &&
-			descriptor.IsNewerThan(c.Manifest.Cell) && descriptor.FindMember(c.Manifest.ReplicaId) == nil
-	}) {
-		return false
-	}
-	if !s.isFenced(c) {
-		return slices.Contains(s.mappedNodes, c.node.Name)
-	}
-	return c.Manifest.Cell.GetIncarnation()+1 == s.fence.GetIncarnation() &&
-		slices.Contains(s.fence.GetPreviousNodes(), c.node.Name)
+func (s cellInventory) isFenced(incarnation uint64) bool {
+	return incarnation < s.fence.GetIncarnation()
 }
 
 func (s cellInventory) listReachableNodes() []routing.Node {
@@ -149,7 +128,6 @@ func (r Region) inspectDirectories(
 		}
 		if response != nil {
 			result.reachableNodes[node.Name], result.protocolVersions[node.Name] = node, response.ProtocolVersion
-			result.clockPeriods = append(result.clockPeriods, response.ClockPeriods...)
 			for _, inspection := range response.Replicas {
 				result.copies = append(result.copies, replicaCopy{inspection, node, usedStarts})
 			}
@@ -176,16 +154,15 @@ func (r Region) ListTermStarts(ctx context.Context, cell routing.CellID) ([]*pee
 }
 
 func hasDiscardedEntries(response *peerpb.InspectReplicasResponse, termStarts []*peerpb.TermStart) bool {
-	return slices.ContainsFunc(response.GetReplicas(), func(inspected *peerpb.ReplicaInspection) bool {
-		return endsInDiscardedEntry(inspected, termStarts)
-	})
-}
-
-func endsInDiscardedEntry(inspected *peerpb.ReplicaInspection, termStarts []*peerpb.TermStart) bool {
-	return slices.ContainsFunc(termStarts, func(start *peerpb.TermStart) bool {
-		return inspected.Manifest.GetCell().GetIncarnation() == start.Incarnation &&
-			inspected.LastTerm < start.Term && inspected.LastIndex >= start.FirstIndex
-	})
+	for _, inspected := range response.GetReplicas() {
+		for _, start := range termStarts {
+			if inspected.Manifest.GetCell().GetIncarnation() == start.Incarnation &&
+				inspected.LastTerm < start.Term && inspected.LastIndex >= start.FirstIndex {
+				return true
+			}
+		}
+	}
+	return false
 }
 
 // waitUntilStarted keeps a cell that was just recovered from counting as unreachable in the recovery

@@ -22,7 +22,6 @@ func (r Region) addMovedBuckets(
 	if summary.AffectedBuckets == nil {
 		return nil
 	}
-	summary.AffectedBuckets = summary.AffectedBuckets.CloneVT()
 	for _, recovered := range summary.Spans {
 		if recovered.Outcome == cellindexv1.SpanRecovery_EMPTY {
 			summary.AffectedBuckets.IsIncomplete = true

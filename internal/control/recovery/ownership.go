@@ -11,8 +11,6 @@ import (
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
@@ -27,79 +25,51 @@ const (
 	ownershipTimeout         = 5 * time.Second
 )
 
-// correctOwnership returns the effects that recover the ownership of survivor,
-// and describes them in summary.
-func (r Region) correctOwnership(
-	ctx context.Context,
-	survivor ownership.ReplicaState,
-	summary *cellindexv1.CellRecoveryPlan,
-) (kv.Batch, error) {
+// correctOwnership sets the ownership with which the incarnation starts, and describes it in Summary.
+func (p *Restart) correctOwnership(ctx context.Context) (err error) {
+	r, survivor := p.region, p.state.ReplicaState
+	if p.state.serving != nil {
+		if p.ownership, err = ownership.Revert(p.state.serving, survivor.State); err != nil {
+			return newRefusal("%v: read its buckets with 'cellindex cell export-archive'", err)
+		}
+		return nil
+	}
 	evidence, err := r.collectEvidence(ctx, survivor.Cell)
 	if err != nil {
-		return nil, err
+		return err
 	}
-	recovery, err := ownership.Recover(survivor, evidence)
+	survivor.IsFenced = survivor.Incarnation != 0 && p.inventory.isFenced(uint64(survivor.Incarnation))
+	p.ownership, err = ownership.Recover(survivor, evidence)
 	if refusal, ok := errors.AsType[*ownership.UnreachableCellError](err); ok {
 		unreachable, _ := r.Map.Cell(refusal.Unreachable)
-		return nil, newRefusal("%v: first start %s, with empty data directories if their disks are lost",
+		return newRefusal("%v: first start %s, with empty data directories if their disks are lost",
 			refusal, strings.Join(sortAndCompact(unreachable.Nodes), ", "))
 	}
 	if err != nil {
-		return nil, err
+		return err
 	}
-	summary.Spans = recovery.Spans
-	if summary.FreedLocationRisk, err = describeUndatedCopies(survivor, evidence, &recovery); err != nil {
-		return nil, err
-	}
-	if err := r.addMovedBuckets(ctx, summary, evidence.Serving); err != nil {
-		return nil, err
-	}
-	return cell.RecoveryEffects(recovery)
+	p.Summary.Spans = p.ownership.Spans
+	isRecovered := func(id routing.CellID) bool { return r.Fences.GetIncarnation(id) != 0 }
+	p.undatedCopies, err = p.ownership.ListUndatedCopies(survivor, evidence, isRecovered)
+	return errors.Join(err, r.addMovedBuckets(ctx, p.Summary, evidence.Serving))
 }
 
+// collectEvidence describes every data cell but recovered.
 func (r Region) collectEvidence(ctx context.Context, recovered routing.CellID) (ownership.Evidence, error) {
-	evidence := ownership.Evidence{Routes: slices.Collect(r.Map.Routes())}
-	var stopped []*status.CellView
-	for _, other := range r.Cells {
-		if other.ID == recovered || other.ID == routing.ControlCell {
-			continue
-		}
-		state, err := other.ParseOwnership()
-		if err == nil && state != nil && r.hasMoveWith(state, recovered) {
-			state, err = r.fetchFinalOwnership(ctx, other.ID)
-		}
-		switch {
-		case err != nil:
-			return evidence, err
-		case state == nil:
-			stopped = append(stopped, other)
-		default:
-			evidence.Serving = append(evidence.Serving, state)
+	evidence, err := r.describeCells(ctx, recovered, r.listPossibleHosts)
+	evidence.Routes = slices.Collect(r.Map.Routes())
+	for i, reported := range evidence.Serving {
+		if err == nil && r.hasMoveWith(reported, recovered) {
+			evidence.Serving[i], err = r.fetchFinalOwnership(ctx, reported.Cell)
 		}
 	}
-	err := r.addStoppedCells(ctx, &evidence, stopped, r.listPossibleHosts)
 	return evidence, err
 }
 
 // CollectDisputeEvidence returns what the nodes that have reported show of the data cells.
 // It calls no other node, so that a cell which is down delays no dispute.
-func (r Region) CollectDisputeEvidence(ctx context.Context) (evidence ownership.Evidence, _ error) {
-	var stopped []*status.CellView
-	for _, view := range r.Cells {
-		if view.ID == routing.ControlCell {
-			continue
-		}
-		switch state, err := view.ParseOwnership(); {
-		case err != nil:
-			return evidence, err
-		case state == nil:
-			stopped = append(stopped, view)
-		default:
-			evidence.Serving = append(evidence.Serving, state)
-		}
-	}
-	err := r.addStoppedCells(ctx, &evidence, stopped, r.listReportingHosts)
-	return evidence, err
+func (r Region) CollectDisputeEvidence(ctx context.Context) (ownership.Evidence, error) {
+	return r.describeCells(ctx, routing.ControlCell, r.listReportingHosts)
 }
 
 func (r Region) listReportingHosts(view *status.CellView) []routing.Node {
@@ -112,11 +82,24 @@ func (r Region) listPossibleHosts(view *status.CellView) []routing.Node {
 	})
 }
 
-// addStoppedCells inspects each cell of stopped on the nodes that listHosts returns.
-func (r Region) addStoppedCells(
-	ctx context.Context, evidence *ownership.Evidence,
-	stopped []*status.CellView, listHosts func(*status.CellView) []routing.Node,
-) error {
+// describeCells covers the data cells but excluded. It inspects those without a leader on the nodes of listHosts.
+func (r Region) describeCells(
+	ctx context.Context, excluded routing.CellID, listHosts func(*status.CellView) []routing.Node,
+) (evidence ownership.Evidence, _ error) {
+	var stopped []*status.CellView
+	for _, view := range r.Cells {
+		if view.ID == excluded || view.ID == routing.ControlCell {
+			continue
+		}
+		switch state, err := view.ParseOwnership(); {
+		case err != nil:
+			return evidence, err
+		case state == nil:
+			stopped = append(stopped, view)
+		default:
+			evidence.Serving = append(evidence.Serving, state)
+		}
+	}
 	evidence.Stopped = make([]ownership.ReplicaState, len(stopped))
 	isUnreachable := make([]bool, len(stopped))
 	var inspections errgroup.Group
@@ -133,7 +116,7 @@ func (r Region) addStoppedCells(
 			evidence.Unreachable = append(evidence.Unreachable, other.ID)
 		}
 	}
-	return err
+	return evidence, err
 }
 
 // hasMoveWith reports whether reported or the routing map shows a move between its cell and recovered.
@@ -176,7 +159,7 @@ func (r Region) readStoppedCell(
 	inventory := r.inspectNodes(ctx, id, nodes)
 	if source, found := inventory.findMostCompleteCopy(""); found {
 		if state, err := source.parseState(id); err == nil {
-			state.IsFenced = inventory.isFenced(source)
+			state.IsFenced = inventory.isFenced(uint64(state.Incarnation))
 			return state, state.IsFenced && inventory.canReplicaReturn()
 		}
 	}

@@ -20,7 +20,7 @@ import (
 )
 
 // checkLoss refuses plan unless most of the region has answered s, and none of those nodes can see
-// that a missing replica's node still runs. It lists those nodes in plan, for the caller's own check.
+// that the old majority still runs. It lists the unreachable nodes in plan, for the caller's own check.
 func (r Region) checkLoss(ctx context.Context, s cellInventory, plan *cellindexv1.CellRecoveryPlan) error {
 	if 2*len(s.reachableNodes) <= r.Map.NodeCount() {
 		return newRefusal("%d of %d nodes are reachable, expected more than half, so %s may still serve: "+
@@ -29,20 +29,24 @@ func (r Region) checkLoss(ctx context.Context, s cellInventory, plan *cellindexv
 	}
 	for _, replica := range plan.Replicas {
 		if node, found := r.Map.Node(replica.Node); found && replica.Condition == conditionUnreachable {
-			unreachable := &cellindexv1.RoutingNode{Name: node.Name, Rack: node.Rack, Address: node.Address}
-			plan.UnreachableNodes = append(plan.UnreachableNodes, unreachable)
+			plan.UnreachableNodes = append(plan.UnreachableNodes, node.Proto())
 		}
 	}
-	if len(plan.UnreachableNodes) == 0 {
+	if len(plan.UnreachableNodes) > 0 {
+		responses, err := r.QueryObservers(ctx, s.listReachableNodes(), plan.UnreachableNodes)
+		for observer, response := range responses {
+			if response.Objection != "" {
+				return newRefusal("%s reports that %s: restore the node, or stop it", observer, response.Objection)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if s.mayBeServing {
 		return nil
 	}
-	responses, err := r.QueryObservers(ctx, s.listReachableNodes(), plan.UnreachableNodes)
-	for observer, response := range responses {
-		if response.Objection != "" {
-			return newRefusal("%s reports that %s: restore the node, or stop it", observer, response.Objection)
-		}
-	}
-	return err
+	return r.checkLeaderless(ctx, s)
 }
 
 // CheckStoppedNodes fails unless stopped includes every node of unreachable. A node that is cut off from all others
@@ -59,7 +63,8 @@ func CheckStoppedNodes(unreachable []*cellindexv1.RoutingNode, stopped []string)
 		return nil
 	}
 	return fmt.Errorf("a replica that is only cut off would keep serving, and no node can reach %s. "+
-		"Stop those nodes for good, and name all unreachable ones in --confirm-stopped", strings.Join(unconfirmed, ", "))
+		"Stop those nodes for good, and name all unreachable ones in --confirm-stopped",
+		strings.Join(unconfirmed, ", "))
 }
 
 // QueryObservers has each of observers look for missingNodes. It fails unless most of them answer.

@@ -30,6 +30,15 @@ func (h fakeHost) InspectReplicas(context.Context, *peerpb.HostTarget) (*peerpb.
 	return &peerpb.InspectReplicasResponse{Replicas: []*peerpb.ReplicaInspection{h.replica}}, nil
 }
 
+// fakeControl has granted no release limit.
+type fakeControl struct {
+	peerpb.UnimplementedControlServiceServer
+}
+
+func (fakeControl) CloseReleaseLimit(context.Context, *peerpb.CloseReleaseLimitRequest) (*peerpb.ReleaseRecord, error) {
+	return &peerpb.ReleaseRecord{ControlEpoch: routing.FirstControlEpoch}, nil
+}
+
 // startRegion returns a region of two data cells, whose only node runs host.
 func startRegion(t *testing.T, host peerpb.HostServiceServer) Region {
 	nodes := []string{"node-1"}
@@ -44,6 +53,7 @@ func startRegion(t *testing.T, host peerpb.HostServiceServer) Region {
 	require.NoError(t, err)
 	network, server := transporttest.NewNetwork(), grpc.NewServer()
 	peerpb.RegisterHostServiceServer(server, host)
+	peerpb.RegisterControlServiceServer(server, fakeControl{})
 	if node, isNode := host.(peerpb.NodeServiceServer); isNode {
 		peerpb.RegisterNodeServiceServer(server, node)
 	}
@@ -70,9 +80,9 @@ func TestRecoveryReadsAReplicaThatStartedAfterTheStatusReport(t *testing.T) {
 	manifest := &peerpb.ReplicaManifest{Cell: &peerpb.CellDescriptor{}}
 	inspection := &peerpb.ReplicaInspection{Manifest: manifest, LastIndex: 9, State: state}
 	region := startRegion(t, fakeHost{replica: inspection})
-	effects, err := region.correctOwnership(t.Context(), newEmptyState(1), &cellindexv1.CellRecoveryPlan{})
-	require.NoError(t, err)
-	recovered, err := cell.ParseReplicaState(slices.Concat(initialState, effects), 1)
-	require.NoError(t, err)
-	require.Empty(t, recovered.ListOwned(), "cell 2 also owns the span")
+	restart := &Restart{
+		region: region, state: sourceState{ReplicaState: newEmptyState(1)}, Summary: &cellindexv1.CellRecoveryPlan{},
+	}
+	require.NoError(t, restart.correctOwnership(t.Context()))
+	require.Empty(t, restart.ownership.State.ListOwned(), "cell 2 also owns the span")
 }

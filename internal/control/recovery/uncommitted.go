@@ -25,7 +25,8 @@ func NewTruncation(inspection *peerpb.ReplicaInspection) *peerpb.TermStart {
 
 // CheckUncommittedAction fails if writes is not nil, unless action says what to do with them.
 func CheckUncommittedAction(writes *cellindexv1.UncommittedWrites, action cellindexv1.UncommittedWrites_Action) error {
-	if writes == nil || action == cellindexv1.UncommittedWrites_KEEP || action == cellindexv1.UncommittedWrites_DISCARD {
+	isDecided := action == cellindexv1.UncommittedWrites_KEEP || action == cellindexv1.UncommittedWrites_DISCARD
+	if writes == nil || isDecided {
 		return nil
 	}
 	return errors.New("the log ends with writes that are not known to be committed. Pass --keep-uncommitted, " +

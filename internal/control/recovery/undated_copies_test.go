@@ -12,7 +12,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
-	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
@@ -59,51 +58,41 @@ func TestRecreationThatLeavesASpanToACopyNeedsTheFlag(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			region := startRegionWithPeer(t, peer)
-			request := &cellindexv1.RecreateCellRequest{DiscardedNodes: []string{"node-1"}}
-			_, err := region.PlanRecreation(t.Context(), 1, request)
-			require.ErrorContains(t, err, "--accept-freed-locations")
-			request.AcceptFreedLocations = true
-			restart, err := region.PlanRecreation(t.Context(), 1, request)
-			require.NoError(t, err)
-			require.NotEmpty(t, restart.Summary.FreedLocationRisk)
+			source := newEmptySource()
+			require.ErrorContains(t, planAndFence(t.Context(), region, source), "--accept-unverified-locations")
+			source.AcceptUnverifiedLocations = true
+			require.NoError(t, planAndFence(t.Context(), region, source))
 		})
 	}
 }
 
 func TestRecreationWithoutACopyNeedsNoFlag(t *testing.T) {
-	request := &cellindexv1.RecreateCellRequest{DiscardedNodes: []string{"node-1"}}
-	_, err := startRegionWithPeer(t, ownership.NewState(2)).PlanRecreation(t.Context(), 1, request)
-	require.NoError(t, err)
+	require.NoError(t, fenceForRecreation(t.Context(), startRegionWithPeer(t, ownership.NewState(2))))
 }
 
 // The destination logs entries while its copy lags, so their time does not date the copy.
-func TestOutdatedCopyOfARecentStateHasARisk(t *testing.T) {
+func TestOutdatedCopyOfARecentStateIsUnverified(t *testing.T) {
 	receipt := ownership.Receipt{Progress: ownership.Progress{Cursor: ownership.EndCursor}}
-	restart, err := startRegionWithPeer(t, ownership.NewState(2)).PlanRestoration(t.Context(), &backup.PastState{
-		Ownership: ownership.ReplicaState{
-			State:    &ownership.State{Cell: 1, Incoming: []ownership.Move{incomingMove}},
-			Receipts: map[ownership.Move]ownership.Receipt{incomingMove: receipt}, Sequence: 9,
-		},
-		End: backup.End{Point: &peerpb.RestorePoint{Incarnation: 1, LastIndex: 20}},
+	source := newBackupSource(ownership.ReplicaState{
+		State:    &ownership.State{Cell: 1, Incoming: []ownership.Move{incomingMove}},
+		Receipts: map[ownership.Move]ownership.Receipt{incomingMove: receipt}, Sequence: 9,
 	})
+	restart, err := startRegionWithPeer(t, ownership.NewState(2)).PlanRestart(t.Context(), 1, source)
 	require.NoError(t, err)
 	require.Equal(t, cellindexv1.SpanRecovery_OUTDATED, restart.Summary.Spans[0].Outcome)
-	require.NotEmpty(t, restart.Summary.FreedLocationRisk)
+	require.NotEmpty(t, restart.Summary.UnverifiedLocationRisk)
 }
 
-func TestOldBackupThatMissedAMoveHasARisk(t *testing.T) {
+func TestBackupThatMissedAMoveIsUnverified(t *testing.T) {
 	region := startRegionWithPeer(t, ownership.NewState(2))
-	findRisk := func(epoch routing.Epoch, loss *backup.Loss) string {
+	findRisk := func(epoch routing.Epoch) string {
 		records := []ownership.Record{{Span: routing.FullSpan, Cell: 1, Epoch: epoch}}
-		restart, err := region.PlanRestoration(t.Context(), &backup.PastState{
-			Ownership: ownership.ReplicaState{State: &ownership.State{Cell: 1, Records: records}, Sequence: 9},
-			End:       backup.End{Point: &peerpb.RestorePoint{Incarnation: 1, LastIndex: 20}, Loss: loss},
-		})
+		restart, err := region.PlanRestart(t.Context(), 1,
+			newBackupSource(ownership.ReplicaState{State: &ownership.State{Cell: 1, Records: records}, Sequence: 9}))
 		require.NoError(t, err)
-		return restart.Summary.FreedLocationRisk
+		return restart.Summary.UnverifiedLocationRisk
 	}
 	mappedEpoch := region.Map.Lookup(routing.FullSpan.First).Epoch
-	require.Contains(t, findRisk(mappedEpoch-1, &backup.Loss{}), "can have moved")
-	require.Empty(t, findRisk(mappedEpoch, &backup.Loss{}))
-	require.Empty(t, findRisk(mappedEpoch-1, nil))
+	require.Contains(t, findRisk(mappedEpoch-1), "precedes a move")
+	require.Empty(t, findRisk(mappedEpoch))
 }

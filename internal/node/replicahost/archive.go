@@ -165,7 +165,9 @@ func OpenArchive(fs vfs.FS, path string, use func(Archive) error) error {
 }
 
 // Inspect describes the state that Read would show with the same termStarts.
-func (a Archive) Inspect(inspectReplica InspectFunc, termStarts []*peerpb.TermStart) (*peerpb.ReplicaInspection, error) {
+func (a Archive) Inspect(
+	inspectReplica InspectFunc, termStarts []*peerpb.TermStart,
+) (*peerpb.ReplicaInspection, error) {
 	inspection := &peerpb.ReplicaInspection{Manifest: a.Manifest}
 	return inspection, a.files.inspect(inspectReplica, &peerpb.HostTarget{TermStarts: termStarts}, inspection)
 }

@@ -243,7 +243,7 @@ func (r *Region) initialize(ctx context.Context) error {
 		r.config.GarbageGracePeriod.String(),
 	}
 	if r.config.BackupURL != "" {
-		arguments = []string{"init", "--from-backup", r.config.BackupURL}
+		arguments = []string{"init", "--from-backup", r.config.BackupURL, "--accept-unverified-locations"}
 	}
 	if output, err := r.NewCommand(ctx, append(arguments, r.config.InitArguments...)...).CombinedOutput(); err != nil {
 		return cmp.Or(checkRunning(r.Nodes...), fmt.Errorf("cellindex init: %w: %s", err, bytes.TrimSpace(output)))

@@ -43,7 +43,7 @@ func TestKnownIssueRestoreFromARolledBackStoreReferencesDeliveredGarbage(t *test
 		region.pool = region.newPool(region.newEndpoint("operator")) // Its connections have gone silent.
 		_, err := cellindexv1.NewBootstrapServiceClient(region.Connect(region.Machines[0])).InitializeRegion(
 			t.Context(),
-			&cellindexv1.InitializeRegionRequest{Addresses: region.listAddresses(), BackupUrl: p.store.getURL()},
+			region.newRestoreRegionRequest(p.store),
 		)
 		require.NoError(t, err)
 		knownissue.ExpectFailure(t, "store-rollback", p.fetchLocation() == "freed")

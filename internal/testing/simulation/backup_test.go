@@ -87,7 +87,7 @@ func TestRegionRestoreIsExactAfterRandomFaults(t *testing.T) {
 		region.StartAll()
 
 		request := &cellindexv1.InitializeRegionRequest{
-			Addresses: region.listAddresses(), BackupUrl: run.store.getURL(),
+			Addresses: region.listAddresses(), BackupUrl: run.store.getURL(), AcceptUnverifiedLocations: true,
 		}
 		region.pool = region.newPool(region.newEndpoint("operator")) // Its connections have gone silent.
 		bootstrapService := cellindexv1.NewBootstrapServiceClient(region.Connect(region.Machines[0]))

@@ -15,7 +15,8 @@ import (
 // recoverControlOn confirms that every unreachable voter is stopped, even if it is not.
 func (r *Region) recoverControlOn(machine *Machine) (*cellindexv1.ControlRecovery, error) {
 	adminService := cellindexv1.NewAdminServiceClient(r.Connect(machine))
-	return adminService.RecoverControl(r.t.Context(), &cellindexv1.RecoverControlRequest{StoppedNodes: ListHosts(r.Machines...)})
+	return adminService.RecoverControl(r.t.Context(),
+		&cellindexv1.RecoverControlRequest{StoppedNodes: ListHosts(r.Machines...)})
 }
 
 // partitionSpareNodes separates the data nodes without replicas, which must be most nodes, from the rest.

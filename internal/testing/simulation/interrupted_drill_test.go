@@ -51,7 +51,7 @@ func TestInterruptedRestoreOfARunningRegionResumes(t *testing.T) {
 				p.waitForBackup()
 				drill := source.startEmptyRegion()
 				request := &cellindexv1.InitializeRegionRequest{
-					Addresses: drill.listAddresses(), BackupUrl: p.store.getURL(),
+					Addresses: drill.listAddresses(), BackupUrl: p.store.getURL(), AcceptUnverifiedLocations: true,
 				}
 				initializeRegion := func() error {
 					service := cellindexv1.NewBootstrapServiceClient(drill.Connect(drill.Machines[0]))
@@ -97,7 +97,7 @@ func TestResumedRestoreOfAStoppedRegionRepeatsEveryCheck(t *testing.T) {
 			require.NoError(t, os.Remove(path))
 		}
 		drill := source.startEmptyRegion()
-		request := &cellindexv1.InitializeRegionRequest{Addresses: drill.listAddresses(), BackupUrl: p.store.getURL()}
+		request := drill.newRestoreRegionRequest(p.store)
 		initializeRegion := func() error {
 			service := cellindexv1.NewBootstrapServiceClient(drill.Connect(drill.Machines[0]))
 			_, err := service.InitializeRegion(t.Context(), request)

@@ -13,7 +13,8 @@ import (
 )
 
 // restoreWithoutDestination destroys the region and the named directories of the destination's backup.
-// It returns the request of a restore that accepts only the loss of writes, and its result.
+// It checks that a restore needs a flag for its locations, and returns the request that accepts only unverified
+// ones and the loss of writes, with its result.
 func (p restoreProbe) restoreWithoutDestination(
 	endFault func(), directories ...string,
 ) (*cellindexv1.InitializeRegionRequest, error) {
@@ -23,10 +24,13 @@ func (p restoreProbe) restoreWithoutDestination(
 		require.NoError(p.t, os.RemoveAll(p.listBlobs(p.destination.String(), directory)[0]))
 	}
 	p.pool = p.newPool(p.newEndpoint("operator"))
-	request := &cellindexv1.InitializeRegionRequest{Addresses: p.listAddresses(), BackupUrl: p.store.getURL()}
+	request := p.newRestoreRegionRequest(p.store)
 	_, names, hasLoss := strings.Cut(fmt.Sprint(p.initializeFromBackup(request)), "--accept-loss ")
 	require.True(p.t, hasLoss)
 	request.AcceptedLosses = strings.Split(names, ",")
+	request.AcceptUnverifiedLocations = false
+	require.ErrorContains(p.t, p.initializeFromBackup(request), "--accept-unverified-locations")
+	request.AcceptUnverifiedLocations = true
 	return request, p.initializeFromBackup(request)
 }
 
@@ -47,23 +51,15 @@ func (p restoreProbe) moveFromStalledSource() (acceptUploads func()) {
 }
 
 func TestRegionRestoreConsidersWhatALostCellHasReleased(t *testing.T) {
-	for name, variant := range map[string]struct {
-		laterWindow     time.Duration
-		lostDirectories []string
-	}{
-		"constant window":          {restoreWindow, []string{"files"}},
-		"longer window":            {time.Hour, []string{"files"}},
-		"no mark":                  {restoreWindow, []string{"snapshots", "marks"}},
-		"no mark, a longer window": {time.Hour, []string{"snapshots", "marks"}},
-	} {
+	for name, laterWindow := range map[string]time.Duration{"constant": restoreWindow, "longer": time.Hour} {
 		t.Run(name, func(t *testing.T) {
 			Run(t, separateCells, func(t *testing.T, region *Region) {
 				p := startRestoreProbe(region, restoreWindow)
 				acceptUploads := p.moveFromStalledSource()
 				require.Equal(t, 1, p.countGarbage())
-				p.setWindow(variant.laterWindow)
+				p.setWindow(laterWindow)
 				time.Sleep(5 * time.Second)
-				request, err := p.restoreWithoutDestination(acceptUploads, variant.lostDirectories...)
+				request, err := p.restoreWithoutDestination(acceptUploads, "files")
 				require.ErrorContains(t, err, "--accept-freed-locations")
 
 				request.AcceptFreedLocations = true
@@ -72,6 +68,16 @@ func TestRegionRestoreConsidersWhatALostCellHasReleased(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Without its marks, nothing shows what the lost cell has released.
+func TestRegionRestoreWithoutTheMarksOfALostCellIsUnverified(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, restoreWindow)
+		request, err := p.restoreWithoutDestination(p.moveFromStalledSource(), "snapshots", "marks")
+		require.NoError(t, err)
+		require.Contains(t, request.AcceptedLosses, p.destination.String()+":0")
+	})
 }
 
 func TestOldCopyWithinTheWindowOfALostCellIsOnlyALoss(t *testing.T) {

@@ -25,7 +25,7 @@ func TestCopyOfAPausedSourceIsOutdatedOnlyByReleasesBeforeThePause(t *testing.T)
 				drill := source.startEmptyRegion()
 				_, err := cellindexv1.NewBootstrapServiceClient(drill.Connect(drill.Machines[0])).InitializeRegion(
 					t.Context(),
-					&cellindexv1.InitializeRegionRequest{Addresses: drill.listAddresses(), BackupUrl: p.store.getURL()})
+					drill.newRestoreRegionRequest(p.store))
 				require.NoError(t, err)
 				time.Sleep(pauseDelay)
 				_, err = p.connectToBackups().UpdateRetention(t.Context(),
@@ -58,7 +58,7 @@ func TestRecoveryOfAPausedSourceDoesNotOutdateItsCopy(t *testing.T) {
 		p.waitForBackup()
 		drill := source.startEmptyRegion()
 		_, err = cellindexv1.NewBootstrapServiceClient(drill.Connect(drill.Machines[0])).InitializeRegion(t.Context(),
-			&cellindexv1.InitializeRegionRequest{Addresses: drill.listAddresses(), BackupUrl: p.store.getURL()})
+			drill.newRestoreRegionRequest(p.store))
 		require.NoError(t, err)
 		// The second recovery follows the expiry of the first incarnation's marks.
 		for range 2 {
@@ -155,12 +155,12 @@ func TestRestoreBeforeTheReleasedTimeIsRefusedAfterARecoveryWithPausedGarbage(t 
 		}
 
 		p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
-		request := &cellindexv1.InitializeRegionRequest{Addresses: p.listAddresses(), BackupUrl: p.store.getURL()}
+		request := p.newRestoreRegionRequest(p.store)
 		bootstraps := cellindexv1.NewBootstrapServiceClient(p.Connect(p.Machines[0]))
 		_, err := bootstraps.InitializeRegion(t.Context(), request)
 		_, lossNames, _ := strings.Cut(fmt.Sprint(err), "--accept-loss ")
 		request.AcceptedLosses = strings.Split(lossNames, ",")
 		_, err = bootstraps.InitializeRegion(t.Context(), request)
-		require.ErrorContains(t, err, "may precede the restore window")
+		require.ErrorContains(t, err, "the cell has released its garbage until")
 	})
 }

@@ -14,7 +14,7 @@ func (p restoreProbe) startDrill() *Region {
 	p.waitForBackup()
 	drill := p.startEmptyRegion()
 	_, err := cellindexv1.NewBootstrapServiceClient(drill.Connect(drill.Machines[0])).InitializeRegion(p.t.Context(),
-		&cellindexv1.InitializeRegionRequest{Addresses: drill.listAddresses(), BackupUrl: p.store.getURL()})
+		drill.newRestoreRegionRequest(p.store))
 	require.NoError(p.t, err)
 	drill.WaitUntilHealthy()
 	return drill

@@ -65,7 +65,7 @@ func (p restoreProbe) restoreIntoEmptyRegion(store *backupStore) (location strin
 	p.wipeRegion()
 	drill := p.startEmptyRegion()
 	_, err := cellindexv1.NewBootstrapServiceClient(drill.Connect(drill.Machines[0])).InitializeRegion(p.t.Context(),
-		&cellindexv1.InitializeRegionRequest{Addresses: drill.listAddresses(), BackupUrl: store.getURL()})
+		drill.newRestoreRegionRequest(store))
 	if err != nil {
 		return "", err
 	}

@@ -81,7 +81,7 @@ func (p restoreProbe) freeLocationAndRestore(lostStore *backupStore) error {
 	p.wipeRegion()
 	p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
 	_, err := cellindexv1.NewBootstrapServiceClient(p.Connect(p.Machines[0])).InitializeRegion(p.t.Context(),
-		&cellindexv1.InitializeRegionRequest{Addresses: p.listAddresses(), BackupUrl: lostStore.getURL()})
+		p.newRestoreRegionRequest(lostStore))
 	return err
 }
 

@@ -84,6 +84,13 @@ func (p restoreProbe) restoreBucket(instant time.Time) error {
 	return err
 }
 
+// newRestoreRegionRequest accepts the unverified locations, which every restore of a region has.
+func (r *Region) newRestoreRegionRequest(store *backupStore) *cellindexv1.InitializeRegionRequest {
+	return &cellindexv1.InitializeRegionRequest{
+		Addresses: r.listAddresses(), BackupUrl: store.getURL(), AcceptUnverifiedLocations: true,
+	}
+}
+
 // applyToVoters starts a fault on each voter of a cell.
 func (p restoreProbe) applyToVoters(id routing.CellID, startFault func(*Machine) (end func())) (end func()) {
 	var ends []func()

@@ -38,7 +38,7 @@ func (p restoreProbe) wipeRegion() {
 
 func (p restoreProbe) restoreRegion() *cellindexv1.InitializeRegionResponse {
 	p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
-	request := &cellindexv1.InitializeRegionRequest{Addresses: p.listAddresses(), BackupUrl: p.store.getURL()}
+	request := p.newRestoreRegionRequest(p.store)
 	bootstraps := cellindexv1.NewBootstrapServiceClient(p.Connect(p.Machines[0]))
 	response, err := bootstraps.InitializeRegion(p.t.Context(), request)
 	if _, names, found := strings.Cut(fmt.Sprint(err), "--accept-loss "); found {

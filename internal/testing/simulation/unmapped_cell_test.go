@@ -59,7 +59,7 @@ func (p restoreProbe) loseUnmappedDestination(
 		require.NoError(p.t, os.RemoveAll(p.listBlobs(p.destination.String(), directory)[0]))
 	}
 	p.pool = p.newPool(p.newEndpoint("operator"))
-	return &cellindexv1.InitializeRegionRequest{Addresses: p.listAddresses(), BackupUrl: p.store.getURL()}
+	return p.newRestoreRegionRequest(p.store)
 }
 
 // initializeWithNamedLosses accepts in request the losses that the refusals name.
@@ -114,7 +114,7 @@ func TestNewCellWithoutASnapshotIsNoLoss(t *testing.T) {
 		require.NoError(t, os.WriteFile(marks+"/"+name, nil, 0o600))
 		p.pool = p.newPool(p.newEndpoint("operator"))
 		require.NoError(t, p.initializeFromBackup(
-			&cellindexv1.InitializeRegionRequest{Addresses: p.listAddresses(), BackupUrl: p.store.getURL()}))
+			p.newRestoreRegionRequest(p.store)))
 		p.requireETag("current")
 	})
 }

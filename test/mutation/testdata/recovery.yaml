@@ -60,8 +60,8 @@ VoteIsNotWitnessed:
 
 RecoveryIgnoresFence:
   package: internal/control/recovery
-  original: max(current.Incarnation, s.fence.GetIncarnation())
-  replacement: current.Incarnation
+  original: max(s.fence.GetIncarnation(), s.findNewestDescriptor().GetIncarnation())
+  replacement: s.findNewestDescriptor().GetIncarnation()
   test_package: internal/node
   tests: TestRecoveryFromAReplicaThatMissedARecoveryGetsALaterIncarnation
 
@@ -86,7 +86,7 @@ FencedControlCellLeads:
 
 RecoveryTrustsFencedReplica:
   package: internal/control/recovery
-  original: survivor.IsFenced = s.isFenced(recovery.source)
+  original: survivor.IsFenced = survivor.Incarnation != 0 && p.inventory.isFenced(uint64(survivor.Incarnation))
   replacement: ''
   test_package: internal/node
   tests: TestRecoveryFromAFencedReplicaWaitsForACellThatCanOwnItsSpans
@@ -167,3 +167,17 @@ MoveStartsBeforeItsDestinationIsBackedUp:
   replacement: id == 0
   test_package: internal/testing/simulation
   tests: TestMoveWaitsUntilAStoredMapListsItsDestination
+
+RecoveryIgnoresItsLocations:
+  package: internal/control/recovery
+  original: 'CommittedWrites: p.state.committedWrites'
+  replacement: ''
+  test_package: internal/testing/simulation
+  tests: TestNoClockHidesThatASurvivorPrecedesReleasedGarbage
+
+UncommittedEntryDatesSurvivor:
+  package: internal/control/recovery
+  original: source.State[:source.CommittedStateSize]
+  replacement: source.State
+  test_package: internal/node
+  tests: TestRecoveryPlanDoesNotTakeItsTimeFromAnUncommittedEntry
