@@ -104,6 +104,7 @@ func (e *Evaluator) Reset() {
 		*bucket = bucketWriter{
 			bucketReader:    bucketReader{keyBuffer: bucket.keyBuffer},
 			valueBuffer:     bucket.valueBuffer,
+			attributeBuffer: bucket.attributeBuffer,
 			pendingGarbage:  bucket.pendingGarbage[:0],
 			pendingReleases: bucket.pendingReleases[:0],
 		}
@@ -159,6 +160,8 @@ type bucketWriter struct {
 	pendingReleases []release
 	// valueBuffer is empty. Values are encoded into its capacity and passed to set.
 	valueBuffer []byte
+	// attributeBuffer is like valueBuffer, for the attributes of a PUT.
+	attributeBuffer []byte
 }
 
 func (b *bucketWriter) setScope(scope Scope) {

@@ -106,13 +106,13 @@ func (b *bucketReader) scanHistorySlots(key string, firstSlot, lastSlot sequence
 	})
 }
 
-// encodeEntryKey returns a key that may alias keyBuffer.
+// encodeEntryKey returns a key that aliases keyBuffer.
 func (b *bucketReader) encodeEntryKey(key string, target *entry) []byte {
 	switch {
 	case !target.isLatest:
-		return encodeHistoryKey(b.routingKey, key, target.sequence)
+		return b.encodeTransientHistoryKey(key, target.sequence)
 	case target.isDeleteMarker:
-		return encodeHistoryKey(b.routingKey, key, latestMarkerSlot)
+		return b.encodeTransientHistoryKey(key, latestMarkerSlot)
 	default:
 		return b.encodeTransientCurrentKey(key)
 	}

@@ -163,11 +163,14 @@ func (b *bucketReader) encodeTransientCurrentKey(key string) []byte {
 
 // encodeShiftedKey returns a lower bound of the entries of every object key at or after key.
 func encodeShiftedKey[T text](space keyspace, routingKey routing.Key, key T) []byte {
-	encoded := encodeKeyPrefix(space, routingKey, len(key)+shiftedKeyTrailerSize)
+	return appendShifted(encodeKeyPrefix(space, routingKey, len(key)+shiftedKeyTrailerSize), key)
+}
+
+func appendShifted[T text](buffer []byte, key T) []byte {
 	for i := range len(key) {
-		encoded = append(encoded, key[i]+1)
+		buffer = append(buffer, key[i]+1)
 	}
-	return encoded
+	return buffer
 }
 
 // encodeShiftedRange returns the entries of the object keys in [start, end).
@@ -193,7 +196,16 @@ func appendUnshifted(buffer, shiftedKey []byte) []byte {
 }
 
 func encodeHistoryKey(routingKey routing.Key, key string, slot sequence) []byte {
-	return binary.BigEndian.AppendUint64(append(encodeShiftedKey(historyKeyspace, routingKey, key), 0), ^uint64(slot))
+	return appendSlot(encodeShiftedKey(historyKeyspace, routingKey, key), slot)
+}
+
+func (b *bucketReader) encodeTransientHistoryKey(key string, slot sequence) []byte {
+	prefix := b.encodeTransientPrefix(historyKeyspace, len(key)+shiftedKeyTrailerSize)
+	return appendSlot(appendShifted(prefix, key), slot)
+}
+
+func appendSlot(shiftedKey []byte, slot sequence) []byte {
+	return binary.BigEndian.AppendUint64(append(shiftedKey, 0), ^uint64(slot))
 }
 
 func encodeUploadKey(routingKey routing.Key, key string, upload sequence) []byte {

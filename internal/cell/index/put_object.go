@@ -18,12 +18,11 @@ func (b *bucketWriter) putObject(request *cellindexv1.PutObjectRequest) (*cellin
 		return nil, err
 	}
 	requested := attributes{request.ContentType, request.SystemMetadata, request.UserMetadata, request.Tags, nil}
-	next := entry{version: version{
-		size:       request.Size,
-		etag:       parseETag(request.Etag),
-		location:   request.Location,
-		attributes: requested.encode(make([]byte, 0, 128)),
-	}}
+	encoded := requested.encode(b.attributeBuffer)
+	b.attributeBuffer = encoded[:0]
+	var next entry
+	next.size, next.etag = request.Size, parseETag(request.Etag)
+	next.location, next.attributes = request.Location, encoded
 	if err := b.addVersion(causePut, request.Key, &latest, &next); err != nil {
 		return nil, err
 	}

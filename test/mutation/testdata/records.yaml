@@ -22,4 +22,4 @@ TaggingBypassesVersionChanges:
   replacement: >-
     b.set(b.encodeEntryKey(request.Key, &tagged), tagged.encode(b.valueBuffer));
     change := versionChange{cause: causeTagging, before: &target, after: &tagged}
-  tests: TestIndexMatchesModel
+  tests: TestExtendedAttributesSurviveEveryChangeOfTheirVersion
