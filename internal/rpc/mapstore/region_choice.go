@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
@@ -201,21 +202,36 @@ func (r *runningSearch) newChoice(regionID string, isFinal bool) RegionChoice {
 	}
 }
 
-func (r *runningSearch) describeFailure(cause error) error {
-	causes := []error{cause}
-	for _, address := range slices.Sorted(maps.Keys(r.failures)) {
-		causes = append(causes, r.failures[address])
-	}
-	if len(r.tally.nodes) > 1 {
-		return errors.Join(r.tally.describeAmbiguity(), errors.Join(causes[1:]...))
-	}
-	for _, address := range slices.Sorted(maps.Keys(r.isPending)) {
-		if r.isPending[address] {
-			causes = append(causes, fmt.Errorf("get routing map from %s: no answer", address))
+// endpointError omits gRPC's prefix from the text of cause.
+type endpointError struct {
+	address string
+	cause   error
+}
+
+func (e endpointError) Unwrap() error { return e.cause }
+
+func (e endpointError) Error() string {
+	return fmt.Sprintf("get routing map from %s: %s", e.address, status.Convert(e.cause).Message())
+}
+
+// describeFailure includes contextErr, which may be nil, unless the region is ambiguous.
+func (r *runningSearch) describeFailure(contextErr error) error {
+	var failures []error
+	for _, address := range slices.Sorted(maps.Keys(r.isEndpoint)) {
+		if r.failures[address] != nil {
+			failures = append(failures, endpointError{address, r.failures[address]})
+		} else if r.isPending[address] {
+			failures = append(failures, endpointError{address, errors.New("no answer")})
 		}
 	}
+	if omittedCount := len(failures) - maxListedCount; omittedCount > 0 {
+		failures = append(failures[:maxListedCount], fmt.Errorf("and %d more endpoints", omittedCount))
+	}
+	if len(r.tally.nodes) > 1 {
+		return errors.Join(r.tally.describeAmbiguity(), errors.Join(failures...))
+	}
 	return fmt.Errorf("no endpoint supplied the routing map: %w",
-		cmp.Or(errors.Join(causes...), errors.New("there are no endpoints")))
+		cmp.Or(errors.Join(contextErr, errors.Join(failures...)), errors.New("there are no endpoints")))
 }
 
 func (r *runningSearch) getStore(regionID string) *Store {
@@ -244,7 +260,7 @@ func (r *runningSearch) recordAnswer(answer mapAnswer) error {
 		node := nodeIdentity{regionID, cmp.Or(answer.update.NodeName, answer.address)}
 		r.tally.addAnswer(answer.address, node, r.isEndpoint[answer.address])
 	} else if r.isEndpoint[answer.address] {
-		r.failures[answer.address] = fmt.Errorf("get routing map from %s: %w", answer.address, err)
+		r.failures[answer.address] = err
 	}
 	return err
 }

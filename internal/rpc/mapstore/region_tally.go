@@ -12,6 +12,9 @@ import (
 // connections of a client with a long list. A minority achieves that with a probability below 2^-16.
 const unanimousCount = 16
 
+// maxListedCount bounds each list of addresses in an error.
+const maxListedCount = 8
+
 // ErrAmbiguousRegion reports nodes of several regions, of which none has a majority of the endpoints.
 var ErrAmbiguousRegion = errors.New("no region has a majority of the endpoints")
 
@@ -79,9 +82,12 @@ func (t *regionTally) hasOtherRegion(regionID string) bool {
 func (t *regionTally) describeAmbiguity() error {
 	var regions []string
 	for _, regionID := range slices.Sorted(maps.Keys(t.nodes)) {
-		addresses := strings.Join(slices.Sorted(slices.Values(t.nodes[regionID])), ", ")
+		addresses := slices.Sorted(slices.Values(t.nodes[regionID]))
+		if len(addresses) > maxListedCount {
+			addresses = append(addresses[:maxListedCount], "...")
+		}
 		regions = append(regions, fmt.Sprintf("region %q has %d of %d endpoints and answers at %s",
-			regionID, len(t.endpoints[regionID]), t.endpointCount, addresses))
+			regionID, len(t.endpoints[regionID]), t.endpointCount, strings.Join(addresses, ", ")))
 	}
 	return fmt.Errorf("%w: %s. Stop the nodes of the other region, correct the endpoints, or pin the region ID",
 		ErrAmbiguousRegion, strings.Join(regions, "; "))
