@@ -108,6 +108,8 @@ func (w *releasedWave) findNodeFailures(ctx context.Context, region *cellindexv1
 			failures[node.Name] = "it is down"
 		case node.UptimeSeconds < minUptimeSeconds:
 			failures[node.Name] = "its process has only just started"
+		case node.LocationRefusal != "":
+			failures[node.Name] = "it " + node.LocationRefusal
 		case node.DiskFull:
 			failures[node.Name] = "its disk is full"
 		default:

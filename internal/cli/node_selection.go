@@ -16,21 +16,24 @@ import (
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
-const nodeSelectionUsage = " (NODE... | --rack RACK | --nodes-file FILE)"
+const nodeSelectionUsage = " (NODE... | --rack RACK | --zone ZONE | --nodes-file FILE)"
 
 // selectNodes adds the flags that select nodes to command, and makes it call run.
 func selectNodes(
 	env *environment, command *cobra.Command, run func(context.Context, *cellindexv1.NodeSelector) error,
 ) *cobra.Command {
-	var racks []string
+	var racks, zones []string
 	var listPath string
 	command.Use += nodeSelectionUsage
 	command.Flags().StringSliceVar(&racks, "rack", nil, "Select every node in `RACK`")
+	command.Flags().StringSliceVar(&zones, "zone", nil, "Select every node in `ZONE`")
 	command.Flags().StringVar(&listPath, "nodes-file", "",
 		"Select the nodes that `FILE` names, one per line; # starts a comment")
-	restrictToCommandLine(command, "rack", "nodes-file")
+	restrictToCommandLine(command, "rack", "zone", "nodes-file")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		selector := &cellindexv1.NodeSelector{Nodes: splitNames(strings.Join(arguments, " ")), Racks: racks}
+		selector := &cellindexv1.NodeSelector{
+			Nodes: splitNames(strings.Join(arguments, " ")), Racks: racks, Zones: zones,
+		}
 		if listPath != "" {
 			listedNodes, err := readNodeList(command.Context(), env, listPath)
 			if err != nil {
@@ -38,7 +41,7 @@ func selectNodes(
 			}
 			selector.Nodes = append(selector.Nodes, listedNodes...)
 		}
-		if len(selector.Nodes)+len(racks) == 0 {
+		if len(selector.Nodes)+len(racks)+len(zones) == 0 {
 			return withExitCode(exitUsage, errors.New("no node is selected, expected"+nodeSelectionUsage))
 		}
 		return run(command.Context(), selector)

@@ -133,8 +133,9 @@ func tabulateSummary(region *cellindexv1.RegionStatus) table {
 			cellCounts[cellindexv1.Health_HEALTH_UNAVAILABLE],
 		)},
 		{"Backup:", formatRetention(region.Retention)},
-		{"Worst node failure:", formatFailureImpact(region.WorstNodeFailure)},
-		{"Worst rack failure:", formatFailureImpact(region.WorstRackFailure)},
+		{"Worst node failure:", status.DescribeFailure(region.WorstNodeFailure)},
+		{"Worst rack failure:", status.DescribeFailure(region.WorstRackFailure)},
+		{"Worst zone failure:", status.DescribeZoneFailure(region)},
 		{"Cell overlap:", "two cells share at most " + english.Plural(int(region.MaxCellOverlap), "node", "")},
 	}
 }
@@ -148,18 +149,6 @@ func formatRetention(summary *cellindexv1.RetentionSummary) string {
 		description += "; garbage collection is paused"
 	}
 	return description
-}
-
-func formatFailureImpact(impact *cellindexv1.FailureImpact) string {
-	if len(impact.GetCells()) == 0 {
-		return "would stop no cell"
-	}
-	return fmt.Sprintf(
-		"%s would stop %s, affecting about %.1f%% of accounts",
-		impact.Subject,
-		english.Plural(len(impact.Cells), "cell", ""),
-		100*impact.AccountFraction,
-	)
 }
 
 func tabulateCells(region *cellindexv1.RegionStatus) table {
@@ -188,7 +177,7 @@ func formatReplica(replica *cellindexv1.CellReplicaStatus) string {
 }
 
 func tabulateNodes(nodes []*cellindexv1.NodeStatus) table {
-	rows := table{{"NODE", "RACK", "ADDRESS", "REPLICAS", "LEADERS", "DISK FREE", "UNFLUSHED", "UPTIME"}}
+	rows := table{{"NODE", "ZONE", "RACK", "ADDRESS", "REPLICAS", "LEADERS", "DISK FREE", "UNFLUSHED", "UPTIME"}}
 	for _, node := range nodes {
 		diskFree, unflushed, uptime := "-", "-", "unreachable"
 		if node.Reachable {
@@ -201,6 +190,7 @@ func tabulateNodes(nodes []*cellindexv1.NodeStatus) table {
 		}
 		rows.addRow(
 			node.Name,
+			cmp.Or(node.Zone, "-"),
 			node.Rack,
 			node.Address,
 			replicas,

@@ -64,6 +64,7 @@ Data cells:          0 healthy, 1 degraded, 1 unavailable
 Backup:              on, lag unknown; garbage collection is paused
 Worst node failure:  node-7 would stop 1 cell, affecting about 75.0% of accounts
 Worst rack failure:  would stop no cell
+Worst zone failure:  unknown, because the region has no zones
 Cell overlap:        two cells share at most 0 nodes
 
 Add --all to list every cell and node.

@@ -6,8 +6,8 @@ const (
 	// The region copies one replica per nodesPerCopy nodes, and at least minCopyLimit.
 	nodesPerCopy = 2
 	minCopyLimit = 4
-	// If more than massFailureFraction of the nodes have failed, the likely
-	// cause is the network or the power, and their data is intact. Copying it
+	// If more than massFailureFraction of the nodes or a zone have failed, the
+	// likely cause is the network or the power, and their data is intact. Copying it
 	// all would only load the survivors, so the limit drops.
 	massFailureFraction  = 0.25
 	massFailureCopyLimit = 2
@@ -25,7 +25,8 @@ func (r *region) newCopyBudget() *copyBudget {
 		limit:         max(minCopyLimit, nodeCount/nodesPerCopy),
 		receiveCounts: map[string]int{},
 	}
-	if float64(len(r.failures.unreachableSince)+len(r.failures.fullSince)) > massFailureFraction*float64(nodeCount) {
+	failedCount := len(r.failures.unreachableSince) + len(r.failures.fullSince)
+	if r.failures.hasLostZone || float64(failedCount) > massFailureFraction*float64(nodeCount) {
 		budget.limit = massFailureCopyLimit
 	}
 	for _, cell := range r.cells {

@@ -12,7 +12,7 @@ import (
 )
 
 // extendedRepairDelay applies to a replica that is expected to recover: its node
-// is under maintenance, or is reachable and retries by itself.
+// is under maintenance or in a lost zone, or is reachable and retries by itself.
 const extendedRepairDelay = 30 * time.Minute
 
 const (
@@ -28,6 +28,11 @@ const (
 type failureDetector struct {
 	// unreachableSince covers the nodes that hold a replica and are not reserved.
 	unreachableSince map[string]time.Time
+	// lastZoneLossAt covers the nodes of unreachableSince whose zone has been lost during that time.
+	lastZoneLossAt map[string]time.Time
+	// hasLostZone and updateTime are of the latest observation.
+	hasLostZone bool
+	updateTime  time.Time
 	// unhealthySince covers the members of serving cells.
 	unhealthySince map[memberKey]time.Time
 	// lastUnreachableAt covers the nodes that hold a replica.
@@ -45,13 +50,17 @@ type memberKey struct {
 	replicaID uint64
 }
 
-func (d *failureDetector) update(cells []*status.CellView, reports status.Reports, reserved reservations) {
+func (d *failureDetector) update(
+	routingMap *routing.Map, cells []*status.CellView, reports status.Reports, reserved reservations,
+) {
 	previous, now := *d, time.Now()
 	*d = failureDetector{
 		unreachableSince:  map[string]time.Time{},
 		unhealthySince:    map[memberKey]time.Time{},
 		lastUnreachableAt: map[string]time.Time{},
 		fullSince:         map[string]time.Time{},
+		lastZoneLossAt:    map[string]time.Time{},
+		updateTime:        now,
 	}
 	d.updateLearners(&previous, cells, reports)
 	for _, cell := range cells {
@@ -70,6 +79,41 @@ func (d *failureDetector) update(cells []*status.CellView, reports status.Report
 			}
 		}
 	}
+	d.updateZones(&previous, routingMap)
+}
+
+// updateZones finds the lost zones: those in which several, and most, of the nodes with replicas are unreachable.
+func (d *failureDetector) updateZones(previous *failureDetector, routingMap *routing.Map) {
+	if len(d.unreachableSince) == 0 {
+		return
+	}
+	topology := routing.NewTopology(routingMap.Nodes(), routing.NodeRoles{})
+	if topology.CountDataZones() < 2 {
+		return
+	}
+	hostCounts, unreachableCounts := map[routing.Domain]int{}, map[routing.Domain]int{}
+	for node := range d.lastUnreachableAt {
+		hostCounts[topology.FindDomain(node, routing.ZoneLevel)]++
+	}
+	for node := range d.unreachableSince {
+		unreachableCounts[topology.FindDomain(node, routing.ZoneLevel)]++
+	}
+	for node := range d.unreachableSince {
+		zone := topology.FindDomain(node, routing.ZoneLevel)
+		if unreachableCounts[zone] > max(1, hostCounts[zone]/2) {
+			d.lastZoneLossAt[node], d.hasLostZone = d.updateTime, true
+		} else if at, found := previous.lastZoneLossAt[node]; found {
+			d.lastZoneLossAt[node] = at
+		}
+	}
+}
+
+// isAwaitingZone reports whether node, which is unreachable, is expected to return with its zone. The nodes
+// of a zone do not return at the same moment, so repairDelay starts again when most of them have.
+func (d *failureDetector) isAwaitingZone(node string, repairDelay time.Duration) bool {
+	lastLossAt, found := d.lastZoneLossAt[node]
+	return found && d.updateTime.Sub(lastLossAt) <= repairDelay &&
+		time.Since(d.unreachableSince[node]) < extendedRepairDelay
 }
 
 func (d *failureDetector) updateLearners(previous *failureDetector, cells []*status.CellView, reports status.Reports) {
@@ -120,7 +164,9 @@ func (d *failureDetector) hasFailed(
 		return cell.Status.Serving && time.Since(fullSince) >= repairDelay
 	}
 	if unreachableSince, isUnreachable := d.unreachableSince[member.Node]; isUnreachable {
-		return d.isUnhealthyFor(cell, member, 0) && time.Since(unreachableSince) >= repairDelay
+		// A learner has nothing that is worth the wait.
+		return d.isUnhealthyFor(cell, member, 0) && time.Since(unreachableSince) >= repairDelay &&
+			(!member.Voter || !d.isAwaitingZone(member.Node, repairDelay))
 	}
 	return (!member.Voter && d.hasStuckLearner(cell, member.Node)) ||
 		d.isUnhealthyFor(cell, member, max(repairDelay, extendedRepairDelay))

@@ -31,6 +31,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
 )
 
@@ -52,6 +53,8 @@ const (
 // topology describes a region whose node-N is in rack (N-1) % rackCount + 1.
 type topology struct {
 	nodeCount, rackCount, cellCount int
+	// rack-N is in zone (N-1) % zoneCount + 1, unless zoneCount is 0.
+	zoneCount int
 	// replicaCount defaults to 3, and replicasPerDisk to more than any test needs.
 	replicaCount, replicasPerDisk int
 	// copyDuration defaults to testCopyDuration.
@@ -141,8 +144,9 @@ func (r *testRegion) newRoutingMap() *routing.Map {
 			machine.CoreCount *= 4
 		}
 		r.SetMachine(machine, node.Name)
-		placed := placement.Node{Name: node.Name, Rack: node.Rack, Accepting: true, CoreCount: machine.CoreCount}
-		nodes = append(nodes, placed)
+		nodes = append(nodes, placement.Node{
+			Name: node.Name, Rack: node.Rack, Zone: node.Zone, Accepting: true, CoreCount: machine.CoreCount,
+		})
 	}
 	config.Cells = []routing.Cell{{ID: routing.ControlCell, Nodes: r.ListNodeNames()[:r.replicaCount]}}
 	cells, err := placement.PlaceRegion(nodes, r.cellCount, r.replicaCount)
@@ -157,6 +161,7 @@ func (r *testRegion) newRoutingMap() *routing.Map {
 
 func (r *testRegion) addRunningNode(name, rack string) routing.Node {
 	r.AddNode(name, rack)
+	r.SetLocation(name, rack, devcluster.Layout{ZoneCount: r.zoneCount}.FindZone(rack))
 	r.startNodes(name)
 	return r.DescribeNode(name).Node
 }
@@ -285,11 +290,11 @@ func (r *testRegion) findOperation(id string) *cellindexv1.Operation {
 	return nil
 }
 
-// waitUntil also checks the rack rule at every poll.
+// waitUntil also checks the rule for racks and zones at every poll.
 func (r *testRegion) waitUntil(description string, condition func() bool) {
 	r.t.Helper()
 	for deadline := time.Now().Add(conditionTimeout); !condition(); time.Sleep(minRoundInterval / 2) {
-		r.requireRackRule()
+		r.requireDomainRule()
 		if time.Now().After(deadline) {
 			r.t.Fatalf("timeout while waiting until %s", description)
 		}
@@ -310,14 +315,19 @@ func (r *testRegion) waitUntilEmpty(nodes ...string) {
 	r.waitUntil(fmt.Sprint(nodes, " have no replica"), func() bool { return r.countReplicas(nodes...) == 0 })
 }
 
-func (r *testRegion) requireRackRule() {
+func (r *testRegion) requireDomainRule() {
 	r.t.Helper()
 	for _, cell := range r.ListCells() {
-		voters, countsByRack := cell.ListVoters(), map[string]int{}
+		voters, counts := cell.ListVoters(), map[string]int{}
 		for _, voter := range voters {
-			countsByRack[voter.Rack]++
-			if countsByRack[voter.Rack] > max(1, len(voters)/2) {
-				r.t.Fatalf("%s holds a majority of %v", voter.Rack, cell.CellDescriptor)
+			counts[voter.Rack]++
+			if r.zoneCount >= routing.MinDomainCount {
+				counts[r.DescribeNode(voter.Node).Zone]++
+			}
+		}
+		for domain, count := range counts {
+			if count > max(1, len(voters)/2) {
+				r.t.Fatalf("%s holds a majority of %v", domain, cell.CellDescriptor)
 			}
 		}
 	}

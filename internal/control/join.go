@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -27,7 +29,7 @@ type Seeds struct {
 }
 
 // KeepRegistered registers self with the control cell whenever the node's map
-// does not list it as it is, until ctx ends. A node without a map finds the
+// does not list it at its address, until ctx ends. A node without a map finds the
 // control cell through seeds, and receives the map once it is accepted.
 func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, seeds Seeds) {
 	// The caller outlives an attempt, so that a silent address does not use up each one.
@@ -43,7 +45,7 @@ func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, seed
 		}
 		// Early failures are normal while a region is starting.
 		err := c.registerNode(ctx, caller, self, routingMap, seeds)
-		if err != nil && delay == maxJoinRetryDelay {
+		if err != nil && (delay == maxJoinRetryDelay || grpcstatus.Code(err) == codes.FailedPrecondition) {
 			c.config.Logger.Warn("node is not registered with the control cell", "error", err)
 		}
 		if !concurrent.Sleep(ctx, delay) {
@@ -52,12 +54,13 @@ func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, seed
 	}
 }
 
+// isListed ignores the rack and the zone, which recordLocations takes from the node's reports.
 func isListed(routingMap *routing.Map, node routing.Node) bool {
 	if routingMap == nil {
 		return false
 	}
 	listed, _ := routingMap.Node(node.Name)
-	return listed == node
+	return listed.Address == node.Address
 }
 
 func (c *Controller) registerNode(

@@ -9,7 +9,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/controltest"
@@ -17,9 +16,7 @@ import (
 )
 
 func newRegistration(node routing.Node) *peerpb.RegisterNodeRequest {
-	return &peerpb.RegisterNodeRequest{
-		Node: &cellindexv1.RoutingNode{Name: node.Name, Rack: node.Rack, Address: node.Address},
-	}
+	return &peerpb.RegisterNodeRequest{Node: node.Proto()}
 }
 
 func (r *testRegion) registerNode(request *peerpb.RegisterNodeRequest) error {
@@ -71,7 +68,8 @@ func TestRegistrationChecksNameAndRack(t *testing.T) {
 		require.Equal(t, "elsewhere:1", actual.Address)
 
 		moved.Node.Rack = "rack-2"
-		require.ErrorContains(t, r.registerNode(moved), `rack of node-01 is "rack-2", expected "rack-1"`)
+		require.NoError(t, r.registerNode(moved))
+		r.requireLocation("node-01", "rack-1", "")
 
 		r.waitForSuccess(r.requireAccepted(removal, "node-01"))
 		require.ErrorContains(t, r.registerNode(moved), "node-01 was removed from the region")

@@ -95,6 +95,7 @@ func (l *leader) runRound(ctx context.Context) error {
 		l.guard.reconcilePermits,
 		l.recordMemberships,
 		l.recordNodeRoles,
+		l.recordLocations,
 		l.replacer.replaceReplicas,
 		l.nodeOperator.finishNodeOperations,
 		l.leaders.evacuateLeaders,

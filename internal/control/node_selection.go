@@ -1,8 +1,6 @@
 package control
 
 import (
-	"slices"
-
 	"google.golang.org/grpc/codes"
 	grpcstatus "google.golang.org/grpc/status"
 
@@ -18,21 +16,34 @@ func selectNodes(routingMap *routing.Map, selector *cellindexv1.NodeSelector) ([
 			return nil, grpcstatus.Errorf(codes.NotFound, "the region has no node %q", name)
 		}
 	}
-	for _, rack := range selector.GetRacks() {
-		if len(listNodesInRacks(routingMap, rack)) == 0 {
-			return nil, grpcstatus.Errorf(codes.NotFound, "the region has no rack %q", rack)
+	domains := listSelectedDomains(selector)
+	for _, domain := range domains {
+		if len(listNodesInDomains(routingMap, domain)) == 0 {
+			return nil, grpcstatus.Errorf(codes.NotFound, "the region has no %v %q", domain.Level, domain.Name)
 		}
 	}
-	if len(selector.GetNodes())+len(selector.GetRacks()) == 0 {
-		return nil, grpcstatus.Error(codes.InvalidArgument, "selector is empty, expected a node or a rack")
+	if len(selector.GetNodes())+len(domains) == 0 {
+		return nil, grpcstatus.Error(codes.InvalidArgument, "selector is empty, expected a node, a rack or a zone")
 	}
-	return union(selector.Nodes, listNodesInRacks(routingMap, selector.Racks...)), nil
+	return union(selector.Nodes, listNodesInDomains(routingMap, domains...)), nil
 }
 
-func listNodesInRacks(routingMap *routing.Map, racks ...string) (names []string) {
+func listSelectedDomains(selector *cellindexv1.NodeSelector) (domains []routing.Domain) {
+	namesByLevel := [][]string{routing.ZoneLevel: selector.GetZones(), routing.RackLevel: selector.GetRacks()}
+	for level, names := range namesByLevel {
+		for _, name := range names {
+			domains = append(domains, routing.Domain{Level: routing.DomainLevel(level), Name: name})
+		}
+	}
+	return domains
+}
+
+func listNodesInDomains(routingMap *routing.Map, domains ...routing.Domain) (names []string) {
 	for _, node := range routingMap.Nodes() {
-		if slices.ContainsFunc(racks, func(rack string) bool { return routing.IsSameDomain(rack, node.Rack) }) {
-			names = append(names, node.Name)
+		for _, domain := range domains {
+			if name := node.GetDomainName(domain.Level); name != "" && routing.IsSameDomain(name, domain.Name) {
+				names = append(names, node.Name)
+			}
 		}
 	}
 	return names

@@ -71,7 +71,8 @@ func (c *Controller) StartOperation(
 func checkRepetition(
 	routingMap *routing.Map, operation *cellindexv1.Operation, request *cellindexv1.StartOperationRequest,
 ) error {
-	nodes := slices.Concat(request.Selector.GetNodes(), listNodesInRacks(routingMap, request.Selector.GetRacks()...))
+	domains := listSelectedDomains(request.Selector)
+	nodes := slices.Concat(request.Selector.GetNodes(), listNodesInDomains(routingMap, domains...))
 	if request.Kind != operation.Kind || len(subtract(nodes, operation.Nodes)) > 0 {
 		return grpcstatus.Errorf(codes.AlreadyExists, "id %q belongs to a %s of %v, expected a new id",
 			request.Id, operation.Kind, slices.Concat(operation.Nodes, operation.Cells))

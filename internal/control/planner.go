@@ -22,6 +22,7 @@ func isControlNode(report *peerpb.NodeReport) bool { return report.ControlOnly }
 func (r *region) describeNodes(filter nodeFilter, leavingNodes ...string) (nodes []placement.Node) {
 	reserved := r.listReservations()
 	uncopiedBytes, replicaLimits := r.sumUncopiedBytes(), capacity.GetReplicaLimits(r.reports)
+	roles := peerpb.FindNodeRoles(r.state, r.routingMap)
 	for _, node := range r.routingMap.Nodes() {
 		report := r.reports[node.Name]
 		isLeaving := containsSorted(r.state.ExcludedNodes, node.Name) || containsSorted(leavingNodes, node.Name)
@@ -29,6 +30,10 @@ func (r *region) describeNodes(filter nodeFilter, leavingNodes ...string) (nodes
 		nodes = append(nodes, placement.Node{
 			Name:            node.Name,
 			Rack:            node.Rack,
+			Zone:            node.Zone,
+			IsControlOnly:   roles.IsControlOnly[node.Name],
+			IsDrained:       roles.IsDrained[node.Name],
+			IsUnreachable:   report == nil,
 			Accepting:       isUsable && !isLeaving && reserved[node.Name] == nil,
 			FreeBytes:       getFreeBytes(report.GetDisk()) - uncopiedBytes[node.Name],
 			MaxReplicaCount: replicaLimits[node.Name],
@@ -147,9 +152,13 @@ func (p *planner) chooseNode(cell routing.CellID, oldNode string) (newNode strin
 	return newNode, nil
 }
 
-func (p *planner) chooseControlNode(filter nodeFilter, oldNode string) (newNode string, err error) {
+func (p *planner) newControlLayout(filter nodeFilter) *placement.Layout {
 	nodes := p.region.describeNodes(filter, p.leavingNodes...)
-	layout := placement.NewLayout(nodes, []placement.CellPlacement{p.controlCell}, int(p.region.state.ReplicaCount))
+	return placement.NewLayout(nodes, []placement.CellPlacement{p.controlCell}, int(p.region.state.ReplicaCount))
+}
+
+func (p *planner) chooseControlNode(filter nodeFilter, oldNode string) (newNode string, err error) {
+	layout := p.newControlLayout(filter)
 	newNode, err = layout.Replace(routing.ControlCell, oldNode)
 	p.controlCell = layout.Cells()[0]
 	return newNode, err

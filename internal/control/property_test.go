@@ -24,17 +24,22 @@ func TestGuardUnderRandomFailuresAndCommands(t *testing.T) { checkGuardProperty(
 //   - after an accepted request, every cell on its nodes has a running majority
 //     outside all nodes that may be stopped;
 //   - a refusal leaves no operation and no permit;
-//   - every cell keeps the rack rule and its number of voters;
+//   - every cell keeps the rule for racks and zones, and its number of voters;
 //   - once failures end, every operation finishes and no permit remains.
 func checkGuardProperty(t *testing.T, seedCount uint64) {
-	for seed := range seedCount {
-		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
+	for index := range 2 * seedCount {
+		seed, hasZones := index/2, index%2 == 1
+		t.Run(fmt.Sprintf("seed=%d,zones=%t", seed, hasZones), func(t *testing.T) {
 			random := rand.New(rand.NewPCG(seed, 0))
 			shape := topology{
 				rackCount:    3 + random.IntN(4),
 				nodeCount:    9 + random.IntN(8),
 				cellCount:    2 + random.IntN(8),
 				replicaCount: 3 + 2*random.IntN(2),
+			}
+			if hasZones {
+				shape.rackCount += random.IntN(4)
+				shape.zoneCount = 3 + random.IntN(min(2, shape.rackCount-2))
 			}
 			runInRegion(t, shape, func(_ *testing.T, r *testRegion) {
 				run := &propertyRun{
@@ -71,8 +76,11 @@ type propertyRun struct {
 	maintenanceIDs map[string]string
 }
 
-// chooseNodes returns a rack or up to four nodes.
+// chooseNodes returns a zone, a rack or up to four nodes.
 func (p *propertyRun) chooseNodes() []string {
+	if p.zoneCount > 0 && p.random.IntN(4) == 0 {
+		return p.ListNodeNames(fmt.Sprint("zone-", 1+p.random.IntN(p.zoneCount)))
+	}
 	if p.random.IntN(4) == 0 {
 		return p.ListNodeNames(fmt.Sprint("rack-", 1+p.random.IntN(p.rackCount)))
 	}
@@ -169,7 +177,7 @@ func (p *propertyRun) requireMajoritiesWithout(nodes []string) {
 }
 
 func (p *propertyRun) requireFullCells() {
-	p.requireRackRule()
+	p.requireDomainRule()
 	cells := p.ListCells()
 	for _, cell := range cells {
 		require.Len(p.t, cell.ListVoters(), p.replicaCount)

@@ -49,7 +49,7 @@ func (r *region) refreshObservation(ctx context.Context) error {
 	}
 	r.observation = newObservation(r.routingMap, reports)
 	r.mapQuorumErr = checkMapQuorum(r.routingMap, reports, unknownNodes)
-	r.failures.update(r.cells, r.reports, r.listReservations())
+	r.failures.update(r.routingMap, r.cells, r.reports, r.listReservations())
 	r.costs.Update(r.listDataCells(), r.reports, time.Now())
 	return r.confirmLeadership(ctx)
 }

@@ -1,6 +1,7 @@
 package control
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -74,21 +76,24 @@ func (l *leader) registerWaitingNodes(ctx context.Context, first registration) e
 	concurrent.Sleep(ctx, registrationBatchDelay)
 	err := l.runStep(ctx, func(ctx context.Context) error {
 		batch = appendWaiting(batch, l.registrations)
+		var changedNodes []routing.Node
+		listedNodes := l.routingMap.Nodes()
 		batch = slices.DeleteFunc(batch, func(call registration) bool {
-			refusal := checkRegistration(l.region, call)
+			node := locateNode(l.routingMap, call.node)
+			refusal := cmp.Or(checkRegistration(l.region, call), checkLocation(listedNodes, changedNodes, node))
 			if refusal != nil {
 				call.result <- refusal
+			} else if !isListed(l.routingMap, node) {
+				changedNodes = append(changedNodes, node)
 			}
 			return refusal != nil
 		})
 		return l.updateState(ctx, func(state *peerpb.ControlState, change *routing.Change) {
-			for _, call := range batch {
-				if node := call.node; !isListed(l.routingMap, node) {
-					l.Logger.Info("registering a node", "name", node.Name, "rack", node.Rack, "address", node.Address)
-					state.RemovedNodes = subtract(state.RemovedNodes, []string{node.Name})
-					change.SetNodes = append(change.SetNodes, node)
-				}
+			for _, node := range changedNodes {
+				l.Logger.Info("registering a node", "name", node.Name, "rack", node.Rack, "address", node.Address)
+				state.RemovedNodes = subtract(state.RemovedNodes, []string{node.Name})
 			}
+			change.SetNodes = changedNodes
 		})
 	})
 	for _, call := range batch {
@@ -108,10 +113,26 @@ func appendWaiting(batch []registration, queue <-chan registration) []registrati
 	}
 }
 
+// locateNode returns the entry that a registration gives node. Any other rack or zone is left to recordLocations.
+func locateNode(routingMap *routing.Map, node routing.Node) routing.Node {
+	if listed, found := routingMap.Node(node.Name); found {
+		node.Rack, node.Zone = listed.Rack, listed.Zone
+	} else if !routingMap.HasZones() {
+		node.Zone = ""
+	}
+	return node
+}
+
+func checkLocation(listedNodes, changedNodes []routing.Node, node routing.Node) error {
+	if err := placement.CheckLocations(slices.Concat(listedNodes, changedNodes, []routing.Node{node})); err != nil {
+		return grpcstatus.Error(codes.FailedPrecondition, err.Error())
+	}
+	return nil
+}
+
 func checkRegistration(r *region, call registration) error {
 	node := call.node
 	listed, found := r.routingMap.Node(node.Name)
-	changesRack := found && !routing.IsSameDomain(listed.Rack, node.Rack)
 	// Of two running processes, the one with more of the node's voters gets the name. The cells
 	// then move the other's voters to it, so the result is stable.
 	running := r.reports[node.Name]
@@ -127,9 +148,6 @@ func checkRegistration(r *region, call registration) error {
 	case found && listed.Address != node.Address && running.GetAddress() == listed.Address && !hasMoreVoters:
 		return grpcstatus.Errorf(codes.AlreadyExists, "another node named %s is running at %s",
 			node.Name, listed.Address)
-	case changesRack && r.countReplicas([]string{node.Name}) > 0:
-		return grpcstatus.Errorf(codes.FailedPrecondition,
-			"rack of %s is %q, expected %q: drain the node before changing its rack", node.Name, node.Rack, listed.Rack)
 	}
 	return nil
 }

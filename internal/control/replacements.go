@@ -86,7 +86,7 @@ func (r *replacer) replaceReplicas(ctx context.Context) error {
 	}
 	r.relocatingCells = round.relieveHotCells(hotCells)
 	if blockedCount == len(pending) && len(r.relocatingCells) == 0 {
-		round.moveControlCellOffDataNodes()
+		round.improveControlPlacement()
 		round.spreadReplicas(maps.Keys(r.copyTimes))
 	}
 	r.recordCopies(round.orders)
@@ -151,10 +151,17 @@ func (r *replacementRound) startReplacement(next pendingReplacement) error {
 	return err
 }
 
-// moveControlCellOffDataNodes undoes a repair or recovery that found no control-only node.
-func (r *replacementRound) moveControlCellOffDataNodes() {
+// improveControlPlacement breaks up a majority of the control cell in one domain, or
+// else undoes a repair or recovery that found no control-only node.
+func (r *replacementRound) improveControlPlacement() {
 	if r.planner.controlCell.Pinned {
 		return
+	}
+	for _, filter := range []nodeFilter{isControlNode, anyNode} {
+		if move, found := r.planner.newControlLayout(filter).BreakUpMajority(); found {
+			r.startMove(move, "spread over failure domains")
+			return
+		}
 	}
 	cell := r.findCell(routing.ControlCell)
 	for _, member := range cell.Status.Replicas {

@@ -1,7 +1,6 @@
 package node
 
 import (
-	"errors"
 	"fmt"
 	"log/slog"
 	"net/http"
@@ -54,15 +53,4 @@ func newCheckHandler(check func() error) http.HandlerFunc {
 		}
 		fmt.Fprintln(response, "ok")
 	}
-}
-
-func (n *Node) checkReadiness() error {
-	routingMap := n.maps.Current()
-	if routingMap == nil {
-		return errors.New("the node is not part of a region")
-	}
-	if _, isListed := routingMap.Node(n.self.Name); !isListed {
-		return errors.New("the routing map does not list the node: it was removed, or has not been accepted")
-	}
-	return n.host.CheckReadiness()
 }

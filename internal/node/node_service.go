@@ -14,6 +14,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/protostring"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/replica"
 )
@@ -156,6 +157,9 @@ func (s *nodeService) ChangeCell(
 	}
 	if replacement := request.GetReplaceMember(); replacement != nil {
 		old := leader.Descriptor().FindMember(replacement.OldReplicaId)
+		if err := s.checkRacks(leader.Descriptor(), old, replacement.Target); err != nil {
+			return nil, convertReplicaError(cell, err)
+		}
 		if err := s.node.backups.CheckReplacement(ctx, cell, old); err != nil {
 			return nil, convertReplicaError(cell, err)
 		}
@@ -164,6 +168,28 @@ func (s *nodeService) ChangeCell(
 		return nil, convertReplicaError(cell, err)
 	}
 	return leader.Descriptor(), nil
+}
+
+// checkRacks refuses to replace old, which may be nil, if that gives the rack of target a majority.
+func (s *nodeService) checkRacks(descriptor *peerpb.CellDescriptor, old, target *peerpb.Member) error {
+	if old != nil && old.ReplicaId == descriptor.Replacement.GetNewReplicaId() {
+		old = descriptor.FindMember(descriptor.Replacement.OldReplicaId)
+	}
+	routingMap := s.node.maps.Current()
+	if old == nil || routingMap == nil {
+		return nil
+	}
+	var members []string
+	for _, member := range descriptor.Members {
+		if member.ReplicaId != descriptor.Replacement.GetNewReplicaId() {
+			members = append(members, member.Node)
+		}
+	}
+	topology := routing.NewTopology(routingMap.Nodes(), routing.NodeRoles{})
+	if err := placement.CheckReplacement(topology, members, old.Node, target.GetNode()); err != nil {
+		return fmt.Errorf("%w: %w", replica.ErrRefused, err)
+	}
+	return nil
 }
 
 func applyChange(ctx context.Context, leader *replica.Replica, request *peerpb.ChangeCellRequest) error {

@@ -43,9 +43,11 @@ type testRegion struct {
 	network    *faultnet.Network
 	a, b, c, w *testMachine
 	// spares host no replica. The first letter of a name determines the rack.
-	spares     []*testMachine
-	routingMap *routing.Map
-	client     *client.Client
+	spares []*testMachine
+	// zonesByRack is nil for a region without zones.
+	zonesByRack map[string]string
+	routingMap  *routing.Map
+	client      *client.Client
 	// initialSettings, if set, configure the region and its cells in initialize.
 	initialSettings *peerpb.ControlState
 }
@@ -101,6 +103,7 @@ func (m *testMachine) start() { require.NoError(m.region.t, m.tryStart()) }
 func (m *testMachine) tryStart() (err error) {
 	config := m.config
 	config.Name, config.Rack, config.DataDirectory = m.name, m.describe().Rack, "/data"
+	config.Zone = m.describe().Zone
 	config.ListenAddress, config.AdvertiseAddress = m.address, cmp.Or(config.AdvertiseAddress, m.address)
 	host, _, _ := strings.Cut(m.address, ":")
 	m.endpoint = m.region.network.NewEndpoint(host)
@@ -139,7 +142,8 @@ func (m *testMachine) isolate() (reconnect func()) {
 func (m *testMachine) wipeDisk() { m.disk = newTestDisk(vfs.NewCrashableMem()) }
 
 func (m *testMachine) describe() routing.Node {
-	return routing.Node{Name: m.name, Rack: "rack-" + m.name[:1], Address: m.address}
+	rack := m.name[:1]
+	return routing.Node{Name: m.name, Rack: "rack-" + rack, Zone: m.region.zonesByRack[rack], Address: m.address}
 }
 
 // findReplica returns nil if the node has no replica of the cell.

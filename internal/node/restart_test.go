@@ -35,14 +35,15 @@ func TestColdRestartWithADeadMinorityKeepsAcknowledgedWrites(t *testing.T) {
 	})
 }
 
-func TestNodeIsReadyOnlyWhileItsReplicasKnowALeader(t *testing.T) {
+func TestNodeThatStartsAloneIsNotReady(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		for _, machine := range r.listMachines() {
 			machine.powerOff()
 		}
 		r.a.start()
 		time.Sleep(5 * time.Second)
-		require.EqualError(t, r.a.node.checkReadiness(), "the replica of cell-001 is not ready: waiting for witnesses")
+		require.EqualError(t, r.a.node.checkReadiness(),
+			"the replica of cell-001 knows no leader, and the node has just started or reaches no other")
 
 		r.b.start()
 		r.waitUntil("node a is ready", func() bool { return r.a.node.checkReadiness() == nil })

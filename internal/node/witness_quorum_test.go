@@ -9,7 +9,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func runWithSpares(t *testing.T, names []string, test func(*testing.T, *testRegion)) {
@@ -57,14 +56,13 @@ func TestSilentDataNodesOfTheControlCellCountAsWitnesses(t *testing.T) {
 }
 
 // Nodes b and c cannot distinguish this run from a rollback of b in place, after which they must wait.
+// init therefore refuses this layout.
 func TestRacksOfTwoNodesRestartOnceTheirWitnessesAnswer(t *testing.T) {
 	runWithSpares(t, []string{"a2", "b2", "c2"}, func(t *testing.T, r *testRegion) {
 		state := &peerpb.ControlState{ControlOnlyNodes: &peerpb.NodeSet{Names: []string{"w"}}}
 		r.publishControlCell(state, "a2", "b2", "c2")
 		r.restartOnly("b", "c")
-		err := r.putObject(testCell, "key")
-		isWaiting := r.b.findReplica(testCell).State == peerpb.ReplicaReport_STARTING
-		knownissue.ExpectFailure(t, "restart without witnesses", err != nil && isWaiting)
+		r.requireNoLeaderFor(10 * time.Second)
 
 		for _, name := range []string{"b2", "c2"} {
 			r.findMachine(name).wipeDisk()

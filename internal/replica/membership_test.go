@@ -194,9 +194,8 @@ func TestVoterThatIsAddedDuringAPromotionIsPromoted(t *testing.T) {
 func TestReplaceMemberRefusesUnsafePlacement(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, _ *group, leader *node) {
 		for expected, target := range map[string]*peerpb.Member{
-			"rack rack-1 would hold 2 of 3 voters": {Node: "node-4", Rack: "rack-1", Address: "node-4:1"},
-			"node-3 already has replica 3":         {Node: "node-3", Rack: "rack-4", Address: "node-3:1"},
-			`address ""`:                           {Node: "node-4", Rack: "rack-4"},
+			"node-3 already has replica 3": {Node: "node-3", Rack: "rack-4", Address: "node-3:1"},
+			`address ""`:                   {Node: "node-4", Rack: "rack-4"},
 		} {
 			_, err := leader.Replica().ReplaceMember(newContext(t), 1, 2, target)
 			require.ErrorIs(t, err, replica.ErrRefused)

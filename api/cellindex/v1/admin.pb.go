@@ -144,11 +144,12 @@ func (Operation_State) EnumDescriptor() ([]byte, []int) {
 	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{1, 1}
 }
 
-// NodeSelector selects the named nodes and every node of the named racks.
+// NodeSelector selects the named nodes and every node of the named racks and zones.
 type NodeSelector struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Nodes         []string               `protobuf:"bytes,1,rep,name=nodes,proto3" json:"nodes,omitempty"`
 	Racks         []string               `protobuf:"bytes,2,rep,name=racks,proto3" json:"racks,omitempty"`
+	Zones         []string               `protobuf:"bytes,3,rep,name=zones,proto3" json:"zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -193,6 +194,13 @@ func (x *NodeSelector) GetNodes() []string {
 func (x *NodeSelector) GetRacks() []string {
 	if x != nil {
 		return x.Racks
+	}
+	return nil
+}
+
+func (x *NodeSelector) GetZones() []string {
+	if x != nil {
+		return x.Zones
 	}
 	return nil
 }
@@ -1637,10 +1645,11 @@ var File_api_cellindex_v1_admin_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/admin.proto\x12\fcellindex.v1\x1a\x1bapi/cellindex/v1/move.proto\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\":\n" +
+	"\x1capi/cellindex/v1/admin.proto\x12\fcellindex.v1\x1a\x1bapi/cellindex/v1/move.proto\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"P\n" +
 	"\fNodeSelector\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x14\n" +
-	"\x05racks\x18\x02 \x03(\tR\x05racks\"\xf7\x05\n" +
+	"\x05racks\x18\x02 \x03(\tR\x05racks\x12\x14\n" +
+	"\x05zones\x18\x03 \x03(\tR\x05zones\"\xf7\x05\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.cellindex.v1.Operation.KindR\x04kind\x123\n" +

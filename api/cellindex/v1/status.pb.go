@@ -121,7 +121,7 @@ type RegionStatus struct {
 	RoutingMapVersion string `protobuf:"bytes,3,opt,name=routing_map_version,json=routingMapVersion,proto3" json:"routing_map_version,omitempty"`
 	// The worst health of any cell, and at best DEGRADED if there is a problem.
 	Health Health `protobuf:"varint,4,opt,name=health,proto3,enum=cellindex.v1.Health" json:"health,omitempty"`
-	// Those of racks first, and then by descending severity.
+	// Those of zones and racks first, and then by descending severity.
 	Problems []*Problem    `protobuf:"bytes,5,rep,name=problems,proto3" json:"problems,omitempty"`
 	Control  *CellStatus   `protobuf:"bytes,6,opt,name=control,proto3" json:"control,omitempty"`
 	Cells    []*CellStatus `protobuf:"bytes,7,rep,name=cells,proto3" json:"cells,omitempty"`
@@ -129,9 +129,15 @@ type RegionStatus struct {
 	// The expected fraction of accounts with a shard in a cell that is not serving,
 	// refuses writes or has the problem calls_failing.
 	AffectedAccountFraction float64 `protobuf:"fixed64,9,opt,name=affected_account_fraction,json=affectedAccountFraction,proto3" json:"affected_account_fraction,omitempty"`
-	// What the most damaging failure of one more node, or rack, would cost.
+	// What the most damaging failure of one more node, rack or zone would cost.
 	WorstNodeFailure *FailureImpact `protobuf:"bytes,10,opt,name=worst_node_failure,json=worstNodeFailure,proto3" json:"worst_node_failure,omitempty"`
 	WorstRackFailure *FailureImpact `protobuf:"bytes,11,opt,name=worst_rack_failure,json=worstRackFailure,proto3" json:"worst_rack_failure,omitempty"`
+	// Absent in a region without zones.
+	WorstZoneFailure *FailureImpact `protobuf:"bytes,40,opt,name=worst_zone_failure,json=worstZoneFailure,proto3" json:"worst_zone_failure,omitempty"`
+	// The zones that have data nodes. With fewer than three, no cell survives the loss of each.
+	ZoneCount uint32 `protobuf:"varint,41,opt,name=zone_count,json=zoneCount,proto3" json:"zone_count,omitempty"`
+	// While only some nodes have a zone, the others. The region has no zones until this is empty.
+	NodesWithoutZone []string `protobuf:"bytes,42,rep,name=nodes_without_zone,json=nodesWithoutZone,proto3" json:"nodes_without_zone,omitempty"`
 	// The largest number of nodes that two data cells share. If it is a majority
 	// of a cell, losing every node of one cell stops another.
 	MaxCellOverlap uint32         `protobuf:"varint,12,opt,name=max_cell_overlap,json=maxCellOverlap,proto3" json:"max_cell_overlap,omitempty"`
@@ -247,6 +253,27 @@ func (x *RegionStatus) GetWorstNodeFailure() *FailureImpact {
 func (x *RegionStatus) GetWorstRackFailure() *FailureImpact {
 	if x != nil {
 		return x.WorstRackFailure
+	}
+	return nil
+}
+
+func (x *RegionStatus) GetWorstZoneFailure() *FailureImpact {
+	if x != nil {
+		return x.WorstZoneFailure
+	}
+	return nil
+}
+
+func (x *RegionStatus) GetZoneCount() uint32 {
+	if x != nil {
+		return x.ZoneCount
+	}
+	return 0
+}
+
+func (x *RegionStatus) GetNodesWithoutZone() []string {
+	if x != nil {
+		return x.NodesWithoutZone
 	}
 	return nil
 }
@@ -452,7 +479,7 @@ type Problem struct {
 	Severity Health `protobuf:"varint,1,opt,name=severity,proto3,enum=cellindex.v1.Health" json:"severity,omitempty"`
 	// A stable identifier, such as "node_unreachable".
 	Code string `protobuf:"bytes,2,opt,name=code,proto3" json:"code,omitempty"`
-	// The cell, node, rack or account that has the problem.
+	// The cell, node, rack, zone or account that has the problem.
 	Subject       string `protobuf:"bytes,3,opt,name=subject,proto3" json:"subject,omitempty"`
 	Message       string `protobuf:"bytes,4,opt,name=message,proto3" json:"message,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -519,7 +546,7 @@ func (x *Problem) GetMessage() string {
 
 type FailureImpact struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The node or rack. Empty if no such failure would stop a cell.
+	// The node, rack or zone. Empty if no such failure would stop a cell.
 	Subject string `protobuf:"bytes,1,opt,name=subject,proto3" json:"subject,omitempty"`
 	// The serving cells that would lose their majority.
 	Cells           []string `protobuf:"bytes,2,rep,name=cells,proto3" json:"cells,omitempty"`
@@ -882,9 +909,11 @@ type NodeStatus struct {
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Rack    string                 `protobuf:"bytes,2,opt,name=rack,proto3" json:"rack,omitempty"`
 	Address string                 `protobuf:"bytes,3,opt,name=address,proto3" json:"address,omitempty"`
-	// Empty in a region without zones.
-	Zone      string `protobuf:"bytes,40,opt,name=zone,proto3" json:"zone,omitempty"`
-	Reachable bool   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
+	// The node's own setting while the region has no zones.
+	Zone string `protobuf:"bytes,40,opt,name=zone,proto3" json:"zone,omitempty"`
+	// Why the region has not adopted the rack and zone with which the node runs, or empty.
+	LocationRefusal string `protobuf:"bytes,41,opt,name=location_refusal,json=locationRefusal,proto3" json:"location_refusal,omitempty"`
+	Reachable       bool   `protobuf:"varint,4,opt,name=reachable,proto3" json:"reachable,omitempty"`
 	// The remaining fields, except replica_count and drained, are zero for an unreachable node.
 	ReplicaCount       uint32 `protobuf:"varint,5,opt,name=replica_count,json=replicaCount,proto3" json:"replica_count,omitempty"`
 	LeaderCount        uint32 `protobuf:"varint,6,opt,name=leader_count,json=leaderCount,proto3" json:"leader_count,omitempty"`
@@ -971,6 +1000,13 @@ func (x *NodeStatus) GetAddress() string {
 func (x *NodeStatus) GetZone() string {
 	if x != nil {
 		return x.Zone
+	}
+	return ""
+}
+
+func (x *NodeStatus) GetLocationRefusal() string {
+	if x != nil {
+		return x.LocationRefusal
 	}
 	return ""
 }
@@ -1173,7 +1209,7 @@ func (x *NodeSlowness) GetLogSyncSeconds() float64 {
 type AccountLocation struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Cells []*CellStatus          `protobuf:"bytes,1,rep,name=cells,proto3" json:"cells,omitempty"`
-	// The problems of those cells, of their nodes and racks, and of accounts that overload them.
+	// The problems of those cells, of their nodes, racks and zones, and of accounts that overload them.
 	Problems      []*Problem   `protobuf:"bytes,2,rep,name=problems,proto3" json:"problems,omitempty"`
 	RateLimits    []*RateLimit `protobuf:"bytes,3,rep,name=rate_limits,json=rateLimits,proto3" json:"rate_limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1236,7 +1272,7 @@ var File_api_cellindex_v1_status_proto protoreflect.FileDescriptor
 const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\n" +
 	"\x1dapi/cellindex/v1/status.proto\x12\fcellindex.v1\x1a\x1capi/cellindex/v1/admin.proto\x1a\x1egoogle/protobuf/duration.proto\"\x12\n" +
-	"\x10GetStatusRequest\"\xca\x06\n" +
+	"\x10GetStatusRequest\"\xe2\a\n" +
 	"\fRegionStatus\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x1a\n" +
 	"\bobserver\x18\x02 \x01(\tR\bobserver\x12.\n" +
@@ -1249,7 +1285,11 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\x19affected_account_fraction\x18\t \x01(\x01R\x17affectedAccountFraction\x12I\n" +
 	"\x12worst_node_failure\x18\n" +
 	" \x01(\v2\x1b.cellindex.v1.FailureImpactR\x10worstNodeFailure\x12I\n" +
-	"\x12worst_rack_failure\x18\v \x01(\v2\x1b.cellindex.v1.FailureImpactR\x10worstRackFailure\x12(\n" +
+	"\x12worst_rack_failure\x18\v \x01(\v2\x1b.cellindex.v1.FailureImpactR\x10worstRackFailure\x12I\n" +
+	"\x12worst_zone_failure\x18( \x01(\v2\x1b.cellindex.v1.FailureImpactR\x10worstZoneFailure\x12\x1d\n" +
+	"\n" +
+	"zone_count\x18) \x01(\rR\tzoneCount\x12,\n" +
+	"\x12nodes_without_zone\x18* \x03(\tR\x10nodesWithoutZone\x12(\n" +
 	"\x10max_cell_overlap\x18\f \x01(\rR\x0emaxCellOverlap\x128\n" +
 	"\vrate_limits\x18\r \x03(\v2\x17.cellindex.v1.RateLimitR\n" +
 	"rateLimits\x12/\n" +
@@ -1314,13 +1354,14 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\x12'\n" +
-	"\x0funflushed_bytes\x18\t \x01(\x04R\x0eunflushedBytes\"\xd9\x06\n" +
+	"\x0funflushed_bytes\x18\t \x01(\x04R\x0eunflushedBytes\"\x84\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
 	"\x04rack\x18\x02 \x01(\tR\x04rack\x12\x18\n" +
 	"\aaddress\x18\x03 \x01(\tR\aaddress\x12\x12\n" +
-	"\x04zone\x18( \x01(\tR\x04zone\x12\x1c\n" +
+	"\x04zone\x18( \x01(\tR\x04zone\x12)\n" +
+	"\x10location_refusal\x18) \x01(\tR\x0flocationRefusal\x12\x1c\n" +
 	"\treachable\x18\x04 \x01(\bR\treachable\x12#\n" +
 	"\rreplica_count\x18\x05 \x01(\rR\freplicaCount\x12!\n" +
 	"\fleader_count\x18\x06 \x01(\rR\vleaderCount\x12(\n" +
@@ -1397,25 +1438,26 @@ var file_api_cellindex_v1_status_proto_depIdxs = []int32{
 	9,  // 4: cellindex.v1.RegionStatus.nodes:type_name -> cellindex.v1.NodeStatus
 	6,  // 5: cellindex.v1.RegionStatus.worst_node_failure:type_name -> cellindex.v1.FailureImpact
 	6,  // 6: cellindex.v1.RegionStatus.worst_rack_failure:type_name -> cellindex.v1.FailureImpact
-	12, // 7: cellindex.v1.RegionStatus.rate_limits:type_name -> cellindex.v1.RateLimit
-	4,  // 8: cellindex.v1.RegionStatus.calls:type_name -> cellindex.v1.CallSummary
-	3,  // 9: cellindex.v1.RegionStatus.retention:type_name -> cellindex.v1.RetentionSummary
-	13, // 10: cellindex.v1.RetentionSummary.backup_lag:type_name -> google.protobuf.Duration
-	0,  // 11: cellindex.v1.Problem.severity:type_name -> cellindex.v1.Health
-	0,  // 12: cellindex.v1.CellStatus.health:type_name -> cellindex.v1.Health
-	8,  // 13: cellindex.v1.CellStatus.replicas:type_name -> cellindex.v1.CellReplicaStatus
-	4,  // 14: cellindex.v1.CellStatus.calls:type_name -> cellindex.v1.CallSummary
-	10, // 15: cellindex.v1.NodeStatus.slowness:type_name -> cellindex.v1.NodeSlowness
-	7,  // 16: cellindex.v1.AccountLocation.cells:type_name -> cellindex.v1.CellStatus
-	5,  // 17: cellindex.v1.AccountLocation.problems:type_name -> cellindex.v1.Problem
-	12, // 18: cellindex.v1.AccountLocation.rate_limits:type_name -> cellindex.v1.RateLimit
-	1,  // 19: cellindex.v1.StatusService.GetStatus:input_type -> cellindex.v1.GetStatusRequest
-	2,  // 20: cellindex.v1.StatusService.GetStatus:output_type -> cellindex.v1.RegionStatus
-	20, // [20:21] is the sub-list for method output_type
-	19, // [19:20] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	6,  // 7: cellindex.v1.RegionStatus.worst_zone_failure:type_name -> cellindex.v1.FailureImpact
+	12, // 8: cellindex.v1.RegionStatus.rate_limits:type_name -> cellindex.v1.RateLimit
+	4,  // 9: cellindex.v1.RegionStatus.calls:type_name -> cellindex.v1.CallSummary
+	3,  // 10: cellindex.v1.RegionStatus.retention:type_name -> cellindex.v1.RetentionSummary
+	13, // 11: cellindex.v1.RetentionSummary.backup_lag:type_name -> google.protobuf.Duration
+	0,  // 12: cellindex.v1.Problem.severity:type_name -> cellindex.v1.Health
+	0,  // 13: cellindex.v1.CellStatus.health:type_name -> cellindex.v1.Health
+	8,  // 14: cellindex.v1.CellStatus.replicas:type_name -> cellindex.v1.CellReplicaStatus
+	4,  // 15: cellindex.v1.CellStatus.calls:type_name -> cellindex.v1.CallSummary
+	10, // 16: cellindex.v1.NodeStatus.slowness:type_name -> cellindex.v1.NodeSlowness
+	7,  // 17: cellindex.v1.AccountLocation.cells:type_name -> cellindex.v1.CellStatus
+	5,  // 18: cellindex.v1.AccountLocation.problems:type_name -> cellindex.v1.Problem
+	12, // 19: cellindex.v1.AccountLocation.rate_limits:type_name -> cellindex.v1.RateLimit
+	1,  // 20: cellindex.v1.StatusService.GetStatus:input_type -> cellindex.v1.GetStatusRequest
+	2,  // 21: cellindex.v1.StatusService.GetStatus:output_type -> cellindex.v1.RegionStatus
+	21, // [21:22] is the sub-list for method output_type
+	20, // [20:21] is the sub-list for method input_type
+	20, // [20:20] is the sub-list for extension type_name
+	20, // [20:20] is the sub-list for extension extendee
+	0,  // [0:20] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_status_proto_init() }

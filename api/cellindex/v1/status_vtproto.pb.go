@@ -52,6 +52,8 @@ func (m *RegionStatus) CloneVT() *RegionStatus {
 	r.AffectedAccountFraction = m.AffectedAccountFraction
 	r.WorstNodeFailure = m.WorstNodeFailure.CloneVT()
 	r.WorstRackFailure = m.WorstRackFailure.CloneVT()
+	r.WorstZoneFailure = m.WorstZoneFailure.CloneVT()
+	r.ZoneCount = m.ZoneCount
 	r.MaxCellOverlap = m.MaxCellOverlap
 	r.Retention = m.Retention.CloneVT()
 	if rhs := m.Problems; rhs != nil {
@@ -74,6 +76,11 @@ func (m *RegionStatus) CloneVT() *RegionStatus {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Nodes = tmpContainer
+	}
+	if rhs := m.NodesWithoutZone; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.NodesWithoutZone = tmpContainer
 	}
 	if rhs := m.RateLimits; rhs != nil {
 		tmpContainer := make([]*RateLimit, len(rhs))
@@ -281,6 +288,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Rack = m.Rack
 	r.Address = m.Address
 	r.Zone = m.Zone
+	r.LocationRefusal = m.LocationRefusal
 	r.Reachable = m.Reachable
 	r.ReplicaCount = m.ReplicaCount
 	r.LeaderCount = m.LeaderCount
@@ -506,6 +514,21 @@ func (this *RegionStatus) EqualVT(that *RegionStatus) bool {
 	}
 	if !this.Retention.EqualVT(that.Retention) {
 		return false
+	}
+	if !this.WorstZoneFailure.EqualVT(that.WorstZoneFailure) {
+		return false
+	}
+	if this.ZoneCount != that.ZoneCount {
+		return false
+	}
+	if len(this.NodesWithoutZone) != len(that.NodesWithoutZone) {
+		return false
+	}
+	for i, vx := range this.NodesWithoutZone {
+		vy := that.NodesWithoutZone[i]
+		if vx != vy {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -872,6 +895,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 	if this.Zone != that.Zone {
 		return false
 	}
+	if this.LocationRefusal != that.LocationRefusal {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1036,6 +1062,36 @@ func (m *RegionStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NodesWithoutZone) > 0 {
+		for iNdEx := len(m.NodesWithoutZone) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.NodesWithoutZone[iNdEx])
+			copy(dAtA[i:], m.NodesWithoutZone[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NodesWithoutZone[iNdEx])))
+			i--
+			dAtA[i] = 0x2
+			i--
+			dAtA[i] = 0xd2
+		}
+	}
+	if m.ZoneCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ZoneCount))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc8
+	}
+	if m.WorstZoneFailure != nil {
+		size, err := m.WorstZoneFailure.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xc2
 	}
 	if m.Retention != nil {
 		size, err := m.Retention.MarshalToSizedBufferVT(dAtA[:i])
@@ -1738,6 +1794,15 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.LocationRefusal) > 0 {
+		i -= len(m.LocationRefusal)
+		copy(dAtA[i:], m.LocationRefusal)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.LocationRefusal)))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0xca
+	}
 	if len(m.Zone) > 0 {
 		i -= len(m.Zone)
 		copy(dAtA[i:], m.Zone)
@@ -2123,6 +2188,19 @@ func (m *RegionStatus) SizeVT() (n int) {
 		l = m.Retention.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WorstZoneFailure != nil {
+		l = m.WorstZoneFailure.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ZoneCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ZoneCount))
+	}
+	if len(m.NodesWithoutZone) > 0 {
+		for _, s := range m.NodesWithoutZone {
+			l = len(s)
+			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2432,6 +2510,10 @@ func (m *NodeStatus) SizeVT() (n int) {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.Zone)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.LocationRefusal)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -3044,6 +3126,93 @@ func (m *RegionStatus) UnmarshalVT(dAtA []byte) error {
 			if err := m.Retention.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 40:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WorstZoneFailure", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.WorstZoneFailure == nil {
+				m.WorstZoneFailure = &FailureImpact{}
+			}
+			if err := m.WorstZoneFailure.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 41:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ZoneCount", wireType)
+			}
+			m.ZoneCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ZoneCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 42:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NodesWithoutZone", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NodesWithoutZone = append(m.NodesWithoutZone, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5010,6 +5179,38 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Zone = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 41:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LocationRefusal", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.LocationRefusal = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -422,9 +422,10 @@ type Member struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	ReplicaId uint64                 `protobuf:"varint,1,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
 	Node      string                 `protobuf:"bytes,2,opt,name=node,proto3" json:"node,omitempty"`
-	Rack      string                 `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
-	Address   string                 `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
-	Role      Member_Role            `protobuf:"varint,5,opt,name=role,proto3,enum=cellindex.peer.v1.Member_Role" json:"role,omitempty"`
+	// As of the creation of the member. The routing map has the current one.
+	Rack    string      `protobuf:"bytes,3,opt,name=rack,proto3" json:"rack,omitempty"`
+	Address string      `protobuf:"bytes,4,opt,name=address,proto3" json:"address,omitempty"`
+	Role    Member_Role `protobuf:"varint,5,opt,name=role,proto3,enum=cellindex.peer.v1.Member_Role" json:"role,omitempty"`
 	// The only data directory in which a leader may create this learner. It is 0 before the
 	// first attempt, and for the first voters of an incarnation.
 	DirectoryId   uint64 `protobuf:"fixed64,6,opt,name=directory_id,json=directoryId,proto3" json:"directory_id,omitempty"`

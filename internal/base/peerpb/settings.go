@@ -30,13 +30,30 @@ func ListControlOnlyNodes(state *ControlState, routingMap *routing.Map) []string
 }
 
 // ListDrainedNodes returns the nodes that hold no replica and receive none, so that an operator may stop them.
-func ListDrainedNodes(state *ControlState, routingMap *routing.Map) (drainedNodes []routing.Node) {
-	cells := routingMap.Cells()
+func ListDrainedNodes(state *ControlState, routingMap *routing.Map) []routing.Node {
+	if len(state.ExcludedNodes) == 0 {
+		return nil
+	}
+	isDrained := FindNodeRoles(state, routingMap).IsDrained
+	return slices.DeleteFunc(routingMap.Nodes(), func(node routing.Node) bool { return !isDrained[node.Name] })
+}
+
+// FindNodeRoles returns the roles that state records. A control-only node that still hosts a data cell has none.
+func FindNodeRoles(state *ControlState, routingMap *routing.Map) routing.NodeRoles {
+	roles := routing.NodeRoles{IsControlOnly: map[string]bool{}, IsDrained: map[string]bool{}}
+	for _, name := range ListControlOnlyNodes(state, routingMap) {
+		roles.IsControlOnly[name] = true
+	}
 	for _, name := range state.ExcludedNodes {
-		hostsCell := func(cell routing.Cell) bool { return slices.Contains(cell.Nodes, name) }
-		if node, isFound := routingMap.Node(name); isFound && !slices.ContainsFunc(cells, hostsCell) {
-			drainedNodes = append(drainedNodes, node)
+		_, roles.IsDrained[name] = routingMap.Node(name)
+	}
+	for _, cell := range routingMap.Cells() {
+		for _, name := range cell.Nodes {
+			delete(roles.IsDrained, name)
+			if cell.ID != routing.ControlCell {
+				delete(roles.IsControlOnly, name)
+			}
 		}
 	}
-	return drainedNodes
+	return roles
 }

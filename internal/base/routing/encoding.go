@@ -118,7 +118,9 @@ func (m *Map) ApplyDelta(delta *cellindexv1.RoutingMapDelta) (*Map, error) {
 
 // ParseNode converts the wire form of a node. nil is the zero Node.
 func ParseNode(message *cellindexv1.RoutingNode) Node {
-	return Node{Name: message.GetName(), Rack: message.GetRack(), Address: message.GetAddress(), Zone: message.GetZone()}
+	return Node{
+		Name: message.GetName(), Rack: message.GetRack(), Address: message.GetAddress(), Zone: message.GetZone(),
+	}
 }
 
 // Proto returns the wire form of n.

@@ -132,7 +132,7 @@ func TestInterruptedCallResumesWithIdenticalReplicas(t *testing.T) {
 
 func TestResumedPlanKeepsItsPlacementAfterANodeIsResized(t *testing.T) {
 	request := &cellindexv1.InitializeRegionRequest{CellCount: 16, ReplicaCount: 3, ShardsPerAccount: 2}
-	nodes := newSmallNodes(6, 3)
+	nodes := newSmallNodes(9, 3)
 	first, err := planRegion(request, nodes)
 	require.NoError(t, err)
 	nodes[0].RegionId, nodes[1].Machine.CoreCount = first.routingMap.RegionID(), 16

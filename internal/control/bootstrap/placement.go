@@ -13,6 +13,13 @@ import (
 // placeCells returns the control cell and cellCount data cells, each with its
 // preferred leader first.
 func placeCells(nodes []*peerpb.NodeReport, cellCount, replicaCount int) ([]routing.Cell, error) {
+	var located []routing.Node
+	for _, node := range nodes {
+		located = append(located, node.ToRoutingNode())
+	}
+	if err := placement.CheckLocations(located); err != nil {
+		return nil, err
+	}
 	dataNodes, controlOnlyNodes := describeNodes(nodes)
 	dataCells, err := placement.PlaceRegion(dataNodes, cellCount, replicaCount)
 	if err != nil {
@@ -20,7 +27,7 @@ func placeCells(nodes []*peerpb.NodeReport, cellCount, replicaCount int) ([]rout
 			replicaCount, len(dataNodes), err)
 	}
 	controlCell := placement.CellPlacement{ID: routing.ControlCell}
-	// Data nodes take the voters for which the control-only nodes are too few, or share a rack.
+	// Data nodes take the voters for which the control-only nodes are too few, or share a failure domain.
 	for _, acceptsDataNodes := range []bool{false, true} {
 		for i := range dataNodes {
 			dataNodes[i].Accepting = acceptsDataNodes
@@ -31,11 +38,14 @@ func placeCells(nodes []*peerpb.NodeReport, cellCount, replicaCount int) ([]rout
 			_, err = layout.Replace(routing.ControlCell, "")
 		}
 	}
+	if err != nil {
+		return nil, err
+	}
 	cells := []routing.Cell{{ID: routing.ControlCell, Nodes: controlCell.Nodes}}
 	for _, placed := range dataCells {
 		cells = append(cells, routing.Cell{ID: placed.ID, Nodes: placed.Nodes})
 	}
-	return cells, err
+	return cells, placement.CheckRestart(slices.Concat(controlOnlyNodes, dataNodes), cells)
 }
 
 func describeNodes(nodes []*peerpb.NodeReport) (dataNodes, controlOnlyNodes []placement.Node) {
@@ -48,6 +58,8 @@ func describeNodes(nodes []*peerpb.NodeReport) (dataNodes, controlOnlyNodes []pl
 		node := placement.Node{
 			Name:            report.Name,
 			Rack:            report.Rack,
+			Zone:            report.Zone,
+			IsControlOnly:   report.ControlOnly,
 			Accepting:       true,
 			MaxReplicaCount: replicaLimits[report.Name],
 			CoreCount:       coreCounts[report.Name],

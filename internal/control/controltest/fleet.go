@@ -69,6 +69,13 @@ func (f *Fleet) AddNode(name, rack string) {
 	}
 }
 
+// SetLocation changes the rack and zone that the node called name reports.
+func (f *Fleet) SetLocation(name, rack, zone string) {
+	f.mutex.Lock()
+	defer f.mutex.Unlock()
+	f.nodes[name].self.Rack, f.nodes[name].self.Zone = rack, zone
+}
+
 // StartNodes starts the named nodes that are stopped. Their replicas are caught up at once.
 func (f *Fleet) StartNodes(names ...string) error {
 	f.mutex.Lock()
@@ -98,12 +105,13 @@ func (f *Fleet) StopNodes(names ...string) {
 // Close stops every node.
 func (f *Fleet) Close() { f.StopNodes(f.ListNodeNames()...) }
 
-// ListNodeNames returns the sorted names of the nodes in racks, or of all nodes if there is no argument.
-func (f *Fleet) ListNodeNames(racks ...string) []string {
+// ListNodeNames returns the sorted names of the nodes in the named racks and zones, or of all nodes without any.
+func (f *Fleet) ListNodeNames(domains ...string) []string {
 	f.mutex.Lock()
 	defer f.mutex.Unlock()
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(f.nodes)), func(name string) bool {
-		return len(racks) > 0 && !slices.Contains(racks, f.nodes[name].self.Rack)
+		self := f.nodes[name].self
+		return len(domains) > 0 && !slices.Contains(domains, self.Rack) && !slices.Contains(domains, self.Zone)
 	})
 }
 

@@ -56,6 +56,7 @@ func (n *node) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*pe
 	report := &peerpb.NodeReport{
 		Name:              n.self.Name,
 		Rack:              n.self.Rack,
+		Zone:              n.self.Zone,
 		Address:           n.self.Address,
 		RoutingMapVersion: n.encodeMapVersionLocked(),
 		FenceDigest:       n.fences.GetDigest(),

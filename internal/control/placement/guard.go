@@ -2,6 +2,7 @@ package placement
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -76,28 +77,52 @@ func LargestSafeSubset(cells []CellHealth, nodes []string) (largest []string) {
 	return largest
 }
 
-// PlanWaves divides nodes into few waves, each of which passes CheckStop when
-// the earlier ones have restarted. The first wave is a single canary node. In a
-// healthy region at most one wave per rack follows. blocked lists the nodes
-// that cannot stop even alone.
+// PlanWaves divides nodes into waves, each of which passes CheckStop when the earlier
+// ones have restarted. The first wave is a single canary node. blocked lists the
+// nodes that cannot stop even alone.
+//
+// Without zones the waves are few: in a healthy region at most one per rack. With zones,
+// a whole zone would often pass, and its restart would cost as much as its failure.
+// A wave then lies in one rack and has at most half of a zone, and the zones take turns.
 func PlanWaves(cells []CellHealth, nodes []Node) (waves [][]string, blocked []string) {
-	index, random := newVoteIndex(cells), newSeededRandom()
-	var order []string
-	compareRacks := func(a, b Node) int {
-		return cmp.Compare(routing.NormalizeDomainName(a.Rack), routing.NormalizeDomainName(b.Rack))
+	index, topology := newVoteIndex(cells), routing.NewTopology(describeLocations(nodes, isDrained))
+	racks, zoneSizes := map[[routing.DomainLevelCount]string][]string{}, map[string]int{}
+	for _, node := range nodes {
+		var location [routing.DomainLevelCount]string
+		for level := range location {
+			location[level] = topology.FindDomain(node.Name, routing.DomainLevel(level)).Name
+		}
+		racks[location] = append(racks[location], node.Name)
+		zoneSizes[location[routing.ZoneLevel]]++
 	}
-	for _, node := range slices.SortedStableFunc(slices.Values(nodes), compareRacks) {
-		order = append(order, node.Name)
+	var groups [][]string
+	compareLocations := func(a, b [routing.DomainLevelCount]string) int { return slices.Compare(a[:], b[:]) }
+	for _, location := range slices.SortedFunc(maps.Keys(racks), compareLocations) {
+		maxWaveSize := (zoneSizes[location[routing.ZoneLevel]] + 1) / 2
+		groups = slices.AppendSeq(groups, slices.Chunk(racks[location], maxWaveSize))
 	}
-	waves, blocked = index.partitionIntoWaves(order)
+	if topology.CountDataZones() == 0 {
+		groups = [][]string{slices.Concat(groups...)}
+	}
+	for _, group := range groups {
+		groupWaves, groupBlocked := index.findFewWaves(group)
+		waves, blocked = append(waves, groupWaves...), append(blocked, groupBlocked...)
+	}
 	if len(waves) == 0 {
 		return nil, blocked
 	}
+	return index.extractCanary(waves), blocked
+}
+
+// findFewWaves returns the smallest wave first.
+func (x voteIndex) findFewWaves(nodes []string) (waves [][]string, blocked []string) {
+	waves, blocked = x.partitionIntoWaves(nodes)
+	random := newSeededRandom()
 	// Partitioning again, with the nodes of each wave adjacent, never adds a wave.
-	for range searchRoundCount {
+	for round := 0; round < searchRoundCount && len(waves) > 1; round++ {
 		shuffled := slices.Clone(waves)
 		random.Shuffle(len(shuffled), func(i, j int) { shuffled[i], shuffled[j] = shuffled[j], shuffled[i] })
-		waves, _ = index.partitionIntoWaves(slices.Concat(shuffled...))
+		waves, _ = x.partitionIntoWaves(slices.Concat(shuffled...))
 	}
 	for _, wave := range waves {
 		slices.Sort(wave)
@@ -105,7 +130,7 @@ func PlanWaves(cells []CellHealth, nodes []Node) (waves [][]string, blocked []st
 	slices.SortFunc(
 		waves, func(a, b []string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a[0], b[0])) },
 	)
-	return index.extractCanary(waves), blocked
+	return waves, blocked
 }
 
 // extractCanary starts waves with the node that has the most replicas. A node without

@@ -70,10 +70,10 @@ func (l *Layout) listReliefOptions(cell *cellState, sources []string) (options [
 			continue
 		}
 		l.scoreNodes(cell, source)
-		rackReplicaCounts := l.countReplicasByRack(cell, source)
+		counts := l.countReplicasByDomain(cell, source)
 		for _, target := range l.nodes {
 			load, addedPenalty := target.getLoad(cell.Work), max(0, target.penalty-source.penalty)
-			isEligible := l.checkEligibility(target, cell, rackReplicaCounts) == eligible && !target.IsSaturated
+			isEligible := l.checkEligibility(target, cell, counts) == eligible && !target.IsSaturated
 			if isEligible && load <= maxTargetLoadShare*source.getLoad(0) {
 				score := load * (1 + evictionLoadShare*float64(addedPenalty))
 				options = append(options, reliefOption{source, target, addedPenalty, score})

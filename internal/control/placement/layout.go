@@ -16,7 +16,10 @@ var ErrNoCapacity = errors.New("no eligible node")
 
 // Node is a possible host of replicas.
 type Node struct {
-	Name, Rack string
+	Name, Rack, Zone string
+	// IsControlOnly and IsDrained are those of routing.NodeRoles.
+	IsControlOnly, IsDrained bool
+	IsUnreachable            bool
 	// Accepting is false for a node that must get no new replica.
 	Accepting bool
 	FreeBytes int64
@@ -50,8 +53,8 @@ type CellPlacement struct {
 
 type nodeState struct {
 	Node
-	rackID int
-	cells  []*cellState
+	domainIDs [routing.DomainLevelCount]int
+	cells     []*cellState
 	// penalty is set by scoreNodes.
 	penalty int
 	// weight is the node's relative share of the replicas.
@@ -67,6 +70,8 @@ type cellState struct {
 	// CellPlacement.Nodes is unused; members replaces it.
 	CellPlacement
 	members []*nodeState
+	// No domain at protectedLevels may gain more than a minority of the members.
+	protectedLevels []routing.DomainLevel
 	// recentMembers are set by MarkRecentCopy.
 	recentMembers []*nodeState
 	// sharedCount is 0 outside visitOverlaps.
@@ -76,12 +81,17 @@ type cellState struct {
 // Layout is a working copy of a region's placement. Its decisions take the
 // earlier ones into account. It is not safe for concurrent use.
 type Layout struct {
-	replicaCount int
-	rackCount    int
-	nodes        []*nodeState
-	cells        []*cellState
-	nodesByName  map[string]*nodeState
-	cellsByID    map[routing.CellID]*cellState
+	replicaCount, minoritySize int
+	topology                   *routing.Topology
+	domainIDs                  map[routing.Domain]int
+	// counts is the buffer of countReplicasByDomain.
+	counts replicaCounts
+	// checkedCellCount is the position of BreakUpMajority in cells.
+	checkedCellCount int
+	nodes            []*nodeState
+	cells            []*cellState
+	nodesByName      map[string]*nodeState
+	cellsByID        map[routing.CellID]*cellState
 	// penalized lists the nodes whose penalty is not 0.
 	penalized []*nodeState
 	// random breaks ties. It has a fixed seed.
@@ -89,28 +99,26 @@ type Layout struct {
 }
 
 // NewLayout copies a placement. replicaCount is the size of a complete cell. A
-// node that only cells name is taken to be in a rack of its own, and not accepting.
+// node that only cells name is taken to be in domains of its own, and not accepting.
 func NewLayout(nodes []Node, cells []CellPlacement, replicaCount int) *Layout {
 	l := &Layout{
 		replicaCount: replicaCount,
+		minoritySize: GetMinoritySize(replicaCount),
+		topology:     routing.NewTopology(describeLocations(nodes, isDrained)),
+		domainIDs:    map[routing.Domain]int{},
 		nodesByName:  make(map[string]*nodeState, len(nodes)),
 		cellsByID:    make(map[routing.CellID]*cellState, len(cells)),
 		random:       newSeededRandom(),
 	}
-	rackIDs := make(map[string]int)
 	for _, node := range nodes {
-		rack := routing.NormalizeDomainName(node.Rack)
-		if _, found := rackIDs[rack]; !found {
-			rackIDs[rack] = l.allocateRackID()
-		}
-		l.addNode(node, rackIDs[rack])
+		l.addNode(node)
 	}
 	for _, cell := range cells {
-		state := &cellState{CellPlacement: cell}
+		state := &cellState{CellPlacement: cell, protectedLevels: l.topology.ListProtectedLevels(cell.ID)}
 		l.addCell(state)
 		for _, name := range cell.Nodes {
 			if l.nodesByName[name] == nil {
-				l.addNode(Node{Name: name}, l.allocateRackID())
+				l.addNode(Node{Name: name})
 			}
 			node := l.nodesByName[name]
 			node.FreeBytes += cell.SizeBytes // attach subtracts it again.
@@ -127,15 +135,10 @@ func NewLayout(nodes []Node, cells []CellPlacement, replicaCount int) *Layout {
 
 func newSeededRandom() *rand.Rand { return rand.New(rand.NewPCG(1, 1)) }
 
-func (l *Layout) allocateRackID() int {
-	l.rackCount++
-	return l.rackCount - 1
-}
-
-func (l *Layout) addNode(node Node, rackID int) {
+func (l *Layout) addNode(node Node) {
 	node.MaxReplicaCount = cmp.Or(node.MaxReplicaCount, math.MaxInt32)
 	node.CoreCount, node.WorkLimit = cmp.Or(node.CoreCount, 1), cmp.Or(node.WorkLimit, math.Inf(1))
-	state := &nodeState{Node: node, rackID: rackID}
+	state := &nodeState{Node: node, domainIDs: l.findDomainIDs(node.Name)}
 	l.nodes, l.nodesByName[node.Name] = append(l.nodes, state), state
 }
 
@@ -182,19 +185,20 @@ func (l *Layout) PlaceCell(id routing.CellID, sizeBytes int64) ([]string, error)
 
 // PlaceBusyCell is PlaceCell for a cell whose work is known.
 func (l *Layout) PlaceBusyCell(id routing.CellID, sizeBytes int64, work float64) ([]string, error) {
-	return l.placeNewCell(CellPlacement{ID: id, SizeBytes: sizeBytes, Work: work})
+	return l.placeNewCell(CellPlacement{ID: id, SizeBytes: sizeBytes, Work: work}, l.topology.ListProtectedLevels(id))
 }
 
 // PlaceRestoredCell is PlaceCell for a cell whose state needs nodes of at least protocolVersion.
+// It does not wait for a zone that is down.
 func (l *Layout) PlaceRestoredCell(id routing.CellID, protocolVersion uint32) ([]string, error) {
-	return l.placeNewCell(CellPlacement{ID: id, ProtocolVersion: protocolVersion})
+	return l.placeNewCell(CellPlacement{ID: id, ProtocolVersion: protocolVersion}, l.listReachableLevels(id))
 }
 
-func (l *Layout) placeNewCell(placement CellPlacement) ([]string, error) {
+func (l *Layout) placeNewCell(placement CellPlacement, protectedLevels []routing.DomainLevel) ([]string, error) {
 	if l.cellsByID[placement.ID] != nil {
 		return nil, fmt.Errorf("place %v: the cell already exists", placement.ID)
 	}
-	cell := &cellState{CellPlacement: placement}
+	cell := &cellState{CellPlacement: placement, protectedLevels: protectedLevels}
 	for len(cell.members) < l.replicaCount {
 		target := l.chooseNode(cell, nil, anyLoad)
 		if target == nil {
@@ -217,7 +221,15 @@ func (l *Layout) Replace(id routing.CellID, oldNode string) (newNode string, err
 	if cell == nil || oldNode != "" && !slices.Contains(cell.members, source) {
 		return "", fmt.Errorf("replace the replica of %v on node %q: there is none", id, oldNode)
 	}
+	if source == nil && len(cell.members) < routing.MinDomainCount {
+		cell.protectedLevels = l.listReachableLevels(id)
+	}
 	target := l.chooseNode(cell, source, anyLoad)
+	if target == nil && source != nil && l.isInMajorityDomain(cell, source) {
+		criteria := anyLoad
+		criteria.allowsSourceDomains = true
+		target = l.chooseNode(cell, source, criteria)
+	}
 	if target == nil {
 		return "", l.explainNoCapacity(cell, source)
 	}
@@ -246,6 +258,8 @@ type nodeCriteria struct {
 	fillLimit     float64
 	minFreeBytes  int64
 	allowsHotNode bool
+	// allowsSourceDomains lets a cell whose majority cannot leave a domain be repaired within it.
+	allowsSourceDomains bool
 }
 
 // anyLoad prefers a node on which no cell is hot, but takes any other over none.
@@ -256,7 +270,12 @@ var anyLoad = nodeCriteria{fillLimit: math.Inf(1), allowsHotNode: true}
 // eligible. It sets the penalty of every node, including source.
 func (l *Layout) chooseNode(cell *cellState, source *nodeState, criteria nodeCriteria) (best *nodeState) {
 	l.scoreNodes(cell, source)
-	rackReplicaCounts, tieCount := l.countReplicasByRack(cell, source), 0
+	counts, tieCount := l.countReplicasByDomain(cell, source), 0
+	if criteria.allowsSourceDomains {
+		for _, id := range source.domainIDs {
+			counts[id] = min(counts[id], l.minoritySize-1)
+		}
+	}
 	for _, node := range l.nodes {
 		order, fill, hotLoad := -1, node.getFill(1), node.getHotLoad(cell.Work)
 		if fill >= criteria.fillLimit || node.FreeBytes < criteria.minFreeBytes ||
@@ -266,12 +285,12 @@ func (l *Layout) chooseNode(cell *cellState, source *nodeState, criteria nodeCri
 		if best != nil {
 			order = cmp.Or(
 				node.penalty-best.penalty,
-				rackReplicaCounts[node.rackID]-rackReplicaCounts[best.rackID],
+				counts.compareNodes(node, best),
 				cmp.Compare(hotLoad, best.getHotLoad(cell.Work)),
 				cmp.Compare(fill+node.fillOffset, best.getFill(1)+best.fillOffset),
 			)
 		}
-		if order > 0 || l.checkEligibility(node, cell, rackReplicaCounts) != eligible {
+		if order > 0 || l.checkEligibility(node, cell, counts) != eligible {
 			continue
 		}
 		if order < 0 {
@@ -285,23 +304,14 @@ func (l *Layout) chooseNode(cell *cellState, source *nodeState, criteria nodeCri
 	return best
 }
 
-// countReplicasByRack counts the members of cell other than source, by rack ID.
-func (l *Layout) countReplicasByRack(cell *cellState, source *nodeState) []int {
-	counts := make([]int, l.rackCount)
-	for _, member := range cell.members {
-		if member != source {
-			counts[member.rackID]++
-		}
-	}
-	return counts
-}
-
 type eligibility int
 
 const (
 	eligible eligibility = iota
 	notAccepting
 	alreadyMember
+	// These two are in the order of routing.DomainLevel.
+	zoneAtLimit
 	rackAtLimit
 	insufficientSpace
 	nodeAtLimit
@@ -309,14 +319,19 @@ const (
 	eligibilityCount
 )
 
-func (l *Layout) checkEligibility(node *nodeState, cell *cellState, rackReplicaCounts []int) eligibility {
+func (l *Layout) checkEligibility(node *nodeState, cell *cellState, counts replicaCounts) eligibility {
 	switch {
 	case slices.Contains(cell.members, node):
 		return alreadyMember
 	case !node.Accepting:
 		return notAccepting
-	case rackReplicaCounts[node.rackID] >= l.getMinoritySize():
-		return rackAtLimit
+	}
+	for _, level := range cell.protectedLevels {
+		if counts[node.domainIDs[level]] >= l.minoritySize {
+			return zoneAtLimit + eligibility(level)
+		}
+	}
+	switch {
 	case node.FreeBytes < cell.SizeBytes:
 		return insufficientSpace
 	case len(node.cells) >= node.MaxReplicaCount:
@@ -327,19 +342,21 @@ func (l *Layout) checkEligibility(node *nodeState, cell *cellState, rackReplicaC
 	return eligible
 }
 
-// getMinoritySize returns how many replicas a cell can lose, but at least 1.
-func (l *Layout) getMinoritySize() int { return max(1, l.replicaCount-CountMajority(l.replicaCount)) }
-
 func (l *Layout) explainNoCapacity(cell *cellState, source *nodeState) error {
 	var counts [eligibilityCount]int
-	rackReplicaCounts := l.countReplicasByRack(cell, source)
+	domainCounts := l.countReplicasByDomain(cell, source)
 	for _, node := range l.nodes {
-		counts[l.checkEligibility(node, cell, rackReplicaCounts)]++
+		counts[l.checkEligibility(node, cell, domainCounts)]++
+	}
+	var limits string
+	for _, level := range cell.protectedLevels {
+		limits += fmt.Sprintf("%d are in a %v that has its limit of %d of the cell's %d replicas, ",
+			counts[zoneAtLimit+eligibility(level)], level, l.minoritySize, l.replicaCount)
 	}
 	return fmt.Errorf("place a replica of %v: %w: of %d nodes, %d host the cell, %d accept no replicas, "+
-		"%d are in a rack that has its limit of %d of the cell's %d replicas, %d have less than %d bytes free, "+
+		"%s%d have less than %d bytes free, "+
 		"%d lack the memory or cores for another replica, and %d run an older build than the cell",
 		cell.ID, ErrNoCapacity, len(l.nodes), counts[alreadyMember], counts[notAccepting],
-		counts[rackAtLimit], l.getMinoritySize(), l.replicaCount, counts[insufficientSpace], cell.SizeBytes,
+		limits, counts[insufficientSpace], cell.SizeBytes,
 		counts[nodeAtLimit], counts[outdatedBuild])
 }

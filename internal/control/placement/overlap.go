@@ -2,7 +2,6 @@ package placement
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -55,7 +54,7 @@ func (l *Layout) scoreNodes(cell *cellState, source *nodeState) {
 
 // getJoinPenalty returns the excess overlap of two cells that share one node more than sharedCount.
 func (l *Layout) getJoinPenalty(sharedCount int) int {
-	return max(0, sharedCount+1-l.getMinoritySize())
+	return max(0, sharedCount+1-l.minoritySize)
 }
 
 // ReplicaMove moves the replica of a cell between two nodes.
@@ -64,7 +63,7 @@ type ReplicaMove struct {
 	From, To string
 }
 
-// MarkRecentCopy keeps FindRebalance from copying a replica again, except for the rack rule.
+// MarkRecentCopy keeps FindRebalance from copying a replica again, except to break up a majority.
 func (l *Layout) MarkRecentCopy(id routing.CellID, node string) {
 	if cell := l.cellsByID[id]; cell != nil {
 		cell.recentMembers = append(cell.recentMembers, l.nodesByName[node])
@@ -72,18 +71,18 @@ func (l *Layout) MarkRecentCopy(id routing.CellID, node string) {
 }
 
 // FindRebalance moves one replica between accepting nodes, and reports whether
-// any move is an improvement. A move restores the rack rule, reduces excess overlap,
+// any move is an improvement. A move breaks up a majority in one domain, reduces excess overlap,
 // or evens out the fill of the nodes without adding overlap, so repeated calls come to an end.
 func (l *Layout) FindRebalance() (move ReplicaMove, found bool) {
+	if move, found = l.BreakUpMajority(); found {
+		return move, true
+	}
 	sources := slices.DeleteFunc(slices.Clone(l.nodes), func(node *nodeState) bool { return !node.Accepting })
 	slices.SortStableFunc(sources, func(a, b *nodeState) int { return cmp.Compare(b.getFill(0), a.getFill(0)) })
-	lowestFill := math.Inf(1)
-	for _, node := range sources {
-		lowestFill = min(lowestFill, node.getFill(1))
-	}
+	emptiestNodes := l.listEmptiestNodes(sources)
 	for _, source := range sources {
 		for _, hosted := range source.listCellsByWork() {
-			if target := l.findBetterNode(hosted, source, lowestFill); target != nil {
+			if target := l.findBetterNode(hosted, source, emptiestNodes); target != nil {
 				moveReplica(hosted, source, target)
 				return ReplicaMove{hosted.ID, source.Name, target.Name}, true
 			}
@@ -92,17 +91,34 @@ func (l *Layout) FindRebalance() (move ReplicaMove, found bool) {
 	return ReplicaMove{}, false
 }
 
-func (l *Layout) findBetterNode(cell *cellState, source *nodeState, lowestFill float64) *nodeState {
-	if cell.Pinned {
+// listEmptiestNodes returns, for each outermost domain, the one of nodes with the lowest fill. The lowest is first.
+func (l *Layout) listEmptiestNodes(nodes []*nodeState) []*nodeState {
+	nodes = slices.SortedFunc(slices.Values(nodes), func(a, b *nodeState) int {
+		return cmp.Compare(a.getFill(1), b.getFill(1))
+	})
+	level, isListed := l.topology.FindOuterDataLevel(), make([]bool, len(l.domainIDs))
+	return slices.DeleteFunc(nodes, func(node *nodeState) bool {
+		isDuplicate := isListed[node.domainIDs[level]]
+		isListed[node.domainIDs[level]] = true
+		return isDuplicate
+	})
+}
+
+// hasEmptierDomain spares the search of all nodes for the replicas of a small zone, which no other zone may take.
+func (l *Layout) hasEmptierDomain(cell *cellState, source *nodeState, emptiestNodes []*nodeState) bool {
+	for _, node := range emptiestNodes {
+		if !l.isDomainFull(cell, source, node, cell.protectedLevels[0]) {
+			return source.getFill(0) > node.getFill(1)
+		}
+	}
+	return false
+}
+
+func (l *Layout) findBetterNode(cell *cellState, source *nodeState, emptiestNodes []*nodeState) *nodeState {
+	if cell.Pinned || slices.Contains(cell.recentMembers, source) {
 		return nil
 	}
-	if l.countReplicasByRack(cell, source)[source.rackID] >= l.getMinoritySize() {
-		return l.chooseNode(cell, source, anyLoad)
-	}
-	if slices.Contains(cell.recentMembers, source) {
-		return nil
-	}
-	if source.getFill(0) > lowestFill {
+	if l.hasEmptierDomain(cell, source, emptiestNodes) {
 		// A large node's share of the replicas must not fill a disk of the usual size.
 		spareBytes := min(source.FreeBytes, int64(len(source.cells))*cell.SizeBytes)
 		target := l.chooseNode(cell, source, nodeCriteria{fillLimit: source.getFill(0), minFreeBytes: spareBytes})

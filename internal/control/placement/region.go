@@ -19,7 +19,7 @@ func PlaceRegion(nodes []Node, cellCount, replicaCount int) ([]CellPlacement, er
 		if _, err := layout.PlaceCell(routing.CellID(index+1), 0); err != nil {
 			return nil, err
 		}
-		// This follows the first placement, whose error better explains a lack of racks.
+		// This follows the first placement, whose error better explains a lack of domains.
 		if index == 0 {
 			if err := layout.CheckCapacity(cellCount - 1); err != nil {
 				return nil, err

@@ -5,7 +5,7 @@ import (
 	"slices"
 )
 
-// maxPartnerShare is the share of the nodes in other racks with which a large node may have
+// maxPartnerShare is the share of the nodes in other domains with which a large node may have
 // a cell in common. Repairs and hot cells need the others to stay within the overlap limit.
 const maxPartnerShare = 0.75
 
@@ -14,14 +14,15 @@ const maxPartnerShare = 0.75
 func (l *Layout) assignWeights(cellCount int) {
 	isUnused := func(node *nodeState) bool { return !node.Accepting && len(node.cells) == 0 }
 	hosts := slices.DeleteFunc(slices.Clone(l.nodes), isUnused)
-	lowestCoreCount, racks := math.Inf(1), map[int]bool{}
+	lowestCoreCount, domains := math.Inf(1), map[int]bool{}
+	outerLevel := l.topology.FindOuterDataLevel()
 	for _, node := range hosts {
-		lowestCoreCount, racks[node.rackID] = min(lowestCoreCount, node.CoreCount), true
+		lowestCoreCount, domains[node.domainIDs[outerLevel]] = min(lowestCoreCount, node.CoreCount), true
 	}
-	partnerCount := float64(len(hosts)) * (1 - 1/float64(len(racks)))
+	partnerCount := float64(len(hosts)) * (1 - 1/float64(len(domains)))
 	meanPartnerShare := float64(cellCount*l.replicaCount*(l.replicaCount-1)) / float64(len(hosts)) / partnerCount
 	maxWeight := math.Inf(1)
-	if l.getMinoritySize() == 1 {
+	if l.minoritySize == 1 {
 		maxWeight = maxPartnerShare / meanPartnerShare
 	}
 	for _, node := range l.nodes {

@@ -9,6 +9,7 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // minClientReportUptime outlasts the reports that clients made while a node was down.
@@ -33,7 +34,7 @@ func groupClientReports(reports Reports) (hostsByNode map[string][]string) {
 // overloaded. Clients check a sample of a rack, so a confirmed node explains the reports about its rack.
 func findClientProblems(reports Reports, nodes []*cellindexv1.NodeStatus) (problems []*cellindexv1.Problem) {
 	hostsByNode, nodesByHost := groupClientReports(reports), map[string][]string{}
-	for _, rack := range GroupByRack(nodes) {
+	for _, rack := range GroupByDomain(nodes, routing.RackLevel) {
 		if slices.ContainsFunc(rack.Nodes, (*cellindexv1.NodeStatus).GetUnreachableByClients) {
 			continue
 		}

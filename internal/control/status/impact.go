@@ -33,7 +33,9 @@ func (s accountShares) estimateFraction(cells []routing.CellID) float64 {
 	return 1 - math.Pow(max(0, 1-keyFraction), float64(s.shardsPerAccount))
 }
 
-func addFailureImpacts(region *cellindexv1.RegionStatus, routingMap *routing.Map, cells []*CellView) {
+func addFailureImpacts(
+	region *cellindexv1.RegionStatus, routingMap *routing.Map, topology *routing.Topology, cells []*CellView,
+) {
 	hasFailingCalls := map[string]bool{}
 	for _, problem := range region.Problems {
 		if problem.Code == codeCallsFailing {
@@ -57,14 +59,14 @@ func addFailureImpacts(region *cellindexv1.RegionStatus, routingMap *routing.Map
 	region.AffectedAccountFraction = shares.estimateFraction(failing)
 	region.MaxCellOverlap = findMaxOverlap(cells)
 	region.WorstNodeFailure = findWorstFailure(serving, shares, func(node string) string { return node })
-	rackNames := map[string]string{}
-	for _, node := range routingMap.Nodes() {
-		rackNames[routing.NormalizeDomainName(node.Rack)] = node.Rack
+	findWorstAt := func(level routing.DomainLevel) *cellindexv1.FailureImpact {
+		getDomain := func(node string) string { return topology.FindDomain(node, level).Name }
+		return findWorstFailure(serving, shares, getDomain)
 	}
-	region.WorstRackFailure = findWorstFailure(serving, shares, func(name string) string {
-		node, _ := routingMap.Node(name)
-		return rackNames[routing.NormalizeDomainName(node.Rack)]
-	})
+	region.WorstRackFailure = findWorstAt(routing.RackLevel)
+	if routingMap.HasZones() {
+		region.WorstZoneFailure = findWorstAt(routing.ZoneLevel)
+	}
 }
 
 // findWorstFailure returns the failure domain whose loss, on top of the voters

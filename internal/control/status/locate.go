@@ -28,7 +28,7 @@ func LocateAccount(
 	if bucket != "" {
 		spans = []routing.Span{routing.SingleKeySpan(routingMap.Hasher().Key(account, bucket))}
 	}
-	// subjects holds the account's cells, their nodes, and the racks of those.
+	// subjects holds the account's cells, their nodes, and the racks and zones of those.
 	subjects := map[string]bool{}
 	for _, span := range spans {
 		for route := range routingMap.RoutesIn(span) {
@@ -41,7 +41,7 @@ func LocateAccount(
 			location.Cells = append(location.Cells, cell)
 			for _, replica := range cell.Replicas {
 				node, _ := routingMap.Node(replica.Node)
-				subjects[node.Name], subjects[node.Rack] = true, true
+				subjects[node.Name], subjects[node.Rack], subjects[node.Zone] = true, true, true
 			}
 		}
 	}

@@ -1,8 +1,6 @@
 package status
 
 import (
-	"cmp"
-	"maps"
 	"slices"
 	"time"
 
@@ -100,21 +98,26 @@ func evaluateNodes(
 	return nodes
 }
 
-// Rack is the nodes that have the same rack.
-type Rack struct {
-	Name  string
+// DomainStatus is the nodes of one zone or rack.
+type DomainStatus struct {
+	routing.Domain
 	Nodes []*cellindexv1.NodeStatus
 }
 
-// GroupByRack orders the racks by the length of their names first, so rack-2 precedes rack-10.
-func GroupByRack(nodes []*cellindexv1.NodeStatus) (racks []Rack) {
-	nodesByRack := map[string][]*cellindexv1.NodeStatus{}
+// GroupByDomain returns the domains of nodes at level, sorted.
+func GroupByDomain(nodes []*cellindexv1.NodeStatus, level routing.DomainLevel) (groups []DomainStatus) {
+	located := make([]routing.Node, len(nodes))
+	for i, node := range nodes {
+		located[i] = routing.Node{Name: node.Name, Rack: node.Rack, Zone: node.Zone}
+	}
+	topology := routing.NewTopology(located, routing.NodeRoles{})
+	nodesByDomain := map[routing.Domain][]*cellindexv1.NodeStatus{}
 	for _, node := range nodes {
-		nodesByRack[node.Rack] = append(nodesByRack[node.Rack], node)
+		domain := topology.FindDomain(node.Name, level)
+		nodesByDomain[domain] = append(nodesByDomain[domain], node)
 	}
-	compareNames := func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), cmp.Compare(a, b)) }
-	for _, name := range slices.SortedFunc(maps.Keys(nodesByRack), compareNames) {
-		racks = append(racks, Rack{name, nodesByRack[name]})
+	for _, domain := range topology.ListDomains(level) {
+		groups = append(groups, DomainStatus{domain, nodesByDomain[domain]})
 	}
-	return racks
+	return groups
 }

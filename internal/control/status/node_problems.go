@@ -8,18 +8,35 @@ import (
 	"github.com/dustin/go-humanize/english"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// findNodeProblems reports a rack instead of its nodes where it can. Nothing depends on a drained node.
-func findNodeProblems(nodes []*cellindexv1.NodeStatus) (rackProblems, nodeProblems []*cellindexv1.Problem) {
-	nodes = slices.DeleteFunc(slices.Clone(nodes), (*cellindexv1.NodeStatus).GetDrained)
-	for _, rack := range GroupByRack(nodes) {
-		if len(rack.Nodes) > 1 && !slices.ContainsFunc(rack.Nodes, (*cellindexv1.NodeStatus).GetReachable) {
-			message := fmt.Sprintf("none of its %d nodes answers; they host %s",
-				len(rack.Nodes), formatReplicaCount(rack.Nodes...))
-			rackProblems = append(rackProblems, newProblem(degraded, "rack_unreachable", rack.Name, message))
+// findUnreachableDomains reports the domains at level of which no node answers, and returns the other nodes.
+func findUnreachableDomains(
+	nodes []*cellindexv1.NodeStatus, level routing.DomainLevel,
+) (problems []*cellindexv1.Problem, otherNodes []*cellindexv1.NodeStatus) {
+	for _, domain := range GroupByDomain(nodes, level) {
+		if len(domain.Nodes) == 1 || slices.ContainsFunc(domain.Nodes, (*cellindexv1.NodeStatus).GetReachable) {
+			otherNodes = append(otherNodes, domain.Nodes...)
 			continue
 		}
+		message := fmt.Sprintf("none of its %d nodes answers; they host %s",
+			len(domain.Nodes), formatReplicaCount(domain.Nodes...))
+		problems = append(problems, newProblem(degraded, level.String()+"_unreachable", domain.Name, message))
+	}
+	return problems, otherNodes
+}
+
+// findNodeProblems reports a zone or rack instead of its nodes where it can. Nothing depends on a drained node.
+func findNodeProblems(
+	nodes []*cellindexv1.NodeStatus, hasZones bool,
+) (domainProblems, nodeProblems []*cellindexv1.Problem) {
+	nodes = slices.DeleteFunc(slices.Clone(nodes), (*cellindexv1.NodeStatus).GetDrained)
+	if hasZones {
+		domainProblems, nodes = findUnreachableDomains(nodes, routing.ZoneLevel)
+	}
+	rackProblems, nodes := findUnreachableDomains(nodes, routing.RackLevel)
+	for _, rack := range GroupByDomain(nodes, routing.RackLevel) {
 		var isolated []*cellindexv1.NodeStatus
 		for _, node := range rack.Nodes {
 			nodeProblems = append(nodeProblems, checkNode(node)...)
@@ -42,7 +59,7 @@ func findNodeProblems(nodes []*cellindexv1.NodeStatus) (rackProblems, nodeProble
 			nodeProblems = append(nodeProblems, newProblem(degraded, "node_unreachable_by_clients", node.Name, message))
 		}
 	}
-	return rackProblems, nodeProblems
+	return append(domainProblems, rackProblems...), nodeProblems
 }
 
 func checkNode(node *cellindexv1.NodeStatus) (problems []*cellindexv1.Problem) {
@@ -59,6 +76,9 @@ func checkNode(node *cellindexv1.NodeStatus) (problems []*cellindexv1.Problem) {
 			fmt.Sprintf("advertises %s, but the routing map has %s; check its --advertise",
 				node.AdvertisedAddress, node.Address),
 		)
+	}
+	if node.LocationRefusal != "" {
+		addProblem("node_location_refused", node.LocationRefusal)
 	}
 	if node.DiskFull {
 		addProblem("disk_full", humanize.IBytes(node.DiskAvailableBytes)+" are free, less than its reserve")

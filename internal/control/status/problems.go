@@ -25,17 +25,18 @@ const (
 	codeCallsFailing       = "calls_failing"
 )
 
-// findProblems reports root causes: a rack instead of its nodes, and a node instead of its
-// replicas. Racks come first, because one can explain the problems of thousands of cells.
+// findProblems reports root causes: a zone or rack instead of its nodes, and a node instead of its
+// replicas. Zones and racks come first, because one can explain the problems of thousands of cells.
 // The rest is sorted by descending severity.
 func findProblems(
 	routingMap *routing.Map,
+	topology *routing.Topology,
 	reports Reports,
 	cells []*CellView,
 	nodes []*cellindexv1.NodeStatus,
 	resultsByCell map[routing.CellID]*clientResults,
 ) []*cellindexv1.Problem {
-	rackProblems, nodeProblems := findNodeProblems(nodes)
+	domainProblems, nodeProblems := findNodeProblems(nodes, topology.CountDataZones() > 0)
 	problems := slices.Concat(
 		findCellProblems(cells),
 		nodeProblems,
@@ -43,9 +44,10 @@ func findProblems(
 		findCallProblems(cells, resultsByCell),
 		findReplicaProblems(cells),
 		findBackupProblems(cells, reports),
+		findMajorityProblems(topology, cells),
 		findIsolationProblems(routingMap, cells))
 	slices.SortStableFunc(problems, func(a, b *cellindexv1.Problem) int { return cmp.Compare(b.Severity, a.Severity) })
-	return append(rackProblems, problems...)
+	return append(domainProblems, problems...)
 }
 
 // maxProblemsPerCode keeps one kind of problem from hiding the others.

@@ -31,11 +31,14 @@ func Evaluate(routingMap *routing.Map, reports Reports) *cellindexv1.RegionStatu
 	}
 	region.Retention = summarizeRetention(settings.Retention, cells, reports)
 	region.Nodes = evaluateNodes(routingMap, reports, cells, settings.ExcludedNodes)
-	region.Problems = findProblems(routingMap, reports, cells, region.Nodes, resultsByCell)
+	addLocations(region, routingMap, settings, reports)
+	topology := routing.NewTopology(routingMap.Nodes(), peerpb.FindNodeRoles(settings, routingMap))
+	region.ZoneCount = uint32(topology.CountDataZones())
+	region.Problems = findProblems(routingMap, topology, reports, cells, region.Nodes, resultsByCell)
 	for _, problem := range region.Problems {
 		region.Health = max(region.Health, problem.Severity)
 	}
-	addFailureImpacts(region, routingMap, cells)
+	addFailureImpacts(region, routingMap, topology, cells)
 	return region
 }
 

@@ -49,14 +49,21 @@ type view struct {
 	CellsByCondition map[string]nameList
 	BusiestCells     []*cellindexv1.CellStatus
 	BusiestBuckets   []bucketRow
-	Racks            []status.Rack
-	DrainedNodes     []string
-	// Alternatives are nodes in different racks that also serve the console.
-	Alternatives []*cellindexv1.NodeStatus
+	// Zones has one entry without a name in a region without zones.
+	Zones        []zoneView
+	ZoneFailure  string
+	DrainedNodes []string
+	// Alternatives are nodes in different failure domains that also serve the console.
+	Alternatives []routing.Node
 
 	peakCallsPerSecond float64
 	// severities holds the worst problem of each cell and node.
 	severities map[string]cellindexv1.Health
+}
+
+type zoneView struct {
+	Name  string
+	Racks []status.DomainStatus
 }
 
 type bucketRow struct {
@@ -85,6 +92,7 @@ func newView(snapshot status.Snapshot, lookup string) *view {
 		ShownActivities: limitRows(activities),
 		ActivityCount:   len(activities),
 		BusiestBuckets:  listBusiestBuckets(snapshot),
+		Alternatives:    listAlternatives(region),
 	}
 	account, bucket, err := status.ParseLookup(v.Lookup)
 	if err == nil {
@@ -153,15 +161,23 @@ func (v *view) summarizeNodes() {
 			v.DrainedNodes = append(v.DrainedNodes, node.Name)
 		}
 	}
-	v.Racks = status.GroupByRack(v.Nodes)
-	for _, rack := range v.Racks {
-		index := slices.IndexFunc(rack.Nodes, func(node *cellindexv1.NodeStatus) bool {
-			return node.HttpAddress != "" && node.Name != v.Observer
-		})
-		if index >= 0 && len(v.Alternatives) < maxAlternativeCount {
-			v.Alternatives = append(v.Alternatives, rack.Nodes[index])
+	for _, zone := range status.GroupByDomain(v.Nodes, routing.ZoneLevel) {
+		v.Zones = append(v.Zones, zoneView{zone.Name, status.GroupByDomain(zone.Nodes, routing.RackLevel)})
+	}
+	v.ZoneFailure = status.DescribeZoneFailure(v.RegionStatus)
+}
+
+// listAlternatives returns nodes with their HTTP addresses.
+func listAlternatives(region *cellindexv1.RegionStatus) []routing.Node {
+	var nodes []routing.Node
+	for _, node := range region.Nodes {
+		if node.HttpAddress != "" && node.Name != region.Observer {
+			nodes = append(nodes, routing.Node{
+				Name: node.Name, Rack: node.Rack, Zone: node.Zone, Address: node.HttpAddress,
+			})
 		}
 	}
+	return routing.NewTopology(nodes, routing.NodeRoles{}).SelectSpread(nodes, nil, maxAlternativeCount)
 }
 
 // ClassifyCell returns the classes of a cell's tile. Its shade is relative to the busiest cell.

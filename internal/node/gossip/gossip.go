@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"google.golang.org/grpc/codes"
@@ -79,6 +80,8 @@ type Agent struct {
 	rejections rejectionTable
 	clocks     clockTable
 	startTime  time.Time
+	// firstContactTime and lastContactTime are of the rounds in which a witness has accepted the claim.
+	firstContactTime, lastContactTime atomic.Pointer[time.Time]
 	// startedAsMovedCopy is true if the process started on copied files at a new address.
 	startedAsMovedCopy bool
 }

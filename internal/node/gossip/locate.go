@@ -59,7 +59,8 @@ func (a *Agent) hasMoved() bool {
 
 func (a *Agent) locatePeers(ctx context.Context, seeds []routing.Node) {
 	request := &peerpb.LocateNodesRequest{Sender: a.describeSelf()}
-	for _, node := range a.listWitnesses() {
+	witnesses, _ := a.listWitnesses()
+	for _, node := range witnesses {
 		request.Nodes = append(request.Nodes, node.Name)
 	}
 	responses := peer.CallAll(ctx, a.config.Pool, seeds, roundInterval,

@@ -22,6 +22,10 @@ const (
 	controlCallsPerRound = 200
 	// stalledWriteTimeout is longer than a sync on a disk that is only busy.
 	stalledWriteTimeout = 10 * time.Second
+	// startupPeriod outlasts the elections of the cells that can elect a leader when a node starts.
+	startupPeriod = 5 * time.Second
+	// contactTimeout outlasts the rounds that call only witnesses in a lost zone.
+	contactTimeout = 10 * time.Second
 )
 
 // runRounds advances the generation and reports it to witnesses in rotation.
@@ -50,11 +54,20 @@ func (a *Agent) runRounds(ctx context.Context) {
 		roundContext = a.startRoundTimer(ctx)
 		witnesses := mergeNodes(a.selectWitnesses(round), accepted[:min(1, len(accepted))])
 		accepted, err = a.exchangeWithAll(roundContext, witnesses)
-		isWitnessed = len(accepted) > 0
+		if isWitnessed = len(accepted) > 0; isWitnessed {
+			a.firstContactTime.CompareAndSwap(nil, new(time.Now()))
+			a.lastContactTime.Store(new(time.Now()))
+		}
 		if err := a.handleRollback(err); err != nil {
 			a.config.Logger.Error("failed to record a rollback", "error", err)
 		}
 	}
+}
+
+// IsConnected reports whether the rounds have reached witnesses for startupPeriod, and still do.
+func (a *Agent) IsConnected() bool {
+	last := a.lastContactTime.Load()
+	return last != nil && time.Since(*last) < contactTimeout && time.Since(*a.firstContactTime.Load()) >= startupPeriod
 }
 
 // DescribeDiskFailure is empty while the rounds can write the generation. It performs no I/O.
@@ -83,7 +96,7 @@ func (a *Agent) startRoundTimer(ctx context.Context) context.Context {
 
 // selectWitnesses returns all witnesses while they need this node's state urgently.
 func (a *Agent) selectWitnesses(round uint64) []routing.Node {
-	witnesses := a.listWitnesses()
+	witnesses, _ := a.listWitnesses()
 	if !a.config.Host.IsDiskFull() && !a.hasMoved() {
 		witnesses = selectInRotation(witnesses, peersPerRound, round)
 	}

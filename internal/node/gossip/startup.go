@@ -37,7 +37,7 @@ type verification struct {
 
 // admitReplicas returns true once it has admitted every replica, and false if ctx ends first.
 func (a *Agent) admitReplicas(ctx context.Context) bool {
-	v := &verification{a, witnessPoll{self: a.config.Self, accepted: map[string]routing.Node{}}}
+	v := &verification{a, witnessPoll{accepted: map[string]routing.Node{}}}
 	for {
 		err := v.attemptAdmission(ctx)
 		if ctx.Err() != nil || err == nil {
@@ -59,7 +59,8 @@ func (v *verification) attemptAdmission(ctx context.Context) error {
 			return err
 		}
 	}
-	if !host.HasStoredReplicas() || v.haveAllAccepted(host.ListPeers()) || (len(v.accepted) > 0 && v.hasQuorum()) {
+	if !host.HasStoredReplicas() || v.haveAllAccepted(host.ListPeers()) ||
+		(len(v.accepted) > 0 && v.rule.HasQuorum(v.config.Self.Name, v.witnesses, v.hasAccepted)) {
 		err := v.publishNextGeneration(ctx)
 		if err == nil {
 			host.AdmitReplicas()
@@ -72,8 +73,8 @@ func (v *verification) attemptAdmission(ctx context.Context) error {
 		}
 		host.AdmitCells(cells)
 	}
-	return fmt.Errorf("%w: %d of %d, expected half of those in most racks, or every other node of a cell",
-		errTooFewWitnesses, len(v.accepted), len(v.witnesses))
+	return fmt.Errorf("%w: %d of %d, expected half of those in most %vs, or every other node of a cell",
+		errTooFewWitnesses, len(v.accepted), len(v.witnesses), v.rule.Level())
 }
 
 // publishNextGeneration also fetches a newer routing map that a witness has announced. A replica
@@ -107,8 +108,8 @@ func (v *verification) consultWitnesses(ctx context.Context) error {
 	defer cancel()
 
 	peers := v.config.Host.ListPeers()
-	v.isControlOnly = findNodeRoles(v.config.Maps.Current()).isControlOnly
-	v.witnesses = mergeNodes(v.listWitnesses(), v.listControlNodes())
+	v.witnesses, v.rule = v.listWitnesses()
+	v.witnesses = mergeNodes(v.witnesses, v.listControlNodes())
 	answers := make(chan witnessAnswer, len(v.witnesses))
 	for _, node := range v.witnesses {
 		callers.Go(func() { v.queryWitnessWithRetry(ctx, node, answers) })

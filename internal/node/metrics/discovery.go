@@ -37,6 +37,9 @@ func (d *Discovery) listTargets(nodes []*cellindexv1.NodeStatus) []targetGroup {
 		if address := cmp.Or(node.HttpAddress, d.httpAddresses[node.Name]); address != "" {
 			addresses[node.Name] = address
 			labels := map[string]string{"node": node.Name, "rack": node.Rack}
+			if node.Zone != "" {
+				labels["zone"] = node.Zone
+			}
 			groups = append(groups, targetGroup{[]string{address}, labels})
 		}
 	}

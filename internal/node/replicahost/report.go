@@ -1,7 +1,6 @@
 package replicahost
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"time"
@@ -38,22 +37,27 @@ func (h *Host) CollectStoreStats() map[routing.CellID]*storage.Stats {
 	return statsByCell
 }
 
-// CheckReadiness returns an error unless every replica that can run knows a leader,
-// which is when a rolling restart may proceed to the next node.
+// CheckReadiness returns an error while the node replays a log or shuts down.
 func (h *Host) CheckReadiness() error {
 	if h.isShuttingDown.Load() {
 		return errors.New("the node is shutting down")
 	}
 	for _, r := range h.listReplicas() {
-		if r.isLeaderless() {
-			return fmt.Errorf(
-				"the replica of %s is not ready: %s",
-				r.name.Cell,
-				cmp.Or(r.describe().Detail, "it knows no leader"),
-			)
+		if r.isStored && !r.isReplayed() && r.runContext.Err() == nil {
+			return fmt.Errorf("the replica of %s is replaying its log", r.name.Cell)
 		}
 	}
 	return nil
+}
+
+// FindLeaderlessCell returns the cell of a replica that is meant to run and knows no leader.
+func (h *Host) FindLeaderlessCell() (_ routing.CellID, found bool) {
+	for _, r := range h.listReplicas() {
+		if r.isLeaderless() {
+			return r.name.Cell, true
+		}
+	}
+	return 0, false
 }
 
 // isOpenOnlyForExports reports a removed replica whose store is not yet closed.

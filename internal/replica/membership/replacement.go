@@ -8,7 +8,6 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // Errors of a change. The descriptor that was passed may be partly edited.
@@ -80,26 +79,14 @@ func CancelReplacement(descriptor *peerpb.CellDescriptor) error {
 	return nil
 }
 
-// checkPlacement refuses a learner whose promotion would put two replicas on one
-// node, or add a replica to a rack that then holds a majority. A move within a
-// rack passes, so that a region with too few racks can still be repaired.
+// checkPlacement refuses a learner whose promotion would put two replicas on one node.
+// The racks of the members may be outdated, so the caller checks those in the routing map.
 func checkPlacement(descriptor *peerpb.CellDescriptor, learner *peerpb.Member) error {
 	outgoing := descriptor.FindMember(descriptor.Replacement.GetOldReplicaId())
-	memberCount, rackCount := 0, 0
 	for _, member := range descriptor.Members {
-		if member == outgoing {
-			continue
-		}
-		if member != learner && member.Node == learner.Node {
+		if member != outgoing && member != learner && member.Node == learner.Node {
 			return fmt.Errorf("%w: %s already has replica %d", ErrRefused, member.Node, member.ReplicaId)
 		}
-		memberCount++
-		if routing.IsSameDomain(member.Rack, learner.Rack) {
-			rackCount++
-		}
-	}
-	if outgoing != nil && !routing.IsSameDomain(outgoing.Rack, learner.Rack) && rackCount > max(memberCount/2, 1) {
-		return fmt.Errorf("%w: rack %s would hold %d of %d voters", ErrRefused, learner.Rack, rackCount, memberCount)
 	}
 	return nil
 }

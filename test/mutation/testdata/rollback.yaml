@@ -12,10 +12,10 @@ WitnessAcceptsOtherBoot:
   replacement: 'true'
   tests: TestCopyThatHasCountedPastTheOriginalIsRefuted
 
-OneRackIsAQuorumOfWitnesses:
-  package: internal/node/gossip
-  original: '2*acceptingRackCount > len(marginByRack)'
-  replacement: acceptingRackCount > 0
+OneDomainIsAQuorumOfWitnesses:
+  package: internal/base/restartquorum
+  original: '2*acceptingDomainCount > len(margins)'
+  replacement: acceptingDomainCount > 0
   tests: TestWitnessQuorum
 
 RestartedReplicaKeepsOldTerm:
