@@ -1,6 +1,6 @@
 # Prometheus alert rules for the jobs of prometheus.yaml. docs/runbook.md says what to do about each alert.
 groups:
-  # These follow the problems of "cellindex status". The label "subject" names the cell, node, rack, account or host.
+  # These follow the problems of "cellindex status". The label "subject" names the cell, node, rack, zone, account or host.
   - name: cellindex-region
     interval: 5s
     rules:
@@ -95,6 +95,36 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "{{ $labels.subject }} reports {{ $labels.code }}, so a restore may fail."
+      - alert: CellindexZoneDown
+        expr: cellindex:problem{code="zone_unreachable"}
+        for: 1m
+        labels: {severity: page}
+        annotations:
+          summary: "No node of {{ $labels.subject }} answers, so one more failure can stop a cell."
+      - alert: CellindexZoneFailureWouldStopCells
+        expr: max without (instance) (cellindex_region_worst_zone_failure_accounts_ratio and cellindex_region_zones > 1) > 0
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The loss of one zone would affect {{ $value | humanizePercentage }} of the accounts."
+      - alert: CellindexMajorityInOneDomain
+        expr: cellindex:problem{code=~"(zone|rack)_holds_majority"}
+        for: 1h
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.subject }} still holds the majority of a cell."
+      - alert: CellindexZonesIncomplete
+        expr: min without (instance) (cellindex_region_nodes_without_zone) > 0
+        for: 6h
+        labels: {severity: ticket}
+        annotations:
+          summary: "The zones are not in effect, because {{ $value }} nodes have none."
+      - alert: CellindexLocationRefused
+        expr: cellindex:problem{code="node_location_refused"}
+        for: 1m
+        labels: {severity: ticket}
+        annotations:
+          summary: "{{ $labels.subject }} runs with a rack or zone that the region has not accepted."
       - alert: CellindexRackDown
         expr: cellindex:problem{code="rack_unreachable"}
         for: 5m

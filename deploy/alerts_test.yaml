@@ -25,3 +25,15 @@ tests:
         exp_alerts:
           - exp_labels: {severity: ticket, job: region, code: backup_damaged, subject: cell-002}
             exp_annotations: {summary: "cell-002 reports backup_damaged, so a restore may fail."}
+  - interval: 1m
+    input_series:
+      - {series: 'cellindex_region_zones{job="region", instance="a"}', values: 3x70}
+      - {series: 'cellindex_region_worst_zone_failure_accounts_ratio{job="region", instance="a"}', values: 0.47x70}
+      - {series: 'cellindex_region_zones{job="single-zone", instance="a"}', values: 1x70}
+      - {series: 'cellindex_region_worst_zone_failure_accounts_ratio{job="single-zone", instance="a"}', values: 1x70}
+    alert_rule_test:
+      - eval_time: 65m
+        alertname: CellindexZoneFailureWouldStopCells
+        exp_alerts:
+          - exp_labels: {severity: ticket, job: region}
+            exp_annotations: {summary: "The loss of one zone would affect 47% of the accounts."}

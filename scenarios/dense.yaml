@@ -42,6 +42,22 @@ scenarios:
         during: [{do: pause, nodes: "rack:1", at: 10s, duration: 15s, checks: [{measure: p99_ms}]}]
         checks: [*no_failure, *impairment]
 
+  - name: zone-loss
+    steps:
+      - do: load
+        duration: 90s
+        during:
+          - {do: pause, nodes: "zone:1", at: 10s, duration: 15s, checks: [{measure: p99_ms}]}
+          - {do: kill, nodes: "zone:2", at: 60s, duration: 15s, checks: [{measure: p99_ms}]}
+        checks: [*no_failure, *impairment]
+
+  - name: zone-partition
+    steps:
+      - do: load
+        duration: 30s
+        during: [{do: partition, nodes: "zone:3", at: 10s, duration: 15s, checks: [{measure: p99_ms}]}]
+        checks: [*no_failure, *impairment]
+
   - name: rack-partition
     steps:
       - do: load

@@ -1,5 +1,5 @@
 # Half of the full region's machines and cells.
-# Data nodes: 432 with 1 core and 18 with 4 cores, in 12 racks. Generators: 40 with 4 cores.
+# Data nodes: 432 with 1 core and 18 with 4 cores, in 12 racks of 3 zones. Generators: 40 with 4 cores.
 cells: 2048
 objects: 2_000_000_000
 rate: 150_000
@@ -34,6 +34,15 @@ scenarios:
             at: 10s
             checks: [{measure: recovery_seconds, required: 90}, {measure: failing_seconds}]
       - {do: start, nodes: control}
+
+  - name: zone-loss
+    steps:
+      - do: load
+        duration: 90s
+        during:
+          - {do: pause, nodes: "zone:1", at: 10s, duration: 15s, checks: [{measure: p99_ms}]}
+          - {do: kill, nodes: "zone:2", at: 60s, duration: 15s, checks: [{measure: p99_ms}]}
+        checks: [*no_failure]
 
   - name: rack-repair
     steps:

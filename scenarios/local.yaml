@@ -27,6 +27,15 @@ scenarios:
           - {do: command, arguments: bucket move standard-0/bucket-0, at: 13s, checks: [{measure: seconds}]}
         checks: [*no_failure]
 
+  - name: zone-faults
+    steps:
+      - do: load
+        duration: 15s
+        during:
+          - {do: kill, nodes: "zone:1", at: 1s, duration: 3s}
+          - {do: pause, nodes: "zone:2", at: 9s, duration: 3s}
+        checks: [*no_failure]
+
   - name: cell-restore
     steps:
       - {do: command, arguments: backup enable BACKUP_URL}

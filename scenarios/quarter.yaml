@@ -1,5 +1,5 @@
 # A quarter of dense, with its clients, its load per node and its hottest bucket.
-# Data nodes: 12 with 4 cores, in 6 racks. With generators, about 100 cores.
+# Data nodes: 12 with 4 cores, in 6 racks of 3 zones. With generators, about 100 cores.
 cells: 32
 objects: 50_000_000
 workload: ../examples/workloads/quarter.yaml
@@ -29,6 +29,15 @@ scenarios:
       - do: load
         duration: 30s
         during: [{do: pause, nodes: "rack:1", at: 10s, duration: 15s, checks: [{measure: p99_ms}]}]
+        checks: [{measure: failed_calls, required: 0}, {measure: impaired_account_seconds}]
+
+  - name: zone-loss
+    steps:
+      - do: load
+        duration: 90s
+        during:
+          - {do: pause, nodes: "zone:1", at: 10s, duration: 15s, checks: [{measure: p99_ms}]}
+          - {do: kill, nodes: "zone:2", at: 60s, duration: 15s, checks: [{measure: p99_ms}]}
         checks: [{measure: failed_calls, required: 0}, {measure: impaired_account_seconds}]
 
   - name: single-bucket

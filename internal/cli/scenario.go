@@ -28,7 +28,7 @@ func newScenarioCommand(env *environment) *cobra.Command {
 }
 
 func addHostsFlag(command *cobra.Command, path *string) {
-	command.Flags().StringVar(path, "hosts", "", "`FILE` with lines HOST data|control|generator|backup [RACK]")
+	command.Flags().StringVar(path, "hosts", "", "`FILE` with lines HOST data|control|generator|backup [RACK [ZONE]]")
 	requireFlags(command, "hosts")
 }
 

@@ -24,7 +24,7 @@ const maxPrintedViolationCount = 5
 
 func newVerifyCommand(env *environment) *cobra.Command {
 	config := verify.Config{HasObservers: true}
-	config.Region.RackCount, config.Region.GarbageGracePeriod = 3, time.Millisecond
+	config.Region.ZoneCount, config.Region.GarbageGracePeriod = 3, time.Millisecond
 	var duration time.Duration
 	var faultNames []string
 	command := &cobra.Command{
@@ -41,6 +41,7 @@ see "verify record" and "verify check".`,
 		Example: "  cellindex verify --duration 5m --faults kill,pause,partition",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			config.Region.RackCount = min(config.Region.NodeCount, 2*config.Region.ZoneCount)
 			kinds, err := faults.ParseKinds(faultNames)
 			if err := cmp.Or(err, config.Region.Validate()); err != nil {
 				return withExitCode(exitUsage, err)
@@ -59,7 +60,7 @@ see "verify record" and "verify check".`,
 	flags.DurationVar(&duration, "duration", time.Minute,
 		"Minimum `DURATION` of the load; every kind of fault occurs at least once")
 	flags.Float64Var(&config.CallsPerSecond, "rate", 2000, "`CALLS` per second")
-	flags.IntVar(&config.Region.NodeCount, "nodes", 6, "`COUNT` of data nodes")
+	flags.IntVar(&config.Region.NodeCount, "nodes", 6, "`COUNT` of data nodes, in three zones")
 	flags.IntVar(&config.Region.CellCount, "cells", 4, "`COUNT` of data cells")
 	flags.IntVar(&config.Region.BasePort, "base-port", 0, "First `PORT` of the region (default free ports)")
 	flags.BoolVar(&config.Region.TLS, "tls", false, "Use mutual TLS")

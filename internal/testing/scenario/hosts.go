@@ -27,15 +27,15 @@ var namePattern = regexp.MustCompile(`^[[:alnum:]][[:alnum:]._-]*$`)
 
 // Host is one line of a host list.
 type Host struct {
-	Name string
-	Role Role
-	Rack string
+	Name       string
+	Role       Role
+	Rack, Zone string
 }
 
 // Hosts is a host list, or a part of it in the same order.
 type Hosts []Host
 
-// LoadHosts reads lines of the form "HOST ROLE [RACK]". "#" starts a comment.
+// LoadHosts reads lines of the form "HOST ROLE [RACK [ZONE]]". "#" starts a comment.
 func LoadHosts(path string) (hosts Hosts, _ error) {
 	text, err := textfile.Read(path)
 	if err != nil {
@@ -58,10 +58,12 @@ func LoadHosts(path string) (hosts Hosts, _ error) {
 }
 
 func (h Hosts) appendHost(fields []string) (Hosts, error) {
-	if len(fields) < 2 || len(fields) > 3 {
-		return nil, fmt.Errorf("found %q, expected HOST ROLE [RACK] separated by spaces", strings.Join(fields, " "))
+	if len(fields) < 2 || len(fields) > 4 {
+		return nil, fmt.Errorf("found %q, expected HOST ROLE [RACK [ZONE]] separated by spaces",
+			strings.Join(fields, " "))
 	}
-	host := Host{Name: fields[0], Role: Role(strings.ToLower(fields[1])), Rack: strings.Join(fields[2:], "")}
+	fields = append(fields, "", "")
+	host := Host{Name: fields[0], Role: Role(strings.ToLower(fields[1])), Rack: fields[2], Zone: fields[3]}
 	isNode := host.Role == roleData || host.Role == roleControl
 	switch {
 	case !namePattern.MatchString(host.Name):
@@ -87,15 +89,30 @@ func (h Hosts) filterByRole(roles ...Role) Hosts {
 }
 
 // groupDataNodesByRack orders the racks by their first line.
-func (h Hosts) groupDataNodesByRack() (racks []Hosts) {
-	for _, host := range h.filterByRole(roleData) {
-		index := slices.IndexFunc(racks, func(rack Hosts) bool { return routing.IsSameDomain(rack[0].Rack, host.Rack) })
-		if index < 0 {
-			index, racks = len(racks), append(racks, nil)
+func (h Hosts) groupDataNodesByRack() []Hosts {
+	return h.filterByRole(roleData).groupByDomain(func(host Host) string { return host.Rack })
+}
+
+// groupNodesByZone includes the control nodes, and orders the zones by their first line.
+func (h Hosts) groupNodesByZone() []Hosts {
+	return h.filterByRole(roleData, roleControl).groupByDomain(func(host Host) string { return host.Zone })
+}
+
+// groupByDomain omits the hosts for which getName returns "".
+func (h Hosts) groupByDomain(getName func(Host) string) (groups []Hosts) {
+	for _, host := range h {
+		if getName(host) == "" {
+			continue
 		}
-		racks[index] = append(racks[index], host)
+		index := slices.IndexFunc(groups, func(group Hosts) bool {
+			return routing.IsSameDomain(getName(group[0]), getName(host))
+		})
+		if index < 0 {
+			index, groups = len(groups), append(groups, nil)
+		}
+		groups[index] = append(groups[index], host)
 	}
-	return racks
+	return groups
 }
 
 // Coordinator returns the first generator.

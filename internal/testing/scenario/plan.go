@@ -157,6 +157,8 @@ func (p *Plan) findMissingRequirement(scenario Scenario, hasExternalFaults bool)
 			switch {
 			case (action.Kind.isExternal() || action.Kind == kindRandomFaults) && !hasExternalFaults:
 				return "--fault-hook"
+			case strings.HasPrefix(string(action.Nodes), "zone:") && len(p.Hosts.groupNodesByZone()) == 0:
+				return "zones in the host list"
 			case action.UsesPrevious && p.PreviousBinary == "":
 				return "--previous-binary"
 			case action.Kind == kindFloor && p.FloorBinary == "":

@@ -44,6 +44,7 @@ func TestInvalidLayoutNamesItsCause(t *testing.T) {
 		{"{do: load, duration: 1s, workload: absent.yaml}", "absent.yaml: no such file"},
 		{"{do: audit, checks: [{measure: failed_calls}]}", "expected one of move_count, seconds"},
 		{"{do: kill, nodes: 'rack:5'}", "rack:1 to rack:4"},
+		{"{do: kill, nodes: 'zone:4'}", "selects no host"},
 		{"{do: kill, node: all}", "field node not found"},
 		{"{do: power-loss, nodes: all}", "expected it under the key during"},
 		{"{do: floor, duration: 1s}", "needs --floor-binary"},
@@ -68,14 +69,14 @@ func TestHostListIsIndependentOfItsEditor(t *testing.T) {
 	} {
 		hosts, err := LoadHosts(writeFile(t, content))
 		require.NoError(t, err)
-		require.Equal(t, Hosts{{"a", roleData, "rack-1"}, {"b", roleGenerator, ""}}, hosts)
+		require.Equal(t, Hosts{{"a", roleData, "rack-1", ""}, {"b", roleGenerator, "", ""}}, hosts)
 	}
 }
 
 func TestInvalidHostListNamesItsLine(t *testing.T) {
 	for content, expected := range map[string]string{
 		"a data r\nA generator": "line 2: host A is listed twice",
-		"a,data,r":              `line 1: found "a,data,r", expected HOST ROLE [RACK]`,
+		"a,data,r":              `line 1: found "a,data,r", expected HOST ROLE [RACK [ZONE]]`,
 		"a node r":              `line 1: role is "node"`,
 		"a control":             "line 1: control node a has no rack",
 		"../a data r":           `line 1: host is "../a"`,

@@ -45,7 +45,7 @@ func (s Selector) dependsOnRegion() bool {
 // selectHosts resolves a selector that does not depend on the region.
 func (s Selector) selectHosts(hosts Hosts) (Hosts, error) {
 	dataNodes, controlNodes := hosts.filterByRole(roleData), hosts.filterByRole(roleControl)
-	racks := hosts.groupDataNodesByRack()
+	racks, zones := hosts.groupDataNodesByRack(), hosts.groupNodesByZone()
 	kind, argument, _ := strings.Cut(string(s), ":")
 	number, _ := strconv.Atoi(argument)
 	var selected Hosts
@@ -59,6 +59,8 @@ func (s Selector) selectHosts(hosts Hosts) (Hosts, error) {
 	case number < 1:
 	case kind == "rack" && number <= len(racks):
 		selected = racks[number-1]
+	case kind == "zone" && number <= len(zones):
+		selected = zones[number-1]
 	case kind == "node" && number <= len(dataNodes):
 		selected = dataNodes[number-1 : number]
 	case kind == "control" && number <= len(controlNodes):
@@ -67,7 +69,7 @@ func (s Selector) selectHosts(hosts Hosts) (Hosts, error) {
 		selected = dataNodes[:(len(dataNodes)*number+99)/100]
 	}
 	if len(selected) == 0 {
-		return nil, fmt.Errorf("nodes is %q, which selects no host; expected all, data, control, control:N, "+
+		return nil, fmt.Errorf("nodes is %q, which selects no host; expected all, data, control, control:N, zone:N, "+
 			"rack:1 to rack:%d, node:1 to node:%d, percent:1 to percent:100, "+
 			"or for a process fault proxy, cell:CELL or leader:ACCOUNT/BUCKET", s, len(racks), len(dataNodes))
 	}

@@ -30,7 +30,7 @@ type Machine struct {
 	Name string
 
 	region        *Region
-	rack          string
+	rack, zone    string
 	isControlOnly bool
 	usesLeases    bool
 	disk          *faultfs.FS
@@ -69,6 +69,7 @@ func (m *Machine) Start() {
 	started, err := node.Start(node.Config{
 		Name:            m.Name,
 		Rack:            m.rack,
+		Zone:            m.zone,
 		ListenAddress:   m.getAddress(),
 		DataDirectory:   dataDirectory,
 		JoinAddresses:   m.region.listAddresses(),

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -128,6 +129,12 @@ func newInjector(region *Region, buckets []string) *injector {
 		buckets:         buckets,
 		writer:          newBulkWriter(region),
 		dataLossMachine: chooseRandomElement(region.Random, region.Machines),
+	}
+	if region.config.ZoneCount > 0 {
+		for _, name := range slices.Sorted(maps.Keys(zoneFaults)) {
+			inject := func(_ *injector, target *Machine) func() { return zoneFaults[name](region, target) }
+			i.kinds = append(i.kinds, faultKind{name, inject})
+		}
 	}
 	i.shortenRepairDelay()
 	return i

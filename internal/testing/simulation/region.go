@@ -25,6 +25,7 @@ import (
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
 )
 
@@ -44,6 +45,8 @@ const (
 type Config struct {
 	Seed                               uint64
 	NodeCount, CellCount, ReplicaCount int
+	// ZoneCount zones, if any, take the racks round-robin.
+	ZoneCount int
 	// LeaseNodeCount is the number of data nodes that run with read leases.
 	LeaseNodeCount int
 }
@@ -107,7 +110,7 @@ func (r *Region) newPool(endpoint *faultnet.Endpoint) *transport.Pool {
 }
 
 func (r *Region) addMachine(machine *Machine) {
-	machine.region = r
+	machine.region, machine.zone = r, devcluster.Layout{ZoneCount: r.config.ZoneCount}.FindZone(machine.rack)
 	machine.WipeDisk()
 	r.Machines = append(r.Machines, machine)
 	r.t.Cleanup(machine.Kill)

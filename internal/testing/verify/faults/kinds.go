@@ -41,6 +41,11 @@ var definitions = map[Kind]definition{
 	"add-cell":     {prepare: (*fault).startCellAddition},
 	"remove-cell":  {prepare: (*fault).startCellRemoval},
 	"recover-cell": {inject: (*fault).destroyAndRecoverCell, isExclusive: true},
+
+	"zone-kill":       {inject: (*fault).killZone, isExclusive: true},
+	"zone-pause":      {inject: (*fault).pauseZone, isExclusive: true},
+	"zone-partition":  {inject: (*fault).partitionZone, isExclusive: true},
+	"zone-power-loss": {inject: (*fault).cutPowerAndKeepZoneDown, isExclusive: true, stopsRegion: true},
 }
 
 // ListKinds returns the names of all faults.
