@@ -29,9 +29,13 @@ const markupName = `"><img src=x onerror=alert(1)><script>document.title='change
 // newLargeSnapshot returns 1,000 nodes and 8,192 cells, with a rack and the control cell down.
 func newLargeSnapshot(context.Context) (status.Snapshot, error) {
 	region := &cellindexv1.RegionStatus{
-		RegionId: "test",
-		Health:   cellindexv1.Health_HEALTH_DEGRADED,
-		Control:  &cellindexv1.CellStatus{},
+		RegionId:  "test",
+		Health:    cellindexv1.Health_HEALTH_DEGRADED,
+		Control:   &cellindexv1.CellStatus{},
+		ZoneCount: 3,
+		WorstZoneFailure: &cellindexv1.FailureImpact{
+			Subject: "zone-0", Cells: []string{"cell-1", "cell-2"}, AccountFraction: 0.002,
+		},
 		Retention: &cellindexv1.RetentionSummary{
 			BackupEnabled: true, BackupLag: durationpb.New(75 * time.Second), GarbagePaused: true,
 			BackupErrors: []string{"cell-7: No space left on device."},
@@ -41,6 +45,7 @@ func newLargeSnapshot(context.Context) (status.Snapshot, error) {
 		node := &cellindexv1.NodeStatus{
 			Name:      fmt.Sprint("node-", i),
 			Rack:      fmt.Sprint("rack-", i%25),
+			Zone:      fmt.Sprint("zone-", i%25%3),
 			Reachable: i%25 != 7,
 		}
 		region.Nodes = append(region.Nodes, node)
@@ -125,6 +130,7 @@ func TestPageInBrowser(t *testing.T) {
 	document := string(output)
 	for fragment, expectedCount := range map[string]int{
 		"<title>cellindex: no answer</title>": 1,
+		"zone-0 would stop 2 cells":           1,
 		"<script":                             1,
 		`<div id="stale" role="alert">`:       1,
 		`href="//127.0.0.1:7004/"`:            1,
