@@ -31,5 +31,6 @@ func TestRestartInAnotherRackIsAppliedOrStopsTheRollout(t *testing.T) {
 	})
 	result := region.RunCLI("maintenance", "end", "node-2", "--id", "second", "--wait-timeout", "6s")
 	require.NotZero(t, result.ExitCode)
-	require.Contains(t, result.Stderr, "is configured for rack rack-2 of zone zone-3, but remains in rack rack-2 of zone zone-2")
+	require.Contains(t, result.Stderr,
+		"is configured for rack rack-2 of zone zone-3, but remains in rack rack-2 of zone zone-2")
 }

@@ -27,9 +27,10 @@ var zoneFaults = map[string]func(*Region, *Machine) (end func()){
 
 // splitByZone returns the machines in the zone of member, and the others.
 func (r *Region) splitByZone(member *Machine) (inside, outside []*Machine) {
-	isInside := func(machine *Machine) bool { return machine.zone == member.zone }
-	outside = slices.DeleteFunc(slices.Clone(r.Machines), isInside)
-	return slices.DeleteFunc(slices.Clone(r.Machines), func(machine *Machine) bool { return !isInside(machine) }), outside
+	inside = slices.DeleteFunc(slices.Clone(r.Machines), func(other *Machine) bool { return other.zone != member.zone })
+	return inside, slices.DeleteFunc(slices.Clone(r.Machines), func(other *Machine) bool {
+		return other.zone == member.zone
+	})
 }
 
 func startMachines(machines []*Machine) {

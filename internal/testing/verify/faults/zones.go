@@ -43,7 +43,9 @@ func (f *fault) killZone(ctx context.Context) error {
 func (f *fault) pauseZone(ctx context.Context) error {
 	zone, _ := f.splitByZone()
 	return errors.Join(
-		devcluster.SignalAll(syscall.SIGSTOP, zone...), holdZoneFault(ctx), devcluster.SignalAll(syscall.SIGCONT, zone...),
+		devcluster.SignalAll(syscall.SIGSTOP, zone...),
+		holdZoneFault(ctx),
+		devcluster.SignalAll(syscall.SIGCONT, zone...),
 	)
 }
 
