@@ -104,6 +104,7 @@ func runDevRegion(ctx context.Context, env *environment, config devcluster.Confi
 	}
 	defer region.Stop()
 
+	warnOfZoneLimit(env, uint32(config.ZoneCount))
 	descriptionFile := filepath.Join(config.DataDirectory, devcluster.DescriptionFile)
 	description, err := os.ReadFile(descriptionFile)
 	if err != nil {

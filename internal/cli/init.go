@@ -160,6 +160,7 @@ func initializeRegion(
 		region, err = cellindexv1.NewStatusServiceClient(connection).GetStatus(ctx, &cellindexv1.GetStatusRequest{})
 		if err == nil && region.Control.GetServing() &&
 			countIf(region.Cells, (*cellindexv1.CellStatus).GetServing) == len(region.Cells) {
+			warnOfZoneLimit(env, region.ZoneCount)
 			return response, nil
 		}
 	}

@@ -140,6 +140,12 @@ func tabulateSummary(region *cellindexv1.RegionStatus) table {
 	}
 }
 
+func warnOfZoneLimit(env *environment, zoneCount uint32) {
+	if limit := status.DescribeZoneLimit(zoneCount); limit != "" {
+		env.logger.Warn(limit)
+	}
+}
+
 func formatRetention(summary *cellindexv1.RetentionSummary) string {
 	description, lag := status.DescribeBackup(summary)
 	if lag != "" {

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
-	grpcstatus "google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -45,7 +43,7 @@ func (c *Controller) KeepRegistered(ctx context.Context, self routing.Node, seed
 		}
 		// Early failures are normal while a region is starting.
 		err := c.registerNode(ctx, caller, self, routingMap, seeds)
-		if err != nil && (delay == maxJoinRetryDelay || grpcstatus.Code(err) == codes.FailedPrecondition) {
+		if err != nil && delay == maxJoinRetryDelay {
 			c.config.Logger.Warn("node is not registered with the control cell", "error", err)
 		}
 		if !concurrent.Sleep(ctx, delay) {

@@ -27,6 +27,9 @@ type GetRoutingMapRequest struct {
 	KnownVersion *RoutingMapVersion `protobuf:"bytes,1,opt,name=known_version,json=knownVersion,proto3" json:"known_version,omitempty"`
 	// The region of known_version. A node of another region returns its full map.
 	KnownRegionId string `protobuf:"bytes,2,opt,name=known_region_id,json=knownRegionId,proto3" json:"known_region_id,omitempty"`
+	// The caller's map has a node without a zone, as after a program that knows no zones has stored it.
+	// A node whose map has zones then returns it in full, also at known_version.
+	LacksZones    bool `protobuf:"varint,10,opt,name=lacks_zones,json=lacksZones,proto3" json:"lacks_zones,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -73,6 +76,13 @@ func (x *GetRoutingMapRequest) GetKnownRegionId() string {
 		return x.KnownRegionId
 	}
 	return ""
+}
+
+func (x *GetRoutingMapRequest) GetLacksZones() bool {
+	if x != nil {
+		return x.LacksZones
+	}
+	return false
 }
 
 // RoutingMapUpdate has no map or delta if the sender has nothing newer than the receiver.
@@ -798,10 +808,13 @@ var File_api_cellindex_v1_routing_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\n" +
-	"\x1eapi/cellindex/v1/routing.proto\x12\fcellindex.v1\"\x84\x01\n" +
+	"\x1eapi/cellindex/v1/routing.proto\x12\fcellindex.v1\"\xa5\x01\n" +
 	"\x14GetRoutingMapRequest\x12D\n" +
 	"\rknown_version\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\fknownVersion\x12&\n" +
-	"\x0fknown_region_id\x18\x02 \x01(\tR\rknownRegionId\"\x94\x01\n" +
+	"\x0fknown_region_id\x18\x02 \x01(\tR\rknownRegionId\x12\x1f\n" +
+	"\vlacks_zones\x18\n" +
+	" \x01(\bR\n" +
+	"lacksZones\"\x94\x01\n" +
 	"\x10RoutingMapUpdate\x12,\n" +
 	"\x04full\x18\x01 \x01(\v2\x18.cellindex.v1.RoutingMapR\x04full\x125\n" +
 	"\x06deltas\x18\x02 \x03(\v2\x1d.cellindex.v1.RoutingMapDeltaR\x06deltas\x12\x1b\n" +

@@ -26,6 +26,7 @@ func (m *GetRoutingMapRequest) CloneVT() *GetRoutingMapRequest {
 	r := new(GetRoutingMapRequest)
 	r.KnownVersion = m.KnownVersion.CloneVT()
 	r.KnownRegionId = m.KnownRegionId
+	r.LacksZones = m.LacksZones
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -331,6 +332,9 @@ func (this *GetRoutingMapRequest) EqualVT(that *GetRoutingMapRequest) bool {
 		return false
 	}
 	if this.KnownRegionId != that.KnownRegionId {
+		return false
+	}
+	if this.LacksZones != that.LacksZones {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -774,6 +778,16 @@ func (m *GetRoutingMapRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LacksZones {
+		i--
+		if m.LacksZones {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if len(m.KnownRegionId) > 0 {
 		i -= len(m.KnownRegionId)
@@ -1479,6 +1493,9 @@ func (m *GetRoutingMapRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.LacksZones {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1857,6 +1874,26 @@ func (m *GetRoutingMapRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.KnownRegionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksZones", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksZones = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -159,12 +159,12 @@ func (t *Topology) SelectSpread(candidates, selected []Node, count int) (added [
 	return added
 }
 
-// HasZones reports whether the nodes of m have zones. The control cell publishes all of them or none.
+// HasZones reports whether every node of m has a zone. The control cell publishes all of them or none.
 func (m *Map) HasZones() bool {
 	for _, node := range m.nodes {
-		if node.Zone != "" {
-			return true
+		if node.Zone == "" {
+			return false
 		}
 	}
-	return false
+	return true
 }

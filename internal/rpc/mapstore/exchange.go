@@ -51,6 +51,9 @@ func (s *Store) GetRoutingMap(
 	if regionID := request.GetKnownRegionId(); regionID != "" && regionID != s.Current().RegionID() {
 		known = routing.Version{}
 	}
+	if current := s.Current(); request.GetLacksZones() && current.HasZones() && known.Compare(current.Version()) <= 0 {
+		known = routing.Version{}
+	}
 	update := s.UpdateFor(known)
 	if security.IdentifyCaller(ctx).Authorize(security.Observe) != nil {
 		update = omitControlBackup(update)
@@ -86,6 +89,7 @@ func (s *Store) newRequest() *cellindexv1.GetRoutingMapRequest {
 	request := &cellindexv1.GetRoutingMapRequest{}
 	if current := s.Current(); current != nil {
 		request.KnownVersion, request.KnownRegionId = current.Version().Proto(), current.RegionID()
+		request.LacksZones = !current.HasZones()
 	}
 	return request
 }

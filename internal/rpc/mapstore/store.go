@@ -96,8 +96,8 @@ func (s *Store) Watch() (*routing.Map, <-chan struct{}) {
 	return current.routingMap, current.replaced
 }
 
-// Set adopts next if it is newer than the current map, and ignores it
-// otherwise. A failure to persist it is logged, so that a full disk does not
+// Set adopts next if it is newer than the current map, or the same version with the zones
+// that the current one lacks. A failure to persist it is logged, so that a full disk does not
 // stop routing. A stalled disk delays the return, but not the adoption.
 func (s *Store) Set(next *routing.Map) error {
 	isAdopted, err := s.adoptMap(next)
@@ -116,10 +116,12 @@ func (s *Store) adoptMap(next *routing.Map) (isAdopted bool, _ error) {
 			return false, fmt.Errorf("%w: region is %q, expected %q",
 				ErrOtherRegion, next.RegionID(), current.RegionID())
 		}
-		if next.Version().Compare(current.Version()) <= 0 {
+		switch order := next.Version().Compare(current.Version()); {
+		case order > 0:
+			deltas = append(deltas, next.DeltaFrom(current))
+		case order < 0 || current.HasZones() || !next.HasZones():
 			return false, nil
 		}
-		deltas = append(deltas, next.DeltaFrom(current))
 	}
 	s.publishLocked(next, deltas)
 	return true, nil

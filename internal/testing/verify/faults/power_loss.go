@@ -72,7 +72,11 @@ func (f *powerLossFS) losePower() (err error) {
 	f.mutex.Lock()
 	for _, record := range slices.Backward(f.unsynced) {
 		_, writeErr := record.target.WriteAt(record.oldContent, record.offset)
-		err = errors.Join(err, writeErr, record.target.Truncate(record.oldSize))
+		err = errors.Join(err, writeErr)
+		// Any truncation frees the blocks that are reserved past the end, which a power loss keeps.
+		if info, statErr := record.target.Stat(); statErr != nil || info.Size() != record.oldSize {
+			err = errors.Join(err, record.target.Truncate(record.oldSize))
+		}
 	}
 	return err
 }
