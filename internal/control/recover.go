@@ -173,7 +173,8 @@ func (r *region) checkRecovery(ctx context.Context) (unreachableNodes []*cellind
 	for _, response := range responses {
 		maps.Copy(replicas, response.ControlReplicas)
 	}
-	return unreachableNodes, r.checkMajorityLost(replicas)
+	isReached := func(node *cellindexv1.RoutingNode) bool { return replicas[node.Name] != nil }
+	return slices.DeleteFunc(unreachableNodes, isReached), r.checkMajorityLost(replicas)
 }
 
 // checkMajorityLost takes the control cell's replicas by node name. An election needs a majority in
