@@ -156,3 +156,29 @@ func TestRecoveryDiscardsNoIntactMajorityBelowTheFence(t *testing.T) {
 	require.ErrorContains(t, recoverTestCell(t.Context(), region), "needs no recovery")
 	require.Nil(t, host.recovered)
 }
+
+// lateGrantHost is also a control cell, which grants a limit of an hour just before that limit is closed.
+type lateGrantHost struct {
+	scriptedHost
+	peerpb.UnimplementedControlServiceServer
+}
+
+func (*lateGrantHost) CloseReleaseLimit(
+	_ context.Context, request *peerpb.CloseReleaseLimitRequest,
+) (*peerpb.ReleaseRecord, error) {
+	record := &peerpb.ReleaseRecord{ControlEpoch: routing.FirstControlEpoch}
+	if request.MinIncarnation == 2 {
+		record.Incarnation, record.CellTime = 1, int64(time.Hour)
+	}
+	return record, nil
+}
+
+func TestRecoveryFailsIfGarbageIsReleasedBeforeItClosesTheLimit(t *testing.T) {
+	host := &lateGrantHost{}
+	host.replicas, host.beforeInspection = newInspection(t, 1, 10, 3), func() {}
+	host.replicas[0].CommittedStateSize = uint64(len(host.replicas[0].State))
+	_, err := startRegion(t, host).RecoverCell(t.Context(), 1, &cellindexv1.RecoverCellRequest{})
+	require.Equal(t, codes.Aborted, grpcstatus.Code(err), err)
+	require.ErrorContains(t, err, "--accept-freed-locations")
+	require.Nil(t, host.recovered)
+}

@@ -53,7 +53,11 @@ func startRegion(t *testing.T, host peerpb.HostServiceServer) Region {
 	require.NoError(t, err)
 	network, server := transporttest.NewNetwork(), grpc.NewServer()
 	peerpb.RegisterHostServiceServer(server, host)
-	peerpb.RegisterControlServiceServer(server, fakeControl{})
+	control, isControl := host.(peerpb.ControlServiceServer)
+	if !isControl {
+		control = fakeControl{}
+	}
+	peerpb.RegisterControlServiceServer(server, control)
 	if node, isNode := host.(peerpb.NodeServiceServer); isNode {
 		peerpb.RegisterNodeServiceServer(server, node)
 	}

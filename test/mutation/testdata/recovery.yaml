@@ -143,7 +143,7 @@ FencedIncarnationCalls:
 UnreachableVoterNeedsNoConfirmation:
   package: internal/control/recovery
   original: '!slices.Contains(stopped, node.Name)'
-  replacement: len(stopped) == 0
+  replacement: slices.Equal(stopped, nil)
   test_package: internal/node
   tests: TestPartitionedMajorityIsDiscardedOnlyOnConfirmationAndArchivedWhenItReturns
 
@@ -181,3 +181,9 @@ UncommittedEntryDatesSurvivor:
   replacement: source.State
   test_package: internal/node
   tests: TestRecoveryPlanDoesNotTakeItsTimeFromAnUncommittedEntry
+
+RecoveryStartsBeforeItsLimitIsClosed:
+  package: internal/control/recovery
+  original: p.checkLocations(ctx, p.Summary.Incarnation)
+  replacement: p.checkLocations(ctx, 0)
+  tests: TestRecoveryFailsIfGarbageIsReleasedBeforeItClosesTheLimit
