@@ -1,5 +1,10 @@
 package cell
 
+import (
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+)
+
 // StartRead takes a read as far as loading the ownership. The returned function takes the remaining steps.
 func (l *Leader) StartRead(call Call) (finish func() Result) {
 	term, state := l.getReplica().TermState(), l.applied.Load()
@@ -7,4 +12,10 @@ func (l *Leader) StartRead(call Call) (finish func() Result) {
 		l.evaluateReads(term, state, []*Call{&call}, foregroundRead)
 		return call.result
 	}
+}
+
+// EncodeOwnership returns the writes that store state, without the time jump of a recovery.
+func EncodeOwnership(state *ownership.State) (effects kv.Batch, err error) {
+	err = writeMessage(&effects, ownershipKey, state.Proto())
+	return effects, err
 }

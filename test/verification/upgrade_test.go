@@ -8,7 +8,9 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/testing/devcluster"
@@ -17,6 +19,8 @@ import (
 	"github.com/vokara/cellindex/internal/testing/verify/history"
 	"github.com/vokara/cellindex/internal/testing/verify/verifytest"
 )
+
+const upgradeCellCount = 4
 
 var (
 	previousBinary = flag.String("previous-binary", "", "absolute path of the previous release (default: build it)")
@@ -46,7 +50,8 @@ type upgrade struct {
 
 func startUpgrade(t *testing.T, binary string) *upgrade {
 	backupURL := "file://" + t.TempDir()
-	config := devcluster.Config{Binary: binary, TLS: true, Layout: devcluster.Layout{NodeCount: 6, CellCount: 4}}
+	layout := devcluster.Layout{NodeCount: 6, CellCount: upgradeCellCount}
+	config := devcluster.Config{Binary: binary, TLS: true, Layout: layout}
 	u := &upgrade{Region: devtest.Start(t, config), t: t, historyPath: filepath.Join(t.TempDir(), "history")}
 	u.RequireCLI("bench", "preload", "--objects=200000")
 	u.RequireCLI("backup", "enable", backupURL)
@@ -81,6 +86,16 @@ func (u *upgrade) verifyBackup() {
 	command.Path = devtest.GetBinary(u.t)
 	output, err := command.CombinedOutput()
 	require.NoError(u.t, err, "%s", output)
+}
+
+// waitForCurrentProtocol returns once each cell has backed up an entry of this release's protocol version, which the
+// previous release refuses, and the load has continued.
+func (u *upgrade) waitForCurrentProtocol() {
+	require.EventuallyWithT(u.t, func(t *assert.CollectT) {
+		result := u.RunCLI("backup", "verify")
+		require.GreaterOrEqual(t, strings.Count(result.Stdout, "a later release wrote it"), upgradeCellCount, result)
+	}, devtest.Timeout, time.Second)
+	u.load.RequireProgress()
 }
 
 func (u *upgrade) requireValidHistories() {
@@ -119,6 +134,7 @@ func TestRollingUpgradeFailsNoCall(t *testing.T) {
 			}
 			u.RequireCLI("bench", "audit", "--objects=200000")
 			u.RequireCLI("bucket", "move", u.load.Buckets()[0])
+			u.waitForCurrentProtocol()
 			u.requireValidHistories()
 			u.verifyBackup()
 			u.load.RequireEqualReplicas()

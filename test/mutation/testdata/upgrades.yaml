@@ -37,3 +37,9 @@ LeaderServesBelowTheMinimumVersion:
   original: getVersion := func(string) uint32 { return peerpb.MinProtocol }
   replacement: getVersion := func(string) uint32 { return 0 }
   tests: TestDeadlineStaysPassedAfterARecoveryOfAStateBeforeProtocolV4
+
+ResumeTimeIsNotMigrated:
+  package: internal/cell
+  original: return e.setState(transaction, restored)
+  replacement: return nil
+  tests: TestFirstLeaderMigratesAStateOfProtocolV3BeforeItServes

@@ -1,0 +1,38 @@
+package cell_test
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/celltest"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+)
+
+// Without its ResumeTime, the jump of a recovery would count toward the restore window.
+func TestFirstLeaderMigratesAStateOfProtocolV3BeforeItServes(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		// A leader of version 3 has encoded this record again after a recovery.
+		state := ownership.NewState(1, ownedSpan)
+		record := state.FindOwned(bucketKey)
+		record.TimeOffset, record.SkippedTime = ownership.MaxDeadlineRetention, ownership.MaxDeadlineRetention
+		effects, err := cell.EncodeOwnership(state)
+		require.NoError(t, err)
+
+		f := startIncarnation(t, celltest.Options{ID: 1, ProtocolVersion: peerpb.ProtocolV4 - 1, ExtraEffects: effects})
+		leader := f.WaitForLeader()
+		require.Equal(t, peerpb.MinProtocol, leader.Replica().Descriptor().ProtocolVersion)
+		view := leader.Store().NewView()
+		defer view.Close()
+		contents, err := kv.ReadKeyspaces(view, cell.OwnershipKeyspaces)
+		require.NoError(t, err)
+		migrated, err := cell.ParseReplicaState(contents, 1)
+		require.NoError(t, err)
+		require.GreaterOrEqual(t, migrated.FindOwned(bucketKey).ResumeTime, ownership.MaxDeadlineRetention)
+	})
+}
