@@ -75,7 +75,7 @@ func TestLargestDeletionTravelsInSmallMessages(t *testing.T) {
 		defer mutex.Unlock()
 		t.Logf("the entry has %d bytes, and the largest message %d", entrySize, largestSize)
 		require.Less(t, largestSize, 1<<20)
-		require.Less(t, entrySize, transport.MaxMessageSize, "protocol version 3 sends an entry as one message")
+		require.Less(t, entrySize, transport.MaxMessageSize)
 		require.Greater(t, entrySize, len(objects)*template.SizeVT())
 	})
 }

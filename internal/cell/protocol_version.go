@@ -82,13 +82,3 @@ func readProtocolVersion(reader valueReader) (uint32, error) {
 	}
 	return binary.BigEndian.Uint32(value), nil
 }
-
-// ParseProtocolVersion returns the lowest version of a node that can host a state, or 0 if every supported one can.
-// writes reproduce the OwnershipKeyspaces of the state.
-func ParseProtocolVersion(writes kv.Batch) (uint32, error) {
-	values := valueMap{}
-	if err := writes.ApplyTo(values); err != nil {
-		return 0, err
-	}
-	return readProtocolVersion(values)
-}

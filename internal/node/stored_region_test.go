@@ -21,6 +21,8 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/control/bootstrap"
 )
 
@@ -38,35 +40,99 @@ const transcriptName = "transcript"
 // TestStoredRegionsOpen fails if a change makes existing data unreadable. Each
 // zip file is a region that an earlier build wrote and that then lost power.
 func TestStoredRegionsOpen(t *testing.T) {
-	zipPaths, err := filepath.Glob("testdata/region-*.zip")
+	runInStoredRegions(t, "region-*.zip", func(t *testing.T, r *testRegion, zipFile fs.FS) {
+		r.startAll()
+		r.adoptStoredMap()
+		r.requireTranscript(zipFile)
+		for _, cell := range r.routingMap.Cells() {
+			require.True(t, r.scrubCell(cell.ID).Consistent, cell.ID)
+		}
+		time.Sleep(10 * time.Second)
+		for _, machine := range r.listMachines() {
+			for _, report := range machine.node.Report().Replicas {
+				require.Zero(t, report.Status.Counters.SnapshotsInstalled, "a replica was rebuilt instead of opened")
+				require.Equal(t, peerpb.CurrentProtocol, report.Status.Cell.ProtocolVersion)
+			}
+		}
+		require.NoError(t, r.putObject(testCell, "after-upgrade"))
+	})
+}
+
+// The cell has no leader before its recovery, so its source still has the version of the earlier build.
+func TestStoredRegionsAreRecovered(t *testing.T) {
+	t.Run("from a replica", func(t *testing.T) {
+		runInStoredRegions(t, "region-*.zip", func(_ *testing.T, r *testRegion, zipFile fs.FS) {
+			r.recoverFromOneReplica()
+			r.requireNewHistory()
+			r.requireTranscript(zipFile)
+		})
+	})
+	t.Run("from an archive", func(t *testing.T) {
+		runInStoredRegions(t, "region-v4*.zip", func(t *testing.T, r *testRegion, _ fs.FS) {
+			r.startAll()
+			r.adoptStoredMap()
+			request := &cellindexv1.GetObjectRequest{Account: testAccount, Bucket: r.findBucket(testCell), Key: "recovered"}
+			r.sendRequest(request)
+			r.recoverNewestArchive(testCell)
+			r.requireNewHistory()
+			_, err := r.client.GetObject(t.Context(), request)
+			require.ErrorIs(t, err, cellindexv1.Error_NO_SUCH_KEY)
+			request.Key = "multipart"
+			r.sendRequest(request)
+		})
+	})
+}
+
+// runInStoredRegions calls test for each zip file that matches pattern, with its disks on machines that are off.
+func runInStoredRegions(t *testing.T, pattern string, test func(t *testing.T, r *testRegion, zipFile fs.FS)) {
+	zipPaths, err := filepath.Glob(filepath.Join("testdata", pattern))
 	require.NoError(t, err)
 	require.NotEmpty(t, zipPaths)
 	for _, zipPath := range zipPaths {
-		zipFile, err := zip.OpenReader(zipPath)
-		require.NoError(t, err)
-		defer zipFile.Close()
-		synctest.Test(t, func(t *testing.T) {
-			r := newTestRegion(t)
-			for _, machine := range r.listMachines() {
-				machine.extractDisk(zipFile)
-			}
-			r.startAll()
-			r.adoptStoredMap()
-			r.requireTranscript(zipFile)
-			for _, cell := range r.routingMap.Cells() {
-				require.True(t, r.scrubCell(cell.ID).Consistent, "%s in %s", cell.ID, zipPath)
-			}
-			for _, machine := range r.listMachines() {
-				for _, report := range machine.node.Report().Replicas {
-					require.Zero(t,
-						report.Status.Counters.SnapshotsInstalled,
-						"a replica was rebuilt instead of opened",
-					)
+		t.Run(filepath.Base(zipPath), func(t *testing.T) {
+			zipFile, err := zip.OpenReader(zipPath)
+			require.NoError(t, err)
+			defer zipFile.Close()
+			synctest.Test(t, func(t *testing.T) {
+				r := newTestRegion(t)
+				for _, machine := range r.listMachines() {
+					machine.extractDisk(zipFile)
 				}
-			}
-			require.NoError(t, r.putObject(testCell, "after-upgrade"))
+				test(t, r, zipFile)
+			})
 		})
 	}
+}
+
+// recoverFromOneReplica starts all machines after it has deleted the other replicas of testCell.
+func (r *testRegion) recoverFromOneReplica() {
+	var discardedNodes []string
+	hasSource := false
+	for _, machine := range r.listMachines() {
+		for _, name := range machine.listDirectory("/data/replicas") {
+			switch {
+			case !strings.HasPrefix(name, testCell.String()):
+			case hasSource:
+				require.NoError(r.t, machine.disk.RemoveAll(path.Join("/data/replicas", name)))
+				discardedNodes = append(discardedNodes, machine.name)
+			default:
+				hasSource = true
+			}
+		}
+	}
+	r.startAll()
+	time.Sleep(5 * time.Second)
+	_, err := r.recoverCell(discardedNodes...)
+	require.NoError(r.t, err)
+	r.adoptStoredMap()
+}
+
+// requireNewHistory checks that testCell has made the full time jump of the current protocol version.
+func (r *testRegion) requireNewHistory() {
+	request := &cellindexv1.GetBucketRequest{Account: testAccount, Bucket: r.findBucket(testCell)}
+	response := r.sendRequest(request).GetGetBucket()
+	require.GreaterOrEqual(r.t, time.Duration(response.SpanTime), ownership.MinResumeTime)
+	require.NotZero(r.t, response.HistoryId)
 }
 
 func TestWriteStoredRegion(t *testing.T) {
@@ -115,7 +181,7 @@ func (r *testRegion) sendRequest(request interface{ Envelope() *cellindexv1.Requ
 	return response
 }
 
-// writeEveryRecordKind leaves one bucket in flushed tables, one moved, and one
+// writeEveryRecordKind leaves one bucket in a recovered cell, one moved, and one
 // only in the logs. It returns the requests that read them back.
 func (r *testRegion) writeEveryRecordKind() []*cellindexv1.Request {
 	reads := r.fillBucket(r.findBucket(1))
@@ -127,7 +193,7 @@ func (r *testRegion) writeEveryRecordKind() []*cellindexv1.Request {
 	r.waitUntilProblemFree()
 	time.Sleep(10 * time.Second) // The control cell must observe that too.
 
-	movedBucket := r.findBucket(2)
+	movedBucket, lastBucket := r.findBucket(2), r.findBucket(3)
 	reads = append(reads, r.fillBucket(movedBucket)...)
 	connection, err := r.w.node.pool.Get(r.findMachine(r.getStatus().Control.Leader).address)
 	require.NoError(r.t, err)
@@ -140,7 +206,13 @@ func (r *testRegion) writeEveryRecordKind() []*cellindexv1.Request {
 	key := r.routingMap.Hasher().Key(testAccount, movedBucket)
 	r.waitUntil("the bucket has moved", func() bool { return r.w.node.maps.Current().Lookup(key).Cell == 3 })
 
-	reads = append(reads, r.fillBucket(r.findBucket(3))...)
+	r.waitUntilProblemFree()
+	for _, machine := range r.listMachines() {
+		machine.powerOff()
+	}
+	r.recoverFromOneReplica()
+
+	reads = append(reads, r.fillBucket(lastBucket)...)
 	return append(reads, (&cellindexv1.ListBucketsRequest{Account: testAccount}).Envelope())
 }
 

@@ -432,7 +432,7 @@ type SnapshotFiles struct {
 	Address string                 `protobuf:"bytes,1,opt,name=address,proto3" json:"address,omitempty"`
 	Share   string                 `protobuf:"bytes,2,opt,name=share,proto3" json:"share,omitempty"`
 	Files   []*SnapshotFiles_File  `protobuf:"bytes,3,rep,name=files,proto3" json:"files,omitempty"`
-	// The replica that has the files. This field and the next are absent before protocol version 3.
+	// The replica that has the files.
 	SourceId uint64 `protobuf:"varint,4,opt,name=source_id,json=sourceId,proto3" json:"source_id,omitempty"`
 	// Tables that have the same store_id and name have the same content.
 	StoreId       string `protobuf:"bytes,5,opt,name=store_id,json=storeId,proto3" json:"store_id,omitempty"`

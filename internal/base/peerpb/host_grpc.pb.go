@@ -44,7 +44,6 @@ const (
 type HostServiceClient interface {
 	ProbeReplica(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*ProbeReplicaResponse, error)
 	// ExchangeMarks stores the marks of the request, and returns all that the node has of the cell.
-	// A node of protocol version 3 does not implement it, and counts as silent.
 	ExchangeMarks(ctx context.Context, in *ExchangeMarksRequest, opts ...grpc.CallOption) (*ExchangeMarksResponse, error)
 	// CreateLearner creates an empty replica, which supersedes an older one of the same cell.
 	CreateLearner(ctx context.Context, in *CreateLearnerRequest, opts ...grpc.CallOption) (*CreateLearnerResponse, error)
@@ -52,7 +51,7 @@ type HostServiceClient interface {
 	// and ends the call after the installation, without a response.
 	SendSnapshot(ctx context.Context, opts ...grpc.CallOption) (grpc.BidiStreamingClient[SnapshotOffer, SendSnapshotResponse], error)
 	// DelegateSnapshot makes a follower send a snapshot for its leader. Each response shows
-	// progress, and the call ends with the result. It needs protocol version 3.
+	// progress, and the call ends with the result.
 	DelegateSnapshot(ctx context.Context, in *DelegateSnapshotRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[DelegateSnapshotResponse], error)
 	// ReportDivergence makes a replica suspect because a majority has other data.
 	ReportDivergence(ctx context.Context, in *ReportDivergenceRequest, opts ...grpc.CallOption) (*ReportDivergenceResponse, error)
@@ -255,7 +254,6 @@ func (c *hostServiceClient) RecoverReplica(ctx context.Context, in *RecoverRepli
 type HostServiceServer interface {
 	ProbeReplica(context.Context, *HostTarget) (*ProbeReplicaResponse, error)
 	// ExchangeMarks stores the marks of the request, and returns all that the node has of the cell.
-	// A node of protocol version 3 does not implement it, and counts as silent.
 	ExchangeMarks(context.Context, *ExchangeMarksRequest) (*ExchangeMarksResponse, error)
 	// CreateLearner creates an empty replica, which supersedes an older one of the same cell.
 	CreateLearner(context.Context, *CreateLearnerRequest) (*CreateLearnerResponse, error)
@@ -263,7 +261,7 @@ type HostServiceServer interface {
 	// and ends the call after the installation, without a response.
 	SendSnapshot(grpc.BidiStreamingServer[SnapshotOffer, SendSnapshotResponse]) error
 	// DelegateSnapshot makes a follower send a snapshot for its leader. Each response shows
-	// progress, and the call ends with the result. It needs protocol version 3.
+	// progress, and the call ends with the result.
 	DelegateSnapshot(*DelegateSnapshotRequest, grpc.ServerStreamingServer[DelegateSnapshotResponse]) error
 	// ReportDivergence makes a replica suspect because a majority has other data.
 	ReportDivergence(context.Context, *ReportDivergenceRequest) (*ReportDivergenceResponse, error)

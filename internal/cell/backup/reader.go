@@ -36,8 +36,7 @@ type Reader struct {
 // PastState is a part of the state that a cell once had.
 type PastState struct {
 	*storage.PartialStore
-	Ownership       ownership.ReplicaState
-	ProtocolVersion uint32
+	Ownership ownership.ReplicaState
 	// End has only a Time unless ReadLastState sets it. The state has every write that was acknowledged before then.
 	End
 	// Only ReadLastState sets Buckets.
@@ -134,18 +133,8 @@ func (s *PastState) replayLog(ctx context.Context, c chain, instant wallTime) er
 	}
 	logged, timeErr := cell.ReadEntryTime(s)
 	s.Time, s.step.from = logged.Wall, logged
-	var versionErr error
-	s.ProtocolVersion, versionErr = readProtocolVersion(s)
 	s.Ownership, err = readOwnership(s, c.snapshot.incarnation)
-	return errors.Join(timeErr, versionErr, err)
-}
-
-func readProtocolVersion(reader kv.Reader) (uint32, error) {
-	writes, err := kv.ReadKeyspaces(reader, cell.OwnershipKeyspaces)
-	if err != nil {
-		return 0, err
-	}
-	return cell.ParseProtocolVersion(writes)
+	return errors.Join(timeErr, err)
 }
 
 func readOwnership(reader kv.Reader, incarnation uint64) (ownership.ReplicaState, error) {

@@ -112,7 +112,7 @@ func (s *stager) stageRequest(
 }
 
 func (s *stager) stageBatch(ctx context.Context, batch *peerpb.TransferBatch) (*cell.StagedBatch, error) {
-	// fence.Store.CheckCall covers only the start of the stream, and no source of protocol version 3.
+	// fence.Store.CheckCall covers only the start of the stream.
 	fence := s.config.Fences.GetIncarnation(s.move.Source)
 	if batch.SourceIncarnation != 0 && batch.SourceIncarnation < fence {
 		return nil, fmt.Errorf("%w: a recovery has replaced incarnation %d of %v by %d",
