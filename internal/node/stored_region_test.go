@@ -71,7 +71,8 @@ func TestStoredRegionsAreRecovered(t *testing.T) {
 		runInStoredRegions(t, "region-v4*.zip", func(t *testing.T, r *testRegion, _ fs.FS) {
 			r.startAll()
 			r.adoptStoredMap()
-			request := &cellindexv1.GetObjectRequest{Account: testAccount, Bucket: r.findBucket(testCell), Key: "recovered"}
+			bucket := r.findBucket(testCell)
+			request := &cellindexv1.GetObjectRequest{Account: testAccount, Bucket: bucket, Key: "recovered"}
 			r.sendRequest(request)
 			r.recoverNewestArchive(testCell)
 			r.requireNewHistory()
