@@ -1,11 +1,9 @@
 package main
 
 import (
-	"bytes"
 	"cmp"
 	"crypto/md5"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -19,9 +17,9 @@ import (
 // A blobStore is a directory that holds one file per location. One gateway
 // process uses it at a time.
 //
-// Invariant: a file enters blobsDirectory only after its label is durable, and
-// loses the label only once the index has accepted the location. So a crash at
-// any step leaves each file incoming, labelled, or known to the index.
+// Invariant: a file enters blobsDirectory only after its label is durable in ownersDirectory and in
+// unresolvedDirectory. The label leaves the second only once the index has accepted the location.
+// So a crash at any step leaves each file incoming, unresolved, or known to the index.
 type blobStore struct {
 	directory string
 	// locationPrefix identifies the store in its locations. It is empty if the directory has no prefixFile.
@@ -30,9 +28,16 @@ type blobStore struct {
 
 const (
 	incomingDirectory = "incoming"
-	labelsDirectory   = "labels"
 	blobsDirectory    = "blobs"
-	prefixFile        = "location-prefix"
+	// ownersDirectory has the label of each blob, under the name of its location.
+	ownersDirectory = "owners"
+	// unresolvedDirectory has links to the labels whose locations the index may lack. A name is
+	// a location, optionally followed by historySeparator and a history ID.
+	unresolvedDirectory = "labels"
+	historySeparator    = "."
+	// historiesDirectory has a file for each bucket name that has had a blob.
+	historiesDirectory = "histories"
+	prefixFile         = "location-prefix"
 )
 
 // locationPattern matches a locationPrefix and the output of rand.Text. It keeps a location that
@@ -46,12 +51,6 @@ type blob struct {
 	size           int64
 }
 
-// label holds what the collector needs to ask the index about a location.
-type label struct {
-	Account, Bucket, BucketID, Key string
-	CommitDeadline                 int64
-}
-
 // openBlobStore removes the incoming files of an earlier process, which the
 // index has never been offered.
 func openBlobStore(directory string) (blobStore, error) {
@@ -63,10 +62,10 @@ func openBlobStore(directory string) (blobStore, error) {
 	if store.locationPrefix, err = store.loadLocationPrefix(); err != nil {
 		return blobStore{}, err
 	}
-	for _, name := range []string{labelsDirectory, blobsDirectory} {
+	for _, name := range []string{unresolvedDirectory, ownersDirectory, historiesDirectory, blobsDirectory} {
 		err = errors.Join(err, os.MkdirAll(store.getPath(name, ""), 0o700))
 	}
-	return store, errors.Join(err, syncDirectory(directory))
+	return store, errors.Join(err, store.syncDirectories(""))
 }
 
 // loadLocationPrefix creates prefixFile in a store that has no blobsDirectory yet.
@@ -114,68 +113,86 @@ func (s blobStore) discardIncoming(location string) {
 }
 
 // publishBlob labels an incoming location and makes it durable.
-func (s blobStore) publishBlob(location string, owner label) error {
-	encoded, err := json.Marshal(owner)
+func (s blobStore) publishBlob(location string, content label) error {
+	if err := s.registerBucket(content); err != nil {
+		return err
+	}
+	labelFile, err := s.receiveLabel(content)
 	if err != nil {
 		return err
 	}
-	labelFile, err := s.receiveBlob(bytes.NewReader(encoded))
-	if err != nil {
-		return err
+	defer s.discardIncoming(labelFile)
+	for _, directory := range []string{unresolvedDirectory, ownersDirectory} {
+		err := cmp.Or(s.linkFile(incomingDirectory, labelFile, directory, location), s.syncDirectories(directory))
+		if err != nil {
+			return err
+		}
 	}
-	if err := s.moveIncoming(labelFile.location, labelsDirectory, location); err != nil {
-		return err
+	err = s.moveIncoming(location, blobsDirectory, location)
+	if errors.Is(err, fs.ErrNotExist) { // The write has stalled until the collector has resolved it.
+		err = errors.Join(err, s.removeFile(ownersDirectory, location))
 	}
-	return s.moveIncoming(location, blobsDirectory, location)
+	return err
 }
 
 func (s blobStore) moveIncoming(source, directory, name string) error {
 	if err := os.Rename(s.getPath(incomingDirectory, source), s.getPath(directory, name)); err != nil {
 		return err
 	}
-	return syncDirectory(s.getPath(directory, ""))
+	return s.syncDirectories(directory)
 }
 
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
+func (s blobStore) syncDirectories(names ...string) error {
+	for _, name := range names {
+		directory, err := os.Open(s.getPath(name, ""))
+		if err != nil {
+			return err
+		}
+		if err := errors.Join(directory.Sync(), directory.Close()); err != nil {
+			return err
+		}
 	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return nil
 }
 
-func (s blobStore) open(location string) (*os.File, error) {
-	if !locationPattern.MatchString(location) {
-		return nil, fmt.Errorf("open %q: %w", location, errForeignLocation)
+// openBlob fails with errOtherOwner unless location belongs to reader.
+func (s blobStore) openBlob(location string, reader owner) (*os.File, error) {
+	if err := s.checkOwner(location, reader); err != nil {
+		return nil, err
 	}
 	return os.Open(s.getPath(blobsDirectory, location))
 }
 
-// remove is idempotent. The removal is durable after syncDirectory.
-func (s blobStore) remove(directory, location string) error {
+func (s blobStore) statBlob(location string) error {
 	if !locationPattern.MatchString(location) {
-		return fmt.Errorf("remove %q: %w", location, errForeignLocation)
+		return fmt.Errorf("%q: %w", location, errForeignLocation)
 	}
-	if err := os.Remove(s.getPath(directory, location)); !errors.Is(err, fs.ErrNotExist) {
+	_, err := os.Stat(s.getPath(blobsDirectory, location))
+	return err
+}
+
+// removeFile is idempotent. The removal is durable after syncDirectories.
+func (s blobStore) removeFile(directory, name string) error {
+	if err := os.Remove(s.getPath(directory, name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
 	return nil
 }
 
-// freeBlob is like remove, but an absent file counts as freed only if this store has written location.
-func (s blobStore) freeBlob(location string) error {
-	if match := locationPattern.FindStringSubmatch(location); match != nil && match[1] != s.locationPrefix {
-		if _, err := os.Stat(s.getPath(blobsDirectory, location)); errors.Is(err, fs.ErrNotExist) {
-			return fmt.Errorf("free %q: %w", location, errForeignLocation)
-		}
+// freeBlob removes a blob and its label, or fails with errOtherOwner. The removal is durable after syncFreedBlobs.
+// An absent file counts as freed only if this store has written location.
+func (s blobStore) freeBlob(location string, releaser owner) error {
+	if err := s.checkOwner(location, releaser); err != nil {
+		return err
 	}
-	return s.remove(blobsDirectory, location)
+	hasOwnPrefix := locationPattern.FindStringSubmatch(location)[1] == s.locationPrefix
+	if !hasOwnPrefix && errors.Is(s.statBlob(location), fs.ErrNotExist) {
+		return fmt.Errorf("%q: %w", location, errForeignLocation)
+	}
+	if err := s.removeFile(blobsDirectory, location); err != nil {
+		return err
+	}
+	return s.removeFile(ownersDirectory, location)
 }
 
-func (s blobStore) readLabel(location string) (owner label, err error) {
-	encoded, err := os.ReadFile(s.getPath(labelsDirectory, location))
-	if err == nil {
-		err = json.Unmarshal(encoded, &owner)
-	}
-	return owner, err
-}
+func (s blobStore) syncFreedBlobs() error { return s.syncDirectories(blobsDirectory, ownersDirectory) }

@@ -89,6 +89,7 @@ func (g *gateway) verifyCompletion(ctx context.Context, input *s3.CompleteMultip
 	if err != nil {
 		return convertError(err)
 	}
+	v := uploadVerifier{g.blobs, owner{g.getAccount(ctx), *input.Bucket, *input.Key}}
 	var parts []*cellindexv1.Part
 	var size int64
 	for _, listed := range listedParts {
@@ -101,14 +102,14 @@ func (g *gateway) verifyCompletion(ctx context.Context, input *s3.CompleteMultip
 			return s3err.GetAPIError(s3err.ErrInvalidPartOrder)
 		}
 		part.Offset, size, parts = size, size+part.Size, append(parts, part)
-		if err := g.verifyPart(part, listPartChecksums(listed)); err != nil {
+		if err := v.verifyPart(part, listPartChecksums(listed)); err != nil {
 			return err
 		}
 	}
 	if input.MpuObjectSize != nil && *input.MpuObjectSize != size {
 		return newInvalidRequest("x-amz-mp-object-size is %d, but the parts have %d bytes", *input.MpuObjectSize, size)
 	}
-	return g.verifyObjectChecksum(parts, objectChecksum, input.ChecksumType)
+	return v.verifyObjectChecksum(parts, objectChecksum, input.ChecksumType)
 }
 
 func (g *gateway) fetchUploadedParts(
@@ -130,9 +131,15 @@ func (g *gateway) fetchUploadedParts(
 	}
 }
 
-func (g *gateway) verifyPart(part *cellindexv1.Part, checksums []checksum) error {
+// uploadVerifier reads the parts of one upload.
+type uploadVerifier struct {
+	blobs    blobStore
+	uploader owner
+}
+
+func (v uploadVerifier) verifyPart(part *cellindexv1.Part, checksums []checksum) error {
 	for _, expected := range checksums {
-		actual, err := g.computeChecksum(expected.hashType, part)
+		actual, err := v.computeChecksum(expected.hashType, part)
 		if err != nil {
 			return err
 		}
@@ -145,7 +152,7 @@ func (g *gateway) verifyPart(part *cellindexv1.Part, checksums []checksum) error
 }
 
 // verifyObjectChecksum accepts both types of checksum if checksumType is empty, because an upload stores no type.
-func (g *gateway) verifyObjectChecksum(
+func (v uploadVerifier) verifyObjectChecksum(
 	parts []*cellindexv1.Part, expected checksum, checksumType types.ChecksumType,
 ) error {
 	if expected.value == "" {
@@ -153,19 +160,19 @@ func (g *gateway) verifyObjectChecksum(
 	}
 	value, hasPartCount := strings.CutSuffix(expected.value, fmt.Sprint("-", len(parts)))
 	if checksumType != types.ChecksumTypeComposite && !hasPartCount {
-		if actual, err := g.computeChecksum(expected.hashType, parts...); err != nil || actual == value {
+		if actual, err := v.computeChecksum(expected.hashType, parts...); err != nil || actual == value {
 			return err
 		}
 	}
 	if checksumType != types.ChecksumTypeFullObject {
-		if actual, err := g.computeCompositeChecksum(expected.hashType, parts); err != nil || actual == value {
+		if actual, err := v.computeCompositeChecksum(expected.hashType, parts); err != nil || actual == value {
 			return err
 		}
 	}
 	return s3err.GetChecksumBadDigestErr(types.ChecksumAlgorithm(strings.ToUpper(string(expected.hashType))))
 }
 
-func (g *gateway) computeCompositeChecksum(hashType utils.HashType, parts []*cellindexv1.Part) (string, error) {
+func (v uploadVerifier) computeCompositeChecksum(hashType utils.HashType, parts []*cellindexv1.Part) (string, error) {
 	if hashType == utils.HashTypeCRC64NVME {
 		return "", nil // S3 defines no composite form, so no value matches.
 	}
@@ -174,7 +181,7 @@ func (g *gateway) computeCompositeChecksum(hashType utils.HashType, parts []*cel
 		return "", err
 	}
 	for _, part := range parts {
-		value, err := g.computeChecksum(hashType, part)
+		value, err := v.computeChecksum(hashType, part)
 		if err != nil {
 			return "", err
 		}
@@ -186,9 +193,11 @@ func (g *gateway) computeCompositeChecksum(hashType utils.HashType, parts []*cel
 }
 
 // computeChecksum reads parts, whose offsets must be contiguous.
-func (g *gateway) computeChecksum(hashType utils.HashType, parts ...*cellindexv1.Part) (string, error) {
+func (v uploadVerifier) computeChecksum(hashType utils.HashType, parts ...*cellindexv1.Part) (string, error) {
 	last := parts[len(parts)-1]
-	content := &contentReader{blobs: g.blobs, parts: parts, offset: parts[0].Offset, end: last.Offset + last.Size}
+	content := &contentReader{
+		blobs: v.blobs, reader: v.uploader, parts: parts, offset: parts[0].Offset, end: last.Offset + last.Size,
+	}
 	defer content.Close()
 	reader, err := utils.NewHashReader(content, "", hashType)
 	if err != nil {

@@ -1,13 +1,13 @@
 package main
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
+	"strings"
 	"sync"
 	"time"
 
@@ -25,6 +25,7 @@ type collector struct {
 type garbageIndex interface {
 	ListSpans() []*cellindexv1.Span
 	Locate(account, bucket string) client.CellID
+	GetBucket(context.Context, *cellindexv1.GetBucketRequest) (*cellindexv1.GetBucketResponse, error)
 	FetchGarbage(context.Context, *cellindexv1.FetchGarbageRequest) (*cellindexv1.FetchGarbageResponse, error)
 	AcknowledgeGarbage(
 		context.Context, *cellindexv1.AcknowledgeGarbageRequest,
@@ -32,7 +33,7 @@ type garbageIndex interface {
 	ResolveLocation(context.Context, *cellindexv1.ResolveLocationRequest) (*cellindexv1.ResolveLocationResponse, error)
 }
 
-// run gives each span, and the labels of each cell, a task of its own, so that an unavailable cell delays no other.
+// run starts separate tasks for each span and each cell, so that an unavailable cell delays no other.
 func (c collector) run(ctx context.Context, interval time.Duration) {
 	var tasks taskSet
 	defer tasks.group.Wait()
@@ -45,11 +46,11 @@ func (c collector) run(ctx context.Context, interval time.Duration) {
 		for _, span := range c.index.ListSpans() {
 			tasks.startTask(ctx, "garbage of span "+span.String(), func() error { return c.collectSpan(ctx, span) })
 		}
-		labelsByCell, err := c.readLabels()
-		if err != nil {
-			slog.Warn("some labels are unreadable", "error", err)
+		for cell, buckets := range c.readLabels(historiesDirectory) {
+			tasks.startTask(ctx, fmt.Sprint("buckets of ", cell),
+				func() error { return c.checkHistories(ctx, buckets) })
 		}
-		for cell, labels := range labelsByCell {
+		for cell, labels := range c.readLabels(unresolvedDirectory) {
 			tasks.startTask(ctx, fmt.Sprint("labels of ", cell), func() error { return c.resolveLabels(ctx, labels) })
 		}
 	}
@@ -86,18 +87,19 @@ func (c collector) collectSpan(ctx context.Context, span *cellindexv1.Span) erro
 	}
 }
 
-// freeRecords acknowledges a record only after its blob is durably gone. It
-// leaves the records of other data planes to their collectors.
+// freeRecords acknowledges a record only after its blob is durably gone, or is known to have another owner.
+// It leaves the records of other data planes to their collectors, and those without an owner to a later leader.
 func (c collector) freeRecords(ctx context.Context, records []*cellindexv1.GarbageRecord) error {
 	var freedIDs [][]byte
 	for _, record := range records {
-		if err := c.blobs.freeBlob(string(record.Location)); err == nil {
+		switch err := c.blobs.freeBlob(string(record.Location), owner{record.Account, record.Bucket, record.Key}); {
+		case err == nil, errors.Is(err, errOtherOwner):
 			freedIDs = append(freedIDs, record.RecordId)
-		} else if !errors.Is(err, errForeignLocation) {
-			return err
+		case !errors.Is(err, errForeignLocation) && !errors.Is(err, errUnknownOwner):
+			slog.Warn("failed to free a blob; the next collection repeats it", "error", err)
 		}
 	}
-	if err := syncDirectory(c.blobs.getPath(blobsDirectory, "")); err != nil {
+	if err := c.blobs.syncFreedBlobs(); err != nil {
 		return err
 	}
 	for len(freedIDs) > 0 {
@@ -110,51 +112,60 @@ func (c collector) freeRecords(ctx context.Context, records []*cellindexv1.Garba
 	return nil
 }
 
-// labelsByLocation holds the writes that did not end in a known success.
-type labelsByLocation map[string]label
+// labelsByName holds files of one directory.
+type labelsByName map[string]label
 
-// readLabels returns the readable labels with an error too.
-func (c collector) readLabels() (map[client.CellID]labelsByLocation, error) {
-	labelsByCell := map[client.CellID]labelsByLocation{}
-	entries, err := os.ReadDir(c.blobs.getPath(labelsDirectory, ""))
+// readLabels skips the unreadable files of directory.
+func (c collector) readLabels(directory string) map[client.CellID]labelsByName {
+	labelsByCell := map[client.CellID]labelsByName{}
+	entries, err := os.ReadDir(c.blobs.getPath(directory, ""))
 	for _, entry := range entries {
-		owner, labelErr := c.blobs.readLabel(entry.Name())
+		stored, labelErr := c.blobs.readLabel(directory, entry.Name())
 		if labelErr == nil {
-			cell := c.index.Locate(owner.Account, owner.Bucket)
+			cell := c.index.Locate(stored.Account, stored.Bucket)
 			if labelsByCell[cell] == nil {
-				labelsByCell[cell] = labelsByLocation{}
+				labelsByCell[cell] = labelsByName{}
 			}
-			labelsByCell[cell][entry.Name()] = owner
-		} else if !errors.Is(labelErr, fs.ErrNotExist) { // A write that succeeds meanwhile removes its own label.
+			labelsByCell[cell][entry.Name()] = stored
+		} else if !errors.Is(labelErr, fs.ErrNotExist) { // A write that succeeds meanwhile removes its own link.
 			err = errors.Join(err, labelErr)
 		}
 	}
-	return labelsByCell, err
+	if err != nil {
+		slog.Warn("some labels are unreadable", "error", err)
+	}
+	return labelsByCell
 }
 
-func (c collector) resolveLabels(ctx context.Context, labels labelsByLocation) (err error) {
-	for location, owner := range labels {
-		err = errors.Join(err, c.resolveLabel(ctx, location, owner))
+func (c collector) resolveLabels(ctx context.Context, labels labelsByName) (err error) {
+	for name, unresolved := range labels {
+		err = errors.Join(err, c.resolveLabel(ctx, name, unresolved))
 	}
 	return err
 }
 
-func (c collector) resolveLabel(ctx context.Context, location string, owner label) error {
+func (c collector) resolveLabel(ctx context.Context, name string, unresolved label) error {
+	location, _, followsRecovery := strings.Cut(name, historySeparator)
 	response, err := c.index.ResolveLocation(ctx, &cellindexv1.ResolveLocationRequest{
-		Account: owner.Account, Bucket: owner.Bucket, BucketId: owner.BucketID, Key: owner.Key,
-		Location: []byte(location), WriteDeadline: owner.CommitDeadline,
+		Account: unresolved.Account, Bucket: unresolved.Bucket, BucketId: unresolved.BucketID, Key: unresolved.Key,
+		Location: []byte(location), WriteDeadline: unresolved.CommitDeadline, HistoryId: unresolved.HistoryID,
 	})
 	// The index has rejected the write for the same reason, before the log.
 	hasInvalidKey := errors.Is(err, cellindexv1.Error_KEY_TOO_LONG)
 	switch {
 	case hasInvalidKey || response.GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED:
 		c.blobs.discardIncoming(location) // A stalled write must not publish it later.
-		err := cmp.Or(c.blobs.remove(blobsDirectory, location), syncDirectory(c.blobs.getPath(blobsDirectory, "")))
-		if err != nil {
+		err := c.blobs.freeBlob(location, unresolved.owner)
+		if err != nil && !errors.Is(err, errOtherOwner) && !errors.Is(err, errForeignLocation) {
 			return err
 		}
+		if err := c.blobs.syncFreedBlobs(); err != nil {
+			return err
+		}
+	case followsRecovery && errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET):
+		slog.Warn("keeping a blob whose bucket ID is of another region", "location", location, "error", err)
 	case err != nil || response.State == cellindexv1.ResolveLocationResponse_PENDING:
 		return err
 	}
-	return c.blobs.remove(labelsDirectory, location)
+	return c.blobs.removeFile(unresolvedDirectory, name)
 }

@@ -21,7 +21,12 @@ const lostBucket = "lost"
 var lostSpan, healthySpan = &cellindexv1.Span{Last: []byte{1}}, &cellindexv1.Span{First: []byte{1}}
 
 // fakeIndex has a cell that never answers, with lostSpan and lostBucket, and a healthy cell.
-type fakeIndex struct{ garbageLocations []string }
+type fakeIndex struct {
+	garbageLocations []string
+	releaser         owner
+}
+
+var testOwner = owner{testAccount, *testBucket, "k"}
 
 func waitForCallTimeout(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -39,6 +44,15 @@ func (*fakeIndex) Locate(_, bucket string) client.CellID {
 	return 2
 }
 
+func (*fakeIndex) GetBucket(
+	ctx context.Context, request *cellindexv1.GetBucketRequest,
+) (*cellindexv1.GetBucketResponse, error) {
+	if request.Bucket == lostBucket {
+		return nil, waitForCallTimeout(ctx)
+	}
+	return &cellindexv1.GetBucketResponse{}, nil
+}
+
 func (f *fakeIndex) FetchGarbage(
 	ctx context.Context, request *cellindexv1.FetchGarbageRequest,
 ) (*cellindexv1.FetchGarbageResponse, error) {
@@ -47,7 +61,10 @@ func (f *fakeIndex) FetchGarbage(
 	}
 	page := &cellindexv1.FetchGarbageResponse{}
 	for _, location := range f.garbageLocations {
-		record := &cellindexv1.GarbageRecord{RecordId: []byte(location), Location: []byte(location)}
+		record := &cellindexv1.GarbageRecord{
+			RecordId: []byte(location), Location: []byte(location),
+			Account: f.releaser.Account, Bucket: f.releaser.Bucket, Key: f.releaser.Key,
+		}
 		page.Records = append(page.Records, record)
 	}
 	return page, nil
@@ -73,13 +90,13 @@ func (*fakeIndex) ResolveLocation(
 
 func writeLabelledBlob(t *testing.T, store blobStore, bucket string) (location string) {
 	location = requireResult(store.receiveBlob(strings.NewReader("content")))(t).location
-	require.NoError(t, store.publishBlob(location, label{Bucket: bucket}))
+	require.NoError(t, store.publishBlob(location, label{owner: owner{testAccount, bucket, "k"}}))
 	return location
 }
 
 func writeCommittedBlob(t *testing.T, store blobStore) (location string) {
 	location = writeLabelledBlob(t, store, *testBucket)
-	require.NoError(t, store.remove(labelsDirectory, location))
+	require.NoError(t, store.removeFile(unresolvedDirectory, location))
 	return location
 }
 
@@ -88,7 +105,7 @@ func TestLostCellDoesNotDelayCollection(t *testing.T) {
 		store := requireResult(openBlobStore(t.TempDir()))(t)
 		unresolved, unreferenced := writeLabelledBlob(t, store, lostBucket), writeLabelledBlob(t, store, *testBucket)
 		garbage := writeCommittedBlob(t, store)
-		go collector{&fakeIndex{garbageLocations: []string{garbage}}, store}.run(t.Context(), time.Second)
+		go collector{&fakeIndex{[]string{garbage}, testOwner}, store}.run(t.Context(), time.Second)
 		time.Sleep(1500 * time.Millisecond)
 		require.NoFileExists(t, store.getPath(blobsDirectory, garbage))
 		require.NoFileExists(t, store.getPath(blobsDirectory, unreferenced))
@@ -102,7 +119,7 @@ func TestLostCellDoesNotDelayCollection(t *testing.T) {
 
 func TestLongForeignLocationDoesNotStopCollection(t *testing.T) {
 	store, foreign := requireResult(openBlobStore(t.TempDir()))(t), strings.Repeat("A", 256)
-	index := &fakeIndex{garbageLocations: []string{foreign, writeCommittedBlob(t, store)}}
+	index := &fakeIndex{[]string{foreign, writeCommittedBlob(t, store)}, testOwner}
 	require.NoError(t, collector{index, store}.collectSpan(t.Context(), healthySpan))
 	require.Equal(t, []string{foreign}, index.garbageLocations)
 }
@@ -115,8 +132,8 @@ func TestCollectorAcknowledgesOnlyGarbageOfItsDirectory(t *testing.T) {
 		}
 		store := requireResult(openBlobStore(directory))(t)
 		present, removedBeforeCrash := writeCommittedBlob(t, store), writeCommittedBlob(t, store)
-		require.NoError(t, store.remove(blobsDirectory, removedBeforeCrash))
-		index := &fakeIndex{garbageLocations: []string{present, removedBeforeCrash}}
+		require.NoError(t, store.removeFile(blobsDirectory, removedBeforeCrash))
+		index := &fakeIndex{[]string{present, removedBeforeCrash}, testOwner}
 		collectInDirectory := func(directory string) {
 			reopened := requireResult(openBlobStore(directory))(t)
 			require.NoError(t, collector{index, reopened}.collectSpan(t.Context(), healthySpan))
@@ -131,4 +148,43 @@ func TestCollectorAcknowledgesOnlyGarbageOfItsDirectory(t *testing.T) {
 		require.Empty(t, index.garbageLocations)
 		require.NoFileExists(t, store.getPath(blobsDirectory, present))
 	}
+}
+
+func TestGarbageRecordFreesOnlyABlobOfItsOwner(t *testing.T) {
+	for name, test := range map[string]struct {
+		releaser                          owner
+		isUnlabelled                      bool
+		expectsFreed, expectsAcknowledged bool
+	}{
+		"owner":                     {testOwner, false, true, true},
+		"another key":               {owner{testAccount, *testBucket, "other"}, false, false, true},
+		"another bucket":            {owner{testAccount, "other", "k"}, false, false, true},
+		"another account":           {owner{"other", *testBucket, "k"}, false, false, true},
+		"bucket that never existed": {owner{Key: "k"}, false, false, true},
+		"no key":                    {owner{testAccount, *testBucket, ""}, false, true, true},
+		"no owner":                  {owner{}, false, false, false},
+		"no owner and no label":     {owner{}, true, true, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			store := requireResult(openBlobStore(t.TempDir()))(t)
+			location := writeCommittedBlob(t, store)
+			if test.isUnlabelled {
+				require.NoError(t, store.removeFile(ownersDirectory, location))
+			}
+			index := &fakeIndex{[]string{location}, test.releaser}
+			require.NoError(t, collector{index, store}.collectSpan(t.Context(), healthySpan))
+			require.Equal(t, test.expectsFreed, store.statBlob(location) != nil)
+			require.Equal(t, test.expectsAcknowledged, len(index.garbageLocations) == 0)
+		})
+	}
+}
+
+func TestUnresolvedLabelOfAFormerOwnerFreesNothing(t *testing.T) {
+	store := requireResult(openBlobStore(t.TempDir()))(t)
+	location := writeLabelledBlob(t, store, "former")
+	require.NoError(t, store.relabelBlob(location, label{owner: testOwner}))
+	c := collector{&fakeIndex{}, store}
+	require.NoError(t, c.resolveLabels(t.Context(), c.readLabels(unresolvedDirectory)[2]))
+	require.NoError(t, store.statBlob(location))
+	require.Empty(t, c.readLabels(unresolvedDirectory))
 }

@@ -9,8 +9,6 @@ import (
 	"net/http"
 	"os"
 
-	"github.com/versity/versitygw/s3err"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
@@ -24,21 +22,25 @@ func (g *gateway) openContent(ctx context.Context, version objectVersion, offset
 	if err != nil {
 		return nil, err
 	}
-	file, err := g.blobs.open(string(parts[0].Location))
-	if errors.Is(err, errForeignLocation) || errors.Is(err, fs.ErrNotExist) {
-		return nil, s3err.APIError{
-			Code: "InvalidObjectState", HTTPStatusCode: http.StatusForbidden,
-			Description: fmt.Sprintf(
-				"key %q has location %q, which is not in this gateway's data directory",
-				version.Key,
-				parts[0].Location,
-			),
-		}
-	}
-	if err != nil {
+	reader := owner{g.getAccount(ctx), version.bucket, version.Key}
+	file, err := g.blobs.openBlob(string(parts[0].Location), reader)
+	switch {
+	case errors.Is(err, errForeignLocation) || errors.Is(err, fs.ErrNotExist):
+		return nil, newInvalidObjectState(version.Key, parts[0].Location, "is not in this gateway's data directory")
+	case errors.Is(err, errOtherOwner):
+		return nil, newInvalidObjectState(version.Key, parts[0].Location,
+			"belongs to another key; after an import, start the gateway with --relabel")
+	case err != nil:
 		return nil, err
 	}
-	return &contentReader{blobs: g.blobs, parts: parts, offset: offset, end: offset + length, file: file}, nil
+	return &contentReader{
+		blobs: g.blobs, reader: reader, parts: parts, offset: offset, end: offset + length, file: file,
+	}, nil
+}
+
+func newInvalidObjectState(key string, location []byte, cause string) error {
+	return newS3Error("InvalidObjectState", http.StatusForbidden,
+		"key %q has location %q, which %s", key, location, cause)
 }
 
 // fetchParts returns the parts that hold the bytes [offset, end) of version.
@@ -76,6 +78,7 @@ func (g *gateway) fetchParts(
 // grace period can fail but cannot return another object's bytes.
 type contentReader struct {
 	blobs       blobStore
+	reader      owner
 	parts       []*cellindexv1.Part
 	offset, end int64
 	// file belongs to parts[0], or is nil.
@@ -88,7 +91,7 @@ func (r *contentReader) Read(buffer []byte) (count int, err error) {
 	}
 	part := r.parts[0]
 	if r.file == nil {
-		if r.file, err = r.blobs.open(string(part.Location)); err != nil {
+		if r.file, err = r.blobs.openBlob(string(part.Location), r.reader); err != nil {
 			return 0, err
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/client"
 )
 
 // TestOperations shares one region between its subtests. After each, emptying
@@ -42,7 +41,7 @@ func TestOperations(t *testing.T) {
 				h.emptyBucket()
 				requireResult(h.s3.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: testBucket}))(t)
 				requireResult(h.s3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: testBucket}))(t)
-				h.waitUntilFileCount(0)
+				h.waitUntilBlobCount(0)
 			}()
 			test(t, &h)
 		})
@@ -84,7 +83,7 @@ func testObjects(t *testing.T, h *harness) {
 		CopySource: new("photos/a/../b"),
 	}))(t)
 	requireResult(h.s3.DeleteObject(ctx, &s3.DeleteObjectInput{Bucket: testBucket, Key: new("a/../b")}))(t)
-	h.waitUntilFileCount(1)
+	h.waitUntilBlobCount(1)
 	require.Equal(t, "llo", requireResult(h.readObject(*key, s3.GetObjectInput{Range: new("bytes=-3")}))(t))
 	require.Equal(t, "InvalidRange", getErrorCode(h.readObject(*key, s3.GetObjectInput{Range: new("bytes=9-")})))
 
@@ -230,8 +229,7 @@ func testUnknownLocation(t *testing.T, h *harness) {
 
 // testCrashBeforeKnownOutcome ends one write before its index call and one after it.
 func testCrashBeforeKnownOutcome(t *testing.T, h *harness) {
-	index := requireResult(client.New(t.Context(), client.Config{Endpoints: h.region.Endpoints}))(t)
-	defer index.Close()
+	index := h.connectToIndex()
 	// A context without a signer selects the access key "".
 	crashing := &gateway{
 		index: index,
@@ -244,17 +242,18 @@ func testCrashBeforeKnownOutcome(t *testing.T, h *harness) {
 			*testBucket,
 			key,
 			strings.NewReader(key),
-			func(stored blob, owner label) error {
+			func(stored blob, offered label) error {
 				if key == "committed" {
 					requireResult(index.PutObject(t.Context(), &cellindexv1.PutObjectRequest{
-						Account: owner.Account, Bucket: owner.Bucket, Key: key, CommitDeadline: owner.CommitDeadline,
-						Size: stored.size, Etag: stored.etag, Location: []byte(stored.location),
+						Account: offered.Account, Bucket: offered.Bucket, Key: key,
+						CommitDeadline: offered.CommitDeadline,
+						Size:           stored.size, Etag: stored.etag, Location: []byte(stored.location),
 					}))(t)
 				}
 				return errors.New("simulated crash")
 			},
 		))
 	}
-	h.waitUntilFileCount(1)
+	h.waitUntilBlobCount(1)
 	require.Equal(t, "committed", requireResult(h.readObject("committed", s3.GetObjectInput{}))(t))
 }

@@ -12,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -35,20 +36,25 @@ type harness struct {
 	binary, directory string
 	region            struct {
 		Endpoints []string
-		Nodes     []struct {
-			Name string
-			PID  int
-		}
+		Nodes     []nodeProcess
 	}
 	connectionLimit int
 	gatewayURL      string
+	stopGateway     func()
 	s3              *s3.Client
+}
+
+type nodeProcess struct {
+	Name          string
+	PID           int
+	DataDirectory string `json:"data_dir"`
+	Command       []string
 }
 
 // newHarness starts no process.
 func newHarness(t *testing.T) *harness {
 	h := &harness{t: t, binary: os.Getenv("DEVTEST_BINARY"), directory: t.TempDir()}
-	h.connectionLimit = maxConnectionCount
+	h.connectionLimit, h.stopGateway = maxConnectionCount, func() {}
 	if h.binary == "" {
 		h.binary = h.getPath("cellindex")
 		runCommand(t, exec.Command("go", "build", "-C", "../..", "-o", h.binary, "./cmd/cellindex"))
@@ -60,7 +66,6 @@ func startHarness(t *testing.T) *harness {
 	h := newHarness(t)
 	h.startRegion()
 	h.startGateway()
-	h.s3 = h.newS3Client("ACME", "acme-secret")
 	requireResult(h.s3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: testBucket}))(t)
 	return h
 }
@@ -116,14 +121,17 @@ func (h *harness) startRegion() {
 	})
 }
 
-func (h *harness) startGateway() {
+// startGateway first stops the previous gateway, if there is one.
+func (h *harness) startGateway(relabelledBuckets ...string) {
+	h.stopGateway()
 	selected := options{
-		listenAddress:   "127.0.0.1:0",
-		endpoints:       strings.Join(h.region.Endpoints, ","),
-		dataDirectory:   h.getPath("objects"),
-		credentialsFile: h.getPath("credentials"),
-		collectInterval: 200 * time.Millisecond,
-		connectionLimit: h.connectionLimit,
+		listenAddress:     "127.0.0.1:0",
+		endpoints:         strings.Join(h.region.Endpoints, ","),
+		dataDirectory:     h.getPath("objects"),
+		credentialsFile:   h.getPath("credentials"),
+		collectInterval:   200 * time.Millisecond,
+		connectionLimit:   h.connectionLimit,
+		relabelledBuckets: relabelledBuckets,
 	}
 	require.NoError(h.t, os.WriteFile(
 		selected.credentialsFile,
@@ -131,11 +139,18 @@ func (h *harness) startGateway() {
 		0o600,
 	))
 	addresses, result := make(chan net.Addr), make(chan error)
-	go func() { result <- runGateway(h.t.Context(), selected, func(address net.Addr) { addresses <- address }) }()
+	ctx, cancel := context.WithCancel(h.t.Context())
+	h.t.Cleanup(cancel)
+	go func() { result <- runGateway(ctx, selected, func(address net.Addr) { addresses <- address }) }()
 	select {
 	case address := <-addresses:
 		h.gatewayURL = "http://" + address.String()
-		h.t.Cleanup(func() { assert.NoError(h.t, <-result) })
+		h.stopGateway = sync.OnceFunc(func() {
+			cancel()
+			assert.NoError(h.t, <-result)
+		})
+		h.t.Cleanup(h.stopGateway)
+		h.s3 = h.newS3Client("ACME", "acme-secret")
 	case err := <-result:
 		h.t.Fatalf("gateway stopped: %v", err)
 	}
@@ -151,14 +166,13 @@ func (h *harness) newS3Client(accessKey, secret string) *s3.Client {
 	})
 }
 
+func (h *harness) newCLICommand(arguments ...string) *exec.Cmd {
+	endpoints := strings.Join(h.region.Endpoints, ",")
+	return exec.Command(h.binary, append(arguments, "--output", "json", "--endpoints", endpoints)...)
+}
+
 func (h *harness) runCLI(arguments ...string) []byte {
-	return runCommand(
-		h.t,
-		exec.Command(
-			h.binary,
-			append(arguments, "--output", "json", "--endpoints", strings.Join(h.region.Endpoints, ","))...,
-		),
-	)
+	return runCommand(h.t, h.newCLICommand(arguments...))
 }
 
 func (h *harness) countFiles(directories ...string) (count int) {
@@ -170,9 +184,11 @@ func (h *harness) countFiles(directories ...string) (count int) {
 	return count
 }
 
-func (h *harness) waitUntilFileCount(expected int) {
-	h.waitUntil(fmt.Sprintf("the collector leaves %d files", expected), func() bool {
-		return h.countFiles(incomingDirectory, labelsDirectory, blobsDirectory) == expected
+// waitUntilBlobCount also waits until each blob has one label, and no write is unresolved.
+func (h *harness) waitUntilBlobCount(expected int) {
+	h.waitUntil(fmt.Sprintf("the collector leaves %d blobs", expected), func() bool {
+		return h.countFiles(incomingDirectory, unresolvedDirectory) == 0 &&
+			h.countFiles(blobsDirectory) == expected && h.countFiles(ownersDirectory) == expected
 	})
 }
 

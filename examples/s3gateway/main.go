@@ -24,6 +24,7 @@ import (
 type options struct {
 	listenAddress, endpoints, regionID, zone       string
 	dataDirectory, credentialsFile, certsDirectory string
+	relabelledBuckets                              []string
 	collectInterval                                time.Duration
 	connectionLimit                                int
 }
@@ -53,6 +54,11 @@ func main() {
 		"`DIR` with ca.crt, tls.crt and tls.key, if the region uses TLS",
 	)
 	flag.DurationVar(&selected.collectInterval, "collect-interval", time.Minute, "time between garbage collections")
+	flag.Func("relabel", "before serving, give `ACCOUNT/BUCKET` the bytes that it references; repeatable",
+		func(address string) error {
+			selected.relabelledBuckets = append(selected.relabelledBuckets, address)
+			return nil
+		})
 	flag.Parse()
 
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
@@ -98,10 +104,14 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 	}
 	defer index.Close()
 
+	g := &gateway{index: index, blobs: blobs, keys: keys}
+	for _, address := range selected.relabelledBuckets {
+		if err := g.relabelBucket(ctx, address); err != nil {
+			return fmt.Errorf("--relabel %q: %w", address, err)
+		}
+	}
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error {
-		return serveS3(ctx, selected, &gateway{index: index, blobs: blobs, keys: keys}, reportAddress)
-	})
+	group.Go(func() error { return serveS3(ctx, selected, g, reportAddress) })
 	collector{index, blobs}.run(ctx, selected.collectInterval)
 	return group.Wait()
 }

@@ -24,24 +24,20 @@ func (g *gateway) storeContent(
 		return err
 	}
 	defer g.blobs.discardIncoming(stored.location)
-	target, err := g.getBucket(ctx, bucket)
-	if err != nil {
-		return err
-	}
-	owner := label{Account: g.getAccount(ctx), Bucket: bucket, BucketID: target.BucketId, Key: key}
-	owner.CommitDeadline, err = retryIfAdmitted(ctx, bucket, func() (int64, error) {
-		return g.index.CommitDeadline(ctx, owner.Account, bucket, callTimeout)
-	})
+	writer := owner{g.getAccount(ctx), bucket, key}
+	target, err := callIndex(ctx, g.index.GetBucket,
+		&cellindexv1.GetBucketRequest{Account: writer.Account, Bucket: bucket})
 	if err != nil {
 		return convertError(err)
 	}
-	if err := g.blobs.publishBlob(stored.location, owner); err != nil {
+	offered := newLabel(writer, target)
+	if err := g.blobs.publishBlob(stored.location, offered); err != nil {
 		return err
 	}
-	if err := offer(stored, owner); err != nil {
+	if err := offer(stored, offered); err != nil {
 		return convertError(err)
 	}
-	_ = g.blobs.remove(labelsDirectory, stored.location) // Otherwise the collector removes the label.
+	_ = g.blobs.removeFile(unresolvedDirectory, stored.location) // Otherwise the collector removes the link.
 	return nil
 }
 
@@ -51,8 +47,9 @@ func (g *gateway) writeObject(
 	request *cellindexv1.PutObjectRequest,
 	content io.Reader,
 ) (response *cellindexv1.PutObjectResponse, err error) {
-	err = g.storeContent(ctx, request.Bucket, request.Key, content, func(stored blob, owner label) (err error) {
-		request.Account, request.BucketId, request.CommitDeadline = owner.Account, owner.BucketID, owner.CommitDeadline
+	err = g.storeContent(ctx, request.Bucket, request.Key, content, func(stored blob, offered label) (err error) {
+		request.Account, request.BucketId = offered.Account, offered.BucketID
+		request.CommitDeadline, request.HistoryId = offered.CommitDeadline, offered.HistoryID
 		request.Location, request.Size, request.Etag = []byte(stored.location), stored.size, stored.etag
 		response, err = callIndex(ctx, g.index.PutObject, request)
 		return err

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// The limit has a burst of two calls, and a PUT makes three.
+// The limit has a burst of two calls, and a copy makes three.
 func TestRateLimitRefusesARequestOnlyAtItsFirstCall(t *testing.T) {
 	h := startHarness(t)
 	h.s3 = s3.New(h.s3.Options(), func(o *s3.Options) { o.Retryer = aws.NopRetryer{} })
@@ -25,5 +25,10 @@ func TestRateLimitRefusesARequestOnlyAtItsFirstCall(t *testing.T) {
 		content, _ := h.readObject("k", s3.GetObjectInput{})
 		return content == "abc"
 	})
-	require.Equal(t, 1, h.countFiles(blobsDirectory))
+	h.waitUntil("a copy succeeds", func() bool {
+		_, err := h.s3.CopyObject(t.Context(),
+			&s3.CopyObjectInput{Bucket: testBucket, Key: new("copy"), CopySource: new(*testBucket + "/k")})
+		return err == nil
+	})
+	require.Equal(t, 2, h.countFiles(blobsDirectory))
 }

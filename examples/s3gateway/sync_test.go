@@ -177,7 +177,7 @@ func TestSyncTreeWithSDKDuringMoveAndFailover(t *testing.T) {
 		return err
 	}))
 	h.emptyBucket()
-	h.waitUntilFileCount(0)
+	h.waitUntilBlobCount(0)
 }
 
 // newRcloneCommand configures the remote "gateway:", and nothing from the user's environment.
@@ -226,5 +226,5 @@ func TestSyncTreeWithRcloneDuringMoveAndFailover(t *testing.T) {
 	runCommand(t, h.newRcloneCommand("sync", remote, destination))
 	runCommand(t, exec.Command("diff", "-r", source, destination))
 	runCommand(t, h.newRcloneCommand("purge", remote))
-	h.waitUntilFileCount(0)
+	h.waitUntilBlobCount(0)
 }
