@@ -33,6 +33,7 @@ location leaks, or a restored bucket differs from its earlier state.`,
 					{"Refused restores:", fmt.Sprint(result.RefusedRestoreCount)},
 					{"Cell restores:", fmt.Sprint(result.CellRestoreCount)},
 					{"Freed locations:", fmt.Sprint(result.FreedLocationCount)},
+					{"Of lost writes:", fmt.Sprint(result.LostWriteCount)},
 				}.print))
 			})
 		},

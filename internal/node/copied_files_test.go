@@ -5,13 +5,10 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func TestCopyOfTheSameGenerationWaitsForASilentReplica(t *testing.T) {
@@ -95,10 +92,11 @@ func TestRollbackInPlaceWhileTheOtherReplicaWithTheWriteIsDown(t *testing.T) {
 	})
 }
 
-// requireRollbackLosesKey is the expected failure: the cell serves, and lacks the acknowledged "key".
+// requireRollbackLosesKey shows why docs/guarantees.md assumes that reverted and unreachable voters together are a
+// minority: the cell serves, and lacks the acknowledged "key".
 func (r *testRegion) requireRollbackLosesKey() {
 	require.NoError(r.t, r.putObject(testCell, "later-key"))
 	request := &cellindexv1.GetObjectRequest{Account: testAccount, Bucket: r.findBucket(testCell), Key: "key"}
 	_, err := r.client.GetObject(r.t.Context(), request)
-	knownissue.ExpectFailure(r.t, "rollback in place", status.Code(err) == codes.NotFound)
+	require.ErrorIs(r.t, err, cellindexv1.Error_NO_SUCH_KEY)
 }

@@ -2,13 +2,14 @@ package backup_test
 
 import (
 	"errors"
-	"slices"
 	"testing"
 
-	"github.com/vokara/cellindex/internal/testing/knownissue"
+	"github.com/stretchr/testify/require"
 )
 
-func TestKnownIssueCopyOfWholeDisksContinuesTheBackupOfAStoppedOriginal(t *testing.T) {
+// docs/guarantees.md assumes that only one copy of a region can write to its backup store, because
+// this copy cannot be told from a restart of the original.
+func TestCopyOfWholeDisksContinuesTheBackupOfAStoppedOriginal(t *testing.T) {
 	t.Parallel()
 	f, bucket := startOneCell(t)
 	f.RequireCLI("backup", "enable", newDirectoryStore(t).url)
@@ -17,5 +18,5 @@ func TestKnownIssueCopyOfWholeDisksContinuesTheBackupOfAStoppedOriginal(t *testi
 	f.waitForBackup()
 	f.destroyDisks("node-1", "node-2", "node-3")
 	f.restoreCell(lostCell)
-	knownissue.ExpectFailure(t, "identical-disk-copy", slices.Contains(f.listKeys(bucket), "clone"))
+	require.Contains(t, f.listKeys(bucket), "clone")
 }

@@ -2,14 +2,12 @@ package index
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func TestImportRefusesAFreedLocationWithoutAWriteID(t *testing.T) {
@@ -67,16 +65,14 @@ func TestDeliveredLocationIsRefusedUnderAnotherKeyBeyondTheCache(t *testing.T) {
 	}))
 }
 
-func TestKnownIssueSharedLocationIsDelivered(t *testing.T) {
-	h := buildHistory(t, "put:A")
-	h.putObject("other", "A")
-	h.applySteps("delete")
-	knownissue.ExpectFailure(t, "reused-location", slices.Contains(h.listGarbageLocations(), "A"))
-}
-
-func TestKnownIssueAcknowledgedLocationIsAccepted(t *testing.T) {
+func TestIncompleteImportKeepsALocationPending(t *testing.T) {
 	h := buildHistory(t, "put:A delete")
-	h.acknowledgeGarbage(h.fetchGarbage(0)...)
-	_, err := h.tryRequest(newPut("k", "A"))
-	knownissue.ExpectFailure(t, "reused-location", err == nil)
+	resolve := func(location string) pb.ResolveLocationResponse_State {
+		return h.executeRequest(h.newResolution(location)).GetResolveLocation().State
+	}
+	require.NoError(t, h.importSegment(newSegment(0, &pb.ObjectVersion{Key: "a"})))
+	require.Equal(t, pb.ResolveLocationResponse_PENDING, resolve("B"))
+	require.NoError(t, h.importSegment(newLastSegment(1, &pb.ObjectVersion{Key: "k", Location: []byte("B")})))
+	require.Equal(t, pb.ResolveLocationResponse_REFERENCED, resolve("B"))
+	require.Equal(t, pb.ResolveLocationResponse_UNREFERENCED, resolve("C"))
 }

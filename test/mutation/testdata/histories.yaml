@@ -30,3 +30,29 @@ RecoveredSpanMovesToProtocolV4:
   original: return record.HistoryID != 0
   replacement: return false
   tests: TestRecoveredSpanDoesNotMoveToACellWithProtocolV4
+
+UnfinishedImportReleasesAnOrphan:
+  package: internal/cell/index
+  original: hasIncompleteImport(view, scope.Key); isHeld || err != nil
+  replacement: hasIncompleteImport(view, scope.Key); isHeld && err != nil
+  tests: TestIncompleteImportKeepsALocationPending
+
+DataPlaneIgnoresTheOwner:
+  package: internal/testing/verify/dataplane
+  original: stored.label.Owner != actual
+  replacement: 'false'
+  test_package: internal/node
+  tests: TestLocationOfTwoKeysIsFreedOnlyByItsOwner
+
+DataPlaneReusesALocation:
+  package: internal/testing/verify/dataplane
+  original: s.extents[address].generation + 1
+  replacement: '1'
+  test_package: internal/node
+  tests: TestLocationThatIsOfferedAfterItsAcknowledgementFreesNoLaterBytes
+
+GatewayIgnoresTheOwner:
+  package: examples/s3gateway
+  original: 'return fmt.Errorf("%q: %w", location, errOtherOwner)'
+  replacement: return nil
+  tests: TestGarbageRecordFreesOnlyABlobOfItsOwner

@@ -1,6 +1,6 @@
 // Package dataplane checks that no restore references freed bytes. It models a data plane
 // that stores the bytes of each write, and frees them as soon as the index delivers their
-// location as garbage.
+// location as garbage. It reuses their address, and checks the generation and the owner.
 package dataplane
 
 import (
@@ -30,9 +30,11 @@ type bucketModel struct {
 	client *client.Client
 	name   string
 	random *rand.Rand
-	// isStored is false for a location that was freed.
-	isStored map[string]bool
-	states   []bucketState
+	// store is shared by all buckets.
+	store  *Store
+	states []bucketState
+	// lostWriteCount counts the locations that resolveLostWrites has freed.
+	lostWriteCount int
 }
 
 // bucketState is what a bucket held at a time between its writes.
@@ -45,23 +47,32 @@ func formatKey(index int) string { return fmt.Sprint("key-", index) }
 
 func (m *bucketModel) getLastState() bucketState { return m.states[len(m.states)-1] }
 
-func (m *bucketModel) storeBytes() []byte {
-	location := fmt.Sprint(m.name, "/", len(m.isStored))
-	m.isStored[location] = true
-	return []byte(location)
+func (m *bucketModel) getBucket(ctx context.Context) (*cellindexv1.GetBucketResponse, error) {
+	return m.client.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: account, Bucket: m.name})
 }
 
 // runStep makes a random write, frees the garbage and records the result.
-func (m *bucketModel) runStep(ctx context.Context) (err error) {
+func (m *bucketModel) runStep(ctx context.Context) error {
+	bucket, err := m.getBucket(ctx)
+	if err != nil {
+		return err
+	}
 	key := formatKey(m.random.IntN(keyCount))
+	label := Label{
+		Owner{account, m.name, key},
+		bucket.Bucket.BucketId, bucket.SpanTime + int64(client.MaxCommitTimeout), bucket.HistoryId,
+	}
 	switch current, choice := m.getLastState().locationsByKey[key], m.random.IntN(3); {
 	case current == "" || choice == 0:
 		_, err = m.client.PutObject(ctx, &cellindexv1.PutObjectRequest{
-			Account: account, Bucket: m.name, Key: key, Size: 1, Etag: "etag", Location: m.storeBytes(),
+			Account: account, Bucket: m.name, Key: key, Size: 1, Etag: "etag", Location: m.store.Write(label),
+			BucketId: label.BucketID, CommitDeadline: label.CommitDeadline, HistoryId: label.HistoryID,
 		})
 	case choice == 1:
 		_, err = m.client.UpdateObjectLocation(ctx, &cellindexv1.UpdateObjectLocationRequest{
-			Account: account, Bucket: m.name, Key: key, ExpectedLocation: []byte(current), Location: m.storeBytes(),
+			Account: account, Bucket: m.name, Key: key, ExpectedLocation: []byte(current),
+			Location: m.store.Write(label),
+			BucketId: label.BucketID, CommitDeadline: label.CommitDeadline, HistoryId: label.HistoryID,
 		})
 	default:
 		_, err = m.client.DeleteObject(ctx, &cellindexv1.DeleteObjectRequest{
@@ -89,11 +100,10 @@ func (m *bucketModel) collectAndRecordState(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
-		location := string(response.Object.Location)
-		if !m.isStored[location] {
-			return fmt.Errorf("%w: %s references location %s, which is freed", ErrViolation, request.Key, location)
+		if err := m.store.Read(response.Object.Location, Owner{account, m.name, request.Key}); err != nil {
+			return fmt.Errorf("%w: read of %s in %s: %w", ErrViolation, request.Key, m.name, err)
 		}
-		state.locationsByKey[request.Key] = location
+		state.locationsByKey[request.Key] = string(response.Object.Location)
 	}
 	m.states = append(m.states, state)
 	return nil
@@ -107,7 +117,10 @@ func (m *bucketModel) collectGarbage(ctx context.Context) error {
 	}
 	acknowledgement := &cellindexv1.AcknowledgeGarbageRequest{}
 	for _, record := range page.Records {
-		m.isStored[string(record.Location)] = false
+		// A record can be delivered again. The model shares no location, so it must name the owner.
+		if err := m.store.FreeRecord(record); err != nil && !errors.Is(err, ErrFreed) {
+			return fmt.Errorf("%w: garbage record %x: %w", ErrViolation, record.RecordId, err)
+		}
 		acknowledgement.RecordIds = append(acknowledgement.RecordIds, record.RecordId)
 	}
 	_, err = m.client.AcknowledgeGarbage(ctx, acknowledgement)
@@ -117,9 +130,34 @@ func (m *bucketModel) collectGarbage(ctx context.Context) error {
 // listUnreferencedLocations returns the stored locations that the last state lacks.
 func (m *bucketModel) listUnreferencedLocations() []string {
 	referenced := slices.Collect(maps.Values(m.getLastState().locationsByKey))
-	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.isStored)), func(location string) bool {
-		return !m.isStored[location] || slices.Contains(referenced, location)
+	return slices.DeleteFunc(slices.Sorted(maps.Keys(m.store.listLabels(m.name))), func(location string) bool {
+		return slices.Contains(referenced, location)
 	})
+}
+
+// resolveLostWrites frees the locations of earlier histories that the index does not have.
+func (m *bucketModel) resolveLostWrites(ctx context.Context) error {
+	bucket, err := m.getBucket(ctx)
+	if err != nil {
+		return err
+	}
+	for location, label := range m.store.listLabels(m.name) {
+		if label.HistoryID == bucket.HistoryId {
+			continue
+		}
+		response, err := m.client.ResolveLocation(ctx, &cellindexv1.ResolveLocationRequest{
+			Account: account, Bucket: m.name, BucketId: label.BucketID, Key: label.Key, Location: []byte(location),
+			WriteDeadline: label.CommitDeadline, HistoryId: label.HistoryID,
+		})
+		if response.GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED {
+			m.lostWriteCount++
+			err = m.store.Free([]byte(location), label.Owner)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findStateAt returns the first state at or after instant, or else the last.

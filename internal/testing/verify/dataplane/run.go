@@ -31,19 +31,22 @@ type Result struct {
 	RefusedRestoreCount int                 `json:"refused_restore_count"`
 	CellRestoreCount    int                 `json:"cell_restore_count"`
 	FreedLocationCount  int                 `json:"freed_location_count"`
+	LostWriteCount      int                 `json:"lost_write_count"`
 	FaultCounts         map[faults.Kind]int `json:"fault_counts"`
 }
 
 type experiment struct {
 	region          *devcluster.Region
 	backupDirectory string
+	store           Store
 	workers         []*worker
 	result          Result
 }
 
 // Run starts a region with a short restore window. For at least duration it restores buckets
 // to times around the start of the window, while nodes fail and buckets move. It then stalls
-// the backup for longer than the window, destroys every data node and restores the cells.
+// the backup for longer than the window, destroys every data node and restores the cells. The
+// bytes of the writes that this loses must be freed.
 func Run(ctx context.Context, config devcluster.Config, seed uint64, duration time.Duration) (Result, error) {
 	region, err := devcluster.Start(ctx, config)
 	if err != nil {
@@ -68,7 +71,7 @@ func Run(ctx context.Context, config devcluster.Config, seed uint64, duration ti
 	for i := range uint64(bucketCount) {
 		model := bucketModel{
 			client: connected, name: fmt.Sprint("bucket-", i), random: rand.New(rand.NewPCG(seed, i+1)),
-			isStored: map[string]bool{},
+			store: &e.store,
 		}
 		e.workers = append(e.workers, &worker{bucketModel: model, region: region})
 	}
@@ -152,18 +155,18 @@ func (e *experiment) restoreCellsFromStalledBackup(ctx context.Context) error {
 		}
 		e.result.CellRestoreCount++
 	}
-	return runWorkers(ctx, e.workers, (*worker).collectAndRecordState)
+	if err := runWorkers(ctx, e.workers, (*worker).collectAndRecordState); err != nil {
+		return err
+	}
+	return runWorkers(ctx, e.workers[1:], (*worker).waitForCollection)
 }
 
 func (e *experiment) summarize() Result {
 	for _, w := range e.workers {
 		e.result.BucketRestoreCount += w.restoreCount
 		e.result.RefusedRestoreCount += w.refusalCount
-		for _, isStored := range w.isStored {
-			if !isStored {
-				e.result.FreedLocationCount++
-			}
-		}
+		e.result.LostWriteCount += w.lostWriteCount
 	}
+	e.result.FreedLocationCount = e.store.countFreedLocations()
 	return e.result
 }

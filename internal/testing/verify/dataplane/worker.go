@@ -2,6 +2,7 @@ package dataplane
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -83,7 +84,7 @@ func (w *worker) writeAndRestore(ctx context.Context) error {
 
 func (w *worker) waitForCollection(ctx context.Context) error {
 	for deadline := time.Now().Add(collectionTimeout); ; concurrent.Sleep(ctx, restoreInterval) {
-		err := w.collectAndRecordState(ctx)
+		err := errors.Join(w.resolveLostWrites(ctx), w.collectAndRecordState(ctx))
 		leaked := w.listUnreferencedLocations()
 		if err != nil || len(leaked) == 0 {
 			return err

@@ -6,10 +6,10 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
-func TestOldCopyAppearsAfterItsSpanIsServedEmpty(t *testing.T) {
+// docs/guarantees.md assumes that a confirmed loss is final. Serving the copy would undo the writes since then.
+func TestCopyThatAppearsAfterItsSpanIsServedEmptyIsNotServed(t *testing.T) {
 	m, oldest := loseTwoMoves()
 	m.resumeCell(m.getCell(2))
 	m.resolveDisputes(m.getCell(3))
@@ -17,6 +17,6 @@ func TestOldCopyAppearsAfterItsSpanIsServedEmpty(t *testing.T) {
 
 	m.recoverFrom(oldest)
 	require.NoError(t, m.run(0), m.formatTrace())
-	isServed := m.getCell(m.routes[0].Cell).copies[0].contains(oldest.copies[0].latest)
-	knownissue.ExpectFailure(t, "late-copy-only-archived", !isServed)
+	require.Len(t, m.listOwners(m.routes[0]), 1)
+	require.False(t, m.getCell(m.routes[0].Cell).copies[0].contains(oldest.copies[0].latest))
 }

@@ -1,0 +1,138 @@
+package node
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/durationpb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/testing/verify/dataplane"
+)
+
+// dataPlaneRegion is a region of one cell, whose locations are those of store.
+type dataPlaneRegion struct {
+	*testRegion
+	store dataplane.Store
+}
+
+func runWithDataPlane(t *testing.T, test func(*testing.T, *dataPlaneRegion)) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := &dataPlaneRegion{testRegion: newTestRegion(t)}
+		retention, err := backup.UpdateSettings(&cellindexv1.RetentionSettings{},
+			&cellindexv1.UpdateRetentionRequest{GarbageGracePeriod: durationpb.New(time.Minute)}, time.Now())
+		require.NoError(t, err)
+		r.initialSettings = &peerpb.ControlState{ReplicaCount: 3, Retention: retention}
+		r.startAll()
+		r.initialize(1)
+		test(t, r)
+	})
+}
+
+func (r *dataPlaneRegion) newOwner(key string) dataplane.Owner {
+	return dataplane.Owner{Account: testAccount, Bucket: r.findBucket(testCell), Key: key}
+}
+
+func (r *dataPlaneRegion) offerLocation(writer dataplane.Owner, location []byte) {
+	_, err := r.client.PutObject(r.t.Context(), &cellindexv1.PutObjectRequest{
+		Account: writer.Account, Bucket: writer.Bucket, Key: writer.Key, Size: 1, Etag: "etag", Location: location,
+	})
+	require.NoError(r.t, err)
+}
+
+func (r *dataPlaneRegion) writeObject(writer dataplane.Owner) (location []byte) {
+	location = r.store.Write(dataplane.Label{Owner: writer})
+	r.offerLocation(writer, location)
+	return location
+}
+
+func (r *dataPlaneRegion) readObject(reader dataplane.Owner) error {
+	response, err := r.client.GetObject(r.t.Context(),
+		&cellindexv1.GetObjectRequest{Account: reader.Account, Bucket: reader.Bucket, Key: reader.Key})
+	require.NoError(r.t, err)
+	return r.store.Read(response.Object.Location, reader)
+}
+
+func (r *dataPlaneRegion) deleteObject(deleted dataplane.Owner) {
+	_, err := r.client.DeleteObject(r.t.Context(),
+		&cellindexv1.DeleteObjectRequest{Account: deleted.Account, Bucket: deleted.Bucket, Key: deleted.Key})
+	require.NoError(r.t, err)
+}
+
+// collectRecord waits for one garbage record, acknowledges it, and returns the result of freeing it.
+func (r *dataPlaneRegion) collectRecord() error {
+	for range 30 {
+		time.Sleep(10 * time.Second)
+		page, err := r.client.FetchGarbage(r.t.Context(), &cellindexv1.FetchGarbageRequest{})
+		require.NoError(r.t, err)
+		if len(page.Records) == 0 {
+			continue
+		}
+		require.Len(r.t, page.Records, 1)
+		freeErr := r.store.FreeRecord(page.Records[0])
+		_, err = r.client.AcknowledgeGarbage(r.t.Context(),
+			&cellindexv1.AcknowledgeGarbageRequest{RecordIds: [][]byte{page.Records[0].RecordId}})
+		require.NoError(r.t, err)
+		return freeErr
+	}
+	require.FailNow(r.t, "no garbage record was delivered")
+	return nil
+}
+
+func TestLocationOfTwoKeysIsFreedOnlyByItsOwner(t *testing.T) {
+	runWithDataPlane(t, func(t *testing.T, r *dataPlaneRegion) {
+		owner, other := r.newOwner("owner"), r.newOwner("other")
+		r.offerLocation(other, r.writeObject(owner))
+		readErr := r.readObject(other)
+		r.deleteObject(other)
+		freeErr := r.collectRecord()
+		require.NoError(t, r.readObject(owner))
+		require.ErrorIs(t, readErr, dataplane.ErrOtherOwner)
+		require.ErrorIs(t, freeErr, dataplane.ErrOtherOwner)
+
+		r.deleteObject(owner)
+		require.NoError(t, r.collectRecord())
+	})
+}
+
+func TestLocationThatIsOfferedAfterItsAcknowledgementFreesNoLaterBytes(t *testing.T) {
+	runWithDataPlane(t, func(t *testing.T, r *dataPlaneRegion) {
+		owner := r.newOwner("key")
+		stale := r.writeObject(owner)
+		r.deleteObject(owner)
+		require.NoError(t, r.collectRecord())
+
+		r.offerLocation(owner, stale)
+		require.ErrorIs(t, r.readObject(owner), dataplane.ErrFreed)
+		r.writeObject(owner) // It has the address of stale.
+		freeErr := r.collectRecord()
+		require.NoError(t, r.readObject(owner))
+		require.ErrorIs(t, freeErr, dataplane.ErrFreed)
+	})
+}
+
+func TestRecordThatARecoveryDeliversAgainFreesNoLaterBytes(t *testing.T) {
+	runWithDataPlane(t, func(t *testing.T, r *dataPlaneRegion) {
+		deleted, later := r.newOwner("key"), r.newOwner("key")
+		later.Bucket = "later"
+		r.writeObject(deleted)
+		r.deleteObject(deleted)
+		time.Sleep(5 * time.Second)
+		r.c.powerOff()
+		require.NoError(t, r.collectRecord())
+		r.recoverFromStoppedC()
+
+		_, err := r.client.CreateBucket(t.Context(),
+			&cellindexv1.CreateBucketRequest{Account: later.Account, Bucket: later.Bucket})
+		require.NoError(t, err)
+		r.writeObject(later) // It has the address of deleted.
+		freeErr := r.collectRecord()
+		require.NoError(t, r.readObject(later))
+		require.ErrorIs(t, freeErr, dataplane.ErrFreed)
+	})
+}
