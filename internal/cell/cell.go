@@ -26,8 +26,6 @@ type Config struct {
 	IsDiskFull func() bool
 	// IsAnyDiskFull makes it refuse tables, which would use up the reserve of a disk within seconds.
 	IsAnyDiskFull func() bool
-	// ListMappedNodes, if set, returns the nodes of the cell in the node's routing map. It must not block.
-	ListMappedNodes func() []string
 	// WallClock supplies displayed times and the floor of new IDs. It orders nothing.
 	WallClock func() time.Time
 	// Lead, if set, runs for each term in which the replica leads. It must

@@ -153,15 +153,14 @@ func (l *Leader) getLoggedTime() time.Duration { return time.Duration(l.loggedTi
 
 func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime time.Duration) index.Scope {
 	return index.Scope{
-		Key:                key,
-		Span:               record.Span,
-		Time:               cellTime + record.TimeOffset,
-		GarbageGracePeriod: l.Retention.getGarbageDelay(record, cellTime),
-		BackupStartTime:    l.Retention.getBackupStartTime(),
-		SkippedTime:        record.SkippedTime,
-		HistoryID:          uint64(record.HistoryID),
-		ResumeTime:         record.ResumeTime,
-		Offers:             &l.entry.offers,
+		Key:             key,
+		Span:            record.Span,
+		Time:            cellTime + record.TimeOffset,
+		BackupStartTime: l.Retention.getBackupStartTime(),
+		SkippedTime:     record.SkippedTime,
+		HistoryID:       uint64(record.HistoryID),
+		ResumeTime:      record.ResumeTime,
+		Offers:          &l.entry.offers,
 	}
 }
 

@@ -97,14 +97,10 @@ func (l *Leader) evaluateReads(
 		// An answer that says that a deadline has passed must be final, and the next leader
 		// restarts from the logged time.
 		switch index.GetTimeSource(call.Request) {
+		case index.DeliveryTime:
+			scope.GarbageGracePeriod = l.getReleaseDelay(record, now)
 		case index.OrphanTime:
-			delay := l.Retention.getOrphanDelay(record, loggedTime)
-			precedesRecovery := scope.ConvertWriteDeadline(call.Request.GetResolveLocation()) < int64(record.ResumeTime)
-			if precedesRecovery || running.MayHaveDiscardedEntries() || l.hasUnrecordedRemoval() {
-				// A recovery can commit the write from a discarded log, and relies on the grace period.
-				delay = l.Retention.getGarbageDelay(record, loggedTime)
-			}
-			scope.Time = record.GetEarlierTime(loggedTime, delay)
+			scope.Time = record.GetEarlierTime(loggedTime, l.getReleaseDelay(record, loggedTime))
 		case index.LoggedTime:
 			if call.Request.GetGetBucket().GetOmitSpanTime() {
 				scope.Time = 0

@@ -3,10 +3,8 @@ package cell
 import (
 	"context"
 	"maps"
-	"slices"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -50,21 +48,9 @@ func RecoveryEffects(recovery ownership.Recovery) (kv.Batch, error) {
 	}
 	deleteSpans(&effects, recovery.PartialCopies...)
 	effects.Delete(releaseLimitKey)
-	RequestTimeJump(&effects)
+	effects.Set(recoveryKey, nil)
 	err := writeMessage(&effects, ownershipKey, recovery.State.Proto())
 	return effects, err
-}
-
-// RequestTimeJump makes the first leader of a new incarnation resume its spans.
-func RequestTimeJump(effects *kv.Batch) { effects.Set(recoveryKey, nil) }
-
-// hasUnrecordedRemoval reports whether the routing map lists a node that has left the cell. A recovery
-// from its replica would assume that every leader has waited for it.
-func (l *Leader) hasUnrecordedRemoval() bool {
-	listMappedNodes, members := l.cell.config.ListMappedNodes, l.getReplica().Descriptor().GetMembers()
-	return listMappedNodes != nil && slices.ContainsFunc(listMappedNodes(), func(node string) bool {
-		return peerpb.FindMemberOn(members, node) == nil
-	})
 }
 
 // ArchiveStore precedes each step of a dispute that deletes a copy of a span. After

@@ -118,10 +118,21 @@ func (r *ReleaseLimiter) describeStatus() *peerpb.ReleaseLimitStatus {
 	return status
 }
 
+// getReleaseDelay returns how long before cellTime a garbage record or a write deadline must be, in the span
+// of record, for the leader to let the data plane free its location.
+func (l *Leader) getReleaseDelay(record *ownership.Record, cellTime time.Duration) time.Duration {
+	delay := l.Retention.getGarbageDelay(record, cellTime)
+	if !l.SupportsProtocol(peerpb.ProtocolV5) {
+		return delay // The control cell can still run the previous release, which grants no limit.
+	}
+	return max(delay, cellTime-l.Limiter.getLimit())
+}
+
 // ReleaseState is what one state of a cell shows about the limits of later states.
 type ReleaseState struct {
 	Time            EntryTime
 	ProtocolVersion uint32
+	Ownership       *ownership.State
 	// Limit is not nil.
 	Limit *peerpb.ReleaseLimit
 	// IsRecovering means that the state is the first of an incarnation, which has not served yet.
@@ -136,11 +147,12 @@ func ParseReleaseState(writes kv.Batch) (ReleaseState, error) {
 	}
 	latest, headErr := readHead(values)
 	version, versionErr := readProtocolVersion(values)
+	claims, claimsErr := readOwnership(values)
 	limit := &peerpb.ReleaseLimit{}
 	limitErr := readMessage(values, releaseLimitKey, limit)
 	_, isRecovering := values[string(recoveryKey)]
-	state := ReleaseState{EntryTime{latest.time, latest.wallTime}, version, limit, isRecovering}
-	return state, errors.Join(headErr, versionErr, limitErr)
+	state := ReleaseState{EntryTime{latest.time, latest.wallTime}, version, claims, limit, isRecovering}
+	return state, errors.Join(headErr, versionErr, claimsErr, limitErr)
 }
 
 // WriteRecoveryProof appends proof to effects, which include a result of RecoveryEffects.

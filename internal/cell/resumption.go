@@ -32,8 +32,16 @@ func (l *Leader) finishRecovery() error {
 		if !l.needsTimeJump {
 			return nil
 		}
+		var proof peerpb.RecoveryProof
+		if err := readMessage(transaction, recoveryKey, &proof); err != nil {
+			return err
+		}
 		transaction.Delete(recoveryKey)
-		return e.setState(transaction, e.resumeSpans(ownership.NewState(e.state.Cell), e.state))
+		resumed, err := e.resumeSpans(ownership.NewState(e.state.Cell), e.state).ApplyRecoveryProof(e.state, &proof)
+		if err != nil {
+			return err
+		}
+		return e.setState(transaction, resumed)
 	}).Wait(l.term)
 	l.isRecovering.Store(err != nil)
 	return err

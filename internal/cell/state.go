@@ -17,9 +17,10 @@ import (
 //	keyspace  suffix          value
 //	head      none            head
 //	state     "holds"         peerpb.PendingRestoreHolds
+//	state     "limit"         peerpb.ReleaseLimit
 //	state     "ownership"     peerpb.Ownership
 //	state     "protocol"      protocol version, 4 bytes; see protocolKey
-//	state     "recovery"      empty; present until Leader.finishRecovery
+//	state     "recovery"      peerpb.RecoveryProof; present until Leader.finishRecovery
 //	state     "settings"      peerpb.CellSettings
 //	state     "writers"       peerpb.BackupWriters
 //	journal   move, sequence  kv.Batch: one entry's writes to an outgoing span; see writeRecord

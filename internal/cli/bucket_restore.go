@@ -23,6 +23,7 @@ const maxRestoreEndpointCount = 3
 func newBucketRestoreCommand(env *environment) *cobra.Command {
 	var timeText string
 	var isConfirmed bool
+	request := &cellindexv1.RestoreBucketRequest{}
 	command := &cobra.Command{
 		Use:   "restore " + string(bucketAddress),
 		Short: "Return a bucket to an earlier state from the backup",
@@ -40,18 +41,17 @@ exits 3 if the time is not restorable. Ctrl-C does not stop a confirmed restore.
 				return newUsageError("--time", timeText, "an RFC 3339 time such as 2027-01-08T14:30:00Z")
 			}
 			restore := func(ctx context.Context, _ *client.Client, address dataAddress) error {
-				return restoreBucket(ctx, env, &cellindexv1.RestoreBucketRequest{
-					Account: address.account,
-					Bucket:  address.bucket,
-					Time:    timestamppb.New(instant),
-					DryRun:  !isConfirmed,
-				})
+				request.Account, request.Bucket = address.account, address.bucket
+				request.Time, request.DryRun = timestamppb.New(instant), !isConfirmed
+				return restoreBucket(ctx, env, request)
 			}
 			return newDataRunner(env, bucketAddress, restore)(command, arguments)
 		},
 	}
 	command.Flags().StringVar(&timeText, "time", "", "The `RFC3339` time whose state to restore")
 	command.Flags().BoolVar(&isConfirmed, "confirm", false, "Apply the plan")
+	addUnverifiedLocationsFlag(command, &request.AcceptUnverifiedLocations)
+	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	requireFlags(command, "time")
 	return command
 }

@@ -39,8 +39,9 @@ func newGarbageResumeCommand(env *environment) *cobra.Command {
 		Short: "Undo a pause",
 		Long: `Deliver garbage records again. A region that 'init --from-backup' created shares
 locations with its source, so there the command exits 3 without --confirm. With it,
-the command retires the backup of the source. If the source may since have freed
-locations that this region references, it also requires --accept-freed-locations.`,
+the command retires the backup of the source. If that backup shows that the source has
+since released locations of this region, it also requires --accept-freed-locations,
+and if the backup is unreadable, --accept-unverified-locations.`,
 		Example: "  cellindex garbage resume",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
@@ -50,6 +51,7 @@ locations that this region references, it also requires --accept-freed-locations
 	command.Flags().BoolVar(&request.SourceRegionRetired, "confirm", false,
 		"State that the region from whose backup this one was created will never serve again")
 	addAbandonStoreFlag(command, request)
+	addUnverifiedLocationsFlag(command, &request.AcceptUnverifiedLocations)
 	addFreedLocationsFlag(command, &request.AcceptFreedLocations)
 	return command
 }

@@ -1,7 +1,6 @@
 package control
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -9,7 +8,11 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/cell/backup"
+)
+
+const (
+	maxEndRecordInterval = time.Minute
+	endRecordsPerWindow  = 16
 )
 
 // A store that is rolled back as a whole looks intact, so the control cell records how far each backup has reached.
@@ -19,7 +22,8 @@ var backupEndKeyPrefix = []byte{0x02, 'e'}
 // recordBackupEnds stores what the cells report, if that is due.
 func (l *leader) recordBackupEnds(ctx context.Context) error {
 	settings := l.state.Retention
-	if settings.GetBackupUrl() == "" || time.Since(l.backupEndsRecordTime) < backup.GetEndRecordInterval(settings) {
+	interval := min(settings.GetRestoreWindow().AsDuration()/endRecordsPerWindow, maxEndRecordInterval)
+	if settings.GetBackupUrl() == "" || time.Since(l.backupEndsRecordTime) < interval {
 		return nil
 	}
 	l.backupEndsRecordTime = time.Now()
@@ -31,16 +35,6 @@ func (l *leader) recordBackupEnds(ctx context.Context) error {
 		}
 		return err
 	})
-}
-
-// GetBackupEnd implements peerpb.ControlServiceServer. It does not wait for a round, which a lost node can delay.
-func (c *Controller) GetBackupEnd(ctx context.Context, request *peerpb.GetBackupEndRequest) (*peerpb.BackupEnd, error) {
-	current := c.leader.Load()
-	if current == nil {
-		return nil, newNotLeaderError()
-	}
-	end, err := current.readBackupEnd(ctx, routing.CellID(request.CellId), time.Unix(0, request.EnableTime))
-	return cmp.Or(end, &peerpb.BackupEnd{}), err
 }
 
 // readBackupEnd returns nil unless the cell id has reported an end of the backup that was enabled at enableTime.

@@ -15,6 +15,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/redact"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/cell/locationcheck"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
@@ -93,13 +94,16 @@ func (s BackupService) releaseReplacedBackups(ctx context.Context) error {
 
 // checkPromotion refuses to resume the garbage of a restored region whose sources may have freed its locations.
 // That would free them a second time, and retire the only backup without such locations.
-func (r *region) checkPromotion(ctx context.Context, current, proposed *cellindexv1.RetentionSettings) error {
+func (r *region) checkPromotion(
+	ctx context.Context, current, proposed *cellindexv1.RetentionSettings, request locationcheck.Acceptance,
+) error {
 	if current.SourceBackupUrl == proposed.SourceBackupUrl {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, sourceCheckTimeout)
 	defer cancel()
-	if err := backup.CheckSources(ctx, backup.ListSources(current), r.routingMap.RegionID()); err != nil {
+	verdict := backup.CheckSources(ctx, backup.ListSources(current), r.routingMap.RegionID())
+	if err := verdict.CheckAccepted(request); err != nil {
 		return newRefusal(err.Error()+", or restore the region again from its source's backup", nil)
 	}
 	return nil

@@ -140,8 +140,8 @@ func (s BackupService) attemptUpdate(
 	if len(losses) > 0 && !request.Confirmed {
 		return nil, newConfirmationRefusal(previous, settings, losses)
 	}
-	if risk := r.checkPromotion(ctx, previous, settings); risk != nil && !request.AcceptFreedLocations {
-		return nil, risk
+	if err := r.checkPromotion(ctx, previous, settings, request); err != nil {
+		return nil, err
 	}
 	if err := s.updateStores(ctx, r, request, previous, settings); err != nil {
 		return nil, err

@@ -52,6 +52,8 @@ func (s BackupService) RestoreBucket(
 		return nil, grpcstatus.Errorf(codes.InvalidArgument, "time: %v", err)
 	}
 	order.Time, order.DryRun, order.RestoreId = request.Time, request.DryRun, request.RestoreId
+	order.AcceptUnverifiedLocations = request.AcceptUnverifiedLocations
+	order.AcceptFreedLocations = request.AcceptFreedLocations
 	wasInterrupted := request.Interrupted
 	call := func(ctx context.Context, connection *grpc.ClientConn) (*cellindexv1.BucketRestorePlan, error) {
 		var recipient grpcpeer.Peer

@@ -121,9 +121,7 @@ func (c *cellRestoration) restoreFrom(
 
 // checkLosses refuses a state that lacks more than the request accepts.
 func (c *cellRestoration) checkLosses(ctx context.Context, stored *backup.Region, state *backup.PastState) error {
-	config := c.Controller.config
-	state.AddRollbackLoss(
-		backup.FetchRecordedEnd(ctx, config.Pool, config.Maps.Current(), c.id, c.settings, c.reportedEnd))
+	state.AddRollbackLoss(c.reportedEnd)
 	fork, err := stored.FindForkLoss(ctx)
 	if err != nil {
 		return grpcstatus.Error(codes.Unknown, err.Error())

@@ -27,18 +27,7 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		WallClock:     n.config.WallClock,
 		Lead:          func(ctx context.Context, leader *cell.Leader) { n.leadCell(ctx, leader, environment.Store) },
 		Logger:        environment.Logger,
-
-		ListMappedNodes: func() []string { return n.listMappedNodes(environment.Cell) },
 	})}
-}
-
-func (n *Node) listMappedNodes(id routing.CellID) []string {
-	routingMap := n.maps.Current()
-	if routingMap == nil {
-		return nil
-	}
-	mapped, _ := routingMap.Cell(id)
-	return mapped.Nodes
 }
 
 func (n *Node) leadCell(ctx context.Context, leader *cell.Leader, store *storage.Store) {

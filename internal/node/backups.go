@@ -23,9 +23,6 @@ func (n *Node) openBackups() (err error) {
 			FS: n.config.FS, Engine: n.engine, Directory: stagingPath,
 			GetDiskReport: n.host.DiskReport, WrapStore: n.config.WrapBackupStore,
 		},
-		NodeName:      n.config.Name,
-		EndsFile:      atomicfile.ChecksummedFile{FS: n.config.FS, Path: n.directory.Path("backup-ends")},
-		GetMap:        n.maps.Current,
 		GetRegionID:   n.directory.RegionID,
 		GetMapVersion: func() routing.Version { return routing.ParseVersion(n.getMapVersion()) },
 		GetFence:      func(id routing.CellID) uint64 { return n.fences.GetIncarnation(id) },
@@ -39,7 +36,6 @@ func (n *Node) openBackups() (err error) {
 	cellindexv1.RegisterBackupServiceServer(n.server.GRPC(), commands)
 	peerpb.RegisterCellBackupServiceServer(n.server.GRPC(), n.backups)
 	n.mapBackup.Controller, n.mapBackup.Backups, n.mapBackup.WallClock = n.control, n.backups.Reader, n.config.WallClock
-	n.runInBackground(n.backups.PollEnds)
 	n.runInBackground(n.mapBackup.Run)
 	n.runInBackground(n.mapBackup.RunRemovedCellChecks)
 	return err

@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -138,8 +137,7 @@ func TestRecoveryFromAFencedReplicaWaitsForACellThatCanOwnItsSpans(t *testing.T)
 		r.a.powerOff()
 		require.NoError(t, r.b.node.host.DeleteReplicas(destinationCell))
 		require.NoError(t, r.c.node.host.DeleteReplicas(destinationCell))
-		forks := []*peerpb.Fork{{Incarnation: 2, PreviousIncarnation: 1, Time: timestamppb.Now()}}
-		r.w.node.fences.Merge(t.Context(), &peerpb.Fence{CellId: uint32(testCell), Incarnation: 2, Forks: forks})
+		r.w.node.fences.Merge(t.Context(), &peerpb.Fence{CellId: uint32(testCell), Incarnation: 2})
 		_, err := r.recoverCell("a", "c")
 		require.ErrorContains(t, err, "cell-002 has no reachable replica")
 

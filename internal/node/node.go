@@ -336,7 +336,6 @@ func (n *Node) openHost() (err error) {
 		Pool:          n.pool,
 		Logger:        n.config.Logger,
 		Peers:         peers,
-		WallClock:     n.config.WallClock,
 		SeedAddresses: n.config.JoinAddresses,
 	})
 	if err != nil {

@@ -175,16 +175,6 @@ func TestRecoveryOfAnArchiveDiscardsItsUncommittedWrite(t *testing.T) {
 	})
 }
 
-func TestLocationIsUnreferencedOnceEveryMemberHasHeardFromTheLeader(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		leader, _, resolveLocation := discardWrite(t, r)
-		leader.start()
-		time.Sleep(10 * time.Second)
-		leader.powerOff()
-		require.Equal(t, cellindexv1.ResolveLocationResponse_UNREFERENCED, resolveLocation())
-	})
-}
-
 func (r *testRegion) mapCellTo(machines ...*testMachine) {
 	mapped := routing.Cell{ID: testCell}
 	for _, machine := range machines {
@@ -207,25 +197,12 @@ func (r *testRegion) replaceFormerLeader(former *testMachine) {
 	})
 }
 
-// A recovery relies on the grace period for every node that the map lists.
-func TestLocationStaysPendingUntilTheMapShowsThatAFormerLeaderIsReplaced(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		leader, followers, resolveLocation := discardWrite(t, r)
-		r.replaceFormerLeader(leader)
-		require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, resolveLocation())
-		r.mapCellTo(followers[0], followers[1], r.w)
-		time.Sleep(5 * time.Second)
-		require.Equal(t, cellindexv1.ResolveLocationResponse_UNREFERENCED, resolveLocation())
-	})
-}
-
 func TestRecoveryListsAFailedWriteAfterEveryRecordOfAReplacementIsLost(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		leader, followers, resolveLocation := discardWrite(t, r)
+		leader, followers, _ := discardWrite(t, r)
 		r.replaceFormerLeader(leader)
 		r.mapCellTo(followers[0], followers[1], r.w)
 		time.Sleep(5 * time.Second)
-		require.Equal(t, cellindexv1.ResolveLocationResponse_UNREFERENCED, resolveLocation())
 		r.restartOnly()
 		r.w.wipeDisk()
 		r.w.start()

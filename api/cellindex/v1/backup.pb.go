@@ -516,10 +516,12 @@ type UpdateRetentionRequest struct {
 	Confirmed bool `protobuf:"varint,20,opt,name=confirmed,proto3" json:"confirmed,omitempty"`
 	// Proceed even if a backup that the update retires cannot be marked as retired.
 	AbandonStore bool `protobuf:"varint,21,opt,name=abandon_store,json=abandonStore,proto3" json:"abandon_store,omitempty"`
-	// Resume garbage even if a source may have freed locations that this region references.
+	// Resume garbage even if a source has released locations that this region references.
 	AcceptFreedLocations bool `protobuf:"varint,22,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// Resume garbage even if the backup of a source does not show what it has released.
+	AcceptUnverifiedLocations bool `protobuf:"varint,23,opt,name=accept_unverified_locations,json=acceptUnverifiedLocations,proto3" json:"accept_unverified_locations,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *UpdateRetentionRequest) Reset() {
@@ -611,6 +613,13 @@ func (x *UpdateRetentionRequest) GetAbandonStore() bool {
 func (x *UpdateRetentionRequest) GetAcceptFreedLocations() bool {
 	if x != nil {
 		return x.AcceptFreedLocations
+	}
+	return false
+}
+
+func (x *UpdateRetentionRequest) GetAcceptUnverifiedLocations() bool {
+	if x != nil {
+		return x.AcceptUnverifiedLocations
 	}
 	return false
 }
@@ -1146,9 +1155,13 @@ type RestoreBucketRequest struct {
 	// An earlier call may have changed the bucket, so a refusal is an ordinary error.
 	Interrupted bool `protobuf:"varint,5,opt,name=interrupted,proto3" json:"interrupted,omitempty"`
 	// Required unless dry_run is set.
-	RestoreId     int64 `protobuf:"varint,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	RestoreId int64 `protobuf:"varint,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	// Restore a time before a recovery that has no record of the garbage which its lost states have released.
+	AcceptUnverifiedLocations bool `protobuf:"varint,7,opt,name=accept_unverified_locations,json=acceptUnverifiedLocations,proto3" json:"accept_unverified_locations,omitempty"`
+	// Also restore a time whose garbage those states have released.
+	AcceptFreedLocations bool `protobuf:"varint,8,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
 }
 
 func (x *RestoreBucketRequest) Reset() {
@@ -1221,6 +1234,20 @@ func (x *RestoreBucketRequest) GetRestoreId() int64 {
 		return x.RestoreId
 	}
 	return 0
+}
+
+func (x *RestoreBucketRequest) GetAcceptUnverifiedLocations() bool {
+	if x != nil {
+		return x.AcceptUnverifiedLocations
+	}
+	return false
+}
+
+func (x *RestoreBucketRequest) GetAcceptFreedLocations() bool {
+	if x != nil {
+		return x.AcceptFreedLocations
+	}
+	return false
 }
 
 // BucketRestorePlan counts versions and delete markers. One that differs counts as both.
@@ -1331,7 +1358,7 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\fSourceBackup\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x127\n" +
-	"\tcopy_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bcopyTime\"\x8a\x04\n" +
+	"\tcopy_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bcopyTime\"\xca\x04\n" +
 	"\x16UpdateRetentionRequest\x12\"\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tH\x00R\tbackupUrl\x88\x01\x01\x12@\n" +
@@ -1342,7 +1369,8 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x15source_region_retired\x18\x05 \x01(\bR\x13sourceRegionRetired\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12#\n" +
 	"\rabandon_store\x18\x15 \x01(\bR\fabandonStore\x124\n" +
-	"\x16accept_freed_locations\x18\x16 \x01(\bR\x14acceptFreedLocationsB\r\n" +
+	"\x16accept_freed_locations\x18\x16 \x01(\bR\x14acceptFreedLocations\x12>\n" +
+	"\x1baccept_unverified_locations\x18\x17 \x01(\bR\x19acceptUnverifiedLocationsB\r\n" +
 	"\v_backup_urlB\x11\n" +
 	"\x0f_garbage_paused\"\x9f\x01\n" +
 	"\rRetentionPlan\x129\n" +
@@ -1380,7 +1408,7 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\":\n" +
 	"\x19AllocateRestoreIDResponse\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x01 \x01(\x03R\trestoreId\"\xd2\x01\n" +
+	"restore_id\x18\x01 \x01(\x03R\trestoreId\"\xc8\x02\n" +
 	"\x14RestoreBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12.\n" +
@@ -1388,7 +1416,9 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\adry_run\x18\x04 \x01(\bR\x06dryRun\x12 \n" +
 	"\vinterrupted\x18\x05 \x01(\bR\vinterrupted\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x06 \x01(\x03R\trestoreId\"\x97\x01\n" +
+	"restore_id\x18\x06 \x01(\x03R\trestoreId\x12>\n" +
+	"\x1baccept_unverified_locations\x18\a \x01(\bR\x19acceptUnverifiedLocations\x124\n" +
+	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\"\x97\x01\n" +
 	"\x11BucketRestorePlan\x124\n" +
 	"\x16restored_version_count\x18\x01 \x01(\x03R\x14restoredVersionCount\x122\n" +
 	"\x15removed_version_count\x18\x02 \x01(\x03R\x13removedVersionCount\x12\x18\n" +

@@ -175,6 +175,7 @@ func (m *UpdateRetentionRequest) CloneVT() *UpdateRetentionRequest {
 	r.Confirmed = m.Confirmed
 	r.AbandonStore = m.AbandonStore
 	r.AcceptFreedLocations = m.AcceptFreedLocations
+	r.AcceptUnverifiedLocations = m.AcceptUnverifiedLocations
 	if rhs := m.BackupUrl; rhs != nil {
 		tmpVal := *rhs
 		r.BackupUrl = &tmpVal
@@ -382,6 +383,8 @@ func (m *RestoreBucketRequest) CloneVT() *RestoreBucketRequest {
 	r.DryRun = m.DryRun
 	r.Interrupted = m.Interrupted
 	r.RestoreId = m.RestoreId
+	r.AcceptUnverifiedLocations = m.AcceptUnverifiedLocations
+	r.AcceptFreedLocations = m.AcceptFreedLocations
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -672,6 +675,9 @@ func (this *UpdateRetentionRequest) EqualVT(that *UpdateRetentionRequest) bool {
 	if this.AcceptFreedLocations != that.AcceptFreedLocations {
 		return false
 	}
+	if this.AcceptUnverifiedLocations != that.AcceptUnverifiedLocations {
+		return false
+	}
 	if !(*durationpb1.Duration)(this.UploadInterval).EqualVT((*durationpb1.Duration)(that.UploadInterval)) {
 		return false
 	}
@@ -954,6 +960,12 @@ func (this *RestoreBucketRequest) EqualVT(that *RestoreBucketRequest) bool {
 		return false
 	}
 	if this.RestoreId != that.RestoreId {
+		return false
+	}
+	if this.AcceptUnverifiedLocations != that.AcceptUnverifiedLocations {
+		return false
+	}
+	if this.AcceptFreedLocations != that.AcceptFreedLocations {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1491,6 +1503,18 @@ func (m *UpdateRetentionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.AcceptUnverifiedLocations {
+		i--
+		if m.AcceptUnverifiedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
 	}
 	if m.AcceptFreedLocations {
 		i--
@@ -2125,6 +2149,26 @@ func (m *RestoreBucketRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AcceptFreedLocations {
+		i--
+		if m.AcceptFreedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.AcceptUnverifiedLocations {
+		i--
+		if m.AcceptUnverifiedLocations {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.RestoreId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreId))
 		i--
@@ -2447,6 +2491,9 @@ func (m *UpdateRetentionRequest) SizeVT() (n int) {
 	if m.AcceptFreedLocations {
 		n += 3
 	}
+	if m.AcceptUnverifiedLocations {
+		n += 3
+	}
 	if m.UploadInterval != nil {
 		l = (*durationpb1.Duration)(m.UploadInterval).SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -2674,6 +2721,12 @@ func (m *RestoreBucketRequest) SizeVT() (n int) {
 	}
 	if m.RestoreId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
+	}
+	if m.AcceptUnverifiedLocations {
+		n += 2
+	}
+	if m.AcceptFreedLocations {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4195,6 +4248,26 @@ func (m *UpdateRetentionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptFreedLocations = bool(v != 0)
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptUnverifiedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptUnverifiedLocations = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field UploadInterval", wireType)
@@ -5690,6 +5763,46 @@ func (m *RestoreBucketRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptUnverifiedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptUnverifiedLocations = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptFreedLocations", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptFreedLocations = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

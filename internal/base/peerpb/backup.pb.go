@@ -23,158 +23,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type ExchangeBackupEndRequest struct {
-	state    protoimpl.MessageState `protogen:"open.v1"`
-	RegionId string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	CellId   uint32                 `protobuf:"varint,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	// Absent in a query.
-	End           *BackupEnd `protobuf:"bytes,3,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExchangeBackupEndRequest) Reset() {
-	*x = ExchangeBackupEndRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExchangeBackupEndRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExchangeBackupEndRequest) ProtoMessage() {}
-
-func (x *ExchangeBackupEndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExchangeBackupEndRequest.ProtoReflect.Descriptor instead.
-func (*ExchangeBackupEndRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *ExchangeBackupEndRequest) GetRegionId() string {
-	if x != nil {
-		return x.RegionId
-	}
-	return ""
-}
-
-func (x *ExchangeBackupEndRequest) GetCellId() uint32 {
-	if x != nil {
-		return x.CellId
-	}
-	return 0
-}
-
-func (x *ExchangeBackupEndRequest) GetEnd() *BackupEnd {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
-type ExchangeBackupEndResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Absent if the node has no record of the cell.
-	End           *BackupEnd `protobuf:"bytes,1,opt,name=end,proto3" json:"end,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExchangeBackupEndResponse) Reset() {
-	*x = ExchangeBackupEndResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExchangeBackupEndResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExchangeBackupEndResponse) ProtoMessage() {}
-
-func (x *ExchangeBackupEndResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExchangeBackupEndResponse.ProtoReflect.Descriptor instead.
-func (*ExchangeBackupEndResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ExchangeBackupEndResponse) GetEnd() *BackupEnd {
-	if x != nil {
-		return x.End
-	}
-	return nil
-}
-
-// BackupEndTable is the content of a node's file backup-ends.
-type BackupEndTable struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// By cell ID.
-	Ends          map[uint32]*BackupEnd `protobuf:"bytes,1,rep,name=ends,proto3" json:"ends,omitempty" protobuf_key:"varint,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *BackupEndTable) Reset() {
-	*x = BackupEndTable{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *BackupEndTable) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*BackupEndTable) ProtoMessage() {}
-
-func (x *BackupEndTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use BackupEndTable.ProtoReflect.Descriptor instead.
-func (*BackupEndTable) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *BackupEndTable) GetEnds() map[uint32]*BackupEnd {
-	if x != nil {
-		return x.Ends
-	}
-	return nil
-}
-
 type SetRetentionRequest struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	RegionId string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
@@ -188,7 +36,7 @@ type SetRetentionRequest struct {
 
 func (x *SetRetentionRequest) Reset() {
 	*x = SetRetentionRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -200,7 +48,7 @@ func (x *SetRetentionRequest) String() string {
 func (*SetRetentionRequest) ProtoMessage() {}
 
 func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -213,7 +61,7 @@ func (x *SetRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionRequest.ProtoReflect.Descriptor instead.
 func (*SetRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *SetRetentionRequest) GetRegionId() string {
@@ -252,7 +100,7 @@ type SetRetentionResponse struct {
 
 func (x *SetRetentionResponse) Reset() {
 	*x = SetRetentionResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -264,7 +112,7 @@ func (x *SetRetentionResponse) String() string {
 func (*SetRetentionResponse) ProtoMessage() {}
 
 func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -277,7 +125,7 @@ func (x *SetRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SetRetentionResponse.ProtoReflect.Descriptor instead.
 func (*SetRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{1}
 }
 
 // CellLog identifies the log of one incarnation of a cell.
@@ -292,7 +140,7 @@ type CellLog struct {
 
 func (x *CellLog) Reset() {
 	*x = CellLog{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +152,7 @@ func (x *CellLog) String() string {
 func (*CellLog) ProtoMessage() {}
 
 func (x *CellLog) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +165,7 @@ func (x *CellLog) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellLog.ProtoReflect.Descriptor instead.
 func (*CellLog) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *CellLog) GetRegionId() string {
@@ -355,7 +203,7 @@ type MemberDescription struct {
 
 func (x *MemberDescription) Reset() {
 	*x = MemberDescription{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -367,7 +215,7 @@ func (x *MemberDescription) String() string {
 func (*MemberDescription) ProtoMessage() {}
 
 func (x *MemberDescription) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -380,7 +228,7 @@ func (x *MemberDescription) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MemberDescription.ProtoReflect.Descriptor instead.
 func (*MemberDescription) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *MemberDescription) GetFirstIndex() uint64 {
@@ -427,7 +275,7 @@ type ShipSegmentRequest struct {
 
 func (x *ShipSegmentRequest) Reset() {
 	*x = ShipSegmentRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -439,7 +287,7 @@ func (x *ShipSegmentRequest) String() string {
 func (*ShipSegmentRequest) ProtoMessage() {}
 
 func (x *ShipSegmentRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -452,7 +300,7 @@ func (x *ShipSegmentRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipSegmentRequest.ProtoReflect.Descriptor instead.
 func (*ShipSegmentRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ShipSegmentRequest) GetLog() *CellLog {
@@ -507,7 +355,7 @@ type ShipSegmentResponse struct {
 
 func (x *ShipSegmentResponse) Reset() {
 	*x = ShipSegmentResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -519,7 +367,7 @@ func (x *ShipSegmentResponse) String() string {
 func (*ShipSegmentResponse) ProtoMessage() {}
 
 func (x *ShipSegmentResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -532,7 +380,7 @@ func (x *ShipSegmentResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ShipSegmentResponse.ProtoReflect.Descriptor instead.
 func (*ShipSegmentResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ShipSegmentResponse) GetSegment() string {
@@ -556,7 +404,7 @@ type BackupWriters struct {
 
 func (x *BackupWriters) Reset() {
 	*x = BackupWriters{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -568,7 +416,7 @@ func (x *BackupWriters) String() string {
 func (*BackupWriters) ProtoMessage() {}
 
 func (x *BackupWriters) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -581,7 +429,7 @@ func (x *BackupWriters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupWriters.ProtoReflect.Descriptor instead.
 func (*BackupWriters) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *BackupWriters) GetWriters() []*BackupWriters_Writer {
@@ -616,7 +464,7 @@ type PendingRestoreHolds struct {
 
 func (x *PendingRestoreHolds) Reset() {
 	*x = PendingRestoreHolds{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -628,7 +476,7 @@ func (x *PendingRestoreHolds) String() string {
 func (*PendingRestoreHolds) ProtoMessage() {}
 
 func (x *PendingRestoreHolds) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -641,7 +489,7 @@ func (x *PendingRestoreHolds) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PendingRestoreHolds.ProtoReflect.Descriptor instead.
 func (*PendingRestoreHolds) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PendingRestoreHolds) GetRequestByName() map[string]*v1.RestoreBucketRequest {
@@ -667,7 +515,7 @@ type RestorePoint struct {
 
 func (x *RestorePoint) Reset() {
 	*x = RestorePoint{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -679,7 +527,7 @@ func (x *RestorePoint) String() string {
 func (*RestorePoint) ProtoMessage() {}
 
 func (x *RestorePoint) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -692,7 +540,7 @@ func (x *RestorePoint) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestorePoint.ProtoReflect.Descriptor instead.
 func (*RestorePoint) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RestorePoint) GetBackupUrl() string {
@@ -749,7 +597,7 @@ type StageRestoreResponse struct {
 
 func (x *StageRestoreResponse) Reset() {
 	*x = StageRestoreResponse{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -761,7 +609,7 @@ func (x *StageRestoreResponse) String() string {
 func (*StageRestoreResponse) ProtoMessage() {}
 
 func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -774,7 +622,7 @@ func (x *StageRestoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StageRestoreResponse.ProtoReflect.Descriptor instead.
 func (*StageRestoreResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *StageRestoreResponse) GetState() []byte {
@@ -792,20 +640,22 @@ func (x *StageRestoreResponse) GetUnfinishedRestores() []*v1.RestoreBucketReques
 }
 
 type RestoreBucketInCellRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RegionId      string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
-	CellId        uint32                 `protobuf:"varint,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	RoutingKey    []byte                 `protobuf:"bytes,3,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
-	Time          *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
-	DryRun        bool                   `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
-	RestoreId     int64                  `protobuf:"varint,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state                     protoimpl.MessageState `protogen:"open.v1"`
+	RegionId                  string                 `protobuf:"bytes,1,opt,name=region_id,json=regionId,proto3" json:"region_id,omitempty"`
+	CellId                    uint32                 `protobuf:"varint,2,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	RoutingKey                []byte                 `protobuf:"bytes,3,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
+	Time                      *timestamppb.Timestamp `protobuf:"bytes,4,opt,name=time,proto3" json:"time,omitempty"`
+	DryRun                    bool                   `protobuf:"varint,5,opt,name=dry_run,json=dryRun,proto3" json:"dry_run,omitempty"`
+	RestoreId                 int64                  `protobuf:"varint,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	AcceptUnverifiedLocations bool                   `protobuf:"varint,7,opt,name=accept_unverified_locations,json=acceptUnverifiedLocations,proto3" json:"accept_unverified_locations,omitempty"`
+	AcceptFreedLocations      bool                   `protobuf:"varint,8,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
+	unknownFields             protoimpl.UnknownFields
+	sizeCache                 protoimpl.SizeCache
 }
 
 func (x *RestoreBucketInCellRequest) Reset() {
 	*x = RestoreBucketInCellRequest{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -817,7 +667,7 @@ func (x *RestoreBucketInCellRequest) String() string {
 func (*RestoreBucketInCellRequest) ProtoMessage() {}
 
 func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -830,7 +680,7 @@ func (x *RestoreBucketInCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketInCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketInCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *RestoreBucketInCellRequest) GetRegionId() string {
@@ -875,6 +725,20 @@ func (x *RestoreBucketInCellRequest) GetRestoreId() int64 {
 	return 0
 }
 
+func (x *RestoreBucketInCellRequest) GetAcceptUnverifiedLocations() bool {
+	if x != nil {
+		return x.AcceptUnverifiedLocations
+	}
+	return false
+}
+
+func (x *RestoreBucketInCellRequest) GetAcceptFreedLocations() bool {
+	if x != nil {
+		return x.AcceptFreedLocations
+	}
+	return false
+}
+
 // BackupSnapshot is the stored list of the files of a storage.Checkpoint.
 type BackupSnapshot struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -887,7 +751,7 @@ type BackupSnapshot struct {
 
 func (x *BackupSnapshot) Reset() {
 	*x = BackupSnapshot{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -899,7 +763,7 @@ func (x *BackupSnapshot) String() string {
 func (*BackupSnapshot) ProtoMessage() {}
 
 func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -912,7 +776,7 @@ func (x *BackupSnapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *BackupSnapshot) GetFiles() []*BackupSnapshot_File {
@@ -945,7 +809,7 @@ type BackupSegment struct {
 
 func (x *BackupSegment) Reset() {
 	*x = BackupSegment{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -957,7 +821,7 @@ func (x *BackupSegment) String() string {
 func (*BackupSegment) ProtoMessage() {}
 
 func (x *BackupSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -970,7 +834,7 @@ func (x *BackupSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSegment.ProtoReflect.Descriptor instead.
 func (*BackupSegment) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *BackupSegment) GetFirstIndex() uint64 {
@@ -1019,7 +883,7 @@ type BackupWriters_Writer struct {
 
 func (x *BackupWriters_Writer) Reset() {
 	*x = BackupWriters_Writer{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1031,7 +895,7 @@ func (x *BackupWriters_Writer) String() string {
 func (*BackupWriters_Writer) ProtoMessage() {}
 
 func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1044,7 +908,7 @@ func (x *BackupWriters_Writer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupWriters_Writer.ProtoReflect.Descriptor instead.
 func (*BackupWriters_Writer) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{9, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{6, 0}
 }
 
 func (x *BackupWriters_Writer) GetTerm() uint64 {
@@ -1102,7 +966,7 @@ type BackupSnapshot_File struct {
 
 func (x *BackupSnapshot_File) Reset() {
 	*x = BackupSnapshot_File{}
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1114,7 +978,7 @@ func (x *BackupSnapshot_File) String() string {
 func (*BackupSnapshot_File) ProtoMessage() {}
 
 func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_backup_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_backup_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1127,7 +991,7 @@ func (x *BackupSnapshot_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupSnapshot_File.ProtoReflect.Descriptor instead.
 func (*BackupSnapshot_File) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{14, 0}
+	return file_internal_base_peerpb_backup_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *BackupSnapshot_File) GetName() string {
@@ -1162,18 +1026,7 @@ var File_internal_base_peerpb_backup_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\n" +
-	"!internal/base/peerpb/backup.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a(internal/base/peerpb/release_limit.proto\"\x80\x01\n" +
-	"\x18ExchangeBackupEndRequest\x12\x1b\n" +
-	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
-	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12.\n" +
-	"\x03end\x18\x03 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\x03end\"K\n" +
-	"\x19ExchangeBackupEndResponse\x12.\n" +
-	"\x03end\x18\x01 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\x03end\"\xa8\x01\n" +
-	"\x0eBackupEndTable\x12?\n" +
-	"\x04ends\x18\x01 \x03(\v2+.cellindex.peer.v1.BackupEndTable.EndsEntryR\x04ends\x1aU\n" +
-	"\tEndsEntry\x12\x10\n" +
-	"\x03key\x18\x01 \x01(\rR\x03key\x122\n" +
-	"\x05value\x18\x02 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\x05value:\x028\x01\"\xad\x01\n" +
+	"!internal/base/peerpb/backup.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a(internal/base/peerpb/release_limit.proto\"\xad\x01\n" +
 	"\x13SetRetentionRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12;\n" +
@@ -1237,7 +1090,7 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\"\x81\x01\n" +
 	"\x14StageRestoreResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12S\n" +
-	"\x13unfinished_restores\x18\x02 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\"\xdb\x01\n" +
+	"\x13unfinished_restores\x18\x02 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\"\xd1\x02\n" +
 	"\x1aRestoreBucketInCellRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12\x1f\n" +
@@ -1246,7 +1099,9 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\x04time\x18\x04 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12\x17\n" +
 	"\adry_run\x18\x05 \x01(\bR\x06dryRun\x12\x1d\n" +
 	"\n" +
-	"restore_id\x18\x06 \x01(\x03R\trestoreId\"\xd9\x01\n" +
+	"restore_id\x18\x06 \x01(\x03R\trestoreId\x12>\n" +
+	"\x1baccept_unverified_locations\x18\a \x01(\bR\x19acceptUnverifiedLocations\x124\n" +
+	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\"\xd9\x01\n" +
 	"\x0eBackupSnapshot\x12<\n" +
 	"\x05files\x18\x01 \x03(\v2&.cellindex.peer.v1.BackupSnapshot.FileR\x05files\x12)\n" +
 	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\x1a^\n" +
@@ -1260,7 +1115,7 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"firstIndex\x12\x18\n" +
 	"\aentries\x18\x02 \x03(\fR\aentries\x12*\n" +
 	"\x11part_entry_counts\x18\x03 \x03(\rR\x0fpartEntryCounts\x12)\n" +
-	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xb1\x06\n" +
+	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion2\xc1\x05\n" +
 	"\x11CellBackupService\x12_\n" +
 	"\fSetRetention\x12&.cellindex.peer.v1.SetRetentionRequest\x1a'.cellindex.peer.v1.SetRetentionResponse\x12q\n" +
 	"\x12GrantReleaseLimits\x12,.cellindex.peer.v1.GrantReleaseLimitsRequest\x1a-.cellindex.peer.v1.GrantReleaseLimitsResponse\x12R\n" +
@@ -1268,8 +1123,7 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\vShipSegment\x12%.cellindex.peer.v1.ShipSegmentRequest\x1a&.cellindex.peer.v1.ShipSegmentResponse\x12X\n" +
 	"\fStageRestore\x12\x1f.cellindex.peer.v1.RestorePoint\x1a'.cellindex.peer.v1.StageRestoreResponse\x12_\n" +
 	"\rRestoreBucket\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a\x1f.cellindex.v1.BucketRestorePlan\x12k\n" +
-	"\x11AllocateRestoreID\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a'.cellindex.v1.AllocateRestoreIDResponse\x12n\n" +
-	"\x11ExchangeBackupEnd\x12+.cellindex.peer.v1.ExchangeBackupEndRequest\x1a,.cellindex.peer.v1.ExchangeBackupEndResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
+	"\x11AllocateRestoreID\x12-.cellindex.peer.v1.RestoreBucketInCellRequest\x1a'.cellindex.v1.AllocateRestoreIDResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
 	file_internal_base_peerpb_backup_proto_rawDescOnce sync.Once
@@ -1283,75 +1137,64 @@ func file_internal_base_peerpb_backup_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_backup_proto_rawDescData
 }
 
-var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
+var file_internal_base_peerpb_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_internal_base_peerpb_backup_proto_goTypes = []any{
-	(*ExchangeBackupEndRequest)(nil),     // 0: cellindex.peer.v1.ExchangeBackupEndRequest
-	(*ExchangeBackupEndResponse)(nil),    // 1: cellindex.peer.v1.ExchangeBackupEndResponse
-	(*BackupEndTable)(nil),               // 2: cellindex.peer.v1.BackupEndTable
-	(*SetRetentionRequest)(nil),          // 3: cellindex.peer.v1.SetRetentionRequest
-	(*SetRetentionResponse)(nil),         // 4: cellindex.peer.v1.SetRetentionResponse
-	(*CellLog)(nil),                      // 5: cellindex.peer.v1.CellLog
-	(*MemberDescription)(nil),            // 6: cellindex.peer.v1.MemberDescription
-	(*ShipSegmentRequest)(nil),           // 7: cellindex.peer.v1.ShipSegmentRequest
-	(*ShipSegmentResponse)(nil),          // 8: cellindex.peer.v1.ShipSegmentResponse
-	(*BackupWriters)(nil),                // 9: cellindex.peer.v1.BackupWriters
-	(*PendingRestoreHolds)(nil),          // 10: cellindex.peer.v1.PendingRestoreHolds
-	(*RestorePoint)(nil),                 // 11: cellindex.peer.v1.RestorePoint
-	(*StageRestoreResponse)(nil),         // 12: cellindex.peer.v1.StageRestoreResponse
-	(*RestoreBucketInCellRequest)(nil),   // 13: cellindex.peer.v1.RestoreBucketInCellRequest
-	(*BackupSnapshot)(nil),               // 14: cellindex.peer.v1.BackupSnapshot
-	(*BackupSegment)(nil),                // 15: cellindex.peer.v1.BackupSegment
-	nil,                                  // 16: cellindex.peer.v1.BackupEndTable.EndsEntry
-	(*BackupWriters_Writer)(nil),         // 17: cellindex.peer.v1.BackupWriters.Writer
-	nil,                                  // 18: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
-	nil,                                  // 19: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	nil,                                  // 20: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	(*BackupSnapshot_File)(nil),          // 21: cellindex.peer.v1.BackupSnapshot.File
-	(*BackupEnd)(nil),                    // 22: cellindex.peer.v1.BackupEnd
-	(*v1.RetentionSettings)(nil),         // 23: cellindex.v1.RetentionSettings
-	(*v1.RestoreBucketRequest)(nil),      // 24: cellindex.v1.RestoreBucketRequest
-	(*timestamppb.Timestamp)(nil),        // 25: google.protobuf.Timestamp
-	(*GrantReleaseLimitsRequest)(nil),    // 26: cellindex.peer.v1.GrantReleaseLimitsRequest
-	(*GrantReleaseLimitsResponse)(nil),   // 27: cellindex.peer.v1.GrantReleaseLimitsResponse
-	(*v1.BucketRestorePlan)(nil),         // 28: cellindex.v1.BucketRestorePlan
-	(*v1.AllocateRestoreIDResponse)(nil), // 29: cellindex.v1.AllocateRestoreIDResponse
+	(*SetRetentionRequest)(nil),          // 0: cellindex.peer.v1.SetRetentionRequest
+	(*SetRetentionResponse)(nil),         // 1: cellindex.peer.v1.SetRetentionResponse
+	(*CellLog)(nil),                      // 2: cellindex.peer.v1.CellLog
+	(*MemberDescription)(nil),            // 3: cellindex.peer.v1.MemberDescription
+	(*ShipSegmentRequest)(nil),           // 4: cellindex.peer.v1.ShipSegmentRequest
+	(*ShipSegmentResponse)(nil),          // 5: cellindex.peer.v1.ShipSegmentResponse
+	(*BackupWriters)(nil),                // 6: cellindex.peer.v1.BackupWriters
+	(*PendingRestoreHolds)(nil),          // 7: cellindex.peer.v1.PendingRestoreHolds
+	(*RestorePoint)(nil),                 // 8: cellindex.peer.v1.RestorePoint
+	(*StageRestoreResponse)(nil),         // 9: cellindex.peer.v1.StageRestoreResponse
+	(*RestoreBucketInCellRequest)(nil),   // 10: cellindex.peer.v1.RestoreBucketInCellRequest
+	(*BackupSnapshot)(nil),               // 11: cellindex.peer.v1.BackupSnapshot
+	(*BackupSegment)(nil),                // 12: cellindex.peer.v1.BackupSegment
+	(*BackupWriters_Writer)(nil),         // 13: cellindex.peer.v1.BackupWriters.Writer
+	nil,                                  // 14: cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	nil,                                  // 15: cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	nil,                                  // 16: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
+	(*BackupSnapshot_File)(nil),          // 17: cellindex.peer.v1.BackupSnapshot.File
+	(*v1.RetentionSettings)(nil),         // 18: cellindex.v1.RetentionSettings
+	(*v1.RestoreBucketRequest)(nil),      // 19: cellindex.v1.RestoreBucketRequest
+	(*timestamppb.Timestamp)(nil),        // 20: google.protobuf.Timestamp
+	(*GrantReleaseLimitsRequest)(nil),    // 21: cellindex.peer.v1.GrantReleaseLimitsRequest
+	(*GrantReleaseLimitsResponse)(nil),   // 22: cellindex.peer.v1.GrantReleaseLimitsResponse
+	(*v1.BucketRestorePlan)(nil),         // 23: cellindex.v1.BucketRestorePlan
+	(*v1.AllocateRestoreIDResponse)(nil), // 24: cellindex.v1.AllocateRestoreIDResponse
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
-	22, // 0: cellindex.peer.v1.ExchangeBackupEndRequest.end:type_name -> cellindex.peer.v1.BackupEnd
-	22, // 1: cellindex.peer.v1.ExchangeBackupEndResponse.end:type_name -> cellindex.peer.v1.BackupEnd
-	16, // 2: cellindex.peer.v1.BackupEndTable.ends:type_name -> cellindex.peer.v1.BackupEndTable.EndsEntry
-	23, // 3: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
-	5,  // 4: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
-	17, // 5: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
-	18, // 6: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
-	20, // 7: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
-	24, // 8: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	25, // 9: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
-	21, // 10: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	22, // 11: cellindex.peer.v1.BackupEndTable.EndsEntry.value:type_name -> cellindex.peer.v1.BackupEnd
-	19, // 12: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	24, // 13: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
-	3,  // 14: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	26, // 15: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:input_type -> cellindex.peer.v1.GrantReleaseLimitsRequest
-	5,  // 16: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
-	7,  // 17: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
-	11, // 18: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	13, // 19: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	13, // 20: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	0,  // 21: cellindex.peer.v1.CellBackupService.ExchangeBackupEnd:input_type -> cellindex.peer.v1.ExchangeBackupEndRequest
-	4,  // 22: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	27, // 23: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:output_type -> cellindex.peer.v1.GrantReleaseLimitsResponse
-	6,  // 24: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
-	8,  // 25: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	12, // 26: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	28, // 27: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	29, // 28: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	1,  // 29: cellindex.peer.v1.CellBackupService.ExchangeBackupEnd:output_type -> cellindex.peer.v1.ExchangeBackupEndResponse
-	22, // [22:30] is the sub-list for method output_type
-	14, // [14:22] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	18, // 0: cellindex.peer.v1.SetRetentionRequest.settings:type_name -> cellindex.v1.RetentionSettings
+	2,  // 1: cellindex.peer.v1.ShipSegmentRequest.log:type_name -> cellindex.peer.v1.CellLog
+	13, // 2: cellindex.peer.v1.BackupWriters.writers:type_name -> cellindex.peer.v1.BackupWriters.Writer
+	14, // 3: cellindex.peer.v1.BackupWriters.start_time_by_incarnation:type_name -> cellindex.peer.v1.BackupWriters.StartTimeByIncarnationEntry
+	16, // 4: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
+	19, // 5: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	20, // 6: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
+	17, // 7: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
+	15, // 8: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	19, // 9: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
+	0,  // 10: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
+	21, // 11: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:input_type -> cellindex.peer.v1.GrantReleaseLimitsRequest
+	2,  // 12: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
+	4,  // 13: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	8,  // 14: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	10, // 15: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	10, // 16: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	1,  // 17: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	22, // 18: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:output_type -> cellindex.peer.v1.GrantReleaseLimitsResponse
+	3,  // 19: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
+	5,  // 20: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	9,  // 21: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	23, // 22: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	24, // 23: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	17, // [17:24] is the sub-list for method output_type
+	10, // [10:17] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_backup_proto_init() }
@@ -1359,7 +1202,6 @@ func file_internal_base_peerpb_backup_proto_init() {
 	if File_internal_base_peerpb_backup_proto != nil {
 		return
 	}
-	file_internal_base_peerpb_cell_proto_init()
 	file_internal_base_peerpb_release_limit_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1367,7 +1209,7 @@ func file_internal_base_peerpb_backup_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_backup_proto_rawDesc), len(file_internal_base_peerpb_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   22,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -27,7 +27,6 @@ const (
 	CellBackupService_StageRestore_FullMethodName       = "/cellindex.peer.v1.CellBackupService/StageRestore"
 	CellBackupService_RestoreBucket_FullMethodName      = "/cellindex.peer.v1.CellBackupService/RestoreBucket"
 	CellBackupService_AllocateRestoreID_FullMethodName  = "/cellindex.peer.v1.CellBackupService/AllocateRestoreID"
-	CellBackupService_ExchangeBackupEnd_FullMethodName  = "/cellindex.peer.v1.CellBackupService/ExchangeBackupEnd"
 )
 
 // CellBackupServiceClient is the client API for CellBackupService service.
@@ -50,8 +49,6 @@ type CellBackupServiceClient interface {
 	RestoreBucket(ctx context.Context, in *RestoreBucketInCellRequest, opts ...grpc.CallOption) (*v1.BucketRestorePlan, error)
 	// AllocateRestoreID fails like RestoreBucket, and reads only the first three fields of its request.
 	AllocateRestoreID(ctx context.Context, in *RestoreBucketInCellRequest, opts ...grpc.CallOption) (*v1.AllocateRestoreIDResponse, error)
-	// ExchangeBackupEnd durably stores a later end of a cell's backup, and returns the latest that the node has.
-	ExchangeBackupEnd(ctx context.Context, in *ExchangeBackupEndRequest, opts ...grpc.CallOption) (*ExchangeBackupEndResponse, error)
 }
 
 type cellBackupServiceClient struct {
@@ -132,16 +129,6 @@ func (c *cellBackupServiceClient) AllocateRestoreID(ctx context.Context, in *Res
 	return out, nil
 }
 
-func (c *cellBackupServiceClient) ExchangeBackupEnd(ctx context.Context, in *ExchangeBackupEndRequest, opts ...grpc.CallOption) (*ExchangeBackupEndResponse, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(ExchangeBackupEndResponse)
-	err := c.cc.Invoke(ctx, CellBackupService_ExchangeBackupEnd_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
 // CellBackupServiceServer is the server API for CellBackupService service.
 // All implementations must embed UnimplementedCellBackupServiceServer
 // for forward compatibility.
@@ -162,8 +149,6 @@ type CellBackupServiceServer interface {
 	RestoreBucket(context.Context, *RestoreBucketInCellRequest) (*v1.BucketRestorePlan, error)
 	// AllocateRestoreID fails like RestoreBucket, and reads only the first three fields of its request.
 	AllocateRestoreID(context.Context, *RestoreBucketInCellRequest) (*v1.AllocateRestoreIDResponse, error)
-	// ExchangeBackupEnd durably stores a later end of a cell's backup, and returns the latest that the node has.
-	ExchangeBackupEnd(context.Context, *ExchangeBackupEndRequest) (*ExchangeBackupEndResponse, error)
 	mustEmbedUnimplementedCellBackupServiceServer()
 }
 
@@ -194,9 +179,6 @@ func (UnimplementedCellBackupServiceServer) RestoreBucket(context.Context, *Rest
 }
 func (UnimplementedCellBackupServiceServer) AllocateRestoreID(context.Context, *RestoreBucketInCellRequest) (*v1.AllocateRestoreIDResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AllocateRestoreID not implemented")
-}
-func (UnimplementedCellBackupServiceServer) ExchangeBackupEnd(context.Context, *ExchangeBackupEndRequest) (*ExchangeBackupEndResponse, error) {
-	return nil, status.Error(codes.Unimplemented, "method ExchangeBackupEnd not implemented")
 }
 func (UnimplementedCellBackupServiceServer) mustEmbedUnimplementedCellBackupServiceServer() {}
 func (UnimplementedCellBackupServiceServer) testEmbeddedByValue()                           {}
@@ -345,24 +327,6 @@ func _CellBackupService_AllocateRestoreID_Handler(srv interface{}, ctx context.C
 	return interceptor(ctx, in, info, handler)
 }
 
-func _CellBackupService_ExchangeBackupEnd_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(ExchangeBackupEndRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(CellBackupServiceServer).ExchangeBackupEnd(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: CellBackupService_ExchangeBackupEnd_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(CellBackupServiceServer).ExchangeBackupEnd(ctx, req.(*ExchangeBackupEndRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 // CellBackupService_ServiceDesc is the grpc.ServiceDesc for CellBackupService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -397,10 +361,6 @@ var CellBackupService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AllocateRestoreID",
 			Handler:    _CellBackupService_AllocateRestoreID_Handler,
-		},
-		{
-			MethodName: "ExchangeBackupEnd",
-			Handler:    _CellBackupService_ExchangeBackupEnd_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

@@ -400,9 +400,12 @@ type SpanRecord struct {
 	SkippedTime int64                  `protobuf:"varint,5,opt,name=skipped_time,json=skippedTime,proto3" json:"skipped_time,omitempty"`
 	ResumeTime  int64                  `protobuf:"varint,6,opt,name=resume_time,json=resumeTime,proto3" json:"resume_time,omitempty"`
 	// 0 before protocol version 5.
-	HistoryId     uint64 `protobuf:"fixed64,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryId         uint64 `protobuf:"fixed64,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Lineage           int64  `protobuf:"varint,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	LineageResumeTime int64  `protobuf:"varint,11,opt,name=lineage_resume_time,json=lineageResumeTime,proto3" json:"lineage_resume_time,omitempty"`
+	LostReleaseTime   int64  `protobuf:"varint,12,opt,name=lost_release_time,json=lostReleaseTime,proto3" json:"lost_release_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SpanRecord) Reset() {
@@ -480,6 +483,27 @@ func (x *SpanRecord) GetResumeTime() int64 {
 func (x *SpanRecord) GetHistoryId() uint64 {
 	if x != nil {
 		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *SpanRecord) GetLineage() int64 {
+	if x != nil {
+		return x.Lineage
+	}
+	return 0
+}
+
+func (x *SpanRecord) GetLineageResumeTime() int64 {
+	if x != nil {
+		return x.LineageResumeTime
+	}
+	return 0
+}
+
+func (x *SpanRecord) GetLostReleaseTime() int64 {
+	if x != nil {
+		return x.LostReleaseTime
 	}
 	return 0
 }
@@ -1085,15 +1109,9 @@ func (x *CellReport) GetReleaseLimit() *ReleaseLimitStatus {
 type BackupEnd struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Unix time at which that backup was enabled.
-	EnableTime  int64  `protobuf:"varint,1,opt,name=enable_time,json=enableTime,proto3" json:"enable_time,omitempty"`
-	Incarnation uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Index       uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
-	// The latest release of that incarnation's marks, as a cell time and a Unix time. The control cell records neither.
-	ReleasedCellTime int64 `protobuf:"varint,4,opt,name=released_cell_time,json=releasedCellTime,proto3" json:"released_cell_time,omitempty"`
-	ReleasedTime     int64 `protobuf:"varint,5,opt,name=released_time,json=releasedTime,proto3" json:"released_time,omitempty"`
-	// The names of the cell's witnesses while it was running. Empty if the node has only listed the marks of a
-	// stopped cell, which can follow a rollback.
-	Witnesses     []string `protobuf:"bytes,6,rep,name=witnesses,proto3" json:"witnesses,omitempty"`
+	EnableTime    int64  `protobuf:"varint,1,opt,name=enable_time,json=enableTime,proto3" json:"enable_time,omitempty"`
+	Incarnation   uint64 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Index         uint64 `protobuf:"varint,3,opt,name=index,proto3" json:"index,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1147,27 +1165,6 @@ func (x *BackupEnd) GetIndex() uint64 {
 		return x.Index
 	}
 	return 0
-}
-
-func (x *BackupEnd) GetReleasedCellTime() int64 {
-	if x != nil {
-		return x.ReleasedCellTime
-	}
-	return 0
-}
-
-func (x *BackupEnd) GetReleasedTime() int64 {
-	if x != nil {
-		return x.ReleasedTime
-	}
-	return 0
-}
-
-func (x *BackupEnd) GetWitnesses() []string {
-	if x != nil {
-		return x.Witnesses
-	}
-	return nil
 }
 
 // CellCounters count from the start of the replica.
@@ -1614,7 +1611,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xee\x01\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\xe4\x02\n" +
 	"\n" +
 	"SpanRecord\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x12\n" +
@@ -1626,7 +1623,11 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\vresume_time\x18\x06 \x01(\x03R\n" +
 	"resumeTime\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\t \x01(\x06R\thistoryIdJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xd0\x01\n" +
+	"history_id\x18\t \x01(\x06R\thistoryId\x12\x18\n" +
+	"\alineage\x18\n" +
+	" \x01(\x03R\alineage\x12.\n" +
+	"\x13lineage_resume_time\x18\v \x01(\x03R\x11lineageResumeTime\x12*\n" +
+	"\x11lost_release_time\x18\f \x01(\x03R\x0flostReleaseTimeJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xd0\x01\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x16\n" +
@@ -1685,15 +1686,12 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x10stopped_restores\x18\x17 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x0fstoppedRestores\x12;\n" +
 	"\n" +
 	"backup_end\x18\x18 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\tbackupEnd\x12J\n" +
-	"\rrelease_limit\x18\x19 \x01(\v2%.cellindex.peer.v1.ReleaseLimitStatusR\freleaseLimit\"\xd5\x01\n" +
+	"\rrelease_limit\x18\x19 \x01(\v2%.cellindex.peer.v1.ReleaseLimitStatusR\freleaseLimit\"j\n" +
 	"\tBackupEnd\x12\x1f\n" +
 	"\venable_time\x18\x01 \x01(\x03R\n" +
 	"enableTime\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
-	"\x05index\x18\x03 \x01(\x04R\x05index\x12,\n" +
-	"\x12released_cell_time\x18\x04 \x01(\x03R\x10releasedCellTime\x12#\n" +
-	"\rreleased_time\x18\x05 \x01(\x03R\freleasedTime\x12\x1c\n" +
-	"\twitnesses\x18\x06 \x03(\tR\twitnesses\"\xa8\x01\n" +
+	"\x05index\x18\x03 \x01(\x04R\x05indexJ\x04\b\x04\x10\a\"\xa8\x01\n" +
 	"\fCellCounters\x12\x14\n" +
 	"\x05reads\x18\x01 \x01(\x04R\x05reads\x12\x16\n" +
 	"\x06writes\x18\x02 \x01(\x04R\x06writes\x12\x1e\n" +

@@ -154,6 +154,9 @@ func (m *SpanRecord) CloneVT() *SpanRecord {
 	r.SkippedTime = m.SkippedTime
 	r.ResumeTime = m.ResumeTime
 	r.HistoryId = m.HistoryId
+	r.Lineage = m.Lineage
+	r.LineageResumeTime = m.LineageResumeTime
+	r.LostReleaseTime = m.LostReleaseTime
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Span }); ok {
 			r.Span = vtpb.CloneVT()
@@ -431,13 +434,6 @@ func (m *BackupEnd) CloneVT() *BackupEnd {
 	r.EnableTime = m.EnableTime
 	r.Incarnation = m.Incarnation
 	r.Index = m.Index
-	r.ReleasedCellTime = m.ReleasedCellTime
-	r.ReleasedTime = m.ReleasedTime
-	if rhs := m.Witnesses; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.Witnesses = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -815,6 +811,15 @@ func (this *SpanRecord) EqualVT(that *SpanRecord) bool {
 		return false
 	}
 	if this.HistoryId != that.HistoryId {
+		return false
+	}
+	if this.Lineage != that.Lineage {
+		return false
+	}
+	if this.LineageResumeTime != that.LineageResumeTime {
+		return false
+	}
+	if this.LostReleaseTime != that.LostReleaseTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1232,21 +1237,6 @@ func (this *BackupEnd) EqualVT(that *BackupEnd) bool {
 	}
 	if this.Index != that.Index {
 		return false
-	}
-	if this.ReleasedCellTime != that.ReleasedCellTime {
-		return false
-	}
-	if this.ReleasedTime != that.ReleasedTime {
-		return false
-	}
-	if len(this.Witnesses) != len(that.Witnesses) {
-		return false
-	}
-	for i, vx := range this.Witnesses {
-		vy := that.Witnesses[i]
-		if vx != vy {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1815,6 +1805,21 @@ func (m *SpanRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.LostReleaseTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostReleaseTime))
+		i--
+		dAtA[i] = 0x60
+	}
+	if m.LineageResumeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LineageResumeTime))
+		i--
+		dAtA[i] = 0x58
+	}
+	if m.Lineage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Lineage))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.HistoryId != 0 {
 		i -= 8
@@ -2564,25 +2569,6 @@ func (m *BackupEnd) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Witnesses) > 0 {
-		for iNdEx := len(m.Witnesses) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.Witnesses[iNdEx])
-			copy(dAtA[i:], m.Witnesses[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Witnesses[iNdEx])))
-			i--
-			dAtA[i] = 0x32
-		}
-	}
-	if m.ReleasedTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedTime))
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.ReleasedCellTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ReleasedCellTime))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.Index != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Index))
 		i--
@@ -3122,6 +3108,15 @@ func (m *SpanRecord) SizeVT() (n int) {
 	if m.HistoryId != 0 {
 		n += 9
 	}
+	if m.Lineage != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Lineage))
+	}
+	if m.LineageResumeTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LineageResumeTime))
+	}
+	if m.LostReleaseTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostReleaseTime))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3412,18 +3407,6 @@ func (m *BackupEnd) SizeVT() (n int) {
 	}
 	if m.Index != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Index))
-	}
-	if m.ReleasedCellTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedCellTime))
-	}
-	if m.ReleasedTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.ReleasedTime))
-	}
-	if len(m.Witnesses) > 0 {
-		for _, s := range m.Witnesses {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4502,6 +4485,63 @@ func (m *SpanRecord) UnmarshalVT(dAtA []byte) error {
 			}
 			m.HistoryId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Lineage", wireType)
+			}
+			m.Lineage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Lineage |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LineageResumeTime", wireType)
+			}
+			m.LineageResumeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LineageResumeTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LostReleaseTime", wireType)
+			}
+			m.LostReleaseTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LostReleaseTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6188,76 +6228,6 @@ func (m *BackupEnd) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedCellTime", wireType)
-			}
-			m.ReleasedCellTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReleasedCellTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ReleasedTime", wireType)
-			}
-			m.ReleasedTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.ReleasedTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Witnesses", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Witnesses = append(m.Witnesses, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

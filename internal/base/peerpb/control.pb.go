@@ -22,59 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-type GetBackupEndRequest struct {
-	state  protoimpl.MessageState `protogen:"open.v1"`
-	CellId uint32                 `protobuf:"varint,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	// BackupEnd.enable_time of the backup.
-	EnableTime    int64 `protobuf:"varint,2,opt,name=enable_time,json=enableTime,proto3" json:"enable_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *GetBackupEndRequest) Reset() {
-	*x = GetBackupEndRequest{}
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[0]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *GetBackupEndRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*GetBackupEndRequest) ProtoMessage() {}
-
-func (x *GetBackupEndRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[0]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use GetBackupEndRequest.ProtoReflect.Descriptor instead.
-func (*GetBackupEndRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{0}
-}
-
-func (x *GetBackupEndRequest) GetCellId() uint32 {
-	if x != nil {
-		return x.CellId
-	}
-	return 0
-}
-
-func (x *GetBackupEndRequest) GetEnableTime() int64 {
-	if x != nil {
-		return x.EnableTime
-	}
-	return 0
-}
-
 type RegisterNodeRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Node  *v1.RoutingNode        `protobuf:"bytes,1,opt,name=node,proto3" json:"node,omitempty"`
@@ -86,7 +33,7 @@ type RegisterNodeRequest struct {
 
 func (x *RegisterNodeRequest) Reset() {
 	*x = RegisterNodeRequest{}
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[1]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[0]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -98,7 +45,7 @@ func (x *RegisterNodeRequest) String() string {
 func (*RegisterNodeRequest) ProtoMessage() {}
 
 func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[1]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[0]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -111,7 +58,7 @@ func (x *RegisterNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeRequest.ProtoReflect.Descriptor instead.
 func (*RegisterNodeRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{0}
 }
 
 func (x *RegisterNodeRequest) GetNode() *v1.RoutingNode {
@@ -136,7 +83,7 @@ type RegisterNodeResponse struct {
 
 func (x *RegisterNodeResponse) Reset() {
 	*x = RegisterNodeResponse{}
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -148,7 +95,7 @@ func (x *RegisterNodeResponse) String() string {
 func (*RegisterNodeResponse) ProtoMessage() {}
 
 func (x *RegisterNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -161,7 +108,7 @@ func (x *RegisterNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterNodeResponse.ProtoReflect.Descriptor instead.
 func (*RegisterNodeResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{1}
 }
 
 // ControlState is what the control cell replicates besides the routing map. It
@@ -204,7 +151,7 @@ type ControlState struct {
 
 func (x *ControlState) Reset() {
 	*x = ControlState{}
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -216,7 +163,7 @@ func (x *ControlState) String() string {
 func (*ControlState) ProtoMessage() {}
 
 func (x *ControlState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -229,7 +176,7 @@ func (x *ControlState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlState.ProtoReflect.Descriptor instead.
 func (*ControlState) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ControlState) GetRevision() uint64 {
@@ -368,7 +315,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -380,7 +327,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -393,7 +340,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *NodeSet) GetNames() []string {
@@ -414,7 +361,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -426,7 +373,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -439,7 +386,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Withdrawal) GetTime() int64 {
@@ -475,7 +422,7 @@ type AnonymousClaim struct {
 
 func (x *AnonymousClaim) Reset() {
 	*x = AnonymousClaim{}
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -487,7 +434,7 @@ func (x *AnonymousClaim) String() string {
 func (*AnonymousClaim) ProtoMessage() {}
 
 func (x *AnonymousClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -500,7 +447,7 @@ func (x *AnonymousClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnonymousClaim.ProtoReflect.Descriptor instead.
 func (*AnonymousClaim) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *AnonymousClaim) GetTime() int64 {
@@ -521,11 +468,7 @@ var File_internal_base_peerpb_control_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\n" +
-	"\"internal/base/peerpb/control.proto\x12\x11cellindex.peer.v1\x1a\x1capi/cellindex/v1/admin.proto\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1bapi/cellindex/v1/move.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a(internal/base/peerpb/release_limit.proto\"O\n" +
-	"\x13GetBackupEndRequest\x12\x17\n" +
-	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12\x1f\n" +
-	"\venable_time\x18\x02 \x01(\x03R\n" +
-	"enableTime\"[\n" +
+	"\"internal/base/peerpb/control.proto\x12\x11cellindex.peer.v1\x1a\x1capi/cellindex/v1/admin.proto\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1bapi/cellindex/v1/move.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a(internal/base/peerpb/release_limit.proto\"[\n" +
 	"\x13RegisterNodeRequest\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.cellindex.v1.RoutingNodeR\x04node\x12\x15\n" +
 	"\x06is_new\x18\x02 \x01(\bR\x05isNew\"\x16\n" +
@@ -566,10 +509,9 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\x05cells\x18\x03 \x03(\tR\x05cells\":\n" +
 	"\x0eAnonymousClaim\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes2\xab\x02\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes2\xd5\x01\n" +
 	"\x0eControlService\x12_\n" +
-	"\fRegisterNode\x12&.cellindex.peer.v1.RegisterNodeRequest\x1a'.cellindex.peer.v1.RegisterNodeResponse\x12T\n" +
-	"\fGetBackupEnd\x12&.cellindex.peer.v1.GetBackupEndRequest\x1a\x1c.cellindex.peer.v1.BackupEnd\x12b\n" +
+	"\fRegisterNode\x12&.cellindex.peer.v1.RegisterNodeRequest\x1a'.cellindex.peer.v1.RegisterNodeResponse\x12b\n" +
 	"\x11CloseReleaseLimit\x12+.cellindex.peer.v1.CloseReleaseLimitRequest\x1a .cellindex.peer.v1.ReleaseRecordB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
@@ -584,45 +526,41 @@ func file_internal_base_peerpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_control_proto_rawDescData
 }
 
-var file_internal_base_peerpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
+var file_internal_base_peerpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_base_peerpb_control_proto_goTypes = []any{
-	(*GetBackupEndRequest)(nil),      // 0: cellindex.peer.v1.GetBackupEndRequest
-	(*RegisterNodeRequest)(nil),      // 1: cellindex.peer.v1.RegisterNodeRequest
-	(*RegisterNodeResponse)(nil),     // 2: cellindex.peer.v1.RegisterNodeResponse
-	(*ControlState)(nil),             // 3: cellindex.peer.v1.ControlState
-	(*NodeSet)(nil),                  // 4: cellindex.peer.v1.NodeSet
-	(*Withdrawal)(nil),               // 5: cellindex.peer.v1.Withdrawal
-	(*AnonymousClaim)(nil),           // 6: cellindex.peer.v1.AnonymousClaim
-	(*v1.RoutingNode)(nil),           // 7: cellindex.v1.RoutingNode
-	(*v1.Automation)(nil),            // 8: cellindex.v1.Automation
-	(*v1.Operation)(nil),             // 9: cellindex.v1.Operation
-	(*v1.Move)(nil),                  // 10: cellindex.v1.Move
-	(*v1.RoutingCell)(nil),           // 11: cellindex.v1.RoutingCell
-	(*v1.RateLimit)(nil),             // 12: cellindex.v1.RateLimit
-	(*v1.RetentionSettings)(nil),     // 13: cellindex.v1.RetentionSettings
-	(*CloseReleaseLimitRequest)(nil), // 14: cellindex.peer.v1.CloseReleaseLimitRequest
-	(*BackupEnd)(nil),                // 15: cellindex.peer.v1.BackupEnd
-	(*ReleaseRecord)(nil),            // 16: cellindex.peer.v1.ReleaseRecord
+	(*RegisterNodeRequest)(nil),      // 0: cellindex.peer.v1.RegisterNodeRequest
+	(*RegisterNodeResponse)(nil),     // 1: cellindex.peer.v1.RegisterNodeResponse
+	(*ControlState)(nil),             // 2: cellindex.peer.v1.ControlState
+	(*NodeSet)(nil),                  // 3: cellindex.peer.v1.NodeSet
+	(*Withdrawal)(nil),               // 4: cellindex.peer.v1.Withdrawal
+	(*AnonymousClaim)(nil),           // 5: cellindex.peer.v1.AnonymousClaim
+	(*v1.RoutingNode)(nil),           // 6: cellindex.v1.RoutingNode
+	(*v1.Automation)(nil),            // 7: cellindex.v1.Automation
+	(*v1.Operation)(nil),             // 8: cellindex.v1.Operation
+	(*v1.Move)(nil),                  // 9: cellindex.v1.Move
+	(*v1.RoutingCell)(nil),           // 10: cellindex.v1.RoutingCell
+	(*v1.RateLimit)(nil),             // 11: cellindex.v1.RateLimit
+	(*v1.RetentionSettings)(nil),     // 12: cellindex.v1.RetentionSettings
+	(*CloseReleaseLimitRequest)(nil), // 13: cellindex.peer.v1.CloseReleaseLimitRequest
+	(*ReleaseRecord)(nil),            // 14: cellindex.peer.v1.ReleaseRecord
 }
 var file_internal_base_peerpb_control_proto_depIdxs = []int32{
-	7,  // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
-	8,  // 1: cellindex.peer.v1.ControlState.automation:type_name -> cellindex.v1.Automation
-	9,  // 2: cellindex.peer.v1.ControlState.operations:type_name -> cellindex.v1.Operation
-	10, // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
-	11, // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
-	5,  // 5: cellindex.peer.v1.ControlState.withdrawals:type_name -> cellindex.peer.v1.Withdrawal
-	6,  // 6: cellindex.peer.v1.ControlState.anonymous_claims:type_name -> cellindex.peer.v1.AnonymousClaim
-	12, // 7: cellindex.peer.v1.ControlState.rate_limits:type_name -> cellindex.v1.RateLimit
-	13, // 8: cellindex.peer.v1.ControlState.retention:type_name -> cellindex.v1.RetentionSettings
-	4,  // 9: cellindex.peer.v1.ControlState.control_only_nodes:type_name -> cellindex.peer.v1.NodeSet
-	1,  // 10: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
-	0,  // 11: cellindex.peer.v1.ControlService.GetBackupEnd:input_type -> cellindex.peer.v1.GetBackupEndRequest
-	14, // 12: cellindex.peer.v1.ControlService.CloseReleaseLimit:input_type -> cellindex.peer.v1.CloseReleaseLimitRequest
-	2,  // 13: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
-	15, // 14: cellindex.peer.v1.ControlService.GetBackupEnd:output_type -> cellindex.peer.v1.BackupEnd
-	16, // 15: cellindex.peer.v1.ControlService.CloseReleaseLimit:output_type -> cellindex.peer.v1.ReleaseRecord
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
+	6,  // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
+	7,  // 1: cellindex.peer.v1.ControlState.automation:type_name -> cellindex.v1.Automation
+	8,  // 2: cellindex.peer.v1.ControlState.operations:type_name -> cellindex.v1.Operation
+	9,  // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
+	10, // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
+	4,  // 5: cellindex.peer.v1.ControlState.withdrawals:type_name -> cellindex.peer.v1.Withdrawal
+	5,  // 6: cellindex.peer.v1.ControlState.anonymous_claims:type_name -> cellindex.peer.v1.AnonymousClaim
+	11, // 7: cellindex.peer.v1.ControlState.rate_limits:type_name -> cellindex.v1.RateLimit
+	12, // 8: cellindex.peer.v1.ControlState.retention:type_name -> cellindex.v1.RetentionSettings
+	3,  // 9: cellindex.peer.v1.ControlState.control_only_nodes:type_name -> cellindex.peer.v1.NodeSet
+	0,  // 10: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
+	13, // 11: cellindex.peer.v1.ControlService.CloseReleaseLimit:input_type -> cellindex.peer.v1.CloseReleaseLimitRequest
+	1,  // 12: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
+	14, // 13: cellindex.peer.v1.ControlService.CloseReleaseLimit:output_type -> cellindex.peer.v1.ReleaseRecord
+	12, // [12:14] is the sub-list for method output_type
+	10, // [10:12] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name
@@ -633,16 +571,15 @@ func file_internal_base_peerpb_control_proto_init() {
 	if File_internal_base_peerpb_control_proto != nil {
 		return
 	}
-	file_internal_base_peerpb_cell_proto_init()
 	file_internal_base_peerpb_release_limit_proto_init()
-	file_internal_base_peerpb_control_proto_msgTypes[3].OneofWrappers = []any{}
+	file_internal_base_peerpb_control_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_control_proto_rawDesc), len(file_internal_base_peerpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   7,
+			NumMessages:   6,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -20,7 +20,6 @@ const _ = grpc.SupportPackageIsVersion9
 
 const (
 	ControlService_RegisterNode_FullMethodName      = "/cellindex.peer.v1.ControlService/RegisterNode"
-	ControlService_GetBackupEnd_FullMethodName      = "/cellindex.peer.v1.ControlService/GetBackupEnd"
 	ControlService_CloseReleaseLimit_FullMethodName = "/cellindex.peer.v1.ControlService/CloseReleaseLimit"
 )
 
@@ -32,8 +31,6 @@ const (
 type ControlServiceClient interface {
 	// RegisterNode adds a node to the routing map, or changes its address.
 	RegisterNode(ctx context.Context, in *RegisterNodeRequest, opts ...grpc.CallOption) (*RegisterNodeResponse, error)
-	// GetBackupEnd returns the end that a cell has last reported for its backup, or an empty message.
-	GetBackupEnd(ctx context.Context, in *GetBackupEndRequest, opts ...grpc.CallOption) (*BackupEnd, error)
 	// CloseReleaseLimit commits that the earlier incarnations of a cell get no further limit, and returns its record.
 	CloseReleaseLimit(ctx context.Context, in *CloseReleaseLimitRequest, opts ...grpc.CallOption) (*ReleaseRecord, error)
 }
@@ -50,16 +47,6 @@ func (c *controlServiceClient) RegisterNode(ctx context.Context, in *RegisterNod
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RegisterNodeResponse)
 	err := c.cc.Invoke(ctx, ControlService_RegisterNode_FullMethodName, in, out, cOpts...)
-	if err != nil {
-		return nil, err
-	}
-	return out, nil
-}
-
-func (c *controlServiceClient) GetBackupEnd(ctx context.Context, in *GetBackupEndRequest, opts ...grpc.CallOption) (*BackupEnd, error) {
-	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
-	out := new(BackupEnd)
-	err := c.cc.Invoke(ctx, ControlService_GetBackupEnd_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -84,8 +71,6 @@ func (c *controlServiceClient) CloseReleaseLimit(ctx context.Context, in *CloseR
 type ControlServiceServer interface {
 	// RegisterNode adds a node to the routing map, or changes its address.
 	RegisterNode(context.Context, *RegisterNodeRequest) (*RegisterNodeResponse, error)
-	// GetBackupEnd returns the end that a cell has last reported for its backup, or an empty message.
-	GetBackupEnd(context.Context, *GetBackupEndRequest) (*BackupEnd, error)
 	// CloseReleaseLimit commits that the earlier incarnations of a cell get no further limit, and returns its record.
 	CloseReleaseLimit(context.Context, *CloseReleaseLimitRequest) (*ReleaseRecord, error)
 	mustEmbedUnimplementedControlServiceServer()
@@ -100,9 +85,6 @@ type UnimplementedControlServiceServer struct{}
 
 func (UnimplementedControlServiceServer) RegisterNode(context.Context, *RegisterNodeRequest) (*RegisterNodeResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RegisterNode not implemented")
-}
-func (UnimplementedControlServiceServer) GetBackupEnd(context.Context, *GetBackupEndRequest) (*BackupEnd, error) {
-	return nil, status.Error(codes.Unimplemented, "method GetBackupEnd not implemented")
 }
 func (UnimplementedControlServiceServer) CloseReleaseLimit(context.Context, *CloseReleaseLimitRequest) (*ReleaseRecord, error) {
 	return nil, status.Error(codes.Unimplemented, "method CloseReleaseLimit not implemented")
@@ -146,24 +128,6 @@ func _ControlService_RegisterNode_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
-func _ControlService_GetBackupEnd_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
-	in := new(GetBackupEndRequest)
-	if err := dec(in); err != nil {
-		return nil, err
-	}
-	if interceptor == nil {
-		return srv.(ControlServiceServer).GetBackupEnd(ctx, in)
-	}
-	info := &grpc.UnaryServerInfo{
-		Server:     srv,
-		FullMethod: ControlService_GetBackupEnd_FullMethodName,
-	}
-	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
-		return srv.(ControlServiceServer).GetBackupEnd(ctx, req.(*GetBackupEndRequest))
-	}
-	return interceptor(ctx, in, info, handler)
-}
-
 func _ControlService_CloseReleaseLimit_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CloseReleaseLimitRequest)
 	if err := dec(in); err != nil {
@@ -192,10 +156,6 @@ var ControlService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "RegisterNode",
 			Handler:    _ControlService_RegisterNode_Handler,
-		},
-		{
-			MethodName: "GetBackupEnd",
-			Handler:    _ControlService_GetBackupEnd_Handler,
 		},
 		{
 			MethodName: "CloseReleaseLimit",

@@ -22,24 +22,6 @@ const (
 	_ = protoimpl.EnforceVersion(protoimpl.MaxVersion - 20)
 )
 
-func (m *GetBackupEndRequest) CloneVT() *GetBackupEndRequest {
-	if m == nil {
-		return (*GetBackupEndRequest)(nil)
-	}
-	r := new(GetBackupEndRequest)
-	r.CellId = m.CellId
-	r.EnableTime = m.EnableTime
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *GetBackupEndRequest) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
 func (m *RegisterNodeRequest) CloneVT() *RegisterNodeRequest {
 	if m == nil {
 		return (*RegisterNodeRequest)(nil)
@@ -263,28 +245,6 @@ func (m *AnonymousClaim) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
-func (this *GetBackupEndRequest) EqualVT(that *GetBackupEndRequest) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.CellId != that.CellId {
-		return false
-	}
-	if this.EnableTime != that.EnableTime {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *GetBackupEndRequest) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*GetBackupEndRequest)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
 func (this *RegisterNodeRequest) EqualVT(that *RegisterNodeRequest) bool {
 	if this == that {
 		return true
@@ -615,49 +575,6 @@ func (this *AnonymousClaim) EqualMessageVT(thatMsg proto.Message) bool {
 	}
 	return this.EqualVT(that)
 }
-func (m *GetBackupEndRequest) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *GetBackupEndRequest) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *GetBackupEndRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.EnableTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EnableTime))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.CellId != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellId))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
 func (m *RegisterNodeRequest) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1177,22 +1094,6 @@ func (m *AnonymousClaim) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
-func (m *GetBackupEndRequest) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.CellId != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CellId))
-	}
-	if m.EnableTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.EnableTime))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
 func (m *RegisterNodeRequest) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -1416,95 +1317,6 @@ func (m *AnonymousClaim) SizeVT() (n int) {
 	return n
 }
 
-func (m *GetBackupEndRequest) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: GetBackupEndRequest: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: GetBackupEndRequest: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CellId", wireType)
-			}
-			m.CellId = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CellId |= uint32(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field EnableTime", wireType)
-			}
-			m.EnableTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.EnableTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
 func (m *RegisterNodeRequest) UnmarshalVT(dAtA []byte) error {
 	l := len(dAtA)
 	iNdEx := 0

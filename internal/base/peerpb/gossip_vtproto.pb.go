@@ -117,7 +117,6 @@ func (m *GossipState) CloneVT() *GossipState {
 	r.ProtocolVersion = m.ProtocolVersion
 	r.HasCopiedReplicas = m.HasCopiedReplicas
 	r.FenceDigest = m.FenceDigest
-	r.WallTime = m.WallTime
 	if rhs := m.RoutingMapVersion; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RoutingMapVersion }); ok {
 			r.RoutingMapVersion = vtpb.CloneVT()
@@ -324,9 +323,6 @@ func (this *GossipState) EqualVT(that *GossipState) bool {
 		return false
 	}
 	if this.FenceDigest != that.FenceDigest {
-		return false
-	}
-	if this.WallTime != that.WallTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -668,13 +664,6 @@ func (m *GossipState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.WallTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WallTime))
-		i--
-		dAtA[i] = 0x2
-		i--
-		dAtA[i] = 0x80
-	}
 	if m.FenceDigest != 0 {
 		i -= 8
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.FenceDigest))
@@ -990,9 +979,6 @@ func (m *GossipState) SizeVT() (n int) {
 	}
 	if m.FenceDigest != 0 {
 		n += 10
-	}
-	if m.WallTime != 0 {
-		n += 2 + protohelpers.SizeOfVarint(uint64(m.WallTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1894,25 +1880,6 @@ func (m *GossipState) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FenceDigest = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
 			iNdEx += 8
-		case 32:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field WallTime", wireType)
-			}
-			m.WallTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.WallTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

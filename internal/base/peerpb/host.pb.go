@@ -757,8 +757,6 @@ type InspectReplicasResponse struct {
 	Replicas []*ReplicaInspection   `protobuf:"bytes,1,rep,name=replicas,proto3" json:"replicas,omitempty"`
 	// Those of the cell that the node has stored.
 	TermStarts []*TermStart `protobuf:"bytes,2,rep,name=term_starts,json=termStarts,proto3" json:"term_starts,omitempty"`
-	// What the node has observed of the wall clocks of the cell's nodes.
-	ClockPeriods []*ClockPeriod `protobuf:"bytes,3,rep,name=clock_periods,json=clockPeriods,proto3" json:"clock_periods,omitempty"`
 	// The CurrentProtocol of the node's build, or 0 before version 5.
 	ProtocolVersion uint32 `protobuf:"varint,4,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -809,97 +807,11 @@ func (x *InspectReplicasResponse) GetTermStarts() []*TermStart {
 	return nil
 }
 
-func (x *InspectReplicasResponse) GetClockPeriods() []*ClockPeriod {
-	if x != nil {
-		return x.ClockPeriods
-	}
-	return nil
-}
-
 func (x *InspectReplicasResponse) GetProtocolVersion() uint32 {
 	if x != nil {
 		return x.ProtocolVersion
 	}
 	return 0
-}
-
-// ClockPeriod lasts from one step of a wall clock to the next. Its times are Unix times in nanoseconds.
-type ClockPeriod struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	FirstTime int64                  `protobuf:"varint,1,opt,name=first_time,json=firstTime,proto3" json:"first_time,omitempty"`
-	LastTime  int64                  `protobuf:"varint,2,opt,name=last_time,json=lastTime,proto3" json:"last_time,omitempty"`
-	// What the clock would show without a later step, by the observer's monotonic clock.
-	CurrentTime int64 `protobuf:"varint,3,opt,name=current_time,json=currentTime,proto3" json:"current_time,omitempty"`
-	HasEnded    bool  `protobuf:"varint,4,opt,name=has_ended,json=hasEnded,proto3" json:"has_ended,omitempty"`
-	// The observer has restarted since, so current_time lacks its downtime.
-	IsLowerBound  bool `protobuf:"varint,5,opt,name=is_lower_bound,json=isLowerBound,proto3" json:"is_lower_bound,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ClockPeriod) Reset() {
-	*x = ClockPeriod{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ClockPeriod) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ClockPeriod) ProtoMessage() {}
-
-func (x *ClockPeriod) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ClockPeriod.ProtoReflect.Descriptor instead.
-func (*ClockPeriod) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
-}
-
-func (x *ClockPeriod) GetFirstTime() int64 {
-	if x != nil {
-		return x.FirstTime
-	}
-	return 0
-}
-
-func (x *ClockPeriod) GetLastTime() int64 {
-	if x != nil {
-		return x.LastTime
-	}
-	return 0
-}
-
-func (x *ClockPeriod) GetCurrentTime() int64 {
-	if x != nil {
-		return x.CurrentTime
-	}
-	return 0
-}
-
-func (x *ClockPeriod) GetHasEnded() bool {
-	if x != nil {
-		return x.HasEnded
-	}
-	return false
-}
-
-func (x *ClockPeriod) GetIsLowerBound() bool {
-	if x != nil {
-		return x.IsLowerBound
-	}
-	return false
 }
 
 // TermStart is the first entry of a term, and is committed. No entry of an earlier term commits at or after its index.
@@ -915,7 +827,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -927,7 +839,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -940,7 +852,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *TermStart) GetCellId() uint32 {
@@ -981,7 +893,7 @@ type TermStartTable struct {
 
 func (x *TermStartTable) Reset() {
 	*x = TermStartTable{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -993,7 +905,7 @@ func (x *TermStartTable) String() string {
 func (*TermStartTable) ProtoMessage() {}
 
 func (x *TermStartTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1006,7 +918,7 @@ func (x *TermStartTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStartTable.ProtoReflect.Descriptor instead.
 func (*TermStartTable) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TermStartTable) GetTermStarts() []*TermStart {
@@ -1026,7 +938,7 @@ type StoreTermStartRequest struct {
 
 func (x *StoreTermStartRequest) Reset() {
 	*x = StoreTermStartRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +950,7 @@ func (x *StoreTermStartRequest) String() string {
 func (*StoreTermStartRequest) ProtoMessage() {}
 
 func (x *StoreTermStartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +963,7 @@ func (x *StoreTermStartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTermStartRequest.ProtoReflect.Descriptor instead.
 func (*StoreTermStartRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreTermStartRequest) GetTarget() *HostTarget {
@@ -1076,7 +988,7 @@ type StoreTermStartResponse struct {
 
 func (x *StoreTermStartResponse) Reset() {
 	*x = StoreTermStartResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1088,7 +1000,7 @@ func (x *StoreTermStartResponse) String() string {
 func (*StoreTermStartResponse) ProtoMessage() {}
 
 func (x *StoreTermStartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1101,7 +1013,7 @@ func (x *StoreTermStartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTermStartResponse.ProtoReflect.Descriptor instead.
 func (*StoreTermStartResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{17}
 }
 
 type ReplicaInspection struct {
@@ -1131,7 +1043,7 @@ type ReplicaInspection struct {
 
 func (x *ReplicaInspection) Reset() {
 	*x = ReplicaInspection{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1143,7 +1055,7 @@ func (x *ReplicaInspection) String() string {
 func (*ReplicaInspection) ProtoMessage() {}
 
 func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1156,7 +1068,7 @@ func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInspection.ProtoReflect.Descriptor instead.
 func (*ReplicaInspection) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ReplicaInspection) GetSequence() uint64 {
@@ -1244,7 +1156,7 @@ type ArchiveReplicasResponse struct {
 
 func (x *ArchiveReplicasResponse) Reset() {
 	*x = ArchiveReplicasResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1256,7 +1168,7 @@ func (x *ArchiveReplicasResponse) String() string {
 func (*ArchiveReplicasResponse) ProtoMessage() {}
 
 func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1269,7 +1181,7 @@ func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ArchiveReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
 }
 
 type CheckStoppedRequest struct {
@@ -1281,7 +1193,7 @@ type CheckStoppedRequest struct {
 
 func (x *CheckStoppedRequest) Reset() {
 	*x = CheckStoppedRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1293,7 +1205,7 @@ func (x *CheckStoppedRequest) String() string {
 func (*CheckStoppedRequest) ProtoMessage() {}
 
 func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1306,7 +1218,7 @@ func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoppedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *CheckStoppedRequest) GetNodes() []*v1.RoutingNode {
@@ -1328,7 +1240,7 @@ type CheckStoppedResponse struct {
 
 func (x *CheckStoppedResponse) Reset() {
 	*x = CheckStoppedResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1340,7 +1252,7 @@ func (x *CheckStoppedResponse) String() string {
 func (*CheckStoppedResponse) ProtoMessage() {}
 
 func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1353,7 +1265,7 @@ func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedResponse.ProtoReflect.Descriptor instead.
 func (*CheckStoppedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckStoppedResponse) GetObjection() string {
@@ -1378,7 +1290,7 @@ type ProbeDiskRequest struct {
 
 func (x *ProbeDiskRequest) Reset() {
 	*x = ProbeDiskRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1390,7 +1302,7 @@ func (x *ProbeDiskRequest) String() string {
 func (*ProbeDiskRequest) ProtoMessage() {}
 
 func (x *ProbeDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1403,7 +1315,7 @@ func (x *ProbeDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDiskRequest.ProtoReflect.Descriptor instead.
 func (*ProbeDiskRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
 }
 
 type ProbeDiskResponse struct {
@@ -1414,7 +1326,7 @@ type ProbeDiskResponse struct {
 
 func (x *ProbeDiskResponse) Reset() {
 	*x = ProbeDiskResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1426,7 +1338,7 @@ func (x *ProbeDiskResponse) String() string {
 func (*ProbeDiskResponse) ProtoMessage() {}
 
 func (x *ProbeDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1439,7 +1351,7 @@ func (x *ProbeDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDiskResponse.ProtoReflect.Descriptor instead.
 func (*ProbeDiskResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
 }
 
 type ProbePeersRequest struct {
@@ -1451,7 +1363,7 @@ type ProbePeersRequest struct {
 
 func (x *ProbePeersRequest) Reset() {
 	*x = ProbePeersRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1463,7 +1375,7 @@ func (x *ProbePeersRequest) String() string {
 func (*ProbePeersRequest) ProtoMessage() {}
 
 func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1476,7 +1388,7 @@ func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersRequest.ProtoReflect.Descriptor instead.
 func (*ProbePeersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ProbePeersRequest) GetNodes() []*v1.RoutingNode {
@@ -1496,7 +1408,7 @@ type ProbePeersResponse struct {
 
 func (x *ProbePeersResponse) Reset() {
 	*x = ProbePeersResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1508,7 +1420,7 @@ func (x *ProbePeersResponse) String() string {
 func (*ProbePeersResponse) ProtoMessage() {}
 
 func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1521,7 +1433,7 @@ func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersResponse.ProtoReflect.Descriptor instead.
 func (*ProbePeersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{26}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProbePeersResponse) GetReachableNodes() []string {
@@ -1550,7 +1462,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1562,7 +1474,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1575,7 +1487,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{27}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *RecoverReplicaRequest) GetTarget() *HostTarget {
@@ -1635,7 +1547,7 @@ type RecoverReplicaResponse struct {
 
 func (x *RecoverReplicaResponse) Reset() {
 	*x = RecoverReplicaResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1647,7 +1559,7 @@ func (x *RecoverReplicaResponse) String() string {
 func (*RecoverReplicaResponse) ProtoMessage() {}
 
 func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1660,7 +1572,7 @@ func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{28}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{27}
 }
 
 // ReplicaManifest is the content of the file "manifest" in a replica's directory.
@@ -1680,7 +1592,7 @@ type ReplicaManifest struct {
 
 func (x *ReplicaManifest) Reset() {
 	*x = ReplicaManifest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1604,7 @@ func (x *ReplicaManifest) String() string {
 func (*ReplicaManifest) ProtoMessage() {}
 
 func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1617,7 @@ func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaManifest.ProtoReflect.Descriptor instead.
 func (*ReplicaManifest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{29}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ReplicaManifest) GetReplicaId() uint64 {
@@ -1756,7 +1668,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1768,7 +1680,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1781,7 +1693,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{30}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *Suspicion) GetReason() string {
@@ -1819,7 +1731,7 @@ type LogMark struct {
 
 func (x *LogMark) Reset() {
 	*x = LogMark{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1831,7 +1743,7 @@ func (x *LogMark) String() string {
 func (*LogMark) ProtoMessage() {}
 
 func (x *LogMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1844,7 +1756,7 @@ func (x *LogMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogMark.ProtoReflect.Descriptor instead.
 func (*LogMark) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{31}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *LogMark) GetIncarnation() uint64 {
@@ -1885,7 +1797,7 @@ type ExchangeMarksRequest struct {
 
 func (x *ExchangeMarksRequest) Reset() {
 	*x = ExchangeMarksRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1897,7 +1809,7 @@ func (x *ExchangeMarksRequest) String() string {
 func (*ExchangeMarksRequest) ProtoMessage() {}
 
 func (x *ExchangeMarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1910,7 +1822,7 @@ func (x *ExchangeMarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeMarksRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeMarksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{32}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ExchangeMarksRequest) GetTarget() *HostTarget {
@@ -1936,7 +1848,7 @@ type ExchangeMarksResponse struct {
 
 func (x *ExchangeMarksResponse) Reset() {
 	*x = ExchangeMarksResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1948,7 +1860,7 @@ func (x *ExchangeMarksResponse) String() string {
 func (*ExchangeMarksResponse) ProtoMessage() {}
 
 func (x *ExchangeMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1961,7 +1873,7 @@ func (x *ExchangeMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeMarksResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeMarksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{33}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExchangeMarksResponse) GetMarks() []*LogMark {
@@ -1981,7 +1893,7 @@ type SnapshotFiles_File struct {
 
 func (x *SnapshotFiles_File) Reset() {
 	*x = SnapshotFiles_File{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[34]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1993,7 +1905,7 @@ func (x *SnapshotFiles_File) String() string {
 func (*SnapshotFiles_File) ProtoMessage() {}
 
 func (x *SnapshotFiles_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[34]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,20 +1990,12 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\n" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x14\n" +
 	"\x05index\x18\x04 \x01(\x04R\x05index\"\x1a\n" +
-	"\x18ReportDivergenceResponse\"\x8a\x02\n" +
+	"\x18ReportDivergenceResponse\"\xcb\x01\n" +
 	"\x17InspectReplicasResponse\x12@\n" +
 	"\breplicas\x18\x01 \x03(\v2$.cellindex.peer.v1.ReplicaInspectionR\breplicas\x12=\n" +
 	"\vterm_starts\x18\x02 \x03(\v2\x1c.cellindex.peer.v1.TermStartR\n" +
-	"termStarts\x12C\n" +
-	"\rclock_periods\x18\x03 \x03(\v2\x1e.cellindex.peer.v1.ClockPeriodR\fclockPeriods\x12)\n" +
-	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersion\"\xaf\x01\n" +
-	"\vClockPeriod\x12\x1d\n" +
-	"\n" +
-	"first_time\x18\x01 \x01(\x03R\tfirstTime\x12\x1b\n" +
-	"\tlast_time\x18\x02 \x01(\x03R\blastTime\x12!\n" +
-	"\fcurrent_time\x18\x03 \x01(\x03R\vcurrentTime\x12\x1b\n" +
-	"\thas_ended\x18\x04 \x01(\bR\bhasEnded\x12$\n" +
-	"\x0eis_lower_bound\x18\x05 \x01(\bR\fisLowerBound\"{\n" +
+	"termStarts\x12)\n" +
+	"\x10protocol_version\x18\x04 \x01(\rR\x0fprotocolVersionJ\x04\b\x03\x10\x04\"{\n" +
 	"\tTermStart\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -2200,7 +2104,7 @@ func file_internal_base_peerpb_host_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_host_proto_rawDescData
 }
 
-var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
+var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
 var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*HostTarget)(nil),               // 0: cellindex.peer.v1.HostTarget
 	(*ProbeReplicaResponse)(nil),     // 1: cellindex.peer.v1.ProbeReplicaResponse
@@ -2216,106 +2120,104 @@ var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*ReportDivergenceRequest)(nil),  // 11: cellindex.peer.v1.ReportDivergenceRequest
 	(*ReportDivergenceResponse)(nil), // 12: cellindex.peer.v1.ReportDivergenceResponse
 	(*InspectReplicasResponse)(nil),  // 13: cellindex.peer.v1.InspectReplicasResponse
-	(*ClockPeriod)(nil),              // 14: cellindex.peer.v1.ClockPeriod
-	(*TermStart)(nil),                // 15: cellindex.peer.v1.TermStart
-	(*TermStartTable)(nil),           // 16: cellindex.peer.v1.TermStartTable
-	(*StoreTermStartRequest)(nil),    // 17: cellindex.peer.v1.StoreTermStartRequest
-	(*StoreTermStartResponse)(nil),   // 18: cellindex.peer.v1.StoreTermStartResponse
-	(*ReplicaInspection)(nil),        // 19: cellindex.peer.v1.ReplicaInspection
-	(*ArchiveReplicasResponse)(nil),  // 20: cellindex.peer.v1.ArchiveReplicasResponse
-	(*CheckStoppedRequest)(nil),      // 21: cellindex.peer.v1.CheckStoppedRequest
-	(*CheckStoppedResponse)(nil),     // 22: cellindex.peer.v1.CheckStoppedResponse
-	(*ProbeDiskRequest)(nil),         // 23: cellindex.peer.v1.ProbeDiskRequest
-	(*ProbeDiskResponse)(nil),        // 24: cellindex.peer.v1.ProbeDiskResponse
-	(*ProbePeersRequest)(nil),        // 25: cellindex.peer.v1.ProbePeersRequest
-	(*ProbePeersResponse)(nil),       // 26: cellindex.peer.v1.ProbePeersResponse
-	(*RecoverReplicaRequest)(nil),    // 27: cellindex.peer.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),   // 28: cellindex.peer.v1.RecoverReplicaResponse
-	(*ReplicaManifest)(nil),          // 29: cellindex.peer.v1.ReplicaManifest
-	(*Suspicion)(nil),                // 30: cellindex.peer.v1.Suspicion
-	(*LogMark)(nil),                  // 31: cellindex.peer.v1.LogMark
-	(*ExchangeMarksRequest)(nil),     // 32: cellindex.peer.v1.ExchangeMarksRequest
-	(*ExchangeMarksResponse)(nil),    // 33: cellindex.peer.v1.ExchangeMarksResponse
-	(*SnapshotFiles_File)(nil),       // 34: cellindex.peer.v1.SnapshotFiles.File
-	nil,                              // 35: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	(*v1.Span)(nil),                  // 36: cellindex.v1.Span
-	(*ReplicaReport)(nil),            // 37: cellindex.peer.v1.ReplicaReport
-	(*CellDescriptor)(nil),           // 38: cellindex.peer.v1.CellDescriptor
-	(*SnapshotHeader)(nil),           // 39: cellindex.peer.v1.SnapshotHeader
-	(*v1.AffectedBuckets)(nil),       // 40: cellindex.v1.AffectedBuckets
-	(*v1.UncommittedWrites)(nil),     // 41: cellindex.v1.UncommittedWrites
-	(*v1.RoutingNode)(nil),           // 42: cellindex.v1.RoutingNode
+	(*TermStart)(nil),                // 14: cellindex.peer.v1.TermStart
+	(*TermStartTable)(nil),           // 15: cellindex.peer.v1.TermStartTable
+	(*StoreTermStartRequest)(nil),    // 16: cellindex.peer.v1.StoreTermStartRequest
+	(*StoreTermStartResponse)(nil),   // 17: cellindex.peer.v1.StoreTermStartResponse
+	(*ReplicaInspection)(nil),        // 18: cellindex.peer.v1.ReplicaInspection
+	(*ArchiveReplicasResponse)(nil),  // 19: cellindex.peer.v1.ArchiveReplicasResponse
+	(*CheckStoppedRequest)(nil),      // 20: cellindex.peer.v1.CheckStoppedRequest
+	(*CheckStoppedResponse)(nil),     // 21: cellindex.peer.v1.CheckStoppedResponse
+	(*ProbeDiskRequest)(nil),         // 22: cellindex.peer.v1.ProbeDiskRequest
+	(*ProbeDiskResponse)(nil),        // 23: cellindex.peer.v1.ProbeDiskResponse
+	(*ProbePeersRequest)(nil),        // 24: cellindex.peer.v1.ProbePeersRequest
+	(*ProbePeersResponse)(nil),       // 25: cellindex.peer.v1.ProbePeersResponse
+	(*RecoverReplicaRequest)(nil),    // 26: cellindex.peer.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),   // 27: cellindex.peer.v1.RecoverReplicaResponse
+	(*ReplicaManifest)(nil),          // 28: cellindex.peer.v1.ReplicaManifest
+	(*Suspicion)(nil),                // 29: cellindex.peer.v1.Suspicion
+	(*LogMark)(nil),                  // 30: cellindex.peer.v1.LogMark
+	(*ExchangeMarksRequest)(nil),     // 31: cellindex.peer.v1.ExchangeMarksRequest
+	(*ExchangeMarksResponse)(nil),    // 32: cellindex.peer.v1.ExchangeMarksResponse
+	(*SnapshotFiles_File)(nil),       // 33: cellindex.peer.v1.SnapshotFiles.File
+	nil,                              // 34: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	(*v1.Span)(nil),                  // 35: cellindex.v1.Span
+	(*ReplicaReport)(nil),            // 36: cellindex.peer.v1.ReplicaReport
+	(*CellDescriptor)(nil),           // 37: cellindex.peer.v1.CellDescriptor
+	(*SnapshotHeader)(nil),           // 38: cellindex.peer.v1.SnapshotHeader
+	(*v1.AffectedBuckets)(nil),       // 39: cellindex.v1.AffectedBuckets
+	(*v1.UncommittedWrites)(nil),     // 40: cellindex.v1.UncommittedWrites
+	(*v1.RoutingNode)(nil),           // 41: cellindex.v1.RoutingNode
 }
 var file_internal_base_peerpb_host_proto_depIdxs = []int32{
-	36, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
-	15, // 1: cellindex.peer.v1.HostTarget.term_starts:type_name -> cellindex.peer.v1.TermStart
-	37, // 2: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
+	35, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
+	14, // 1: cellindex.peer.v1.HostTarget.term_starts:type_name -> cellindex.peer.v1.TermStart
+	36, // 2: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
 	0,  // 3: cellindex.peer.v1.PrepareProtocolRequest.target:type_name -> cellindex.peer.v1.HostTarget
 	0,  // 4: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	38, // 5: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	37, // 5: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
 	0,  // 6: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
-	39, // 7: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	38, // 7: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
 	7,  // 8: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
-	34, // 9: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
+	33, // 9: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
 	0,  // 10: cellindex.peer.v1.DelegateSnapshotRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	39, // 11: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	38, // 11: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
 	0,  // 12: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	19, // 13: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
-	15, // 14: cellindex.peer.v1.InspectReplicasResponse.term_starts:type_name -> cellindex.peer.v1.TermStart
-	14, // 15: cellindex.peer.v1.InspectReplicasResponse.clock_periods:type_name -> cellindex.peer.v1.ClockPeriod
-	15, // 16: cellindex.peer.v1.TermStartTable.term_starts:type_name -> cellindex.peer.v1.TermStart
-	0,  // 17: cellindex.peer.v1.StoreTermStartRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	15, // 18: cellindex.peer.v1.StoreTermStartRequest.term_start:type_name -> cellindex.peer.v1.TermStart
-	29, // 19: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
-	40, // 20: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
-	41, // 21: cellindex.peer.v1.ReplicaInspection.uncommitted_writes:type_name -> cellindex.v1.UncommittedWrites
-	42, // 22: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	35, // 23: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	42, // 24: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	0,  // 25: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	38, // 26: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	38, // 27: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	30, // 28: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
-	0,  // 29: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
-	0,  // 30: cellindex.peer.v1.ExchangeMarksRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	31, // 31: cellindex.peer.v1.ExchangeMarksRequest.marks:type_name -> cellindex.peer.v1.LogMark
-	31, // 32: cellindex.peer.v1.ExchangeMarksResponse.marks:type_name -> cellindex.peer.v1.LogMark
-	37, // 33: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
-	0,  // 34: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
-	32, // 35: cellindex.peer.v1.HostService.ExchangeMarks:input_type -> cellindex.peer.v1.ExchangeMarksRequest
-	4,  // 36: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
-	6,  // 37: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
-	8,  // 38: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
-	11, // 39: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
-	0,  // 40: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 41: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
-	0,  // 42: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
-	17, // 43: cellindex.peer.v1.HostService.StoreTermStart:input_type -> cellindex.peer.v1.StoreTermStartRequest
-	21, // 44: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
-	25, // 45: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
-	23, // 46: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
-	2,  // 47: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
-	27, // 48: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 49: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	33, // 50: cellindex.peer.v1.HostService.ExchangeMarks:output_type -> cellindex.peer.v1.ExchangeMarksResponse
-	5,  // 51: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	10, // 52: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
-	9,  // 53: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
-	12, // 54: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	13, // 55: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	13, // 56: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	20, // 57: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
-	18, // 58: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
-	22, // 59: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
-	26, // 60: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
-	24, // 61: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
-	3,  // 62: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
-	28, // 63: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	49, // [49:64] is the sub-list for method output_type
-	34, // [34:49] is the sub-list for method input_type
-	34, // [34:34] is the sub-list for extension type_name
-	34, // [34:34] is the sub-list for extension extendee
-	0,  // [0:34] is the sub-list for field type_name
+	18, // 13: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
+	14, // 14: cellindex.peer.v1.InspectReplicasResponse.term_starts:type_name -> cellindex.peer.v1.TermStart
+	14, // 15: cellindex.peer.v1.TermStartTable.term_starts:type_name -> cellindex.peer.v1.TermStart
+	0,  // 16: cellindex.peer.v1.StoreTermStartRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	14, // 17: cellindex.peer.v1.StoreTermStartRequest.term_start:type_name -> cellindex.peer.v1.TermStart
+	28, // 18: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
+	39, // 19: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
+	40, // 20: cellindex.peer.v1.ReplicaInspection.uncommitted_writes:type_name -> cellindex.v1.UncommittedWrites
+	41, // 21: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	34, // 22: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	41, // 23: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	0,  // 24: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	37, // 25: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	37, // 26: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	29, // 27: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
+	0,  // 28: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
+	0,  // 29: cellindex.peer.v1.ExchangeMarksRequest.target:type_name -> cellindex.peer.v1.HostTarget
+	30, // 30: cellindex.peer.v1.ExchangeMarksRequest.marks:type_name -> cellindex.peer.v1.LogMark
+	30, // 31: cellindex.peer.v1.ExchangeMarksResponse.marks:type_name -> cellindex.peer.v1.LogMark
+	36, // 32: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
+	0,  // 33: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
+	31, // 34: cellindex.peer.v1.HostService.ExchangeMarks:input_type -> cellindex.peer.v1.ExchangeMarksRequest
+	4,  // 35: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
+	6,  // 36: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
+	8,  // 37: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
+	11, // 38: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
+	0,  // 39: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 40: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
+	0,  // 41: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
+	16, // 42: cellindex.peer.v1.HostService.StoreTermStart:input_type -> cellindex.peer.v1.StoreTermStartRequest
+	20, // 43: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
+	24, // 44: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
+	22, // 45: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
+	2,  // 46: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
+	26, // 47: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 48: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	32, // 49: cellindex.peer.v1.HostService.ExchangeMarks:output_type -> cellindex.peer.v1.ExchangeMarksResponse
+	5,  // 50: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	10, // 51: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
+	9,  // 52: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
+	12, // 53: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	13, // 54: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	13, // 55: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	19, // 56: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
+	17, // 57: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
+	21, // 58: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
+	25, // 59: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
+	23, // 60: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
+	3,  // 61: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
+	27, // 62: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	48, // [48:63] is the sub-list for method output_type
+	33, // [33:48] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_host_proto_init() }
@@ -2325,14 +2227,14 @@ func file_internal_base_peerpb_host_proto_init() {
 	}
 	file_internal_base_peerpb_node_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
-	file_internal_base_peerpb_host_proto_msgTypes[29].OneofWrappers = []any{}
+	file_internal_base_peerpb_host_proto_msgTypes[28].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_host_proto_rawDesc), len(file_internal_base_peerpb_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   36,
+			NumMessages:   35,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

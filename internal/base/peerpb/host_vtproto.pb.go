@@ -316,13 +316,6 @@ func (m *InspectReplicasResponse) CloneVT() *InspectReplicasResponse {
 		}
 		r.TermStarts = tmpContainer
 	}
-	if rhs := m.ClockPeriods; rhs != nil {
-		tmpContainer := make([]*ClockPeriod, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.ClockPeriods = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -331,27 +324,6 @@ func (m *InspectReplicasResponse) CloneVT() *InspectReplicasResponse {
 }
 
 func (m *InspectReplicasResponse) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *ClockPeriod) CloneVT() *ClockPeriod {
-	if m == nil {
-		return (*ClockPeriod)(nil)
-	}
-	r := new(ClockPeriod)
-	r.FirstTime = m.FirstTime
-	r.LastTime = m.LastTime
-	r.CurrentTime = m.CurrentTime
-	r.HasEnded = m.HasEnded
-	r.IsLowerBound = m.IsLowerBound
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *ClockPeriod) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1170,23 +1142,6 @@ func (this *InspectReplicasResponse) EqualVT(that *InspectReplicasResponse) bool
 			}
 		}
 	}
-	if len(this.ClockPeriods) != len(that.ClockPeriods) {
-		return false
-	}
-	for i, vx := range this.ClockPeriods {
-		vy := that.ClockPeriods[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &ClockPeriod{}
-			}
-			if q == nil {
-				q = &ClockPeriod{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	if this.ProtocolVersion != that.ProtocolVersion {
 		return false
 	}
@@ -1195,37 +1150,6 @@ func (this *InspectReplicasResponse) EqualVT(that *InspectReplicasResponse) bool
 
 func (this *InspectReplicasResponse) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*InspectReplicasResponse)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *ClockPeriod) EqualVT(that *ClockPeriod) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.FirstTime != that.FirstTime {
-		return false
-	}
-	if this.LastTime != that.LastTime {
-		return false
-	}
-	if this.CurrentTime != that.CurrentTime {
-		return false
-	}
-	if this.HasEnded != that.HasEnded {
-		return false
-	}
-	if this.IsLowerBound != that.IsLowerBound {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *ClockPeriod) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*ClockPeriod)
 	if !ok {
 		return false
 	}
@@ -2546,18 +2470,6 @@ func (m *InspectReplicasResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 		i--
 		dAtA[i] = 0x20
 	}
-	if len(m.ClockPeriods) > 0 {
-		for iNdEx := len(m.ClockPeriods) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.ClockPeriods[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x1a
-		}
-	}
 	if len(m.TermStarts) > 0 {
 		for iNdEx := len(m.TermStarts) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.TermStarts[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2581,74 +2493,6 @@ func (m *InspectReplicasResponse) MarshalToSizedBufferVT(dAtA []byte) (int, erro
 			i--
 			dAtA[i] = 0xa
 		}
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *ClockPeriod) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *ClockPeriod) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *ClockPeriod) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.IsLowerBound {
-		i--
-		if m.IsLowerBound {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x28
-	}
-	if m.HasEnded {
-		i--
-		if m.HasEnded {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x20
-	}
-	if m.CurrentTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CurrentTime))
-		i--
-		dAtA[i] = 0x18
-	}
-	if m.LastTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastTime))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.FirstTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.FirstTime))
-		i--
-		dAtA[i] = 0x8
 	}
 	return len(dAtA) - i, nil
 }
@@ -3983,39 +3827,8 @@ func (m *InspectReplicasResponse) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	if len(m.ClockPeriods) > 0 {
-		for _, e := range m.ClockPeriods {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.ProtocolVersion != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ProtocolVersion))
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *ClockPeriod) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.FirstTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.FirstTime))
-	}
-	if m.LastTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.LastTime))
-	}
-	if m.CurrentTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.CurrentTime))
-	}
-	if m.HasEnded {
-		n += 2
-	}
-	if m.IsLowerBound {
-		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6151,40 +5964,6 @@ func (m *InspectReplicasResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field ClockPeriods", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.ClockPeriods = append(m.ClockPeriods, &ClockPeriod{})
-			if err := m.ClockPeriods[len(m.ClockPeriods)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 4:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ProtocolVersion", wireType)
@@ -6204,154 +5983,6 @@ func (m *InspectReplicasResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *ClockPeriod) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: ClockPeriod: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: ClockPeriod: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field FirstTime", wireType)
-			}
-			m.FirstTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.FirstTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field LastTime", wireType)
-			}
-			m.LastTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.LastTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CurrentTime", wireType)
-			}
-			m.CurrentTime = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.CurrentTime |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field HasEnded", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.HasEnded = bool(v != 0)
-		case 5:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field IsLowerBound", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.IsLowerBound = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

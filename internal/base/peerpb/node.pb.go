@@ -10,7 +10,6 @@ import (
 	v1 "github.com/vokara/cellindex/api/cellindex/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	reflect "reflect"
 	sync "sync"
 	unsafe "unsafe"
@@ -1224,11 +1223,7 @@ type Fence struct {
 	// Distinguishes the recoveries that have proposed the same incarnation.
 	Nonce uint64 `protobuf:"fixed64,3,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// Absent if unknown.
-	Claims *SpanClaims `protobuf:"bytes,4,opt,name=claims,proto3" json:"claims,omitempty"`
-	// The nodes of the cell in the routing map when the recovery began. Empty if unknown.
-	PreviousNodes []string `protobuf:"bytes,5,rep,name=previous_nodes,json=previousNodes,proto3" json:"previous_nodes,omitempty"`
-	// Those of the latest incarnations, oldest first.
-	Forks         []*Fork `protobuf:"bytes,6,rep,name=forks,proto3" json:"forks,omitempty"`
+	Claims        *SpanClaims `protobuf:"bytes,4,opt,name=claims,proto3" json:"claims,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1291,92 +1286,6 @@ func (x *Fence) GetClaims() *SpanClaims {
 	return nil
 }
 
-func (x *Fence) GetPreviousNodes() []string {
-	if x != nil {
-		return x.PreviousNodes
-	}
-	return nil
-}
-
-func (x *Fence) GetForks() []*Fork {
-	if x != nil {
-		return x.Forks
-	}
-	return nil
-}
-
-// Fork bounds the garbage that an incarnation can deliver, for a recovery from an earlier one.
-type Fork struct {
-	state       protoimpl.MessageState `protogen:"open.v1"`
-	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	// The latest that was known before it.
-	PreviousIncarnation uint64 `protobuf:"varint,2,opt,name=previous_incarnation,json=previousIncarnation,proto3" json:"previous_incarnation,omitempty"`
-	// Its state can differ from those of earlier incarnations since this time. Absent if unknown.
-	Time *timestamppb.Timestamp `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
-	// Those with which it starts. Absent if they were never changed.
-	Retention     *v1.RetentionSettings `protobuf:"bytes,4,opt,name=retention,proto3" json:"retention,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Fork) Reset() {
-	*x = Fork{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Fork) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Fork) ProtoMessage() {}
-
-func (x *Fork) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Fork.ProtoReflect.Descriptor instead.
-func (*Fork) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{16}
-}
-
-func (x *Fork) GetIncarnation() uint64 {
-	if x != nil {
-		return x.Incarnation
-	}
-	return 0
-}
-
-func (x *Fork) GetPreviousIncarnation() uint64 {
-	if x != nil {
-		return x.PreviousIncarnation
-	}
-	return 0
-}
-
-func (x *Fork) GetTime() *timestamppb.Timestamp {
-	if x != nil {
-		return x.Time
-	}
-	return nil
-}
-
-func (x *Fork) GetRetention() *v1.RetentionSettings {
-	if x != nil {
-		return x.Retention
-	}
-	return nil
-}
-
 // SpanClaims lists the keys that an incarnation can serve or dispute without the routing map naming its cell.
 type SpanClaims struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1389,7 +1298,7 @@ type SpanClaims struct {
 
 func (x *SpanClaims) Reset() {
 	*x = SpanClaims{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1310,7 @@ func (x *SpanClaims) String() string {
 func (*SpanClaims) ProtoMessage() {}
 
 func (x *SpanClaims) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1323,7 @@ func (x *SpanClaims) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SpanClaims.ProtoReflect.Descriptor instead.
 func (*SpanClaims) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *SpanClaims) GetSpans() []*v1.Span {
@@ -1441,7 +1350,7 @@ type FenceTable struct {
 
 func (x *FenceTable) Reset() {
 	*x = FenceTable{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1453,7 +1362,7 @@ func (x *FenceTable) String() string {
 func (*FenceTable) ProtoMessage() {}
 
 func (x *FenceTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1466,7 +1375,7 @@ func (x *FenceTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FenceTable.ProtoReflect.Descriptor instead.
 func (*FenceTable) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *FenceTable) GetFences() []*Fence {
@@ -1489,7 +1398,7 @@ type ExchangeFencesRequest struct {
 
 func (x *ExchangeFencesRequest) Reset() {
 	*x = ExchangeFencesRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1501,7 +1410,7 @@ func (x *ExchangeFencesRequest) String() string {
 func (*ExchangeFencesRequest) ProtoMessage() {}
 
 func (x *ExchangeFencesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1514,7 +1423,7 @@ func (x *ExchangeFencesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeFencesRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeFencesRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ExchangeFencesRequest) GetRegionId() string {
@@ -1551,7 +1460,7 @@ type ExchangeFencesResponse struct {
 
 func (x *ExchangeFencesResponse) Reset() {
 	*x = ExchangeFencesResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1563,7 +1472,7 @@ func (x *ExchangeFencesResponse) String() string {
 func (*ExchangeFencesResponse) ProtoMessage() {}
 
 func (x *ExchangeFencesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1576,7 +1485,7 @@ func (x *ExchangeFencesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeFencesResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeFencesResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ExchangeFencesResponse) GetFences() []*Fence {
@@ -1617,7 +1526,7 @@ type BootstrapReplicaRequest struct {
 
 func (x *BootstrapReplicaRequest) Reset() {
 	*x = BootstrapReplicaRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1629,7 +1538,7 @@ func (x *BootstrapReplicaRequest) String() string {
 func (*BootstrapReplicaRequest) ProtoMessage() {}
 
 func (x *BootstrapReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1642,7 +1551,7 @@ func (x *BootstrapReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReplicaRequest.ProtoReflect.Descriptor instead.
 func (*BootstrapReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *BootstrapReplicaRequest) GetRegionId() string {
@@ -1688,7 +1597,7 @@ type BootstrapReplicaResponse struct {
 
 func (x *BootstrapReplicaResponse) Reset() {
 	*x = BootstrapReplicaResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1700,7 +1609,7 @@ func (x *BootstrapReplicaResponse) String() string {
 func (*BootstrapReplicaResponse) ProtoMessage() {}
 
 func (x *BootstrapReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1713,7 +1622,7 @@ func (x *BootstrapReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BootstrapReplicaResponse.ProtoReflect.Descriptor instead.
 func (*BootstrapReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{21}
 }
 
 type ChangeCellRequest struct {
@@ -1736,7 +1645,7 @@ type ChangeCellRequest struct {
 
 func (x *ChangeCellRequest) Reset() {
 	*x = ChangeCellRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1748,7 +1657,7 @@ func (x *ChangeCellRequest) String() string {
 func (*ChangeCellRequest) ProtoMessage() {}
 
 func (x *ChangeCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1761,7 +1670,7 @@ func (x *ChangeCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ChangeCellRequest) GetRegionId() string {
@@ -1895,7 +1804,7 @@ type CompareReplicasRequest struct {
 
 func (x *CompareReplicasRequest) Reset() {
 	*x = CompareReplicasRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1907,7 +1816,7 @@ func (x *CompareReplicasRequest) String() string {
 func (*CompareReplicasRequest) ProtoMessage() {}
 
 func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1920,7 +1829,7 @@ func (x *CompareReplicasRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CompareReplicasRequest.ProtoReflect.Descriptor instead.
 func (*CompareReplicasRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *CompareReplicasRequest) GetCellId() uint32 {
@@ -1940,7 +1849,7 @@ type DeleteCellRequest struct {
 
 func (x *DeleteCellRequest) Reset() {
 	*x = DeleteCellRequest{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1952,7 +1861,7 @@ func (x *DeleteCellRequest) String() string {
 func (*DeleteCellRequest) ProtoMessage() {}
 
 func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1965,7 +1874,7 @@ func (x *DeleteCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCellRequest.ProtoReflect.Descriptor instead.
 func (*DeleteCellRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *DeleteCellRequest) GetRegionId() string {
@@ -1990,7 +1899,7 @@ type DeleteCellResponse struct {
 
 func (x *DeleteCellResponse) Reset() {
 	*x = DeleteCellResponse{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2002,7 +1911,7 @@ func (x *DeleteCellResponse) String() string {
 func (*DeleteCellResponse) ProtoMessage() {}
 
 func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2015,7 +1924,7 @@ func (x *DeleteCellResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteCellResponse.ProtoReflect.Descriptor instead.
 func (*DeleteCellResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{26}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{25}
 }
 
 type InitialRestore_Cell struct {
@@ -2035,7 +1944,7 @@ type InitialRestore_Cell struct {
 
 func (x *InitialRestore_Cell) Reset() {
 	*x = InitialRestore_Cell{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2047,7 +1956,7 @@ func (x *InitialRestore_Cell) String() string {
 func (*InitialRestore_Cell) ProtoMessage() {}
 
 func (x *InitialRestore_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2100,18 +2009,17 @@ func (x *InitialRestore_Cell) GetEndTimeNanoseconds() int64 {
 
 // Loss is what a cell had after its point.
 type InitialRestore_Loss struct {
-	state               protoimpl.MessageState `protogen:"open.v1"`
-	Name                string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Description         string                 `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
-	IsLastSegment       bool                   `protobuf:"varint,3,opt,name=is_last_segment,json=isLastSegment,proto3" json:"is_last_segment,omitempty"`
-	UnmarkedNanoseconds int64                  `protobuf:"varint,4,opt,name=unmarked_nanoseconds,json=unmarkedNanoseconds,proto3" json:"unmarked_nanoseconds,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Description   string                 `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	IsLastSegment bool                   `protobuf:"varint,3,opt,name=is_last_segment,json=isLastSegment,proto3" json:"is_last_segment,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *InitialRestore_Loss) Reset() {
 	*x = InitialRestore_Loss{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2123,7 +2031,7 @@ func (x *InitialRestore_Loss) String() string {
 func (*InitialRestore_Loss) ProtoMessage() {}
 
 func (x *InitialRestore_Loss) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2160,13 +2068,6 @@ func (x *InitialRestore_Loss) GetIsLastSegment() bool {
 	return false
 }
 
-func (x *InitialRestore_Loss) GetUnmarkedNanoseconds() int64 {
-	if x != nil {
-		return x.UnmarkedNanoseconds
-	}
-	return 0
-}
-
 type ChangeCellRequest_ReplaceMember struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
 	OldReplicaId uint64                 `protobuf:"varint,1,opt,name=old_replica_id,json=oldReplicaId,proto3" json:"old_replica_id,omitempty"`
@@ -2179,7 +2080,7 @@ type ChangeCellRequest_ReplaceMember struct {
 
 func (x *ChangeCellRequest_ReplaceMember) Reset() {
 	*x = ChangeCellRequest_ReplaceMember{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2191,7 +2092,7 @@ func (x *ChangeCellRequest_ReplaceMember) String() string {
 func (*ChangeCellRequest_ReplaceMember) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2204,7 +2105,7 @@ func (x *ChangeCellRequest_ReplaceMember) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest_ReplaceMember.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_ReplaceMember) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{23, 0}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22, 0}
 }
 
 func (x *ChangeCellRequest_ReplaceMember) GetOldReplicaId() uint64 {
@@ -2229,7 +2130,7 @@ type ChangeCellRequest_CancelReplacement struct {
 
 func (x *ChangeCellRequest_CancelReplacement) Reset() {
 	*x = ChangeCellRequest_CancelReplacement{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2241,7 +2142,7 @@ func (x *ChangeCellRequest_CancelReplacement) String() string {
 func (*ChangeCellRequest_CancelReplacement) ProtoMessage() {}
 
 func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2254,7 +2155,7 @@ func (x *ChangeCellRequest_CancelReplacement) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ChangeCellRequest_CancelReplacement.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_CancelReplacement) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{23, 1}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22, 1}
 }
 
 type ChangeCellRequest_ReleasePermit struct {
@@ -2266,7 +2167,7 @@ type ChangeCellRequest_ReleasePermit struct {
 
 func (x *ChangeCellRequest_ReleasePermit) Reset() {
 	*x = ChangeCellRequest_ReleasePermit{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[34]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2278,7 +2179,7 @@ func (x *ChangeCellRequest_ReleasePermit) String() string {
 func (*ChangeCellRequest_ReleasePermit) ProtoMessage() {}
 
 func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[34]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2291,7 +2192,7 @@ func (x *ChangeCellRequest_ReleasePermit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeCellRequest_ReleasePermit.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_ReleasePermit) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{23, 2}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22, 2}
 }
 
 func (x *ChangeCellRequest_ReleasePermit) GetOperationId() string {
@@ -2309,7 +2210,7 @@ type ChangeCellRequest_FenceControlEpoch struct {
 
 func (x *ChangeCellRequest_FenceControlEpoch) Reset() {
 	*x = ChangeCellRequest_FenceControlEpoch{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[35]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2321,7 +2222,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) String() string {
 func (*ChangeCellRequest_FenceControlEpoch) ProtoMessage() {}
 
 func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[35]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2334,7 +2235,7 @@ func (x *ChangeCellRequest_FenceControlEpoch) ProtoReflect() protoreflect.Messag
 
 // Deprecated: Use ChangeCellRequest_FenceControlEpoch.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_FenceControlEpoch) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{23, 3}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22, 3}
 }
 
 type ChangeCellRequest_TransferLeadership struct {
@@ -2347,7 +2248,7 @@ type ChangeCellRequest_TransferLeadership struct {
 
 func (x *ChangeCellRequest_TransferLeadership) Reset() {
 	*x = ChangeCellRequest_TransferLeadership{}
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[36]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2260,7 @@ func (x *ChangeCellRequest_TransferLeadership) String() string {
 func (*ChangeCellRequest_TransferLeadership) ProtoMessage() {}
 
 func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_node_proto_msgTypes[36]
+	mi := &file_internal_base_peerpb_node_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2273,7 @@ func (x *ChangeCellRequest_TransferLeadership) ProtoReflect() protoreflect.Messa
 
 // Deprecated: Use ChangeCellRequest_TransferLeadership.ProtoReflect.Descriptor instead.
 func (*ChangeCellRequest_TransferLeadership) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{23, 4}
+	return file_internal_base_peerpb_node_proto_rawDescGZIP(), []int{22, 4}
 }
 
 func (x *ChangeCellRequest_TransferLeadership) GetReplicaId() uint64 {
@@ -2386,7 +2287,7 @@ var File_internal_base_peerpb_node_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1fgoogle/protobuf/timestamp.proto\x1a!internal/base/peerpb/backup.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\"w\n" +
+	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a!internal/base/peerpb/backup.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\"w\n" +
 	"\x14GetNodeReportRequest\x12#\n" +
 	"\rinclude_calls\x18\x01 \x01(\bR\fincludeCalls\x12:\n" +
 	"\x19include_initial_placement\x18\x14 \x01(\bR\x17includeInitialPlacement\"\xd5\x06\n" +
@@ -2414,7 +2315,7 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x11initial_placement\x18F \x01(\v2#.cellindex.peer.v1.InitialPlacementR\x10initialPlacement\"\x80\x01\n" +
 	"\x10InitialPlacement\x12/\n" +
 	"\x05cells\x18\x01 \x03(\v2\x19.cellindex.v1.RoutingCellR\x05cells\x12;\n" +
-	"\arestore\x18\x02 \x01(\v2!.cellindex.peer.v1.InitialRestoreR\arestore\"\xcb\x05\n" +
+	"\arestore\x18\x02 \x01(\v2!.cellindex.peer.v1.InitialRestoreR\arestore\"\x9d\x05\n" +
 	"\x0eInitialRestore\x127\n" +
 	"\n" +
 	"source_map\x18\x01 \x01(\v2\x18.cellindex.v1.RoutingMapR\tsourceMap\x12<\n" +
@@ -2428,12 +2329,11 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\n" +
 	"lacks_span\x18\x03 \x01(\bR\tlacksSpan\x12:\n" +
 	"\x04loss\x18\x04 \x01(\v2&.cellindex.peer.v1.InitialRestore.LossR\x04loss\x120\n" +
-	"\x14end_time_nanoseconds\x18\x05 \x01(\x03R\x12endTimeNanoseconds\x1a\x97\x01\n" +
+	"\x14end_time_nanoseconds\x18\x05 \x01(\x03R\x12endTimeNanoseconds\x1aj\n" +
 	"\x04Loss\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12&\n" +
-	"\x0fis_last_segment\x18\x03 \x01(\bR\risLastSegment\x121\n" +
-	"\x14unmarked_nanoseconds\x18\x04 \x01(\x03R\x13unmarkedNanosecondsJ\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"<\n" +
+	"\x0fis_last_segment\x18\x03 \x01(\bR\risLastSegmentJ\x04\b\x04\x10\x05J\x04\b\x05\x10\x06J\x04\b\x06\x10\a\"<\n" +
 	"\x1dDeleteInitialPlacementRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\" \n" +
 	"\x1eDeleteInitialPlacementResponse\"\x8e\x03\n" +
@@ -2512,19 +2412,12 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"unresolved\x18\x03 \x01(\bR\n" +
 	"unresolved\"S\n" +
 	"\x16PushRoutingMapResponse\x129\n" +
-	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\xeb\x01\n" +
+	"\aversion\x18\x01 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\aversion\"\x95\x01\n" +
 	"\x05Fence\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x14\n" +
 	"\x05nonce\x18\x03 \x01(\x06R\x05nonce\x125\n" +
-	"\x06claims\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.SpanClaimsR\x06claims\x12%\n" +
-	"\x0eprevious_nodes\x18\x05 \x03(\tR\rpreviousNodes\x12-\n" +
-	"\x05forks\x18\x06 \x03(\v2\x17.cellindex.peer.v1.ForkR\x05forksJ\x04\b\a\x10\b\"\xca\x01\n" +
-	"\x04Fork\x12 \n" +
-	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x121\n" +
-	"\x14previous_incarnation\x18\x02 \x01(\x04R\x13previousIncarnation\x12.\n" +
-	"\x04time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\x04time\x12=\n" +
-	"\tretention\x18\x04 \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\"Y\n" +
+	"\x06claims\x18\x04 \x01(\v2\x1d.cellindex.peer.v1.SpanClaimsR\x06claimsJ\x04\b\x05\x10\b\"Y\n" +
 	"\n" +
 	"SpanClaims\x12(\n" +
 	"\x05spans\x18\x01 \x03(\v2\x12.cellindex.v1.SpanR\x05spans\x12!\n" +
@@ -2600,7 +2493,7 @@ func file_internal_base_peerpb_node_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_node_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 37)
+var file_internal_base_peerpb_node_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(ReplicaReport_State)(0),                     // 0: cellindex.peer.v1.ReplicaReport.State
 	(*GetNodeReportRequest)(nil),                 // 1: cellindex.peer.v1.GetNodeReportRequest
@@ -2619,109 +2512,104 @@ var file_internal_base_peerpb_node_proto_goTypes = []any{
 	(*ScrubReport)(nil),                          // 14: cellindex.peer.v1.ScrubReport
 	(*PushRoutingMapResponse)(nil),               // 15: cellindex.peer.v1.PushRoutingMapResponse
 	(*Fence)(nil),                                // 16: cellindex.peer.v1.Fence
-	(*Fork)(nil),                                 // 17: cellindex.peer.v1.Fork
-	(*SpanClaims)(nil),                           // 18: cellindex.peer.v1.SpanClaims
-	(*FenceTable)(nil),                           // 19: cellindex.peer.v1.FenceTable
-	(*ExchangeFencesRequest)(nil),                // 20: cellindex.peer.v1.ExchangeFencesRequest
-	(*ExchangeFencesResponse)(nil),               // 21: cellindex.peer.v1.ExchangeFencesResponse
-	(*BootstrapReplicaRequest)(nil),              // 22: cellindex.peer.v1.BootstrapReplicaRequest
-	(*BootstrapReplicaResponse)(nil),             // 23: cellindex.peer.v1.BootstrapReplicaResponse
-	(*ChangeCellRequest)(nil),                    // 24: cellindex.peer.v1.ChangeCellRequest
-	(*CompareReplicasRequest)(nil),               // 25: cellindex.peer.v1.CompareReplicasRequest
-	(*DeleteCellRequest)(nil),                    // 26: cellindex.peer.v1.DeleteCellRequest
-	(*DeleteCellResponse)(nil),                   // 27: cellindex.peer.v1.DeleteCellResponse
-	(*InitialRestore_Cell)(nil),                  // 28: cellindex.peer.v1.InitialRestore.Cell
-	(*InitialRestore_Loss)(nil),                  // 29: cellindex.peer.v1.InitialRestore.Loss
-	nil,                                          // 30: cellindex.peer.v1.CallReport.ClientResultsEntry
-	nil,                                          // 31: cellindex.peer.v1.ClientResults.CountsEntry
-	nil,                                          // 32: cellindex.peer.v1.ClientResults.OverloadCountsEntry
-	(*ChangeCellRequest_ReplaceMember)(nil),      // 33: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	(*ChangeCellRequest_CancelReplacement)(nil),  // 34: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	(*ChangeCellRequest_ReleasePermit)(nil),      // 35: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 36: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	(*ChangeCellRequest_TransferLeadership)(nil), // 37: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	(*v1.RoutingMapVersion)(nil),                 // 38: cellindex.v1.RoutingMapVersion
-	(*v1.RoutingCell)(nil),                       // 39: cellindex.v1.RoutingCell
-	(*v1.RoutingMap)(nil),                        // 40: cellindex.v1.RoutingMap
-	(*v1.RetentionSettings)(nil),                 // 41: cellindex.v1.RetentionSettings
-	(*v1.RestoreBucketRequest)(nil),              // 42: cellindex.v1.RestoreBucketRequest
-	(*ReplicaStatus)(nil),                        // 43: cellindex.peer.v1.ReplicaStatus
-	(*CellReport)(nil),                           // 44: cellindex.peer.v1.CellReport
-	(*timestamppb.Timestamp)(nil),                // 45: google.protobuf.Timestamp
-	(*v1.Span)(nil),                              // 46: cellindex.v1.Span
-	(*CellDescriptor)(nil),                       // 47: cellindex.peer.v1.CellDescriptor
-	(*RestorePoint)(nil),                         // 48: cellindex.peer.v1.RestorePoint
-	(*Permit)(nil),                               // 49: cellindex.peer.v1.Permit
-	(*Member)(nil),                               // 50: cellindex.peer.v1.Member
-	(*v1.RoutingMapUpdate)(nil),                  // 51: cellindex.v1.RoutingMapUpdate
-	(*DigestReport)(nil),                         // 52: cellindex.peer.v1.DigestReport
+	(*SpanClaims)(nil),                           // 17: cellindex.peer.v1.SpanClaims
+	(*FenceTable)(nil),                           // 18: cellindex.peer.v1.FenceTable
+	(*ExchangeFencesRequest)(nil),                // 19: cellindex.peer.v1.ExchangeFencesRequest
+	(*ExchangeFencesResponse)(nil),               // 20: cellindex.peer.v1.ExchangeFencesResponse
+	(*BootstrapReplicaRequest)(nil),              // 21: cellindex.peer.v1.BootstrapReplicaRequest
+	(*BootstrapReplicaResponse)(nil),             // 22: cellindex.peer.v1.BootstrapReplicaResponse
+	(*ChangeCellRequest)(nil),                    // 23: cellindex.peer.v1.ChangeCellRequest
+	(*CompareReplicasRequest)(nil),               // 24: cellindex.peer.v1.CompareReplicasRequest
+	(*DeleteCellRequest)(nil),                    // 25: cellindex.peer.v1.DeleteCellRequest
+	(*DeleteCellResponse)(nil),                   // 26: cellindex.peer.v1.DeleteCellResponse
+	(*InitialRestore_Cell)(nil),                  // 27: cellindex.peer.v1.InitialRestore.Cell
+	(*InitialRestore_Loss)(nil),                  // 28: cellindex.peer.v1.InitialRestore.Loss
+	nil,                                          // 29: cellindex.peer.v1.CallReport.ClientResultsEntry
+	nil,                                          // 30: cellindex.peer.v1.ClientResults.CountsEntry
+	nil,                                          // 31: cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	(*ChangeCellRequest_ReplaceMember)(nil),      // 32: cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	(*ChangeCellRequest_CancelReplacement)(nil),  // 33: cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	(*ChangeCellRequest_ReleasePermit)(nil),      // 34: cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	(*ChangeCellRequest_FenceControlEpoch)(nil),  // 35: cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	(*ChangeCellRequest_TransferLeadership)(nil), // 36: cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	(*v1.RoutingMapVersion)(nil),                 // 37: cellindex.v1.RoutingMapVersion
+	(*v1.RoutingCell)(nil),                       // 38: cellindex.v1.RoutingCell
+	(*v1.RoutingMap)(nil),                        // 39: cellindex.v1.RoutingMap
+	(*v1.RetentionSettings)(nil),                 // 40: cellindex.v1.RetentionSettings
+	(*v1.RestoreBucketRequest)(nil),              // 41: cellindex.v1.RestoreBucketRequest
+	(*ReplicaStatus)(nil),                        // 42: cellindex.peer.v1.ReplicaStatus
+	(*CellReport)(nil),                           // 43: cellindex.peer.v1.CellReport
+	(*v1.Span)(nil),                              // 44: cellindex.v1.Span
+	(*CellDescriptor)(nil),                       // 45: cellindex.peer.v1.CellDescriptor
+	(*RestorePoint)(nil),                         // 46: cellindex.peer.v1.RestorePoint
+	(*Permit)(nil),                               // 47: cellindex.peer.v1.Permit
+	(*Member)(nil),                               // 48: cellindex.peer.v1.Member
+	(*v1.RoutingMapUpdate)(nil),                  // 49: cellindex.v1.RoutingMapUpdate
+	(*DigestReport)(nil),                         // 50: cellindex.peer.v1.DigestReport
 }
 var file_internal_base_peerpb_node_proto_depIdxs = []int32{
-	38, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	37, // 0: cellindex.peer.v1.NodeReport.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
 	10, // 1: cellindex.peer.v1.NodeReport.disk:type_name -> cellindex.peer.v1.DiskReport
 	13, // 2: cellindex.peer.v1.NodeReport.replicas:type_name -> cellindex.peer.v1.ReplicaReport
 	12, // 3: cellindex.peer.v1.NodeReport.process:type_name -> cellindex.peer.v1.ProcessReport
 	11, // 4: cellindex.peer.v1.NodeReport.machine:type_name -> cellindex.peer.v1.MachineReport
 	7,  // 5: cellindex.peer.v1.NodeReport.calls:type_name -> cellindex.peer.v1.CallReport
 	3,  // 6: cellindex.peer.v1.NodeReport.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	39, // 7: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
+	38, // 7: cellindex.peer.v1.InitialPlacement.cells:type_name -> cellindex.v1.RoutingCell
 	4,  // 8: cellindex.peer.v1.InitialPlacement.restore:type_name -> cellindex.peer.v1.InitialRestore
-	40, // 9: cellindex.peer.v1.InitialRestore.source_map:type_name -> cellindex.v1.RoutingMap
-	28, // 10: cellindex.peer.v1.InitialRestore.cells:type_name -> cellindex.peer.v1.InitialRestore.Cell
-	41, // 11: cellindex.peer.v1.InitialRestore.retention:type_name -> cellindex.v1.RetentionSettings
-	42, // 12: cellindex.peer.v1.InitialRestore.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	30, // 13: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
+	39, // 9: cellindex.peer.v1.InitialRestore.source_map:type_name -> cellindex.v1.RoutingMap
+	27, // 10: cellindex.peer.v1.InitialRestore.cells:type_name -> cellindex.peer.v1.InitialRestore.Cell
+	40, // 11: cellindex.peer.v1.InitialRestore.retention:type_name -> cellindex.v1.RetentionSettings
+	41, // 12: cellindex.peer.v1.InitialRestore.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	29, // 13: cellindex.peer.v1.CallReport.client_results:type_name -> cellindex.peer.v1.CallReport.ClientResultsEntry
 	8,  // 14: cellindex.peer.v1.CallReport.unreachable_nodes:type_name -> cellindex.peer.v1.UnreachableNode
-	31, // 15: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
-	32, // 16: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
+	30, // 15: cellindex.peer.v1.ClientResults.counts:type_name -> cellindex.peer.v1.ClientResults.CountsEntry
+	31, // 16: cellindex.peer.v1.ClientResults.overload_counts:type_name -> cellindex.peer.v1.ClientResults.OverloadCountsEntry
 	0,  // 17: cellindex.peer.v1.ReplicaReport.state:type_name -> cellindex.peer.v1.ReplicaReport.State
-	43, // 18: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
-	44, // 19: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
+	42, // 18: cellindex.peer.v1.ReplicaReport.status:type_name -> cellindex.peer.v1.ReplicaStatus
+	43, // 19: cellindex.peer.v1.ReplicaReport.cell:type_name -> cellindex.peer.v1.CellReport
 	14, // 20: cellindex.peer.v1.ReplicaReport.scrub:type_name -> cellindex.peer.v1.ScrubReport
-	38, // 21: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
-	18, // 22: cellindex.peer.v1.Fence.claims:type_name -> cellindex.peer.v1.SpanClaims
-	17, // 23: cellindex.peer.v1.Fence.forks:type_name -> cellindex.peer.v1.Fork
-	45, // 24: cellindex.peer.v1.Fork.time:type_name -> google.protobuf.Timestamp
-	41, // 25: cellindex.peer.v1.Fork.retention:type_name -> cellindex.v1.RetentionSettings
-	46, // 26: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
-	16, // 27: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
-	16, // 28: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
-	16, // 29: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
-	38, // 30: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
-	47, // 31: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	48, // 32: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
-	3,  // 33: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
-	33, // 34: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
-	34, // 35: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
-	49, // 36: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
-	35, // 37: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
-	36, // 38: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
-	37, // 39: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
-	48, // 40: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
-	29, // 41: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
-	9,  // 42: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
-	50, // 43: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
-	1,  // 44: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
-	51, // 45: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
-	20, // 46: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
-	22, // 47: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
-	5,  // 48: cellindex.peer.v1.NodeService.DeleteInitialPlacement:input_type -> cellindex.peer.v1.DeleteInitialPlacementRequest
-	24, // 49: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
-	25, // 50: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
-	26, // 51: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
-	2,  // 52: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
-	15, // 53: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
-	21, // 54: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
-	23, // 55: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
-	6,  // 56: cellindex.peer.v1.NodeService.DeleteInitialPlacement:output_type -> cellindex.peer.v1.DeleteInitialPlacementResponse
-	47, // 57: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
-	52, // 58: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
-	27, // 59: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
-	52, // [52:60] is the sub-list for method output_type
-	44, // [44:52] is the sub-list for method input_type
-	44, // [44:44] is the sub-list for extension type_name
-	44, // [44:44] is the sub-list for extension extendee
-	0,  // [0:44] is the sub-list for field type_name
+	37, // 21: cellindex.peer.v1.PushRoutingMapResponse.version:type_name -> cellindex.v1.RoutingMapVersion
+	17, // 22: cellindex.peer.v1.Fence.claims:type_name -> cellindex.peer.v1.SpanClaims
+	44, // 23: cellindex.peer.v1.SpanClaims.spans:type_name -> cellindex.v1.Span
+	16, // 24: cellindex.peer.v1.FenceTable.fences:type_name -> cellindex.peer.v1.Fence
+	16, // 25: cellindex.peer.v1.ExchangeFencesRequest.fences:type_name -> cellindex.peer.v1.Fence
+	16, // 26: cellindex.peer.v1.ExchangeFencesResponse.fences:type_name -> cellindex.peer.v1.Fence
+	37, // 27: cellindex.peer.v1.ExchangeFencesResponse.routing_map_version:type_name -> cellindex.v1.RoutingMapVersion
+	45, // 28: cellindex.peer.v1.BootstrapReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	46, // 29: cellindex.peer.v1.BootstrapReplicaRequest.staged_store:type_name -> cellindex.peer.v1.RestorePoint
+	3,  // 30: cellindex.peer.v1.BootstrapReplicaRequest.initial_placement:type_name -> cellindex.peer.v1.InitialPlacement
+	32, // 31: cellindex.peer.v1.ChangeCellRequest.replace_member:type_name -> cellindex.peer.v1.ChangeCellRequest.ReplaceMember
+	33, // 32: cellindex.peer.v1.ChangeCellRequest.cancel_replacement:type_name -> cellindex.peer.v1.ChangeCellRequest.CancelReplacement
+	47, // 33: cellindex.peer.v1.ChangeCellRequest.grant_permit:type_name -> cellindex.peer.v1.Permit
+	34, // 34: cellindex.peer.v1.ChangeCellRequest.release_permit:type_name -> cellindex.peer.v1.ChangeCellRequest.ReleasePermit
+	35, // 35: cellindex.peer.v1.ChangeCellRequest.fence_control_epoch:type_name -> cellindex.peer.v1.ChangeCellRequest.FenceControlEpoch
+	36, // 36: cellindex.peer.v1.ChangeCellRequest.transfer_leadership:type_name -> cellindex.peer.v1.ChangeCellRequest.TransferLeadership
+	46, // 37: cellindex.peer.v1.InitialRestore.Cell.point:type_name -> cellindex.peer.v1.RestorePoint
+	28, // 38: cellindex.peer.v1.InitialRestore.Cell.loss:type_name -> cellindex.peer.v1.InitialRestore.Loss
+	9,  // 39: cellindex.peer.v1.CallReport.ClientResultsEntry.value:type_name -> cellindex.peer.v1.ClientResults
+	48, // 40: cellindex.peer.v1.ChangeCellRequest.ReplaceMember.target:type_name -> cellindex.peer.v1.Member
+	1,  // 41: cellindex.peer.v1.NodeService.GetNodeReport:input_type -> cellindex.peer.v1.GetNodeReportRequest
+	49, // 42: cellindex.peer.v1.NodeService.PushRoutingMap:input_type -> cellindex.v1.RoutingMapUpdate
+	19, // 43: cellindex.peer.v1.NodeService.ExchangeFences:input_type -> cellindex.peer.v1.ExchangeFencesRequest
+	21, // 44: cellindex.peer.v1.NodeService.BootstrapReplica:input_type -> cellindex.peer.v1.BootstrapReplicaRequest
+	5,  // 45: cellindex.peer.v1.NodeService.DeleteInitialPlacement:input_type -> cellindex.peer.v1.DeleteInitialPlacementRequest
+	23, // 46: cellindex.peer.v1.NodeService.ChangeCell:input_type -> cellindex.peer.v1.ChangeCellRequest
+	24, // 47: cellindex.peer.v1.NodeService.CompareReplicas:input_type -> cellindex.peer.v1.CompareReplicasRequest
+	25, // 48: cellindex.peer.v1.NodeService.DeleteCell:input_type -> cellindex.peer.v1.DeleteCellRequest
+	2,  // 49: cellindex.peer.v1.NodeService.GetNodeReport:output_type -> cellindex.peer.v1.NodeReport
+	15, // 50: cellindex.peer.v1.NodeService.PushRoutingMap:output_type -> cellindex.peer.v1.PushRoutingMapResponse
+	20, // 51: cellindex.peer.v1.NodeService.ExchangeFences:output_type -> cellindex.peer.v1.ExchangeFencesResponse
+	22, // 52: cellindex.peer.v1.NodeService.BootstrapReplica:output_type -> cellindex.peer.v1.BootstrapReplicaResponse
+	6,  // 53: cellindex.peer.v1.NodeService.DeleteInitialPlacement:output_type -> cellindex.peer.v1.DeleteInitialPlacementResponse
+	45, // 54: cellindex.peer.v1.NodeService.ChangeCell:output_type -> cellindex.peer.v1.CellDescriptor
+	50, // 55: cellindex.peer.v1.NodeService.CompareReplicas:output_type -> cellindex.peer.v1.DigestReport
+	26, // 56: cellindex.peer.v1.NodeService.DeleteCell:output_type -> cellindex.peer.v1.DeleteCellResponse
+	49, // [49:57] is the sub-list for method output_type
+	41, // [41:49] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_node_proto_init() }
@@ -2732,7 +2620,7 @@ func file_internal_base_peerpb_node_proto_init() {
 	file_internal_base_peerpb_backup_proto_init()
 	file_internal_base_peerpb_cell_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
-	file_internal_base_peerpb_node_proto_msgTypes[23].OneofWrappers = []any{
+	file_internal_base_peerpb_node_proto_msgTypes[22].OneofWrappers = []any{
 		(*ChangeCellRequest_ReplaceMember_)(nil),
 		(*ChangeCellRequest_CancelReplacement_)(nil),
 		(*ChangeCellRequest_GrantPermit)(nil),
@@ -2746,7 +2634,7 @@ func file_internal_base_peerpb_node_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_node_proto_rawDesc), len(file_internal_base_peerpb_node_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   37,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

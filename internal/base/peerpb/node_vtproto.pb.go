@@ -8,11 +8,9 @@ import (
 	binary "encoding/binary"
 	fmt "fmt"
 	protohelpers "github.com/planetscale/vtprotobuf/protohelpers"
-	timestamppb1 "github.com/planetscale/vtprotobuf/types/known/timestamppb"
 	v1 "github.com/vokara/cellindex/api/cellindex/v1"
 	proto "google.golang.org/protobuf/proto"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
-	timestamppb "google.golang.org/protobuf/types/known/timestamppb"
 	io "io"
 	math "math"
 )
@@ -146,7 +144,6 @@ func (m *InitialRestore_Loss) CloneVT() *InitialRestore_Loss {
 	r.Name = m.Name
 	r.Description = m.Description
 	r.IsLastSegment = m.IsLastSegment
-	r.UnmarkedNanoseconds = m.UnmarkedNanoseconds
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -469,18 +466,6 @@ func (m *Fence) CloneVT() *Fence {
 	r.Incarnation = m.Incarnation
 	r.Nonce = m.Nonce
 	r.Claims = m.Claims.CloneVT()
-	if rhs := m.PreviousNodes; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.PreviousNodes = tmpContainer
-	}
-	if rhs := m.Forks; rhs != nil {
-		tmpContainer := make([]*Fork, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.Forks = tmpContainer
-	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -489,32 +474,6 @@ func (m *Fence) CloneVT() *Fence {
 }
 
 func (m *Fence) CloneMessageVT() proto.Message {
-	return m.CloneVT()
-}
-
-func (m *Fork) CloneVT() *Fork {
-	if m == nil {
-		return (*Fork)(nil)
-	}
-	r := new(Fork)
-	r.Incarnation = m.Incarnation
-	r.PreviousIncarnation = m.PreviousIncarnation
-	r.Time = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.Time).CloneVT())
-	if rhs := m.Retention; rhs != nil {
-		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.RetentionSettings }); ok {
-			r.Retention = vtpb.CloneVT()
-		} else {
-			r.Retention = proto.Clone(rhs).(*v1.RetentionSettings)
-		}
-	}
-	if len(m.unknownFields) > 0 {
-		r.unknownFields = make([]byte, len(m.unknownFields))
-		copy(r.unknownFields, m.unknownFields)
-	}
-	return r
-}
-
-func (m *Fork) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -1080,9 +1039,6 @@ func (this *InitialRestore_Loss) EqualVT(that *InitialRestore_Loss) bool {
 	if this.IsLastSegment != that.IsLastSegment {
 		return false
 	}
-	if this.UnmarkedNanoseconds != that.UnmarkedNanoseconds {
-		return false
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1546,71 +1502,11 @@ func (this *Fence) EqualVT(that *Fence) bool {
 	if !this.Claims.EqualVT(that.Claims) {
 		return false
 	}
-	if len(this.PreviousNodes) != len(that.PreviousNodes) {
-		return false
-	}
-	for i, vx := range this.PreviousNodes {
-		vy := that.PreviousNodes[i]
-		if vx != vy {
-			return false
-		}
-	}
-	if len(this.Forks) != len(that.Forks) {
-		return false
-	}
-	for i, vx := range this.Forks {
-		vy := that.Forks[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &Fork{}
-			}
-			if q == nil {
-				q = &Fork{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *Fence) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*Fence)
-	if !ok {
-		return false
-	}
-	return this.EqualVT(that)
-}
-func (this *Fork) EqualVT(that *Fork) bool {
-	if this == that {
-		return true
-	} else if this == nil || that == nil {
-		return false
-	}
-	if this.Incarnation != that.Incarnation {
-		return false
-	}
-	if this.PreviousIncarnation != that.PreviousIncarnation {
-		return false
-	}
-	if !(*timestamppb1.Timestamp)(this.Time).EqualVT((*timestamppb1.Timestamp)(that.Time)) {
-		return false
-	}
-	if equal, ok := interface{}(this.Retention).(interface {
-		EqualVT(*v1.RetentionSettings) bool
-	}); ok {
-		if !equal.EqualVT(that.Retention) {
-			return false
-		}
-	} else if !proto.Equal(this.Retention, that.Retention) {
-		return false
-	}
-	return string(this.unknownFields) == string(that.unknownFields)
-}
-
-func (this *Fork) EqualMessageVT(thatMsg proto.Message) bool {
-	that, ok := thatMsg.(*Fork)
 	if !ok {
 		return false
 	}
@@ -2601,11 +2497,6 @@ func (m *InitialRestore_Loss) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.UnmarkedNanoseconds != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnmarkedNanoseconds))
-		i--
-		dAtA[i] = 0x20
-	}
 	if m.IsLastSegment {
 		i--
 		if m.IsLastSegment {
@@ -3470,27 +3361,6 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.Forks) > 0 {
-		for iNdEx := len(m.Forks) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.Forks[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x32
-		}
-	}
-	if len(m.PreviousNodes) > 0 {
-		for iNdEx := len(m.PreviousNodes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.PreviousNodes[iNdEx])
-			copy(dAtA[i:], m.PreviousNodes[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreviousNodes[iNdEx])))
-			i--
-			dAtA[i] = 0x2a
-		}
-	}
 	if m.Claims != nil {
 		size, err := m.Claims.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3514,81 +3384,6 @@ func (m *Fence) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.CellId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CellId))
-		i--
-		dAtA[i] = 0x8
-	}
-	return len(dAtA) - i, nil
-}
-
-func (m *Fork) MarshalVT() (dAtA []byte, err error) {
-	if m == nil {
-		return nil, nil
-	}
-	size := m.SizeVT()
-	dAtA = make([]byte, size)
-	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
-	if err != nil {
-		return nil, err
-	}
-	return dAtA[:n], nil
-}
-
-func (m *Fork) MarshalToVT(dAtA []byte) (int, error) {
-	size := m.SizeVT()
-	return m.MarshalToSizedBufferVT(dAtA[:size])
-}
-
-func (m *Fork) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
-	if m == nil {
-		return 0, nil
-	}
-	i := len(dAtA)
-	_ = i
-	var l int
-	_ = l
-	if m.unknownFields != nil {
-		i -= len(m.unknownFields)
-		copy(dAtA[i:], m.unknownFields)
-	}
-	if m.Retention != nil {
-		if vtmsg, ok := interface{}(m.Retention).(interface {
-			MarshalToSizedBufferVT([]byte) (int, error)
-		}); ok {
-			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		} else {
-			encoded, err := proto.Marshal(m.Retention)
-			if err != nil {
-				return 0, err
-			}
-			i -= len(encoded)
-			copy(dAtA[i:], encoded)
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
-		}
-		i--
-		dAtA[i] = 0x22
-	}
-	if m.Time != nil {
-		size, err := (*timestamppb1.Timestamp)(m.Time).MarshalToSizedBufferVT(dAtA[:i])
-		if err != nil {
-			return 0, err
-		}
-		i -= size
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-		i--
-		dAtA[i] = 0x1a
-	}
-	if m.PreviousIncarnation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PreviousIncarnation))
-		i--
-		dAtA[i] = 0x10
-	}
-	if m.Incarnation != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Incarnation))
 		i--
 		dAtA[i] = 0x8
 	}
@@ -4614,9 +4409,6 @@ func (m *InitialRestore_Loss) SizeVT() (n int) {
 	if m.IsLastSegment {
 		n += 2
 	}
-	if m.UnmarkedNanoseconds != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnmarkedNanoseconds))
-	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4964,48 +4756,6 @@ func (m *Fence) SizeVT() (n int) {
 	}
 	if m.Claims != nil {
 		l = m.Claims.SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.PreviousNodes) > 0 {
-		for _, s := range m.PreviousNodes {
-			l = len(s)
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	if len(m.Forks) > 0 {
-		for _, e := range m.Forks {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
-	n += len(m.unknownFields)
-	return n
-}
-
-func (m *Fork) SizeVT() (n int) {
-	if m == nil {
-		return 0
-	}
-	var l int
-	_ = l
-	if m.Incarnation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.Incarnation))
-	}
-	if m.PreviousIncarnation != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PreviousIncarnation))
-	}
-	if m.Time != nil {
-		l = (*timestamppb1.Timestamp)(m.Time).SizeVT()
-		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if m.Retention != nil {
-		if size, ok := interface{}(m.Retention).(interface {
-			SizeVT() int
-		}); ok {
-			l = size.SizeVT()
-		} else {
-			l = proto.Size(m.Retention)
-		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -6493,25 +6243,6 @@ func (m *InitialRestore_Loss) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsLastSegment = bool(v != 0)
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field UnmarkedNanoseconds", wireType)
-			}
-			m.UnmarkedNanoseconds = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.UnmarkedNanoseconds |= int64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -8634,241 +8365,6 @@ func (m *Fence) UnmarshalVT(dAtA []byte) error {
 			}
 			if err := m.Claims.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
-			}
-			iNdEx = postIndex
-		case 5:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousNodes", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.PreviousNodes = append(m.PreviousNodes, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
-		case 6:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Forks", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.Forks = append(m.Forks, &Fork{})
-			if err := m.Forks[len(m.Forks)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		default:
-			iNdEx = preIndex
-			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
-			if err != nil {
-				return err
-			}
-			if (skippy < 0) || (iNdEx+skippy) < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if (iNdEx + skippy) > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
-			iNdEx += skippy
-		}
-	}
-
-	if iNdEx > l {
-		return io.ErrUnexpectedEOF
-	}
-	return nil
-}
-func (m *Fork) UnmarshalVT(dAtA []byte) error {
-	l := len(dAtA)
-	iNdEx := 0
-	for iNdEx < l {
-		preIndex := iNdEx
-		var wire uint64
-		for shift := uint(0); ; shift += 7 {
-			if shift >= 64 {
-				return protohelpers.ErrIntOverflow
-			}
-			if iNdEx >= l {
-				return io.ErrUnexpectedEOF
-			}
-			b := dAtA[iNdEx]
-			iNdEx++
-			wire |= uint64(b&0x7F) << shift
-			if b < 0x80 {
-				break
-			}
-		}
-		fieldNum := int32(wire >> 3)
-		wireType := int(wire & 0x7)
-		if wireType == 4 {
-			return fmt.Errorf("proto: Fork: wiretype end group for non-group")
-		}
-		if fieldNum <= 0 {
-			return fmt.Errorf("proto: Fork: illegal tag %d (wire type %d)", fieldNum, wire)
-		}
-		switch fieldNum {
-		case 1:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Incarnation", wireType)
-			}
-			m.Incarnation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.Incarnation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 2:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PreviousIncarnation", wireType)
-			}
-			m.PreviousIncarnation = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.PreviousIncarnation |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-		case 3:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Time", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Time == nil {
-				m.Time = &timestamppb.Timestamp{}
-			}
-			if err := (*timestamppb1.Timestamp)(m.Time).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
-		case 4:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			if m.Retention == nil {
-				m.Retention = &v1.RetentionSettings{}
-			}
-			if unmarshal, ok := interface{}(m.Retention).(interface {
-				UnmarshalVT([]byte) error
-			}); ok {
-				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-					return err
-				}
-			} else {
-				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.Retention); err != nil {
-					return err
-				}
 			}
 			iNdEx = postIndex
 		default:

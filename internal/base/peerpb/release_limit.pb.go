@@ -10,6 +10,7 @@
 package peerpb
 
 import (
+	v1 "github.com/vokara/cellindex/api/cellindex/v1"
 	protoreflect "google.golang.org/protobuf/reflect/protoreflect"
 	protoimpl "google.golang.org/protobuf/runtime/protoimpl"
 	reflect "reflect"
@@ -355,13 +356,15 @@ func (*GrantReleaseLimitsResponse) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_release_limit_proto_rawDescGZIP(), []int{5}
 }
 
-// RecoveryProof shows that the lost states of a cell have freed no location of the state that a recovery continues.
+// RecoveryProof is what a recovery knows about the garbage that the lost states of a cell have released.
 type RecoveryProof struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Always true, so that the encoding is not empty.
+	// They have released nothing that the recovered state references, and nothing beyond lost_cell_time.
 	IsVerified bool `protobuf:"varint,1,opt,name=is_verified,json=isVerified,proto3" json:"is_verified,omitempty"`
-	// Their highest release limit. Absent if they had none.
-	LostCellTime  *int64 `protobuf:"zigzag64,2,opt,name=lost_cell_time,json=lostCellTime,proto3,oneof" json:"lost_cell_time,omitempty"`
+	// Their highest known release limit.
+	LostCellTime *int64 `protobuf:"zigzag64,2,opt,name=lost_cell_time,json=lostCellTime,proto3,oneof" json:"lost_cell_time,omitempty"`
+	// Both fields apply only to these spans, which the state has owned. Any other has lost its own record of deliveries.
+	Spans         []*v1.Span `protobuf:"bytes,3,rep,name=spans,proto3" json:"spans,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -408,6 +411,13 @@ func (x *RecoveryProof) GetLostCellTime() int64 {
 		return *x.LostCellTime
 	}
 	return 0
+}
+
+func (x *RecoveryProof) GetSpans() []*v1.Span {
+	if x != nil {
+		return x.Spans
+	}
+	return nil
 }
 
 type GrantReleaseLimitsRequest_Grant struct {
@@ -474,7 +484,7 @@ var File_internal_base_peerpb_release_limit_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_release_limit_proto_rawDesc = "" +
 	"\n" +
-	"(internal/base/peerpb/release_limit.proto\x12\x11cellindex.peer.v1\"c\n" +
+	"(internal/base/peerpb/release_limit.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\"c\n" +
 	"\fReleaseLimit\x12#\n" +
 	"\rcontrol_epoch\x18\x01 \x01(\x04R\fcontrolEpoch\x12 \n" +
 	"\tcell_time\x18\x02 \x01(\x12H\x00R\bcellTime\x88\x01\x01B\f\n" +
@@ -500,11 +510,12 @@ const file_internal_base_peerpb_release_limit_proto_rawDesc = "" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x125\n" +
 	"\x05limit\x18\x03 \x01(\v2\x1f.cellindex.peer.v1.ReleaseLimitR\x05limit\"\x1c\n" +
-	"\x1aGrantReleaseLimitsResponse\"n\n" +
+	"\x1aGrantReleaseLimitsResponse\"\x98\x01\n" +
 	"\rRecoveryProof\x12\x1f\n" +
 	"\vis_verified\x18\x01 \x01(\bR\n" +
 	"isVerified\x12)\n" +
-	"\x0elost_cell_time\x18\x02 \x01(\x12H\x00R\flostCellTime\x88\x01\x01B\x11\n" +
+	"\x0elost_cell_time\x18\x02 \x01(\x12H\x00R\flostCellTime\x88\x01\x01\x12(\n" +
+	"\x05spans\x18\x03 \x03(\v2\x12.cellindex.v1.SpanR\x05spansB\x11\n" +
 	"\x0f_lost_cell_timeB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
@@ -529,16 +540,18 @@ var file_internal_base_peerpb_release_limit_proto_goTypes = []any{
 	(*GrantReleaseLimitsResponse)(nil),      // 5: cellindex.peer.v1.GrantReleaseLimitsResponse
 	(*RecoveryProof)(nil),                   // 6: cellindex.peer.v1.RecoveryProof
 	(*GrantReleaseLimitsRequest_Grant)(nil), // 7: cellindex.peer.v1.GrantReleaseLimitsRequest.Grant
+	(*v1.Span)(nil),                         // 8: cellindex.v1.Span
 }
 var file_internal_base_peerpb_release_limit_proto_depIdxs = []int32{
 	0, // 0: cellindex.peer.v1.ReleaseLimitStatus.committed:type_name -> cellindex.peer.v1.ReleaseLimit
 	7, // 1: cellindex.peer.v1.GrantReleaseLimitsRequest.grants:type_name -> cellindex.peer.v1.GrantReleaseLimitsRequest.Grant
-	0, // 2: cellindex.peer.v1.GrantReleaseLimitsRequest.Grant.limit:type_name -> cellindex.peer.v1.ReleaseLimit
-	3, // [3:3] is the sub-list for method output_type
-	3, // [3:3] is the sub-list for method input_type
-	3, // [3:3] is the sub-list for extension type_name
-	3, // [3:3] is the sub-list for extension extendee
-	0, // [0:3] is the sub-list for field type_name
+	8, // 2: cellindex.peer.v1.RecoveryProof.spans:type_name -> cellindex.v1.Span
+	0, // 3: cellindex.peer.v1.GrantReleaseLimitsRequest.Grant.limit:type_name -> cellindex.peer.v1.ReleaseLimit
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_release_limit_proto_init() }

@@ -14,6 +14,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/locationcheck"
 )
 
 // AllocateRestoreID implements peerpb.CellBackupServiceServer.
@@ -42,9 +43,9 @@ func (s *Service) acquireBucketTerm(request *peerpb.RestoreBucketInCellRequest) 
 // restoreAttempt is one call of RestoreBucket.
 type restoreAttempt struct {
 	*term
-	service  *Service
-	order    index.RestoreOrder
-	isDryRun bool
+	service *Service
+	order   index.RestoreOrder
+	request *peerpb.RestoreBucketInCellRequest
 	// arrivalTime is a span time.
 	arrivalTime time.Duration
 	// readsSource means that the attempt reads the backup of the region's source, whose cells have the same IDs.
@@ -90,7 +91,7 @@ func (s *Service) RestoreBucket(
 		term:        t,
 		service:     s,
 		order:       index.RestoreOrder{Key: key, ID: id, TargetTime: request.Time.AsTime()},
-		isDryRun:    request.DryRun,
+		request:     request,
 		arrivalTime: arrivalTime,
 	}
 	switch plan, err := attempt.run(attemptContext); {
@@ -135,9 +136,6 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 	if _, err := a.findOwnChain(ctx, region.openCell(a.cell)); err != nil {
 		return nil, err
 	}
-	if err := a.checkLostDeliveries(ctx, region); err != nil {
-		return nil, err
-	}
 	return a.restoreFrom(ctx, region, func(earlier *PastState, restore *index.BucketRestore) (*restorePlan, error) {
 		isOwnState := earlier.Ownership.Cell == a.cell && earlier.Ownership.FindOwned(a.order.Key) != nil
 		if err := a.recordHold(ctx, region.openCell(a.cell), restore, !isOwnState && !isUnfinished); err != nil {
@@ -158,17 +156,45 @@ func (a restoreAttempt) restoreFrom(
 		return nil, err
 	}
 	defer earlier.Close()
-	switch restore, found, err := index.NewBucketRestore(earlier, a.order); {
+	restore, found, err := index.NewBucketRestore(earlier, a.order)
+	switch {
 	case err != nil:
 		return nil, err
 	case !found:
 		return nil, fmt.Errorf("%s is %w: the bucket did not exist then",
 			formatTime(a.order.TargetTime), ErrNotRestorable)
-	case a.isDryRun:
-		return a.leader.Restorer.PlanRestore(ctx, restore)
-	default:
-		return apply(earlier, restore)
 	}
+	if err := a.checkLocations(earlier); err != nil {
+		return nil, err
+	}
+	if a.request.DryRun {
+		return a.leader.Restorer.PlanRestore(ctx, restore)
+	}
+	return apply(earlier, restore)
+}
+
+// checkLocations covers the deliveries that recoveries have lost since earlier. The bucket records the others.
+func (a restoreAttempt) checkLocations(earlier *PastState) error {
+	if a.readsSource {
+		return nil // finishInheritedRestore has checked the sources.
+	}
+	record, spanTime, err := earlier.Ownership.DateCopy(a.order.Key, earlier.step.from.Cell)
+	if err != nil {
+		return err
+	}
+	state, _ := a.leader.Ownership()
+	current := state.FindOwned(a.order.Key)
+	if current == nil {
+		return cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL, "%v no longer owns the bucket", a.cell)
+	}
+	return a.checkAccepted(locationcheck.CheckEarlierCopy(record, spanTime, *current))
+}
+
+func (a restoreAttempt) checkAccepted(verdict locationcheck.Verdict) error {
+	if err := verdict.CheckAccepted(a.request); err != nil {
+		return fmt.Errorf("%s is %w: %w", formatTime(a.order.TargetTime), ErrNotRestorable, err)
+	}
+	return nil
 }
 
 // applyRestore starts restore if startTime is zero, and else resumes it.

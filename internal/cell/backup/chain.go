@@ -41,8 +41,6 @@ type chain struct {
 	mark        mark
 	listedMarks []mark
 	lacksMark   bool
-	// lastStartedIncarnation is the highest one whose start the store records, or 0.
-	lastStartedIncarnation uint64
 	// discardTime is 0 unless the chain continues after the start of a later incarnation.
 	discardTime wallTime
 }
@@ -162,9 +160,6 @@ func (b cellBackup) findMarkedChain(ctx context.Context) (chain, error) {
 		found.discardTime = discardTime
 	}
 	found.mark, found.listedMarks = mergeMarks(marks), marks
-	if len(starts) > 0 {
-		found.lastStartedIncarnation = starts[len(starts)-1].incarnation
-	}
 	expectsMark := found.snapshot.volume.writer != layout1Writer
 	found.lacksMark = expectsMark && found.mark.incarnation < found.snapshot.incarnation
 	if found.mark.isAfter(found.lastListed.position) {

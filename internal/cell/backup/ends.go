@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"time"
 
@@ -12,7 +11,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/cell"
 )
 
 const maxConcurrentCells = 128
@@ -31,10 +29,6 @@ type End struct {
 	// mark merges those of marks that the last incarnation has written.
 	mark  mark
 	marks []mark
-	// recordedMarks are the records of the nodes, which survive a rollback of the store.
-	recordedMarks []mark
-	// witnessErr is set if the store can have lost later marks unnoticed.
-	witnessErr error
 }
 
 func (r *Region) describeEnd(c chain) End {
@@ -54,11 +48,7 @@ func (r *Region) describeEnd(c chain) End {
 // describeLostCell returns the end of a cell that has no intact snapshot, for the reason cause. failed is the result
 // of findLastChain, whose marks still show how long the cell has run and what it has released.
 func describeLostCell(id routing.CellID, failed chain, cause error) End {
-	end := End{Loss: newCellLoss(id, cause), cell: id, mark: failed.mark, marks: failed.listedMarks}
-	if failed.mark.incarnation < max(failed.lastStartedIncarnation, cell.FirstIncarnation) {
-		end.Loss.unmarkedDuration = math.MaxInt64
-	}
-	return end
+	return End{Loss: newCellLoss(id, cause), cell: id, mark: failed.mark, marks: failed.listedMarks}
 }
 
 // getLastKnownTime returns Time, or that of the mark if more than the last segment is lost.
@@ -131,9 +121,6 @@ func addEarlyEndLosses(ends []End, settings *cellindexv1.RetentionSettings, sear
 					id, formatTime(end.Time), latest.cell, formatTime(latestTime)),
 			}
 		}
-		if end.mark.incarnation < end.Point.Incarnation {
-			end.Loss.unmarkedDuration = max(end.Loss.unmarkedDuration, latestTime.Sub(end.Time))
-		}
 	}
 }
 
@@ -164,26 +151,4 @@ func (r *Region) AvoidDamage(
 	end := r.describeEnd(verified)
 	hasChanged = end.Point.Snapshot != failed.GetSnapshot() || end.Point.LastIndex < failed.GetLastIndex()
 	return end, err == nil && hasChanged
-}
-
-// FindReleasedTime returns the time up to which any cell of ends can have delivered the garbage of its spans.
-// newest are the last known settings of the region.
-func FindReleasedTime(ends []End, newest *cellindexv1.RetentionSettings) time.Time {
-	window := newest.GetRestoreWindow().AsDuration()
-	// EarliestRestoreTime covers an earlier, shorter window, also of a cell that has been removed since.
-	times := []time.Time{newest.GetEarliestRestoreTime().AsTime()}
-	for _, end := range ends {
-		times = append(times, end.Time.Add(-window))
-		for _, m := range end.marks {
-			times = append(times, m.releasedTime.toTime())
-		}
-		switch {
-		case end.Loss == nil:
-		case end.Point != nil:
-			times = append(times, end.Time.Add(end.Loss.unmarkedDuration-window))
-		case end.Loss.unmarkedDuration > 0 || len(end.marks) == 0:
-			times = append(times, time.Now().Add(-window))
-		}
-	}
-	return slices.MaxFunc(times, time.Time.Compare)
 }

@@ -62,8 +62,8 @@ func (a restoreAttempt) finishInheritedRestore(
 	// After the end of its backup, the source can have superseded the restore and delivered the bucket's garbage.
 	source := sources[sourceIndex].CloneVT()
 	source.CopyTime, sources[sourceIndex] = timestamppb.New(instant), source
-	if err := CheckSources(ctx, sources, ""); err != nil {
-		return nil, fmt.Errorf("%s is %w: %w", formatTime(instant), ErrNotRestorable, err)
+	if err := a.checkAccepted(CheckSources(ctx, sources, "")); err != nil {
+		return nil, err
 	}
 	region, err := a.service.OpenRegion(source.Url, source.RegionId)
 	if err != nil {

@@ -49,8 +49,6 @@ func (r *Region) CheckLocations(
 ) (locationcheck.Verdict, error) {
 	firstRevision, err := r.FindFirstRestorableRevision(ctx)
 	switch {
-	case errors.Is(err, ErrProvisional):
-		return locationcheck.NewUnverified(err), nil
 	case errors.Is(err, ErrRetired):
 		return locationcheck.NewFreed(err), nil
 	case err != nil:
@@ -74,15 +72,41 @@ func (r *Region) CheckLocations(
 	if oldCopyErr != nil {
 		return locationcheck.NewFreed(oldCopyErr), nil
 	}
-	if err := CheckSources(ctx, earlierSources, ""); err != nil {
-		return locationcheck.NewFreed(err), nil
+	if verdict := CheckSources(ctx, earlierSources, ""); verdict.Level != locationcheck.Safe {
+		return verdict, nil
 	}
 	return locationcheck.NewUnverified(fmt.Errorf("only region %s knows whether it has released garbage "+
 		"that its backup does not record, as after a rollback of the store", r.id)), nil
 }
 
-// findOldCopy fails if a cell ends before the release of some mark, and another cell has a loss. The restore can
-// then take a span of the second from the old copy of the first.
+// CheckSources returns the verdict for the locations that a restored region shares with sources. The operator has
+// accepted them as unverified at the restore, so it is Safe if their backups show no release or retirement since.
+// pausedRegionID, unless it is empty, is a region that has delivered no garbage, so its own retirements are from
+// failed updates.
+func CheckSources(
+	ctx context.Context, sources []*cellindexv1.SourceBackup, pausedRegionID string,
+) locationcheck.Verdict {
+	verdict := locationcheck.Verdict{Level: locationcheck.Safe}
+	for _, source := range sources {
+		stored, err := OpenRegion(source.Url, source.RegionId)
+		if err == nil {
+			if err = stored.checkNotRetiredSince(ctx, source.CopyTime, pausedRegionID); err == nil {
+				err = stored.checkReleasedGarbage(ctx, source.CopyTime)
+			}
+			stored.Close()
+		}
+		if errors.Is(err, ErrRetired) {
+			return locationcheck.NewFreed(fmt.Errorf("the state is of a restored copy, and its source %w", err))
+		} else if err != nil {
+			verdict = locationcheck.NewUnverified(
+				fmt.Errorf("the state is of a restored copy, whose source %s is unreadable: %w", source.RegionId, err))
+		}
+	}
+	return verdict
+}
+
+// findOldCopy fails if a cell ends before the release of some mark, and has no mark of its own, or another cell has
+// a loss. The restore can then take a span of the second from the old copy of the first.
 func findOldCopy(cells []RestoredCell) error {
 	var releasedTime wallTime
 	var incomplete []*Loss
@@ -95,11 +119,14 @@ func findOldCopy(cells []RestoredCell) error {
 		}
 	}
 	for _, holder := range cells {
-		otherIndex := slices.IndexFunc(incomplete, func(loss *Loss) bool { return loss != holder.Loss })
-		if holder.Point != nil && otherIndex >= 0 && newWallTime(holder.Time) < releasedTime {
-			return fmt.Errorf("the state of %v can have an old copy of a span that %s lacks, "+
-				"and garbage has been released until %s",
-				holder.getCell(), incomplete[otherIndex].Name, formatTime(releasedTime.toTime()))
+		if holder.Point == nil || newWallTime(holder.Time) >= releasedTime {
+			continue
+		}
+		isUnmarked := holder.mark.incarnation < holder.Point.Incarnation
+		if slices.ContainsFunc(incomplete, func(loss *Loss) bool { return loss != holder.Loss || isUnmarked }) {
+			return fmt.Errorf("%v has a state from %s, which can be an old copy of a span whose later states are "+
+				"lost, and garbage has been released until %s",
+				holder.getCell(), formatTime(holder.Time), formatTime(releasedTime.toTime()))
 		}
 	}
 	return nil

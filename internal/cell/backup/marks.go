@@ -174,7 +174,6 @@ func (s *shipper) writeMark(ctx context.Context, uploaded *segment) error {
 	s.progress.updateState(func(state *progressState) {
 		state.releasedCellTime, state.marked = releasedCellTime, next
 	})
-	s.endReportRequests.addRequest()
 	select {
 	case w.deletions <- replaced:
 	default:

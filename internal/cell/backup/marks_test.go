@@ -78,15 +78,6 @@ func TestPausedCellRecordsOnlyWhatItMayHaveReleasedEarlier(t *testing.T) {
 	requireReleased(added, newEnd(0, 4940))
 }
 
-func TestBucketRestoreRefusesATimeThatALostIncarnationHasReleased(t *testing.T) {
-	b := newTestBackup(t)
-	b.addMark(mark{position: position{1, 9}, releasedTime: 100})
-	b.addMark(mark{position: position{2, 9}, releasedTime: 200})
-	snapshots := []snapshotName{{position: position{2, 1}}}
-	require.ErrorIs(t, b.checkLostMarks(t.Context(), snapshots, time.Unix(0, 99)), ErrNotRestorable)
-	require.NoError(t, b.checkLostMarks(t.Context(), snapshots, time.Unix(0, 100)))
-}
-
 func TestForkStopsTheExpiryAndTheReadsOfOtherCells(t *testing.T) {
 	b := newTestBackup(t)
 	for index := range uint64(9) {

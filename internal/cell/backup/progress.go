@@ -31,8 +31,6 @@ type progressState struct {
 	releasedCellTime *time.Duration
 	// marked is that mark.
 	marked mark
-	// reportedCellTime is the releasedCellTime of the last mark that was offered to the witnesses.
-	reportedCellTime *time.Duration
 	// lagStart stands in for the end of the backup until that is known.
 	lagStart time.Time
 
@@ -49,15 +47,6 @@ func (s *progressState) clearLogFailure() {
 	if s.logFailure != nil {
 		s.logFailure, s.checkFailure, s.scrubFailure, s.markDeletionFailure = nil, nil, nil, nil
 	}
-}
-
-// getReleasedTime returns cell.BackupProgress.ReleasedTime. Only a reported mark releases garbage, so a store
-// that has lost the record of a delivery ends before the record of the witnesses.
-func (s *progressState) getReleasedTime() *time.Duration {
-	if s.releasedCellTime == nil || s.reportedCellTime == nil {
-		return nil
-	}
-	return new(min(*s.releasedCellTime, *s.reportedCellTime))
 }
 
 // progress shares a progressState between the tasks of a term, and publishes it to the leader.
@@ -96,7 +85,7 @@ func (p *progress) updateState(change func(*progressState)) {
 	p.retention.SetBackupProgress(cell.BackupProgress{
 		Activation:   p.activation,
 		CellTime:     p.lastRestorable.Cell,
-		ReleasedTime: p.state.getReleasedTime(),
+		ReleasedTime: p.state.releasedCellTime,
 		LagStart:     cmp.Or(p.lastRestorable.Wall, p.state.lagStart),
 		Status:       status,
 		Incarnation:  p.state.marked.incarnation,

@@ -8,7 +8,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cell"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func TestMergeListsOnlyABackupThatNoUpdateHasRetired(t *testing.T) {
@@ -55,14 +54,4 @@ func TestMergeDoesNotListABackupThatAnEarlierReleaseHasReplaced(t *testing.T) {
 	}
 	merged := cell.MergeRetention(missed, applyUpdates(disabled, setURL("file:///later")))
 	require.Equal(t, []string{"file:///missed"}, cell.ListUnretiredURLs(merged))
-}
-
-func TestKnownIssueUpdateThroughAnEarlierReleaseLeavesAMissedBackupUnretired(t *testing.T) {
-	applyUpdates := newUpdater(t)
-	missed := applyUpdates(&cellindexv1.RetentionSettings{}, &retentionUpdate{BackupUrl: new("file:///missed")})
-	later := applyUpdates(&cellindexv1.RetentionSettings{}, &retentionUpdate{BackupUrl: new("file:///later")})
-	later.SettingRevisions, later.ReplacedBackups = nil, nil
-	merged := cell.MergeRetention(missed, later)
-	require.Equal(t, "file:///later", merged.BackupUrl)
-	knownissue.ExpectFailure(t, "unknown-backup", len(cell.ListUnretiredURLs(merged)) == 0)
 }

@@ -21,7 +21,7 @@ const (
 )
 
 // ErrRetired is wrapped by the error for a state whose garbage was released.
-var ErrRetired = errors.New("can reference freed locations; using it requires --accept-freed-locations")
+var ErrRetired = errors.New("can reference freed locations")
 
 // ListSources returns the backups whose locations a restored region with settings still shares, oldest first.
 func ListSources(settings *cellindexv1.RetentionSettings) []*cellindexv1.SourceBackup {
@@ -32,29 +32,6 @@ func ListSources(settings *cellindexv1.RetentionSettings) []*cellindexv1.SourceB
 		RegionId: settings.SourceRegionId, Url: settings.SourceBackupUrl, CopyTime: settings.SourceCopyTime,
 	}
 	return append(slices.Clone(settings.EarlierSources), last)
-}
-
-// CheckSources fails if one of sources is retired or unreadable, or has released later garbage. It or another
-// copy of it may then have freed the locations that it shares with a restored region. pausedRegionID, unless
-// it is empty, is a region that has delivered no garbage, so its own retirements are from failed updates.
-func CheckSources(ctx context.Context, sources []*cellindexv1.SourceBackup, pausedRegionID string) error {
-	for _, source := range sources {
-		stored, err := OpenRegion(source.Url, source.RegionId)
-		if err == nil {
-			err = stored.checkNotRetiredSince(ctx, source.CopyTime, pausedRegionID)
-			if err == nil {
-				err = stored.checkReleasedGarbage(ctx, source.CopyTime)
-			}
-			stored.Close()
-		}
-		if errors.Is(err, ErrRetired) {
-			return fmt.Errorf("the state is of a restored copy, and its source %w", err)
-		} else if err != nil {
-			return fmt.Errorf("the state is of a restored copy, whose source %s is unreadable (%w), so it %w",
-				source.RegionId, err, ErrRetired)
-		}
-	}
-	return nil
 }
 
 // revisionName is a revision of the RetentionSettings.

@@ -15,7 +15,6 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
@@ -34,11 +33,6 @@ type Config struct {
 	// The Directory of Reader is on the file system of the replicas. NewService empties it.
 	Reader      Reader
 	GetRegionID func() string
-	NodeName    string
-	// EndsFile holds the ends of the backups that the node witnesses.
-	EndsFile atomicfile.ChecksummedFile
-	// GetMap returns the node's routing map, or nil.
-	GetMap func() *routing.Map
 	// GetMapVersion returns the version of the node's routing map, or zero.
 	GetMapVersion func() routing.Version
 	// GetFence returns the latest incarnation of a cell that a recovery has announced to the node, or 0.
@@ -56,7 +50,6 @@ type Service struct {
 
 	config    Config
 	startTime time.Time
-	ends      *endStore
 	// snapshotSlot limits a node to one checkpoint upload or merge at a time.
 	snapshotSlot                  *semaphore.Weighted
 	snapshotLimiter, scrubLimiter *rate.Limiter
@@ -103,12 +96,7 @@ func (r requests) addRequest() {
 
 // NewService returns a Service that leads no cell.
 func NewService(config Config) (*Service, error) {
-	ends, err := openEndStore(config.EndsFile)
-	if err != nil {
-		config.Logger.Warn("ignoring the unreadable ends of the witnessed backups", "error", err)
-	}
 	return &Service{
-		ends:            ends,
 		Reader:          config.Reader,
 		config:          config,
 		snapshotSlot:    semaphore.NewWeighted(1),

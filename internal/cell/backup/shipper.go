@@ -49,8 +49,6 @@ func (s *Service) runShippers(t *term) {
 			region:     region,
 			target:     region.openCell(t.cell),
 			progress:   tracker,
-
-			endReportRequests: make(requests, 1),
 		}
 		current.run(t.ctx)
 		region.Close()
@@ -69,8 +67,6 @@ type shipper struct {
 	region     *Region
 	target     cellBackup
 	progress   *progress
-	// endReportRequests gets a request after each mark.
-	endReportRequests requests
 	// These belong to the expiry, whose calls never overlap.
 	stalledSnapshot    snapshotAge
 	isExpiryIncomplete bool
@@ -111,7 +107,7 @@ func (s *shipper) startTasks(ctx context.Context, tasks ...func(context.Context)
 func (s *shipper) run(ctx context.Context) {
 	s.retainLog(s.start.ReleasedIndex + 1)
 	defer s.retainLog(0)
-	defer s.startTasks(ctx, s.runScrubs, s.runMerges, s.runEndReports)()
+	defer s.startTasks(ctx, s.runScrubs, s.runMerges)()
 	checks := newChecker(s)
 	for s.lastSuccessTime = time.Now(); s.isCurrent(ctx); concurrent.Sleep(ctx, retryDelay) {
 		err := s.runAttempt(ctx, checks)

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -79,10 +80,13 @@ func (r *Region) checkReleasedGarbage(ctx context.Context, copyTime *timestamppb
 		ids = append(ids, listed.ID)
 	}
 	slices.Sort(ids)
-	checkCell := func(ctx context.Context, _ int, id routing.CellID) error {
+	ids = slices.Compact(ids)
+	// A missing record must not end the search, because a release needs the stronger flag.
+	missingRecords := make([]error, len(ids))
+	checkCell := func(ctx context.Context, i int, id routing.CellID) error {
 		marks, err := r.openCell(id).listMarks(ctx)
-		if err == nil && len(marks) == 0 && routingMap.CellNodes(id) != nil {
-			return fmt.Errorf("%v has no record of its released garbage", id)
+		if missingRecords[i] = err; err == nil && len(marks) == 0 && routingMap.CellNodes(id) != nil {
+			missingRecords[i] = fmt.Errorf("%v has no record of its released garbage", id)
 		}
 		for _, m := range marks {
 			if m.releasedTime > newWallTime(copyTime.AsTime()) {
@@ -90,7 +94,8 @@ func (r *Region) checkReleasedGarbage(ctx context.Context, copyTime *timestamppb
 					r.id, id, formatTime(m.releasedTime.toTime()), ErrRetired)
 			}
 		}
-		return err
+		return nil
 	}
-	return concurrent.ForEach(ctx, maxConcurrentMarkListings, slices.Compact(ids), checkCell)
+	err = concurrent.ForEach(ctx, maxConcurrentMarkListings, ids, checkCell)
+	return cmp.Or(err, cmp.Or(missingRecords...))
 }

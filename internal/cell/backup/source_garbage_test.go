@@ -9,6 +9,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/cell/locationcheck"
 )
 
 func TestSourceWithoutMarksMayHaveFreedLocations(t *testing.T) {
@@ -16,11 +17,16 @@ func TestSourceWithoutMarksMayHaveFreedLocations(t *testing.T) {
 	region, err := OpenRegion(sources[0].Url, sources[0].RegionId)
 	require.NoError(t, err)
 	require.NoError(t, region.root.store.Prepare(t.Context()))
-	require.ErrorIs(t, CheckSources(t.Context(), sources, ""), ErrRetired)
+	require.Equal(t, locationcheck.Unverified, CheckSources(t.Context(), sources, "").Level)
 	require.NoError(t, region.Initialize(t.Context(), newTestMap(t), time.Now()))
-	require.ErrorIs(t, CheckSources(t.Context(), sources, ""), ErrRetired)
+	require.Equal(t, locationcheck.Unverified, CheckSources(t.Context(), sources, "").Level)
 	require.NoError(t, region.openCell(1).marks.writeEmptyBlob(t.Context(), mark{position: position{1, 1}}.String()))
-	require.NoError(t, CheckSources(t.Context(), sources, ""))
+	require.Equal(t, locationcheck.Safe, CheckSources(t.Context(), sources, "").Level)
+	released := mark{position: position{1, 2}, releasedTime: 1}
+	require.NoError(t, region.openCell(2).marks.writeEmptyBlob(t.Context(), released.String()))
+	require.NoError(t, region.openCell(1).marks.deleteBlob(t.Context(), mark{position: position{1, 1}}.String()))
+	require.Equal(t, locationcheck.Freed, CheckSources(t.Context(), sources, "").Level,
+		"a cell without a mark does not hide the release of another")
 }
 
 func TestRetirementOfASourceCountsUnlessItEndedBeforeTheCopyOrIsTheCopysOwn(t *testing.T) {

@@ -1,8 +1,6 @@
 package backup
 
 import (
-	"time"
-
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
@@ -15,7 +13,7 @@ func (e End) Encode() *peerpb.InitialRestore_Cell {
 	if e.Loss != nil {
 		stored.Loss = &peerpb.InitialRestore_Loss{
 			Name: e.Loss.Name, Description: e.Loss.Description,
-			IsLastSegment: e.Loss.isLastSegment, UnmarkedNanoseconds: int64(e.Loss.unmarkedDuration),
+			IsLastSegment: e.Loss.isLastSegment,
 		}
 	}
 	return stored
@@ -26,7 +24,7 @@ func (e End) Encode() *peerpb.InitialRestore_Cell {
 func ParseEnd(stored *peerpb.InitialRestore_Cell, latest End) End {
 	end := End{Point: stored.Point, mark: latest.mark, marks: latest.marks}
 	if loss := stored.Loss; loss != nil {
-		end.Loss = &Loss{loss.Name, loss.Description, loss.IsLastSegment, time.Duration(loss.UnmarkedNanoseconds)}
+		end.Loss = &Loss{loss.Name, loss.Description, loss.IsLastSegment}
 	}
 	if end.Point == nil {
 		return end
@@ -38,6 +36,5 @@ func ParseEnd(stored *peerpb.InitialRestore_Cell, latest End) End {
 	if end.Loss == nil || end.Loss.isLastSegment {
 		end.Loss = new(*latest.Loss)
 	}
-	end.Loss.unmarkedDuration = max(end.Loss.unmarkedDuration, latest.Loss.unmarkedDuration)
 	return end
 }

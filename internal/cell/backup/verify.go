@@ -11,6 +11,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/locationcheck"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
@@ -144,8 +145,8 @@ func (v *Verifier) VerifyRegion(ctx context.Context) error {
 		return err
 	}
 	settings := peerpb.ReadSettings(v.routingMap.ControlBackup()).Retention
-	if err := CheckSources(ctx, ListSources(settings), ""); err != nil {
-		return err
+	if verdict := CheckSources(ctx, ListSources(settings), ""); verdict.Level != locationcheck.Safe {
+		return errors.New(verdict.Reason)
 	}
 	if err := v.verifySpans(ctx); err != nil {
 		return err

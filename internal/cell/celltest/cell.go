@@ -26,6 +26,9 @@ import (
 // GarbageGracePeriod is the grace period of every test cell.
 const GarbageGracePeriod = 20 * time.Second
 
+// distantCellTime is after every test.
+const distantCellTime = 10 * 365 * 24 * time.Hour
+
 // Options configures a ReplicatedCell.
 type Options struct {
 	ID    routing.CellID
@@ -39,6 +42,8 @@ type Options struct {
 	WallClockOffset time.Duration
 	// WallClock, if set, replaces that clock.
 	WallClock func() time.Time
+	// HoldsGarbage omits the distant release limit that otherwise replaces a control cell.
+	HoldsGarbage bool
 	// Lead, if set, is the cell.Config.Lead of each node.
 	Lead func(context.Context, *replicatest.Node, *cell.Leader)
 }
@@ -95,8 +100,13 @@ func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *ce
 	if options.WallClock != nil {
 		config.WallClock = options.WallClock
 	}
-	if options.Lead != nil {
-		config.Lead = func(ctx context.Context, leader *cell.Leader) { options.Lead(ctx, node, leader) }
+	config.Lead = func(ctx context.Context, leader *cell.Leader) {
+		if !options.HoldsGarbage {
+			leader.Limiter.Grant(&peerpb.ReleaseLimit{ControlEpoch: 1, CellTime: new(int64(distantCellTime))})
+		}
+		if options.Lead != nil {
+			options.Lead(ctx, node, leader)
+		}
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()

@@ -16,6 +16,8 @@ const (
 	LoggedTime
 	// OrphanTime precedes LoggedTime by the delay after which an unreferenced location may be freed.
 	OrphanTime
+	// DeliveryTime is CurrentTime for a read that also needs Scope.GarbageGracePeriod.
+	DeliveryTime
 )
 
 // fullDiskRule admits the mutations that free space or do not take much, so that a full cell can be emptied.

@@ -17,7 +17,7 @@ func init() {
 	defineRead(checkListBuckets, estimateFullPageCost, CurrentTime, fromView(listBuckets))
 	defineRead(checkListParts, estimateFullPageCost, CurrentTime, fromBucket(answerListParts))
 	defineRead(checkListMultipartUploads, estimateFullPageCost, CurrentTime, fromBucket(answerListMultipartUploads))
-	defineRead(checkFetchGarbage, estimateFullPageCost, CurrentTime, fromView(refuseFetchGarbage))
+	defineRead(checkFetchGarbage, estimateFullPageCost, DeliveryTime, fromView(refuseFetchGarbage))
 	defineRead(checkResolveLocation, estimateFullPageCost, OrphanTime, fromView(resolveLocation))
 
 	defineMutation(checkPutObject, estimateLookupCost, refusedOnFullDisk, keepsBucketList,

@@ -19,6 +19,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 // State is the state of a replica, an archive or a backup from which a cell would continue.
@@ -42,49 +43,80 @@ type Evidence struct {
 
 // Check performs no I/O. A verdict is final only if the FetchLimit of evidence has closed the state's incarnation.
 func Check(state State, evidence Evidence) Verdict {
-	verdict := checkOwnSpans(state, evidence.Limit)
-	if verdict.Level == Safe && len(evidence.UndatedCopies) > 0 {
-		verdict = NewUnverified(fmt.Errorf("span %v can be served from a copy that precedes a move, "+
-			"and its later owner can have released garbage", evidence.UndatedCopies[0]))
-	}
-	if evidence.Release != nil {
-		return NewFreed(evidence.Release)
+	verdict := checkOwnReleases(state, evidence.Limit)
+	switch {
+	case evidence.Release != nil:
+		verdict.Level, verdict.Reason = Freed, evidence.Release.Error()
+	case verdict.Level == Safe && len(evidence.UndatedCopies) > 0:
+		verdict.Level, verdict.Reason = Unverified, fmt.Sprintf("span %v can be served from a copy that precedes "+
+			"a move, and its later owner can have released garbage", evidence.UndatedCopies[0])
 	}
 	return verdict
 }
 
-// checkOwnSpans covers the garbage that the cell of state has released.
-func checkOwnSpans(state State, record *peerpb.ReleaseRecord) Verdict {
+// checkOwnReleases covers the garbage that the cell of state has released.
+func checkOwnReleases(state State, record *peerpb.ReleaseRecord) Verdict {
 	if len(state.CommittedWrites) == 0 {
 		return Verdict{Level: Safe}
 	}
 	committed, err := cell.ParseReleaseState(state.CommittedWrites)
-	switch {
-	case err != nil:
+	if err != nil {
 		return NewUnverified(err)
-	case record == nil:
-		return NewUnverified(errors.New("the control cell, which records the released garbage, did not answer"))
-	case record.Incarnation > state.Incarnation:
-		return NewUnverified(fmt.Errorf("incarnation %d has replaced the state's incarnation %d, "+
-			"and can have released garbage", record.Incarnation, state.Incarnation))
 	}
 	limit := committed.Limit.CellTime
-	if record.Incarnation == state.Incarnation && (limit == nil || record.CellTime > *limit) {
+	if record != nil && record.Incarnation == state.Incarnation && (limit == nil || record.CellTime > *limit) {
 		limit = &record.CellTime
 	}
+	verdict := compareWithLimit(committed.Time.Cell, (*time.Duration)(limit),
+		findMissingEvidence(state.Incarnation, committed, record))
+	if committed.IsRecovering {
+		return verdict // A proof would replace the pending one, which can be unverified.
+	}
+	verdict.lostLimit = limit
+	for _, owned := range committed.Ownership.ListOwned() {
+		verdict.spans = append(verdict.spans, owned.Span.Proto())
+	}
+	return verdict
+}
+
+// findMissingEvidence returns nil if record has every limit under which a later state than committed can have run.
+func findMissingEvidence(incarnation uint64, committed cell.ReleaseState, record *peerpb.ReleaseRecord) error {
 	switch {
-	case limit != nil && time.Duration(*limit) >= committed.Time.Cell:
-		return NewFreed(fmt.Errorf("the cell has released its garbage until %v after the state's last committed entry",
-			(time.Duration(*limit) - committed.Time.Cell).Round(time.Millisecond)))
+	case record == nil:
+		return errors.New("the control cell, which records the released garbage, did not answer")
+	case record.Incarnation > incarnation:
+		return fmt.Errorf("incarnation %d has replaced the state's incarnation %d, and can have released garbage",
+			record.Incarnation, incarnation)
 	case committed.ProtocolVersion < peerpb.ProtocolV5 && !committed.Time.IsInitial():
-		return NewUnverified(fmt.Errorf("the state has protocol version %d, and leaders before version %d "+
-			"do not record the released garbage", committed.ProtocolVersion, peerpb.ProtocolV5))
+		return fmt.Errorf("the state precedes protocol version %d, before which no leader records the released garbage",
+			peerpb.ProtocolV5)
 	case max(committed.Limit.ControlEpoch, routing.FirstControlEpoch) != record.ControlEpoch:
-		return NewUnverified(errors.New("the state precedes 'cellindex control recover', " +
-			"which has lost the record of the released garbage"))
-	case committed.IsRecovering:
-		return Verdict{Level: Safe} // A new proof would replace the pending one, which can be absent.
+		return errors.New("the state precedes 'cellindex control recover', which has lost the record of the " +
+			"released garbage")
 	default:
-		return Verdict{Level: Safe, proof: &peerpb.RecoveryProof{IsVerified: true, LostCellTime: limit}}
+		return nil
+	}
+}
+
+// CheckEarlierCopy is Check for a bucket restore, whose evidence the recoveries since then have left in current.
+// earlier and spanTime are the results of ownership.State.DateCopy. The bucket itself records the other deliveries.
+func CheckEarlierCopy(earlier ownership.Record, spanTime time.Duration, current ownership.Record) Verdict {
+	var missingEvidence error
+	if earlier.GetLineage() != current.GetLineage() {
+		missingEvidence = errors.New("a later recovery of the bucket has no record of the garbage that its " +
+			"lost states have released")
+	}
+	return compareWithLimit(spanTime, &current.ReleasedTime, missingEvidence)
+}
+
+// compareWithLimit takes the highest known limit of the lost states, or nil.
+func compareWithLimit(stateTime time.Duration, limit *time.Duration, missingEvidence error) Verdict {
+	switch {
+	case limit != nil && *limit >= stateTime:
+		return NewFreed(errors.New("the cell has released garbage that is newer than the state"))
+	case missingEvidence != nil:
+		return NewUnverified(missingEvidence)
+	default:
+		return Verdict{Level: Safe}
 	}
 }

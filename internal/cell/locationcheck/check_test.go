@@ -26,7 +26,7 @@ func captureState(t *testing.T, protocolVersion uint32, grants ...*peerpb.Releas
 	synctest.Test(t, func(t *testing.T) {
 		leaders := make(chan *cell.Leader, 1)
 		replicated := celltest.Start(t, celltest.Options{
-			ID: 1, Spans: []routing.Span{routing.FullSpan}, ProtocolVersion: protocolVersion,
+			ID: 1, Spans: []routing.Span{routing.FullSpan}, ProtocolVersion: protocolVersion, HoldsGarbage: true,
 			Lead: func(_ context.Context, _ *replicatest.Node, leader *cell.Leader) { leaders <- leader },
 		})
 		leader := <-leaders
@@ -97,17 +97,52 @@ func TestCellWithoutDataNeedsNoLimit(t *testing.T) {
 func TestProofDoesNotCoverAPendingRecovery(t *testing.T) {
 	state, _ := captureState(t, peerpb.CurrentProtocol)
 	evidence := Evidence{Limit: newRecord(0, 0, 1)}
-	var effects kv.Batch
-	require.NoError(t, Check(state, evidence).AppendProof(&effects))
-	require.NotEmpty(t, effects)
+	require.Len(t, Check(state, evidence).spans, 1)
 
 	pending, err := cell.RecoveryEffects(ownership.Recovery{State: ownership.NewState(1, routing.FullSpan)})
 	require.NoError(t, err)
-	state.CommittedWrites, effects = slices.Concat(state.CommittedWrites, pending), nil
-	verdict := Check(state, evidence)
-	require.Equal(t, Safe, verdict.Level)
-	require.NoError(t, verdict.AppendProof(&effects))
-	require.Empty(t, effects)
+	state.CommittedWrites = slices.Concat(state.CommittedWrites, pending)
+	require.Equal(t, Verdict{Level: Safe}, Check(state, evidence))
+}
+
+func TestEarlierCopyNeedsAProofOfEachLaterRecovery(t *testing.T) {
+	now, history := time.Hour, ownership.HistoryID(0)
+	provenSpan := routing.FullSpan
+	recoverState := func(previous *ownership.State, limit *time.Duration, isVerified bool) *ownership.State {
+		now, history = now+time.Hour, history+1
+		proof := &peerpb.RecoveryProof{IsVerified: isVerified, LostCellTime: (*int64)(limit)}
+		proof.Spans = append(proof.Spans, provenSpan.Proto())
+		resumed, err := previous.ResumeSpans(ownership.NewState(1), now, ownership.MinResumeTime, history).
+			ApplyRecoveryProof(previous, proof)
+		require.NoError(t, err)
+		decoded, err := ownership.ParseState(resumed.Proto())
+		require.NoError(t, err)
+		return decoded
+	}
+	checkCopy := func(earlier *ownership.State, cellTime time.Duration, current *ownership.State) Level {
+		record, spanTime, err := earlier.DateCopy(routing.Key{}, cellTime)
+		require.NoError(t, err)
+		return CheckEarlierCopy(record, spanTime, current.Records[0]).Level
+	}
+	const limit = 30 * time.Minute
+	initial := ownership.NewState(1, routing.FullSpan)
+	first := recoverState(initial, new(limit), true)
+	second := recoverState(first, nil, true)
+	require.Equal(t, Safe, checkCopy(initial, limit+1, second))
+	require.Equal(t, Freed, checkCopy(initial, limit, second))
+
+	unverified := recoverState(second, nil, false)
+	unverifiedTime := now
+	last := recoverState(unverified, nil, true)
+	require.Equal(t, Unverified, checkCopy(initial, limit+1, last))
+	require.Equal(t, Freed, checkCopy(initial, limit, last))
+	require.Equal(t, Safe, checkCopy(unverified, unverifiedTime, last))
+
+	disputed := last.ResumeSpans(ownership.NewState(1), now+time.Hour, ownership.MinResumeTime, history+1)
+	require.Equal(t, Unverified, checkCopy(last, now, disputed))
+
+	provenSpan = routing.SplitEvenly(2)[1]
+	require.Equal(t, Unverified, checkCopy(initial, limit+1, recoverState(initial, nil, true)))
 }
 
 type flags struct{ unverified, freed bool }

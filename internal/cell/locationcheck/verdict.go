@@ -3,6 +3,7 @@ package locationcheck
 import (
 	"fmt"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell"
@@ -26,8 +27,9 @@ type Verdict struct {
 	Level Level
 	// Reason is empty if Level is Safe.
 	Reason string
-	// proof is nil unless the earlier states of the cell stay verified too.
-	proof *peerpb.RecoveryProof
+	// These are the fields of the peerpb.RecoveryProof.
+	lostLimit *int64
+	spans     []*cellindexv1.Span
 }
 
 // NewUnverified returns the verdict for evidence that is missing for reason.
@@ -60,8 +62,6 @@ func (v Verdict) CheckAccepted(request Acceptance) error {
 // AppendProof follows cell.RecoveryEffects in effects, and needs a final verdict. Without a proof,
 // every state from before the recovery is unverified for a bucket restore.
 func (v Verdict) AppendProof(effects *kv.Batch) error {
-	if v.proof == nil {
-		return nil
-	}
-	return cell.WriteRecoveryProof(effects, v.proof)
+	proof := &peerpb.RecoveryProof{IsVerified: v.Level == Safe, LostCellTime: v.lostLimit, Spans: v.spans}
+	return cell.WriteRecoveryProof(effects, proof)
 }

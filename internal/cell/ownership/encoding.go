@@ -165,6 +165,10 @@ func encodeRecord(record Record) *peerpb.SpanRecord {
 		SkippedTime: int64(record.SkippedTime),
 		ResumeTime:  int64(record.ResumeTime),
 		HistoryId:   uint64(record.HistoryID),
+
+		Lineage:           int64(record.Lineage),
+		LineageResumeTime: int64(record.LineageResumeTime),
+		LostReleaseTime:   int64(record.ReleasedTime),
 	}
 }
 
@@ -178,6 +182,11 @@ func parseRecord(message *peerpb.SpanRecord) (Record, error) {
 		SkippedTime: time.Duration(message.SkippedTime),
 		ResumeTime:  time.Duration(message.ResumeTime),
 		HistoryID:   HistoryID(message.HistoryId),
+		LostReleases: LostReleases{
+			Lineage:           time.Duration(message.Lineage),
+			LineageResumeTime: time.Duration(message.LineageResumeTime),
+			ReleasedTime:      time.Duration(message.LostReleaseTime),
+		},
 	}, err
 }
 

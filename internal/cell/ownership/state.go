@@ -41,6 +41,7 @@ type Record struct {
 	ResumeTime time.Duration
 	// HistoryID is the one that ResumeSpans has set last, or 0.
 	HistoryID HistoryID
+	LostReleases
 }
 
 // GetElapsedTimeOffset returns the span's time without its jumps, minus its owner's cell time.

@@ -17,7 +17,7 @@ import (
 func (r Recovery) ListUndatedCopies(
 	survivor ReplicaState, evidence Evidence, isRecovered func(routing.CellID) bool,
 ) (routing.SpanSet, error) {
-	replacing := evidence.ListReplacingCopies(survivor.Cell)
+	replacing := evidence.listReplacingCopies(survivor.Cell)
 	outdated, outdatedErr := r.listSpans(cellindexv1.SpanRecovery_OUTDATED)
 	if survivor.Sequence == 0 {
 		return outdated.Union(replacing), outdatedErr
@@ -87,25 +87,8 @@ func (e Evidence) isMoveInactive(route routing.Route, isRecovered func(routing.C
 	return !isRecovered(destination.Cell) && !slices.ContainsFunc(destination.clipRecords(route.Span), isLater)
 }
 
-// ListOutdatedCopies returns the spans that survivor can come to serve from a copy that it did not own. The
-// time of survivor dates every other copy that can succeed it, because the cell has served only later states.
-func (r Recovery) ListOutdatedCopies(survivor *State) (routing.SpanSet, error) {
-	var outdated []routing.Span
-	for _, described := range r.Spans {
-		span, err := routing.ParseSpan(described.Span)
-		if err != nil {
-			return nil, err
-		}
-		if described.Outcome == cellindexv1.SpanRecovery_OUTDATED {
-			outdated = append(outdated, span)
-		}
-	}
-	return routing.NewSpanSet(outdated...).Subtract(collectOwnedSpans(survivor)), nil
-}
-
-// ListReplacingCopies returns the spans that lost can have served, and of which another cell can have a copy.
-// It applies if lost has no surviving state.
-func (e Evidence) ListReplacingCopies(lost routing.CellID) routing.SpanSet {
+// listReplacingCopies returns the spans that lost can have served, and of which another cell can have a copy.
+func (e Evidence) listReplacingCopies(lost routing.CellID) routing.SpanSet {
 	var copies []routing.Span
 	for _, move := range e.listMoves(NewState(lost)) {
 		peer := findState(e.Serving, move.getPeer(lost))

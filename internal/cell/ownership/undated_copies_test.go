@@ -12,7 +12,7 @@ func TestOnlyACopyThatNoCellServesReplacesALostCell(t *testing.T) {
 	source, idleDestination := NewState(1, routing.FullSpan), NewState(2)
 	handedOff, accepted := handOff(source, firstMove, 0), mustCommit(idleDestination.Accept(firstMove))
 	listCopies := func(lost routing.CellID, serving ...*State) routing.SpanSet {
-		return Evidence{Serving: serving}.ListReplacingCopies(lost)
+		return Evidence{Serving: serving}.listReplacingCopies(lost)
 	}
 	require.Equal(t, routing.SpanSet{firstMove.Span}, listCopies(2, handedOff))
 	require.Equal(t, routing.SpanSet{firstMove.Span}, listCopies(1, accepted))
@@ -25,7 +25,7 @@ func TestReplicaThatMissedAMoveReplacesALostCell(t *testing.T) {
 	epoch := lagging.Records[0].Epoch
 	listCopies := func(lost routing.CellID, routeEpoch routing.Epoch, serving ...*State) routing.SpanSet {
 		routes := []routing.Route{{Span: firstMove.Span, Cell: 2, Epoch: routeEpoch}}
-		return Evidence{Routes: routes, Stopped: []ReplicaState{lagging}, Serving: serving}.ListReplacingCopies(lost)
+		return Evidence{Routes: routes, Stopped: []ReplicaState{lagging}, Serving: serving}.listReplacingCopies(lost)
 	}
 	require.Equal(t, routing.SpanSet{firstMove.Span}, listCopies(2, epoch+1))
 	require.Empty(t, listCopies(3, epoch+1))

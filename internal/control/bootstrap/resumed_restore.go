@@ -48,8 +48,8 @@ func (r *regionRestore) stageRecordedEnds(ctx context.Context, record *peerpb.In
 		return err
 	}
 	isUnchanged := slices.EqualFunc(r.cells, latest, func(a, b restoredCell) bool { return a.Point.EqualVT(b.Point) })
-	if !isUnchanged && !r.request.AcceptFreedLocations {
-		err = backup.CheckSources(ctx, backup.ListSources(record.Retention), "")
+	if !isUnchanged {
+		err = backup.CheckSources(ctx, backup.ListSources(record.Retention), "").CheckAccepted(r.request)
 	}
 	if err == nil {
 		err = r.stageCells(ctx)

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/dustin/go-humanize/english"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
@@ -14,9 +16,12 @@ const (
 	maxBackupLag = time.Minute
 	// maxBackupFailureDuration outlasts several retries.
 	maxBackupFailureDuration = 30 * time.Second
+	// maxGarbageHoldDuration outlasts an election of the control cell and several of its rounds.
+	maxGarbageHoldDuration = 30 * time.Second
 )
 
-// findBackupProblems reports the most serious problem of each cell's backup, and each stopped restore.
+// findBackupProblems reports the most serious problem of each cell's backup, each stopped restore, and
+// held garbage.
 func findBackupProblems(cells []*CellView, reports Reports) (problems []*cellindexv1.Problem) {
 	addProblem := func(code, subject, message string) {
 		problems = append(problems, newProblem(degraded, code, subject, message))
@@ -45,7 +50,22 @@ func findBackupProblems(cells []*CellView, reports Reports) (problems []*cellind
 			addProblem("backup_failing", node, "the region's backup fails: "+failure)
 		}
 	}
-	return problems
+	return append(problems, findGarbageProblems(cells)...)
+}
+
+// findGarbageProblems returns at most one problem, because all cells get their release limits from one leader.
+func findGarbageProblems(cells []*CellView) []*cellindexv1.Problem {
+	holding := slices.DeleteFunc(slices.Clone(cells), func(cell *CellView) bool {
+		report := cell.Leader.GetCell()
+		return report.GetContents().GetGarbageRecordCount() == 0 ||
+			time.Duration(report.GetReleaseLimit().GetHoldDuration()) <= maxGarbageHoldDuration
+	})
+	if len(holding) == 0 {
+		return nil
+	}
+	message := fmt.Sprintf("garbage waits for a release limit in %s; the control cell grants limits while it serves, "+
+		"runs this release and reaches most nodes", english.Plural(len(holding), "cell", ""))
+	return []*cellindexv1.Problem{newProblem(degraded, "garbage_held", holding[0].Status.Id, message)}
 }
 
 func describeStoppedRestore(restore *cellindexv1.RestoreBucketRequest) string {

@@ -62,8 +62,7 @@ type Config struct {
 	Pool      *transport.Pool
 	Logger    *slog.Logger
 	// Peers receives what the Agent learns.
-	Peers     *PeerTable
-	WallClock func() time.Time
+	Peers *PeerTable
 	// SeedAddresses are called while the node is not at its address in the routing map.
 	SeedAddresses []string
 }
@@ -78,7 +77,6 @@ type Agent struct {
 	newerMapAnnounced chan struct{}
 
 	rejections rejectionTable
-	clocks     clockTable
 	startTime  time.Time
 	// firstContactTime and lastContactTime are of the rounds in which a witness has accepted the claim.
 	firstContactTime, lastContactTime atomic.Pointer[time.Time]
@@ -100,7 +98,6 @@ func Open(config Config) (*Agent, error) {
 		rejections:        rejectionTable{byNode: map[routing.Node]rejection{}},
 		startTime:         time.Now(),
 	}
-	agent.loadClocks()
 	agent.startedAsMovedCopy = config.Host.HasCopiedReplicas() && agent.hasMoved()
 	if !found {
 		err := agent.abandonDirectoryID("the generation files of the data directory are missing or corrupt")
@@ -117,7 +114,6 @@ func (a *Agent) Run(ctx context.Context) {
 	var helpers sync.WaitGroup
 	defer helpers.Wait()
 	helpers.Go(func() { a.refreshMaps(ctx) })
-	helpers.Go(func() { a.persistClocks(ctx) })
 	helpers.Go(func() { a.locatePeersWhileMoved(ctx) })
 	isAdmitted := a.admitReplicas(ctx)
 	if isAdmitted {
@@ -286,11 +282,9 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 		DiskFull:        a.config.Host.IsDiskFull(),
 		ProtocolVersion: peerpb.CurrentProtocol,
 		FenceDigest:     a.config.Fences.GetDigest(),
-		WallTime:        a.config.WallClock().UnixNano(),
 
 		HasCopiedReplicas: a.config.Host.HasCopiedReplicas(),
 	}
-	a.clocks.recordTime(state.Node, state.WallTime)
 	if routingMap := a.config.Maps.Current(); routingMap != nil {
 		state.RoutingMapVersion = routingMap.Version().Proto()
 	}
@@ -299,7 +293,6 @@ func (a *Agent) describeSelf() *peerpb.GossipState {
 
 func (a *Agent) observeState(state *peerpb.GossipState) {
 	a.config.Peers.recordState(state)
-	a.clocks.recordTime(state.GetNode(), state.GetWallTime())
 	if a.isNewerMap(routing.ParseVersion(state.GetRoutingMapVersion())) {
 		select {
 		case a.newerMapAnnounced <- struct{}{}:

@@ -86,7 +86,6 @@ func (r testRegion) startNode(fs vfs.FS, name string, peerNames ...string) *test
 	node.Agent, err = Open(Config{
 		Self: routing.Node{Name: name, Address: name}, Directory: directory, Host: node, Maps: maps, Pool: pool,
 		Logger: slog.New(slog.DiscardHandler), Peers: NewPeerTable(), Fences: fence.Open(fence.Config{}),
-		WallClock: time.Now,
 	})
 	require.NoError(r.t, err)
 	if isNew {

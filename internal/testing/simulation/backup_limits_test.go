@@ -24,8 +24,14 @@ func (p restoreProbe) fetchLocation() string {
 	return string(response.Object.Location)
 }
 
+// requireUnverifiedBackup requires that a restore of the region from store is refused without a flag.
+func (p restoreProbe) requireUnverifiedBackup(store *backupStore) {
+	request := &cellindexv1.InitializeRegionRequest{Addresses: p.listAddresses(), BackupUrl: store.getURL()}
+	require.ErrorContains(p.t, p.initializeFromBackup(request), unverifiedFlag)
+}
+
 // The rollback also hides a shorter window, so not even the age of the backup shows the risk.
-func TestKnownIssueRestoreFromARolledBackStoreReferencesDeliveredGarbage(t *testing.T) {
+func TestRegionRestoreFromARolledBackStoreIsRefusedAsUnverified(t *testing.T) {
 	Run(t, Config{}, func(t *testing.T, region *Region) {
 		p, earlierStore := startRestoreProbe(region, time.Hour), t.TempDir()
 		p.putETag("freed")
@@ -41,12 +47,7 @@ func TestKnownIssueRestoreFromARolledBackStoreReferencesDeliveredGarbage(t *test
 		require.NoError(t, errors.Join(os.RemoveAll(p.store.directory), os.Rename(earlierStore, p.store.directory)))
 
 		region.pool = region.newPool(region.newEndpoint("operator")) // Its connections have gone silent.
-		_, err := cellindexv1.NewBootstrapServiceClient(region.Connect(region.Machines[0])).InitializeRegion(
-			t.Context(),
-			region.newRestoreRegionRequest(p.store),
-		)
-		require.NoError(t, err)
-		knownissue.ExpectFailure(t, "store-rollback", p.fetchLocation() == "freed")
+		p.requireUnverifiedBackup(p.store)
 	})
 }
 
@@ -117,24 +118,10 @@ func (p restoreProbe) freeLocationAndRollBack(beforeOverwrite, destroyCell func(
 }
 
 // rollBackWithLaggingSurvivor is freeLocationAndRollBack with a surviving voter that has missed the overwrite.
-func (p restoreProbe) rollBackWithLaggingSurvivor(stoppedMachines ...*Machine) {
+func (p restoreProbe) rollBackWithLaggingSurvivor() {
 	voters := p.WaitForVoters(p.source)
-	// A repair would replace the lagging voter.
-	_, err := cellindexv1.NewAdminServiceClient(p.ConnectToControl()).UpdateAutomation(p.t.Context(),
-		&cellindexv1.Automation{Paused: new(true)})
-	require.NoError(p.t, err)
-	p.freeLocationAndRollBack(func() { PowerOff(append(stoppedMachines, voters[2])...) }, func() {
-		voters[0].WipeDisk()
-		voters[1].WipeDisk()
-	})
-}
-
-func TestRecoveryDoesNotTrustTheMarksOfARolledBackStore(t *testing.T) {
-	Run(t, separateCells, func(t *testing.T, region *Region) {
-		p := startRestoreProbe(region, restoreWindow)
-		p.rollBackWithLaggingSurvivor()
-		require.Contains(t, p.fetchRecoveryRisk(p.ConnectToControl()), rollbackRisk)
-	})
+	p.pauseAutomation()
+	p.freeLocationAndRollBack(func() { PowerOff(voters[2]) }, func() { wipeDisks(voters[:2]...) })
 }
 
 func TestRegionRestoreKeepsABucketWhoseDestinationCouldNotUploadForLong(t *testing.T) {

@@ -38,12 +38,12 @@ func (p restoreProbe) restoreAfterRollback(freeLocation func()) error {
 // restoreWithAcceptedLoss returns the result of a restore of the source that accepts only the loss of writes.
 func (p restoreProbe) restoreWithAcceptedLoss() (err error) {
 	request := &cellindexv1.RestoreCellRequest{Cell: p.source.String()}
-	p.WaitUntil("the restore is accepted or names the freed locations", func(*cellindexv1.RegionStatus) bool {
+	p.WaitUntil("the restore is accepted or names the locations", func(*cellindexv1.RegionStatus) bool {
 		_, err = p.connectToBackups().RestoreCell(p.t.Context(), request)
 		if _, lossName, hasLoss := strings.Cut(fmt.Sprint(err), "--accept-loss "); hasLoss {
 			request.AcceptedLosses = []string{lossName}
 		}
-		return err == nil || strings.Contains(err.Error(), "--accept-freed-locations")
+		return err == nil || strings.Contains(err.Error(), "-locations")
 	})
 	return err
 }

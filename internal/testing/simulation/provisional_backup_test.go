@@ -44,7 +44,8 @@ func (p restoreProbe) freeLocationBehindPartition(
 	}
 	p.acceptsFreedLocations = true
 	p.recoverCell(p.source)
-	time.Sleep(5 * time.Second)
+	// The store then has the start. At least 2 s pass before the successor finds that the discarded leader still runs.
+	time.Sleep(time.Second)
 	request := newDisableRequest()
 	request.GarbageGracePeriod = durationpb.New(0)
 	require.NoError(p.t, p.updateRetention(request))
@@ -262,7 +263,7 @@ func TestCellRestoreFromTheProvisionalBackupOfADiscardedSideNeedsTheFlag(t *test
 		p.wipeMachines(append(slices.Clone(voters), others[2]), heal)
 		time.Sleep(15 * time.Second)
 
-		require.ErrorContains(t, p.restoreWithAcceptedLoss(), provisionalProblem)
+		require.ErrorContains(t, p.restoreWithAcceptedLoss(), unverifiedFlag)
 		_, err = p.connectToBackups().RestoreCell(t.Context(),
 			&cellindexv1.RestoreCellRequest{Cell: p.source.String(), AcceptFreedLocations: true})
 		require.NoError(t, err)

@@ -13,7 +13,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cell/backup"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // enableBackupThrough returns once the cell has written store. It needs no control cell.
@@ -68,21 +67,18 @@ func (p restoreProbe) restoreBackupOfLostSide(
 ) error {
 	lostStore, survivor := p.destroySideWithBackup(updates...)
 	p.enableBackupThrough(survivor, survivingStore)
-	return p.freeLocationAndRestore(lostStore)
+	p.freeLocationAndDestroyRegion()
+	return p.initializeFromBackup(p.newRestoreRegionRequest(lostStore))
 }
 
-// freeLocationAndRestore delivers the location "freed", destroys the region and restores it from lostStore.
-func (p restoreProbe) freeLocationAndRestore(lostStore *backupStore) error {
+// freeLocationAndDestroyRegion delivers the location "freed" first.
+func (p restoreProbe) freeLocationAndDestroyRegion() {
 	p.reconnect()
 	p.putETag("current")
 	time.Sleep(15 * time.Second)
 	require.Equal(p.t, 1, p.countGarbage())
-
 	p.wipeRegion()
 	p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
-	_, err := cellindexv1.NewBootstrapServiceClient(p.Connect(p.Machines[0])).InitializeRegion(p.t.Context(),
-		p.newRestoreRegionRequest(lostStore))
-	return err
 }
 
 func TestUpdateRetiresTheBackupThatTheOtherSideOfAPartitionHasEnabled(t *testing.T) {
@@ -224,25 +220,25 @@ func TestFirstBackupOfALostMinorityIsProvisional(t *testing.T) {
 	})
 }
 
-func TestKnownIssueFirstBackupOfALostMajorityIsNotRetired(t *testing.T) {
+func TestFirstBackupOfALostMajorityIsUnverified(t *testing.T) {
 	Run(t, majorityOfDataNodes, func(t *testing.T, region *Region) {
 		p := newRestoreProbe(newBackupRun(region))
-		require.NoError(t, p.restoreBackupOfLostSide(newBackupStore(t)))
-		p.WaitUntilHealthy()
-		knownissue.ExpectFailure(t, "unknown-backup", p.fetchLocation() == "freed")
+		lostStore, survivor := p.destroySideWithBackup()
+		p.enableBackupThrough(survivor, newBackupStore(t))
+		p.freeLocationAndDestroyRegion()
+		p.requireUnverifiedBackup(lostStore)
 	})
 }
 
-func TestKnownIssueBackupOfALostMajorityIsNotRetiredAfterAnAbandonedStore(t *testing.T) {
+func TestBackupOfALostMajorityIsUnverifiedAfterAnAbandonedStore(t *testing.T) {
 	Run(t, majorityOfDataNodes, func(t *testing.T, region *Region) {
 		p, survivingStore := startRestoreProbe(region, time.Second), newBackupStore(t)
 		lostStore, survivor := p.destroySideWithBackup()
 		require.NoError(t, os.Rename(p.store.directory, p.store.directory+"-old"))
 		require.NoError(t, p.updateRetention(newEnableRequest(survivingStore, true)))
 		p.enableBackupThrough(survivor, survivingStore)
-		require.NoError(t, p.freeLocationAndRestore(lostStore))
-		p.WaitUntilHealthy()
-		knownissue.ExpectFailure(t, "unknown-backup", p.fetchLocation() == "freed")
+		p.freeLocationAndDestroyRegion()
+		p.requireUnverifiedBackup(lostStore)
 	})
 }
 
@@ -261,7 +257,7 @@ func (p restoreProbe) removeSilentNodes(machines []*Machine, store *backupStore)
 	})
 }
 
-func TestKnownIssueRemovalOfRunningNodesConfirmsTheBackupOfADiscardedSide(t *testing.T) {
+func TestBackupOfADiscardedSideIsUnverifiedAfterARemovalOfRunningNodes(t *testing.T) {
 	Run(t, Config{CellCount: 1, NodeCount: 12}, func(t *testing.T, region *Region) {
 		p, lostStore := newRestoreProbe(newBackupRun(region)), newBackupStore(t)
 		p.putETag("freed")
@@ -284,8 +280,7 @@ func TestKnownIssueRemovalOfRunningNodesConfirmsTheBackupOfADiscardedSide(t *tes
 		p.acceptsFreedLocations = true
 		p.recoverCell(p.source)
 		p.enableBackupThrough(voters[2], p.store)
-		require.NoError(t, p.freeLocationAndRestore(lostStore))
-		p.WaitUntilHealthy()
-		knownissue.ExpectFailure(t, "unknown-backup", p.fetchLocation() == "freed")
+		p.freeLocationAndDestroyRegion()
+		p.requireUnverifiedBackup(lostStore)
 	})
 }

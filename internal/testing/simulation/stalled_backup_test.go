@@ -171,7 +171,9 @@ func TestRegionRestoreFollowsAMoveThatEndsBetweenTwoListings(t *testing.T) {
 	})
 }
 
+// countGarbage first lets the control cell grant a limit for the garbage that is due.
 func (p restoreProbe) countGarbage() (recordCount int) {
+	time.Sleep(time.Second)
 	for request := (&cellindexv1.FetchGarbageRequest{}); ; {
 		page, err := p.writer.client.FetchGarbage(p.t.Context(), request)
 		require.NoError(p.t, err)

@@ -1,0 +1,76 @@
+package ownership
+
+import (
+	"slices"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// LostReleases is what the recoveries of a span know about the garbage that its lost states have released.
+// A bucket's own record of its deliveries lacks that garbage.
+//
+// A resumption that does not update it starts a new lineage, so a missing proof is never a pass.
+type LostReleases struct {
+	// Lineage is the result of Record.GetLineage while Record.ResumeTime equals LineageResumeTime.
+	Lineage, LineageResumeTime time.Duration
+	// ReleasedTime is the highest span time that a known limit of a lost state has reached, or 0.
+	ReleasedTime time.Duration
+}
+
+// GetLineage returns a value that two states of a span share only if ReleasedTime covers every recovery between
+// them. It is the ResumeTime of the last resumption without a proof.
+func (r Record) GetLineage() time.Duration {
+	if r.LineageResumeTime == r.ResumeTime {
+		return r.Lineage
+	}
+	return r.ResumeTime
+}
+
+// ApplyRecoveryProof updates the LostReleases of s, which ResumeSpans has made of previous.
+func (s *State) ApplyRecoveryProof(previous *State, proof *peerpb.RecoveryProof) (*State, error) {
+	spans, err := parseAll(proof.Spans, routing.ParseSpan)
+	if err != nil {
+		return nil, err
+	}
+	next, provenSpans := s.clone(), routing.NewSpanSet(spans...)
+	next.Records = slices.Clone(s.Records)
+	for i := range next.Records {
+		resumed := &next.Records[i]
+		earlier := previous.FindOwned(resumed.Span.First)
+		if earlier == nil || len(routing.SpanSet{resumed.Span}.Subtract(provenSpans)) > 0 {
+			continue
+		}
+		if proof.LostCellTime != nil {
+			resumed.ReleasedTime = max(resumed.ReleasedTime, time.Duration(*proof.LostCellTime)+earlier.TimeOffset)
+		}
+		if proof.IsVerified {
+			resumed.Lineage, resumed.LineageResumeTime = earlier.GetLineage(), resumed.ResumeTime
+		}
+	}
+	return next, nil
+}
+
+// DateCopy returns the record of the data that s has of key, and the span time up to which that data is complete.
+// now is the cell time of s. It refuses a key that s neither owns nor has handed off.
+func (s *State) DateCopy(key routing.Key, now time.Duration) (Record, time.Duration, error) {
+	if record := s.FindOwned(key); record != nil {
+		return *record, now + record.TimeOffset, nil
+	}
+	for _, outgoing := range s.Outgoing {
+		if outgoing.Phase != HandedOff || !outgoing.Span.Contains(key) {
+			continue
+		}
+		verified, err := verifyHandoff(outgoing.Move, outgoing.Proof)
+		if err != nil {
+			return Record{}, 0, err
+		}
+		for _, record := range verified.records {
+			if record.Span.Contains(key) {
+				return record, verified.sourceTime + record.TimeOffset, nil
+			}
+		}
+	}
+	return Record{}, 0, newRefusal("%v has no complete copy of routing key %v", s.Cell, key)
+}
