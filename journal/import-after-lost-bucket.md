@@ -1,5 +1,7 @@
 # An import accepted the freed locations of a lost bucket
 
+> **Superseded** by [unverified-imports](unverified-imports.md).
+
 **Found by** the developers, as a limit of [an earlier fix](import-freed-after-recovery.md).
 
 **Symptom.** After `cell recreate`, an import of an older export succeeded, although the lost bucket had since freed its locations. The same

@@ -1,5 +1,7 @@
 # An import accepted a freed location after the promotion of an outdated copy
 
+> **Superseded** by [unverified-imports](unverified-imports.md).
+
 **Found by** an independent tester of the operator's tools (`import-after-accepted-loss`).
 
 **Symptom.** The source exported a key, deleted it and freed its location. Its copy was promoted with `--accept-freed-locations`, and then

@@ -1,5 +1,7 @@
 # An import accepted freed locations after a recovery
 
+> **Superseded** by [unverified-imports](unverified-imports.md).
+
 **Found by** an independent tester of the operator's tools (`import-freed-after-recovery`).
 
 **Symptom.** A follower stopped just before some garbage was delivered and acknowledged. After `cell recover` from it, which needed no flag, an

@@ -1,5 +1,7 @@
 # A region restore during an upgrade lost the time of a recovery
 
+> **Superseded** by [unverified-imports](unverified-imports.md).
+
 **Found by** the developers, as a limit of [the fence's recovery times](upgrade-drops-loss-time.md), and reproduced on real processes.
 
 **Symptom.** A cell of protocol version 3 was recovered with `--accept-freed-locations`, and then moved a span. The region was restored from its backup, and an import of earlier versions needed no confirmation.

@@ -1,5 +1,7 @@
 # An import accepted freed locations after a resumed restore
 
+> **Superseded** by [unverified-imports](unverified-imports.md).
+
 **Found by** the developers, as a limit of [the resumed restore](interrupted-drill-never-resumes.md).
 
 **Symptom.** The source freed locations between an interrupted `init --from-backup` and its repetition, which therefore needed

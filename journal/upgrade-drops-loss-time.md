@@ -1,5 +1,7 @@
 # A leader of the previous release erased the time of a recovery
 
+> **Superseded** by [unverified-imports](unverified-imports.md).
+
 **Found by** an independent tester of imports, on real processes.
 
 **Symptom.** This release recovered a cell of protocol version 3 with `--accept-freed-locations`. After one bucket move and the rest of the upgrade, an import accepted a freed location.
