@@ -7,6 +7,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,6 +56,9 @@ func TestOperatorRecreatesEveryCellAfterAMove(t *testing.T) {
 	region.WaitUntil(devcluster.IsFullyReplicated)
 	require.NotContains(t, region.RequireCLI("bucket", "list", "acme"), "photos")
 	region.RequireCLI("bucket", "create", "acme/photos")
+	recreated, err := region.NewClient().NewDeadline(t.Context(), "acme", "photos", time.Second)
+	require.NoError(t, err)
+	require.NotZero(t, recreated.HistoryID)
 	region.RequireCLI("cell", "remove", "cell-001")
 	require.Contains(t, region.RequireCLI("bucket", "list", "acme"), "photos")
 	require.Contains(t, readAuditLogs(t, region), "RecreateCell")
