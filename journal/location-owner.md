@@ -34,5 +34,5 @@ which `--relabel` records.
 Each collection makes one call per bucket name. None of this was timed.
 
 **Tests.** Against 6d4c551 and its gateway, the owner's download failed after another key's deletion (`TestLocationIsNeitherReadNorFreedThroughAnotherKey`), and the lost blobs stayed
-(`TestRecoveryFreesOnlyTheBytesOfLostWrites`). The three tests of `internal/node/data_plane_test.go` lose referenced bytes once the model's two checks are removed. One run of
+(`TestRecoveryFreesOnlyTheBytesOfLostWrites`). The three tests of `internal/testing/simulation/data_plane_test.go` lose referenced bytes once the model's two checks are removed. One run of
 `verify restores --duration 10s` freed 2,215 locations, 522 of them of writes that the cell restores had lost.

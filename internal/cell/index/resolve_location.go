@@ -34,7 +34,7 @@ func resolveLocation(
 		response.State = cellindexv1.ResolveLocationResponse_REFERENCED
 	case state.isReleased():
 		response.State = cellindexv1.ResolveLocationResponse_GARBAGE
-	case int64(scope.Time) > scope.ConvertWriteDeadline(request):
+	case int64(scope.Time) > scope.convertWriteDeadline(request):
 		// An unfinished restore can bring back a write that a recovery has lost.
 		if isHeld, err := hasRestoreHold(view, scope.Key, scope.BackupStartTime); isHeld || err != nil {
 			return response.Envelope(), err
@@ -48,10 +48,10 @@ func resolveLocation(
 	return response.Envelope(), nil
 }
 
-// ConvertWriteDeadline returns a time of the scope's history after which the write of request never commits.
+// convertWriteDeadline returns a time of the scope's history after which the write of request never commits.
 // A write of another history cannot commit after the start of this one. A request.HistoryId of 0 proves
 // nothing, because a caller may have omitted it here and not in the write.
-func (s Scope) ConvertWriteDeadline(request *cellindexv1.ResolveLocationRequest) int64 {
+func (s Scope) convertWriteDeadline(request *cellindexv1.ResolveLocationRequest) int64 {
 	if s.HistoryID == 0 || request.HistoryId == 0 || request.HistoryId == s.HistoryID {
 		return request.WriteDeadline
 	}

@@ -41,14 +41,14 @@ DataPlaneIgnoresTheOwner:
   package: internal/testing/verify/dataplane
   original: stored.label.Owner != actual
   replacement: 'false'
-  test_package: internal/node
+  test_package: internal/testing/simulation
   tests: TestLocationOfTwoKeysIsFreedOnlyByItsOwner
 
 DataPlaneReusesALocation:
   package: internal/testing/verify/dataplane
   original: s.extents[address].generation + 1
   replacement: '1'
-  test_package: internal/node
+  test_package: internal/testing/simulation
   tests: TestLocationThatIsOfferedAfterItsAcknowledgementFreesNoLaterBytes
 
 GatewayIgnoresTheOwner:

@@ -1,41 +1,32 @@
-package node
+package simulation
 
 import (
 	"testing"
-	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
-	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/verify/dataplane"
 )
 
-// dataPlaneRegion is a region of one cell, whose locations are those of store.
+// dataPlaneRegion is a region whose locations are those of store.
 type dataPlaneRegion struct {
-	*testRegion
-	store dataplane.Store
+	restoreProbe
+	client *client.Client
+	store  dataplane.Store
 }
 
 func runWithDataPlane(t *testing.T, test func(*testing.T, *dataPlaneRegion)) {
-	t.Parallel()
-	synctest.Test(t, func(t *testing.T) {
-		r := &dataPlaneRegion{testRegion: newTestRegion(t)}
-		retention, err := backup.UpdateSettings(&cellindexv1.RetentionSettings{},
-			&cellindexv1.UpdateRetentionRequest{GarbageGracePeriod: durationpb.New(time.Minute)}, time.Now())
-		require.NoError(t, err)
-		r.initialSettings = &peerpb.ControlState{ReplicaCount: 3, Retention: retention}
-		r.startAll()
-		r.initialize(1)
-		test(t, r)
+	runWithShortGracePeriod(t, func(p restoreProbe) {
+		test(p.t, &dataPlaneRegion{restoreProbe: p, client: p.writer.client})
 	})
 }
 
 func (r *dataPlaneRegion) newOwner(key string) dataplane.Owner {
-	return dataplane.Owner{Account: testAccount, Bucket: r.findBucket(testCell), Key: key}
+	return dataplane.Owner{Account: bulkName, Bucket: bulkName, Key: key}
 }
 
 func (r *dataPlaneRegion) offerLocation(writer dataplane.Owner, location []byte) {
@@ -66,9 +57,10 @@ func (r *dataPlaneRegion) deleteObject(deleted dataplane.Owner) {
 
 // collectRecord waits for one garbage record, acknowledges it, and returns the result of freeing it.
 func (r *dataPlaneRegion) collectRecord() error {
+	span := routing.SingleKeySpan(routing.MustParseMap(r.client.Map()).Hasher().Key(bulkName, bulkName))
 	for range 30 {
 		time.Sleep(10 * time.Second)
-		page, err := r.client.FetchGarbage(r.t.Context(), &cellindexv1.FetchGarbageRequest{})
+		page, err := r.client.FetchGarbage(r.t.Context(), &cellindexv1.FetchGarbageRequest{Span: span.Proto()})
 		require.NoError(r.t, err)
 		if len(page.Records) == 0 {
 			continue
@@ -102,7 +94,7 @@ func TestLocationOfTwoKeysIsFreedOnlyByItsOwner(t *testing.T) {
 
 func TestLocationThatIsOfferedAfterItsAcknowledgementFreesNoLaterBytes(t *testing.T) {
 	runWithDataPlane(t, func(t *testing.T, r *dataPlaneRegion) {
-		owner := r.newOwner("key")
+		owner := r.newOwner("deleted")
 		stale := r.writeObject(owner)
 		r.deleteObject(owner)
 		require.NoError(t, r.collectRecord())
@@ -118,16 +110,20 @@ func TestLocationThatIsOfferedAfterItsAcknowledgementFreesNoLaterBytes(t *testin
 
 func TestRecordThatARecoveryDeliversAgainFreesNoLaterBytes(t *testing.T) {
 	runWithDataPlane(t, func(t *testing.T, r *dataPlaneRegion) {
-		deleted, later := r.newOwner("key"), r.newOwner("key")
+		deleted, later := r.newOwner("deleted"), r.newOwner("deleted")
 		later.Bucket = "later"
 		r.writeObject(deleted)
 		r.deleteObject(deleted)
 		time.Sleep(5 * time.Second)
-		r.c.powerOff()
+		_, others := r.stopFollower()
 		require.NoError(t, r.collectRecord())
-		r.recoverFromStoppedC()
+		r.destroyAndRestart(others)
+		_, recovery := r.planRecovery("")
+		recovery.AcceptFreedLocations = true
+		_, err := r.requestRecovery(recovery)
+		require.NoError(t, err)
 
-		_, err := r.client.CreateBucket(t.Context(),
+		_, err = r.client.CreateBucket(t.Context(),
 			&cellindexv1.CreateBucketRequest{Account: later.Account, Bucket: later.Bucket})
 		require.NoError(t, err)
 		r.writeObject(later) // It has the address of deleted.
