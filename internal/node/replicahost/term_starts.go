@@ -3,7 +3,6 @@ package replicahost
 import (
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -121,17 +120,17 @@ func (h *Host) PublishTermStart(term context.Context, leader *replica.Replica) {
 		CellId: descriptor.CellId, Incarnation: descriptor.Incarnation,
 		Term: first.Term, FirstIndex: first.PreviousIndex + 1,
 	}
-	storedRacks := map[string]bool{}
+	var holders []routing.Node
 	for delay := termStartDelay; leader.MayHaveDiscardedEntries(); delay = min(2*delay, maxTermStartRetryDelay) {
-		recipients := h.chooseTermStartRecipients(descriptor, storedRacks)
-		for _, rack := range peer.CallAll(term, h.config.Pool, recipients, probeTimeout,
-			func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (string, error) {
+		recipients := h.chooseTermStartRecipients(descriptor, holders)
+		for _, node := range peer.CallAll(term, h.config.Pool, recipients, probeTimeout,
+			func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (routing.Node, error) {
 				target := newTarget(h.config.Directory, node.Name, routing.CellID(start.CellId))
 				request := &peerpb.StoreTermStartRequest{Target: target, TermStart: start}
 				_, err := peerpb.NewHostServiceClient(connection).StoreTermStart(ctx, request)
-				return node.Rack, err
+				return node, err
 			}) {
-			storedRacks[rack] = true
+			holders = append(holders, node)
 		}
 		if !concurrent.Sleep(term, delay) {
 			return
@@ -139,20 +138,17 @@ func (h *Host) PublishTermStart(term context.Context, leader *replica.Replica) {
 	}
 }
 
-// chooseTermStartRecipients returns a random node without a member for each rack that lacks a copy.
-func (h *Host) chooseTermStartRecipients(
-	descriptor *peerpb.CellDescriptor, storedRacks map[string]bool,
-) []routing.Node {
+// chooseTermStartRecipients returns random nodes without a member, in the racks and zones that holders leave out.
+func (h *Host) chooseTermStartRecipients(descriptor *peerpb.CellDescriptor, holders []routing.Node) []routing.Node {
 	routingMap := h.config.Maps.Current()
 	if routingMap == nil {
 		return nil
 	}
-	nodes, nodesByRack := routingMap.Nodes(), map[string]routing.Node{}
-	for _, i := range rand.Perm(len(nodes)) {
-		if node := nodes[i]; len(nodesByRack)+len(storedRacks) < termStartRackCount && !storedRacks[node.Rack] &&
-			peerpb.FindMemberOn(descriptor.Members, node.Name) == nil {
-			nodesByRack[node.Rack] = node
-		}
-	}
-	return slices.Collect(maps.Values(nodesByRack))
+	nodes := routingMap.Nodes()
+	topology := routing.NewTopology(nodes, routing.NodeRoles{})
+	nodes = slices.DeleteFunc(nodes, func(node routing.Node) bool {
+		return peerpb.FindMemberOn(descriptor.Members, node.Name) != nil
+	})
+	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
+	return topology.SelectSpread(nodes, holders, termStartRackCount-len(holders))
 }
