@@ -148,7 +148,7 @@ func (r *testRegion) newRoutingMap() *routing.Map {
 			Name: node.Name, Rack: node.Rack, Zone: node.Zone, Accepting: true, CoreCount: machine.CoreCount,
 		})
 	}
-	config.Cells = []routing.Cell{{ID: routing.ControlCell, Nodes: r.ListNodeNames()[:r.replicaCount]}}
+	config.Cells = []routing.Cell{{ID: routing.ControlCell, Nodes: r.chooseControlNodes(config.Nodes)}}
 	cells, err := placement.PlaceRegion(nodes, r.cellCount, r.replicaCount)
 	require.NoError(r.t, err)
 	for _, cell := range cells {
@@ -157,6 +157,18 @@ func (r *testRegion) newRoutingMap() *routing.Map {
 	routingMap, err := routing.NewMap(config)
 	require.NoError(r.t, err)
 	return routingMap
+}
+
+// chooseControlNodes returns the first of nodes that give no zone a majority.
+func (r *testRegion) chooseControlNodes(nodes []routing.Node) (names []string) {
+	countByZone := map[string]int{}
+	for _, node := range nodes {
+		countByZone[node.Zone]++
+		if r.zoneCount < routing.MinDomainCount || countByZone[node.Zone] <= r.replicaCount/2 {
+			names = append(names, node.Name)
+		}
+	}
+	return names[:r.replicaCount]
 }
 
 func (r *testRegion) addRunningNode(name, rack string) routing.Node {
