@@ -21,7 +21,7 @@ deadlines were already bound to one leader's term by `AttemptDeadline`. The requ
 
 **`ResolveLocation`.** The deadline of a lost history can be years ahead of the present one, so its label would stay `PENDING`. A write of another history cannot commit
 after the start of this one, so that start replaces a later deadline. This does not apply to the ID 0: a caller that sent the ID with the write and omitted it here
-would otherwise get `UNREFERENCED` while the write can commit.
+would otherwise get `UNREFERENCED` while the write can commit. The start was [later replaced](release-limit.md#wrong-guesses) by the time of the first request.
 
 **During an upgrade.** A leader of 6d4c551 drops the field when it encodes a record again. A cell therefore sets an ID only with protocol version 5, and refuses to
 receive a span that has one before then. Every recovered cell starts at version 5. A cell of version 4 that takes a span back from a recovered one makes the jump

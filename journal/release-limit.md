@@ -35,6 +35,7 @@ Each way in which the record can be incomplete gives "unverified":
 | A leader of protocol version 4 can have followed S | S has not recorded version 5 |
 | An earlier control cell has granted limits after S | A cell commits the control epoch with its limit, and ignores earlier epochs. S must have the current one |
 | A later incarnation has released garbage | The record names the latest incarnation with a limit |
+| A later leader has discarded uncommitted entries that S keeps | A limit applies only in the Raft term for which it was granted, and the record names the latest such term |
 | Another cell has served a span after S, or another cell's copy replaces a lost span | `ownership.Recovery.ListUndatedCopies` |
 | No control cell knows the region | A restore of a region is never safe |
 
@@ -51,7 +52,7 @@ for it, because the stored lineage counts only together with the resume time for
 |---|---|
 | A cell's first record after an upgrade or `control recover` is its current time, as the review suggested | Rejected on reading. A cell has no record for its first round, and a later recovery would then forbid bucket restores to any time before the upgrade. Only releases after S matter, so S itself can show that the record is complete. An absent record then means that nothing was granted |
 | A limit per span, in span time | It would prove moved spans safe. But the control cell would have to split and merge records with every move, and a running cell would keep raising the limit of a span whose old copy a dispute holds. The limit per cell needs nothing from moves, and a bucket that is split over cells needs nothing from it |
-| The leader keeps the limit in memory | No stored format, but an election without the control cell would stop all garbage, and a new leader could accept a grant of a replaced control cell |
+| The leader keeps the limit in memory | No stored format, but a new leader could accept a grant of a replaced control cell, and `control recover` would lose every earlier limit |
 | The leader asks only when a collector is blocked | More states are safe, but a collector that polls rarely gets each record one poll late |
 | The leader calls the control cell | Up to 8,192 calls per second with a short grace period. The control leader instead reads the requests from the reports that it collects anyway, commits one entry per round, and makes one call per node |
 | A limit up to 2 s in the future for short grace periods | Garbage would be delivered at once with a grace period of 0. But a `cell restore` just after `backup enable` would then count as freed. The lead is half of the grace period, and at most a minute |
@@ -62,13 +63,22 @@ for it, because the stored lineage counts only together with the resume time for
 
 - No garbage is released while the control cell is down, or reaches less than half of the nodes. `status` reports `garbage_held`.
 - A recovery without the control cell, or from a state before `control recover`, needs `--accept-unverified-locations`.
+- A new leader releases nothing until the next round of the control cell.
 - With a grace period of 2 minutes or more, each cell commits one more entry every 30 s. With a grace period of 0, it
   commits one per round of the control cell, and a record is delivered up to two rounds late.
 - The request path computes the garbage delay only for `FetchGarbage` and `ResolveLocation`, and no longer for every call.
 
-## What remains
+## Wrong guesses
 
-Step 1 of the proof covers uncommitted entries that offer new locations. An uncommitted step of a bucket restore
-references old ones, whose records precede S. It can reference a freed location if a successor has discarded the step, no
-reachable node knows of that successor's term, the restore was then replaced by one to another time instead of being
-resumed, and the operator keeps the uncommitted entries. The data plane's check of the owner makes that a read error.
+All three were found by reading, after the first version had passed the simulation.
+
+- **"The limit also proves uncommitted entries safe."** It does for new locations. But a key may offer a released location
+  again within the grace period, and a step of a bucket restore references old ones. Their records precede S, so a
+  successor that has discarded the entry delivers them below the limit. Searching the survivor's store for such locations
+  would be exact, but reads the whole history of each hot key. The term in the record costs one grant per election.
+- **"A discarded majority can free nothing new."** `ResolveLocation` treated a write of any other history as ended when
+  the cell's own history began. A discarded majority that had once been recovered would therefore call the writes of its
+  successor unreferenced. Such a write now ends when the leader is first asked about its history. The limit passes that
+  time only if the control cell has granted it afterwards, which it does not once a successor exists.
+- **"A verified recovery keeps the lineage of every span."** A span that the recovery serves empty has lost its buckets'
+  own records of their deliveries. The proof lists the spans that the survivor owned.

@@ -80,16 +80,20 @@ func TestWriteOfALostHistoryIsResolvedAfterTheGracePeriod(t *testing.T) {
 		first.requireSuccess(lost)
 
 		second := startRecovered(t, 1, effects, 0)
-		time.Sleep(celltest.GarbageGracePeriod - 3*time.Second)
-		require.Equal(t,
-			cellindexv1.ResolveLocationResponse_PENDING, second.resolveWrite(lost, lost.Request.HistoryID()))
-		time.Sleep(10 * time.Second)
+		// However long it has run, it cannot tell that history from its own successor at the first request.
+		time.Sleep(2 * celltest.GarbageGracePeriod)
+		for _, delay := range []time.Duration{celltest.GarbageGracePeriod - 3*time.Second, 10 * time.Second} {
+			require.Equal(t,
+				cellindexv1.ResolveLocationResponse_PENDING, second.resolveWrite(lost, lost.Request.HistoryID()))
+			time.Sleep(delay)
+		}
 		require.Equal(t,
 			cellindexv1.ResolveLocationResponse_UNREFERENCED, second.resolveWrite(lost, lost.Request.HistoryID()))
 
 		running := second.repeatWithDeadline(second.newPut(bucketKey, "b"), time.Minute)
-		for _, historyID := range []uint64{0, running.Request.HistoryID()} {
+		for _, historyID := range []uint64{0, running.Request.HistoryID(), 0} {
 			require.Equal(t, cellindexv1.ResolveLocationResponse_PENDING, second.resolveWrite(running, historyID))
+			time.Sleep(celltest.GarbageGracePeriod)
 		}
 	})
 }

@@ -159,7 +159,6 @@ func (l *Leader) newScope(key routing.Key, record *ownership.Record, cellTime ti
 		BackupStartTime: l.Retention.getBackupStartTime(),
 		SkippedTime:     record.SkippedTime,
 		HistoryID:       uint64(record.HistoryID),
-		ResumeTime:      record.ResumeTime,
 		Offers:          &l.entry.offers,
 	}
 }

@@ -101,6 +101,8 @@ func (l *Leader) evaluateReads(
 			scope.GarbageGracePeriod = l.getReleaseDelay(record, now)
 		case index.OrphanTime:
 			scope.Time = record.GetEarlierTime(loggedTime, l.getReleaseDelay(record, loggedTime))
+			historyID := call.Request.GetResolveLocation().GetHistoryId()
+			scope.ForeignHistoryTime = l.Limiter.histories.recordRequest(historyID, now) + record.TimeOffset
 		case index.LoggedTime:
 			if call.Request.GetGetBucket().GetOmitSpanTime() {
 				scope.Time = 0

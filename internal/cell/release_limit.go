@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
@@ -28,6 +29,10 @@ type ReleaseLimiter struct {
 	readClock    func() time.Duration
 
 	committed atomic.Pointer[peerpb.ReleaseLimit]
+	// isGranted means that the control cell has recorded this term. Until then the leader releases nothing,
+	// because it can have discarded uncommitted entries that a recovery would keep.
+	isGranted atomic.Bool
+	histories foreignHistories
 	// grants holds the grant that waits for run.
 	grants chan *peerpb.ReleaseLimit
 	// holdStartTime is the cell time since which committed has been behind the due garbage, or 0.
@@ -40,7 +45,7 @@ func (r *ReleaseLimiter) load(reader valueReader) error {
 	return readMessage(reader, releaseLimitKey, limit)
 }
 
-// Grant passes a limit that the control cell has committed for this incarnation. It does not block, and
+// Grant passes a limit that the control cell has committed for this term. It does not block, and
 // can drop the limit, because the leader then requests it again.
 func (r *ReleaseLimiter) Grant(limit *peerpb.ReleaseLimit) {
 	select {
@@ -72,25 +77,28 @@ func (r *ReleaseLimiter) run(term context.Context) {
 // and the record of that control cell covers all that is released after a state with the entry.
 func (r *ReleaseLimiter) commitGrant(term context.Context, granted *peerpb.ReleaseLimit) error {
 	current := r.committed.Load()
-	next := &peerpb.ReleaseLimit{ControlEpoch: granted.GetControlEpoch(), CellTime: current.CellTime}
-	if granted != nil && granted.CellTime != nil && time.Duration(*granted.CellTime) > r.getLimit() {
-		next.CellTime = granted.CellTime
-	}
-	if next.ControlEpoch < current.ControlEpoch || next.EqualVT(current) {
+	if granted.GetControlEpoch() < max(current.ControlEpoch, routing.FirstControlEpoch) {
 		return nil
+	}
+	next := granted.CloneVT()
+	if current.CellTime != nil && (next.CellTime == nil || *next.CellTime < *current.CellTime) {
+		next.CellTime = current.CellTime
 	}
 	write := func(writer kv.Transaction, _ *entry) error { return writeMessage(writer, releaseLimitKey, next) }
 	if err := r.proposeEntry(write).Wait(term); err != nil {
 		return err
 	}
 	r.committed.Store(next)
-	r.holdStartTime.Store(0)
+	if granted.CellTime != nil {
+		r.isGranted.Store(true)
+		r.holdStartTime.Store(0)
+	}
 	return nil
 }
 
 // getLimit returns a cell time, which precedes every garbage record if there is no limit.
 func (r *ReleaseLimiter) getLimit() time.Duration {
-	if limit := r.committed.Load().CellTime; limit != nil {
+	if limit := r.committed.Load().CellTime; limit != nil && r.isGranted.Load() {
 		return time.Duration(*limit)
 	}
 	return -indefiniteGarbageDelay

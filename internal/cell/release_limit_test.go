@@ -48,7 +48,7 @@ func TestGarbageIsDeliveredOnlyUpToTheLimit(t *testing.T) {
 		f.grantLimit(betweenRecords)
 		require.Equal(t, 1, f.countDueGarbage())
 		f.powerCycle(0)
-		require.Equal(t, 1, f.countDueGarbage(), "a restart needs no control cell")
+		require.Zero(t, f.countDueGarbage(), "the control cell has not recorded the new term")
 
 		f.grantLimit(time.Duration(f.getLimitStatus().GetRequestedCellTime()))
 		require.Equal(t, 2, f.countDueGarbage())

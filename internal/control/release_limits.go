@@ -53,6 +53,7 @@ func (r *region) grantReleaseLimits(ctx context.Context) error {
 		for _, observed := range requesting {
 			grant := &releaseGrant{
 				CellId: uint32(observed.ID), Incarnation: observed.Leader.Incarnation,
+				Term: observed.Leader.Status.GetTerm(),
 				Limit: &peerpb.ReleaseLimit{
 					ControlEpoch: r.controlEpoch(), CellTime: observed.Leader.Cell.ReleaseLimit.RequestedCellTime,
 				},
@@ -86,10 +87,13 @@ func recordGrant(transaction kv.Transaction, grant *releaseGrant) (bool, error) 
 	if err != nil || grant.Incarnation < max(record.MinIncarnation, record.Incarnation) {
 		return false, err
 	}
-	if limit == nil || (grant.Incarnation == record.Incarnation && *limit <= record.CellTime) {
+	if limit == nil {
 		return true, nil
 	}
-	record.Incarnation, record.CellTime = grant.Incarnation, *limit
+	if grant.Incarnation > record.Incarnation {
+		record.Incarnation, record.CellTime, record.Term = grant.Incarnation, *limit, grant.Term
+	}
+	record.CellTime, record.Term = max(record.CellTime, *limit), max(record.Term, grant.Term)
 	return true, writeRecord(transaction, encodeCellKey(releaseRecordKeyPrefix, id), record)
 }
 

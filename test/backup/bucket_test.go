@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
@@ -84,6 +85,8 @@ func TestBucketIsRestoredAfterItWasMovedAndDeleted(t *testing.T) {
 	require.JSONEq(t, expected, f.RequireCLI("object", "get", "acme/photos/overwritten", "--output", "json"))
 	require.Contains(t, f.RequireCLI("bucket", "list", account), "photos")
 
+	require.NoError(t, devcluster.StartAll(f.Nodes[3:]...)) // Garbage does.
+	f.WaitForCell(routing.ControlCell)
 	f.RequireCLI("backup", "enable", store.url, "--restore-window", "1s", "--confirm")
 	f.waitUntil(func() bool { return len(f.fetchGarbage()) >= 2 })
 	require.ElementsMatch(t, []string{"added-1", "overwritten-2"}, f.fetchGarbage())
@@ -141,9 +144,13 @@ func TestGarbageOutlivesAStalledBackup(t *testing.T) {
 
 	f.requireFailure(3, "requires --confirm", "backup", "disable")
 	f.RequireCLI("backup", "disable", "--confirm")
+	f.waitUntil(func() bool { return len(f.fetchGarbage()) > 0 })
 	require.Equal(t, []string{"backed-up"}, f.fetchGarbage())
-	require.Equal(t, cellindexv1.ResolveLocationResponse_UNREFERENCED, f.resolveOrphan("photos"))
+	f.waitUntil(func() bool { return f.resolveOrphan("photos") == cellindexv1.ResolveLocationResponse_UNREFERENCED })
 }
+
+// grantDelay exceeds two rounds of the control cell, so that a missing release limit explains no withheld garbage.
+const grantDelay = 2 * time.Second
 
 func TestGarbageSettingsApplyAtOnceAndReachNewCells(t *testing.T) {
 	t.Parallel()
@@ -161,13 +168,18 @@ func TestGarbageSettingsApplyAtOnceAndReachNewCells(t *testing.T) {
 	devcluster.KillAll(f.Nodes...)
 	require.NoError(t, devcluster.StartAll(f.ListDataNodes()...))
 	f.WaitUntil(devcluster.IsServing)
+	require.NoError(t, devcluster.StartAll(f.Nodes[3:]...))
+	f.WaitForCell(routing.ControlCell)
+	time.Sleep(grantDelay)
 	require.Empty(t, f.fetchGarbage())
 
 	f.RequireCLI("garbage", "grace-period", "1h")
 	f.RequireCLI("garbage", "resume")
+	time.Sleep(grantDelay)
 	require.Empty(t, f.fetchGarbage())
 	f.requireFailure(2, "grace period is -1s", "garbage", "grace-period", "--", "-1s")
 	f.RequireCLI("garbage", "grace-period", "0s", "--confirm")
+	f.waitUntil(func() bool { return len(f.fetchGarbage()) > 0 })
 	require.Equal(t, []string{"first"}, f.fetchGarbage())
 }
 

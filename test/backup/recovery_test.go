@@ -61,7 +61,7 @@ func TestBackupReplacesASurvivorThatReferencesFreedLocations(t *testing.T) {
 	f.putObject(bucket, "key", "current")
 	f.waitForDelivery(bucket, "freed")
 
-	f.requireFailure(3, "has released its garbage until", f.loseMajority(survivor, lostVoters)...)
+	f.requireFailure(3, "has released garbage that is newer than the state", f.loseMajority(survivor, lostVoters)...)
 	require.Contains(t, f.RunCLI("cell", "recover", lostCell.String()).Stdout, " --accept-freed-locations --discard=")
 	f.restoreCell(lostCell)
 	request := &cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: "key"}

@@ -159,38 +159,20 @@ func (f fixture) missLongerWindow(store backupStore) {
 	f.WaitForCell(lostCell)
 }
 
-// freeLocation has a location delivered that bucket references at instant, but not at safeInstant.
-func (f fixture) freeLocation(bucket string) (instant, safeInstant string) {
+func TestCellThatMissedALongerWindowReleasesNothingOfIt(t *testing.T) {
+	t.Parallel()
+	store, f := newDirectoryStore(t), startSeparateCells(t)
+	bucket := f.createBucketIn(lostCell, "photos")
+	f.missLongerWindow(store)
 	f.waitForBackup()
-	f.putObject(bucket, "key", "freed")
-	instant = formatNow()
+	f.putObject(bucket, "key", "restored")
+	instant := formatNow()
 	f.putObject(bucket, "key", "current")
-	f.waitUntil(func() bool {
-		f.putObject(bucket, "tick", "") // The end of the backup follows the last entry.
-		return len(f.fetchGarbage()) > 0
-	})
-	backupEnd := f.fetchBackupStatus().Cells[0].RestorableUntil.AsTime()
-	return instant, backupEnd.Add(-time.Millisecond).Format(time.RFC3339Nano)
-}
+	time.Sleep(5*time.Second + grantDelay)
+	f.putObject(bucket, "tick", "") // The end of the backup follows the last entry.
+	f.waitForBackup()
+	require.Empty(t, f.fetchGarbage())
 
-func TestCellThatMissedALongerWindowRestoresNoFreedLocation(t *testing.T) {
-	t.Parallel()
-	store, f := newDirectoryStore(t), startSeparateCells(t)
-	bucket := f.createBucketIn(lostCell, "photos")
-	f.missLongerWindow(store)
-	instant, _ := f.freeLocation(bucket)
-
-	f.RequireCLI("backup", "enable", store.url)
-	f.requireFailure(3, "can reference freed locations",
-		"bucket", "restore", account+"/"+bucket, "--time", instant, "--confirm")
-}
-
-func TestCellThatLostItsLastDeliveriesRestoresNoFreedLocation(t *testing.T) {
-	t.Parallel()
-	store, f := newDirectoryStore(t), startSeparateCells(t)
-	bucket := f.createBucketIn(lostCell, "photos")
-	f.missLongerWindow(store)
-	instant, safeInstant := f.freeLocation(bucket)
 	voters := f.WaitForCell(lostCell).Voters
 	for _, name := range voters {
 		f.FindNode(name).Kill()
@@ -199,13 +181,8 @@ func TestCellThatLostItsLastDeliveriesRestoresNoFreedLocation(t *testing.T) {
 	f.destroyDisks(voters...)
 	f.WaitForCell(routing.ControlCell)
 	f.restoreCell(lostCell)
-	f.RequireCLI("backup", "enable", store.url)
-
-	restore := []string{"bucket", "restore", account + "/" + bucket, "--confirm", "--time"}
-	f.requireFailure(3, "cell-001 had a restore window of 5s", append(restore, instant)...)
-	f.RequireCLI("bucket", "move", account+"/"+bucket, "--to", otherCell.String())
-	f.requireFailure(3, "cell-001 had a restore window of 5s", append(restore, instant)...)
-	f.RequireCLI(append(restore, safeInstant)...)
+	f.RequireCLI("bucket", "restore", account+"/"+bucket, "--time", instant, "--confirm")
+	require.Equal(t, []string{"key"}, f.listKeys(bucket))
 }
 
 func TestRestoredRegionKeepsItsSettings(t *testing.T) {

@@ -36,8 +36,22 @@ func (call caller) executeRequest(t *testing.T, body request) response {
 	return call.requireOutcome(t, cellindexv1.Error_REASON_UNSPECIFIED, body)
 }
 
+// waitForReleaseLimit returns once the cell of bucket releases the garbage of every earlier write.
+func (call caller) waitForReleaseLimit(t *testing.T, bucket string) {
+	described := call.executeRequest(t, &cellindexv1.GetBucketRequest{Account: account, Bucket: bucket}).GetGetBucket()
+	resolution := &cellindexv1.ResolveLocationRequest{
+		Account: account, Bucket: bucket, BucketId: described.Bucket.BucketId,
+		Key: "orphan", Location: []byte("orphan"), WriteDeadline: described.SpanTime,
+	}
+	require.Eventually(t, func() bool {
+		resolved, _ := call(t.Context(), resolution)()
+		return resolved.GetResolveLocation().GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED
+	}, devtest.Timeout, 50*time.Millisecond)
+}
+
 // requireDelivery returns the acknowledgement of the region's garbage, which must be expected.
-func (call caller) requireDelivery(t *testing.T, expected ...string) request {
+func (call caller) requireDelivery(t *testing.T, bucket string, expected ...string) request {
+	call.waitForReleaseLimit(t, bucket)
 	var actual []string
 	acknowledgement := &cellindexv1.AcknowledgeGarbageRequest{}
 	for _, record := range call.executeRequest(t, &cellindexv1.FetchGarbageRequest{}).GetFetchGarbage().Records {
@@ -61,15 +75,15 @@ func checkLocationLifecycle(t *testing.T, call caller, bucket string) {
 	call.requireOutcome(t, cellindexv1.Error_PRECONDITION_FAILED, newDeletion(first))
 	call.executeRequest(t, newDeletion(second))
 	restored := call.executeRequest(t, newWrite())
-	call.requireDelivery(t)
+	call.requireDelivery(t, bucket)
 
 	call.executeRequest(t, &cellindexv1.UpdateObjectLocationRequest{
 		Account: account, Bucket: bucket, Key: "k", ExpectedLocation: []byte("A"), Location: []byte("B"),
 	})
-	call.requireDelivery(t, "A")
+	call.requireDelivery(t, bucket, "A")
 	call.requireOutcome(t, cellindexv1.Error_LOCATION_COLLECTED, newWrite())
 	call.executeRequest(t, newDeletion(restored))
-	call.executeRequest(t, call.requireDelivery(t, "A", "B"))
+	call.executeRequest(t, call.requireDelivery(t, bucket, "A", "B"))
 	usage := call.executeRequest(t, &cellindexv1.GetBucketUsageRequest{Account: account, Bucket: bucket})
 	require.Zero(t, usage.GetGetBucketUsage().GarbageRecordCount)
 }

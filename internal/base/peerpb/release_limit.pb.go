@@ -152,7 +152,9 @@ type ReleaseRecord struct {
 	// Earlier incarnations get no further limit.
 	MinIncarnation uint64 `protobuf:"varint,3,opt,name=min_incarnation,json=minIncarnation,proto3" json:"min_incarnation,omitempty"`
 	// That of the answering control cell. It is not stored.
-	ControlEpoch  uint64 `protobuf:"varint,4,opt,name=control_epoch,json=controlEpoch,proto3" json:"control_epoch,omitempty"`
+	ControlEpoch uint64 `protobuf:"varint,4,opt,name=control_epoch,json=controlEpoch,proto3" json:"control_epoch,omitempty"`
+	// The highest Raft term in which incarnation has received a limit.
+	Term          uint64 `protobuf:"varint,5,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -211,6 +213,13 @@ func (x *ReleaseRecord) GetMinIncarnation() uint64 {
 func (x *ReleaseRecord) GetControlEpoch() uint64 {
 	if x != nil {
 		return x.ControlEpoch
+	}
+	return 0
+}
+
+func (x *ReleaseRecord) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
 	}
 	return 0
 }
@@ -421,10 +430,12 @@ func (x *RecoveryProof) GetSpans() []*v1.Span {
 }
 
 type GrantReleaseLimitsRequest_Grant struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	CellId        uint32                 `protobuf:"varint,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
-	Incarnation   uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
-	Limit         *ReleaseLimit          `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	CellId      uint32                 `protobuf:"varint,1,opt,name=cell_id,json=cellId,proto3" json:"cell_id,omitempty"`
+	Incarnation uint64                 `protobuf:"varint,2,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Limit       *ReleaseLimit          `protobuf:"bytes,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only the leader of this Raft term may use limit.
+	Term          uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -480,6 +491,13 @@ func (x *GrantReleaseLimitsRequest_Grant) GetLimit() *ReleaseLimit {
 	return nil
 }
 
+func (x *GrantReleaseLimitsRequest_Grant) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
 var File_internal_base_peerpb_release_limit_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_release_limit_proto_rawDesc = "" +
@@ -494,22 +512,24 @@ const file_internal_base_peerpb_release_limit_proto_rawDesc = "" +
 	"\tcommitted\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.ReleaseLimitR\tcommitted\x123\n" +
 	"\x13requested_cell_time\x18\x02 \x01(\x12H\x00R\x11requestedCellTime\x88\x01\x01\x12#\n" +
 	"\rhold_duration\x18\x03 \x01(\x03R\fholdDurationB\x16\n" +
-	"\x14_requested_cell_time\"\x9c\x01\n" +
+	"\x14_requested_cell_time\"\xb0\x01\n" +
 	"\rReleaseRecord\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x1b\n" +
 	"\tcell_time\x18\x02 \x01(\x12R\bcellTime\x12'\n" +
 	"\x0fmin_incarnation\x18\x03 \x01(\x04R\x0eminIncarnation\x12#\n" +
-	"\rcontrol_epoch\x18\x04 \x01(\x04R\fcontrolEpoch\"\\\n" +
+	"\rcontrol_epoch\x18\x04 \x01(\x04R\fcontrolEpoch\x12\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term\"\\\n" +
 	"\x18CloseReleaseLimitRequest\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12'\n" +
-	"\x0fmin_incarnation\x18\x02 \x01(\x04R\x0eminIncarnation\"\xff\x01\n" +
+	"\x0fmin_incarnation\x18\x02 \x01(\x04R\x0eminIncarnation\"\x94\x02\n" +
 	"\x19GrantReleaseLimitsRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12J\n" +
-	"\x06grants\x18\x02 \x03(\v22.cellindex.peer.v1.GrantReleaseLimitsRequest.GrantR\x06grants\x1ay\n" +
+	"\x06grants\x18\x02 \x03(\v22.cellindex.peer.v1.GrantReleaseLimitsRequest.GrantR\x06grants\x1a\x8d\x01\n" +
 	"\x05Grant\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x125\n" +
-	"\x05limit\x18\x03 \x01(\v2\x1f.cellindex.peer.v1.ReleaseLimitR\x05limit\"\x1c\n" +
+	"\x05limit\x18\x03 \x01(\v2\x1f.cellindex.peer.v1.ReleaseLimitR\x05limit\x12\x12\n" +
+	"\x04term\x18\x04 \x01(\x04R\x04term\"\x1c\n" +
 	"\x1aGrantReleaseLimitsResponse\"\x98\x01\n" +
 	"\rRecoveryProof\x12\x1f\n" +
 	"\vis_verified\x18\x01 \x01(\bR\n" +

@@ -72,6 +72,7 @@ func (m *ReleaseRecord) CloneVT() *ReleaseRecord {
 	r.CellTime = m.CellTime
 	r.MinIncarnation = m.MinIncarnation
 	r.ControlEpoch = m.ControlEpoch
+	r.Term = m.Term
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -109,6 +110,7 @@ func (m *GrantReleaseLimitsRequest_Grant) CloneVT() *GrantReleaseLimitsRequest_G
 	r.CellId = m.CellId
 	r.Incarnation = m.Incarnation
 	r.Limit = m.Limit.CloneVT()
+	r.Term = m.Term
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -257,6 +259,9 @@ func (this *ReleaseRecord) EqualVT(that *ReleaseRecord) bool {
 	if this.ControlEpoch != that.ControlEpoch {
 		return false
 	}
+	if this.Term != that.Term {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -302,6 +307,9 @@ func (this *GrantReleaseLimitsRequest_Grant) EqualVT(that *GrantReleaseLimitsReq
 		return false
 	}
 	if !this.Limit.EqualVT(that.Limit) {
+		return false
+	}
+	if this.Term != that.Term {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -535,6 +543,11 @@ func (m *ReleaseRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x28
+	}
 	if m.ControlEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlEpoch))
 		i--
@@ -630,6 +643,11 @@ func (m *GrantReleaseLimitsRequest_Grant) MarshalToSizedBufferVT(dAtA []byte) (i
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Term != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Term))
+		i--
+		dAtA[i] = 0x20
 	}
 	if m.Limit != nil {
 		size, err := m.Limit.MarshalToSizedBufferVT(dAtA[:i])
@@ -865,6 +883,9 @@ func (m *ReleaseRecord) SizeVT() (n int) {
 	if m.ControlEpoch != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ControlEpoch))
 	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -900,6 +921,9 @@ func (m *GrantReleaseLimitsRequest_Grant) SizeVT() (n int) {
 	if m.Limit != nil {
 		l = m.Limit.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.Term != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.Term))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1290,6 +1314,25 @@ func (m *ReleaseRecord) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1504,6 +1547,25 @@ func (m *GrantReleaseLimitsRequest_Grant) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Term", wireType)
+			}
+			m.Term = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.Term |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -165,7 +165,7 @@ func (s *Service) GrantReleaseLimits(
 		if err != nil {
 			continue // The next leader requests its own limit.
 		}
-		if t.leader.Replica().Descriptor().Incarnation == grant.Incarnation {
+		if t.leader.Replica().Descriptor().Incarnation == grant.Incarnation && t.start.Term == grant.Term {
 			t.leader.Limiter.Grant(grant.Limit)
 		}
 		t.calls.Done()

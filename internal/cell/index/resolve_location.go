@@ -49,13 +49,13 @@ func resolveLocation(
 }
 
 // convertWriteDeadline returns a time of the scope's history after which the write of request never commits.
-// A write of another history cannot commit after the start of this one. A request.HistoryId of 0 proves
+// A write of another history cannot commit in this one. A request.HistoryId of 0 proves
 // nothing, because a caller may have omitted it here and not in the write.
 func (s Scope) convertWriteDeadline(request *cellindexv1.ResolveLocationRequest) int64 {
 	if s.HistoryID == 0 || request.HistoryId == 0 || request.HistoryId == s.HistoryID {
 		return request.WriteDeadline
 	}
-	return min(request.WriteDeadline, int64(s.ResumeTime)-1)
+	return min(request.WriteDeadline, int64(s.ForeignHistoryTime))
 }
 
 // findLocationState stops after the first search that finds location.

@@ -21,9 +21,10 @@ type Scope struct {
 	Time time.Duration
 	// SkippedTime is the part of Time that has not elapsed. Stored garbage and completion times omit it.
 	SkippedTime time.Duration
-	// HistoryID is that of Time. If it is not 0, ResumeTime is the first time of that history.
-	HistoryID  uint64
-	ResumeTime time.Duration
+	// HistoryID is that of Time.
+	HistoryID uint64
+	// ForeignHistoryTime is a span time at which the history of a ResolveLocation request already existed.
+	ForeignHistoryTime time.Duration
 	// WallTime is stored for display and decides no result. Reads ignore it.
 	WallTime time.Time
 	// MinIdentifier is the lowest number for a new version, upload, garbage record or

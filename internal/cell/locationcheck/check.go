@@ -2,9 +2,9 @@
 //
 // A leader delivers a garbage record, or calls a location unreferenced, only if the record or the write
 // deadline is at or before its release limit. The control cell commits each limit before the leader learns of it.
-// Every record and every write that follows a committed entry has at least the cell time of that entry. So
-// a state whose last committed entry is after all limits of its incarnation references nothing that the lost
-// entries have freed, and neither do its uncommitted entries.
+// Every record that follows a committed entry has at least the cell time of that entry. So a state whose last
+// committed entry is after all limits of its incarnation references nothing that the lost entries have freed.
+// Neither do its uncommitted entries, unless a leader of a later term has received a limit.
 //
 // That is the only proof. It uses no wall clock, backup store or retention setting. Other evidence can only
 // turn Unverified into Freed. See journal/release-limit.md.
@@ -29,6 +29,8 @@ type State struct {
 	// nothing, because a replaced leader can append it long after its successor's entries. They are empty for
 	// a cell that starts without data.
 	CommittedWrites kv.Batch
+	// UncommittedTerm is the Raft term of the last entry if the state keeps uncommitted writes to buckets, or 0.
+	UncommittedTerm uint64
 }
 
 // Evidence is what a command has collected about the states that State lacks.
@@ -68,7 +70,7 @@ func checkOwnReleases(state State, record *peerpb.ReleaseRecord) Verdict {
 		limit = &record.CellTime
 	}
 	verdict := compareWithLimit(committed.Time.Cell, (*time.Duration)(limit),
-		findMissingEvidence(state.Incarnation, committed, record))
+		findMissingEvidence(state, committed, record))
 	if committed.IsRecovering {
 		return verdict // A proof would replace the pending one, which can be unverified.
 	}
@@ -80,13 +82,16 @@ func checkOwnReleases(state State, record *peerpb.ReleaseRecord) Verdict {
 }
 
 // findMissingEvidence returns nil if record has every limit under which a later state than committed can have run.
-func findMissingEvidence(incarnation uint64, committed cell.ReleaseState, record *peerpb.ReleaseRecord) error {
+func findMissingEvidence(state State, committed cell.ReleaseState, record *peerpb.ReleaseRecord) error {
 	switch {
 	case record == nil:
 		return errors.New("the control cell, which records the released garbage, did not answer")
-	case record.Incarnation > incarnation:
+	case record.Incarnation > state.Incarnation:
 		return fmt.Errorf("incarnation %d has replaced the state's incarnation %d, and can have released garbage",
-			record.Incarnation, incarnation)
+			record.Incarnation, state.Incarnation)
+	case record.Incarnation == state.Incarnation && state.UncommittedTerm != 0 && record.Term > state.UncommittedTerm:
+		return errors.New("a later leader can have discarded the uncommitted writes, and released a location that " +
+			"one of them references again; --discard-uncommitted avoids that")
 	case committed.ProtocolVersion < peerpb.ProtocolV5 && !committed.Time.IsInitial():
 		return fmt.Errorf("the state precedes protocol version %d, before which no leader records the released garbage",
 			peerpb.ProtocolV5)

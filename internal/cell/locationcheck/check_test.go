@@ -41,7 +41,7 @@ func captureState(t *testing.T, protocolVersion uint32, grants ...*peerpb.Releas
 		require.NoError(t, err)
 		entryTime, err := cell.ParseLastEntryTime(writes)
 		require.NoError(t, err)
-		state, cellTime = State{stateIncarnation, writes}, int64(entryTime.Cell)
+		state, cellTime = State{Incarnation: stateIncarnation, CommittedWrites: writes}, int64(entryTime.Cell)
 	})
 	return state, cellTime
 }
@@ -70,6 +70,16 @@ func TestOnlyALimitBeforeTheStateProvesItSafe(t *testing.T) {
 		verdict := Check(state, test.evidence)
 		require.Equal(t, test.expected, verdict.Level, name)
 		require.Equal(t, test.expected == Safe, verdict.Reason == "", name)
+	}
+}
+
+func TestUncommittedWritesAreUnverifiedOnceALaterLeaderHasALimit(t *testing.T) {
+	state, now := captureState(t, peerpb.CurrentProtocol)
+	record := newRecord(stateIncarnation, now-1, 1)
+	record.Term = 7
+	for uncommittedTerm, expected := range map[uint64]Level{0: Safe, 6: Unverified, 7: Safe, 8: Safe} {
+		state.UncommittedTerm = uncommittedTerm
+		require.Equal(t, expected, Check(state, Evidence{Limit: record}).Level, uncommittedTerm)
 	}
 }
 
@@ -159,4 +169,14 @@ func TestEachLevelNeedsItsFlag(t *testing.T) {
 	require.NoError(t, unverified.CheckAccepted(flags{freed: true}))
 	require.ErrorContains(t, freed.CheckAccepted(flags{unverified: true}), "--accept-freed-locations")
 	require.NoError(t, freed.CheckAccepted(flags{freed: true}))
+}
+
+// A restored region starts at the first control epoch again, and would ignore every grant.
+func TestNewIncarnationHasNoLimit(t *testing.T) {
+	state, _ := captureState(t, peerpb.CurrentProtocol, &peerpb.ReleaseLimit{ControlEpoch: 2, CellTime: new(int64(1))})
+	effects, err := cell.RecoveryEffects(ownership.Recovery{State: ownership.NewState(1, routing.FullSpan)})
+	require.NoError(t, err)
+	recovered, err := cell.ParseReleaseState(slices.Concat(state.CommittedWrites, effects))
+	require.NoError(t, err)
+	require.Empty(t, recovered.Limit.String())
 }

@@ -118,8 +118,11 @@ func (s cellInventory) chooseIncarnation(state sourceState, mapVersion routing.V
 
 // checkLocations sets the verdict. It is final only if storedFence is the incarnation of the plan.
 func (p *Restart) checkLocations(ctx context.Context, storedFence uint64) {
-	p.verdict = locationcheck.Check(
-		locationcheck.State{Incarnation: uint64(p.state.Incarnation), CommittedWrites: p.state.committedWrites},
+	state := locationcheck.State{Incarnation: uint64(p.state.Incarnation), CommittedWrites: p.state.committedWrites}
+	if source := p.state.replica; source != nil && source.UncommittedWrites != nil {
+		state.UncommittedTerm = source.LastTerm
+	}
+	p.verdict = locationcheck.Check(state,
 		locationcheck.Evidence{
 			Limit:         locationcheck.FetchLimit(ctx, p.region.Pool, p.region.Map, p.inventory.cell, storedFence),
 			UndatedCopies: p.undatedCopies, Release: p.state.release,

@@ -119,6 +119,22 @@ func TestDiscardedMajorityDeliversNoLocationOfItsSuccessor(t *testing.T) {
 	}
 }
 
+// discardWrite leaves put only in the log of a stopped leader, whose followers elect another.
+func (p restoreProbe) discardWrite(put *cellindexv1.PutObjectRequest) (followers []*Machine) {
+	leader := p.FindMachine(p.WaitForCell(p.source).Leader)
+	followers = slices.DeleteFunc(p.WaitForVoters(p.source), func(m *Machine) bool { return m == leader })
+	PowerOff(followers...)
+	ctx, cancel := context.WithTimeout(p.t.Context(), 200*time.Millisecond)
+	defer cancel()
+	_, err := p.writer.client.PutObject(ctx, put)
+	require.Error(p.t, err)
+	PowerOff(leader)
+	followers[0].Start()
+	followers[1].Start()
+	p.WaitForCell(p.source)
+	return followers
+}
+
 func TestRecoveryThatWouldCommitAnUnreferencedLocationNeedsTheFlag(t *testing.T) {
 	runWithShortGracePeriod(t, func(p restoreProbe) {
 		t := p.t
@@ -130,17 +146,7 @@ func TestRecoveryThatWouldCommitAnUnreferencedLocationNeedsTheFlag(t *testing.T)
 			Account: bulkName, Bucket: bulkName, Key: "uncommitted", Etag: "etag", Location: []byte("uncommitted"),
 			CommitDeadline: described.SpanTime + int64(5*time.Second),
 		}
-		leader := p.FindMachine(p.WaitForCell(p.source).Leader)
-		followers := slices.DeleteFunc(p.WaitForVoters(p.source), func(m *Machine) bool { return m == leader })
-		PowerOff(followers...)
-		ctx, cancel := context.WithTimeout(t.Context(), 200*time.Millisecond)
-		defer cancel()
-		_, err = p.writer.client.PutObject(ctx, put)
-		require.Error(t, err)
-		PowerOff(leader)
-		followers[0].Start()
-		followers[1].Start()
-
+		followers := p.discardWrite(put)
 		p.WaitUntil("the location is unreferenced", func(*cellindexv1.RegionStatus) bool {
 			response, _ := p.writer.client.ResolveLocation(t.Context(), &cellindexv1.ResolveLocationRequest{
 				Account: bulkName, Bucket: bulkName, BucketId: described.Bucket.BucketId,
@@ -150,6 +156,28 @@ func TestRecoveryThatWouldCommitAnUnreferencedLocationNeedsTheFlag(t *testing.T)
 		})
 		p.destroyAndRestart(followers)
 		require.ErrorContains(t, p.recoverWithoutFlag(), freedFlag)
+	})
+}
+
+func TestUncommittedOfferOfAReleasedLocationIsUnverifiedAfterAnElection(t *testing.T) {
+	runWithShortGracePeriod(t, func(p restoreProbe) {
+		t := p.t
+		p.pauseAutomation()
+		p.putETag("second")
+		time.Sleep(shortGracePeriod - 5*time.Second)
+		followers := p.discardWrite(&cellindexv1.PutObjectRequest{
+			Account: bulkName, Bucket: bulkName, Key: key, Etag: "first", Location: []byte("first"),
+		})
+		p.WaitUntil("the location is delivered", func(*cellindexv1.RegionStatus) bool { return p.countGarbage() == 1 })
+		// No record of the election survives.
+		PowerOff(p.Machines...)
+		wipeDisks(followers...)
+		for _, machine := range p.Machines {
+			_ = machine.disk.Remove("/data/term-starts") // Only some nodes have the file.
+		}
+		p.StartAll()
+		p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
+		require.ErrorContains(t, p.recoverWithoutFlag(), "a later leader can have discarded the uncommitted writes")
 	})
 }
 
