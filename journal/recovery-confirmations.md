@@ -30,7 +30,7 @@ pasting a command must not make a claim about machines.
 | Always discard them, as etcd's `--force-new-cluster` does | Rejected. The stored commit index lags by one write, so a restarted survivor would lose an acknowledged write. `TestRecoveryFromAFormerLeaderKeepsItsLastAcknowledgedWrite` shows that |
 | Always keep them | The bug |
 | List their keys, and require a choice | Chosen |
-| Also count keeping them as unverified | Rejected. Under load nearly every survivor has some, so nearly every recovery would need `--accept-unverified-locations`. The release limit also bounds `ResolveLocation`, which proves their locations safe |
+| Also count keeping them as unverified | Rejected. Under load nearly every survivor has some, so nearly every recovery would need `--accept-unverified-locations`. The release limit also bounds `ResolveLocation`, which proves their locations safe unless a later leader has had a limit |
 
 The flag is not needed if the entries change no bucket, if a stored term start shows them as discarded, or if a running
 survivor has applied them. An export needs it only for writes to its own bucket.
