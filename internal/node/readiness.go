@@ -19,7 +19,8 @@ func (n *Node) checkReadiness() error {
 		return err
 	}
 	if cell, found := n.host.FindLeaderlessCell(); found && !n.gossip.IsConnected() {
-		return fmt.Errorf("the replica of %v knows no leader, and the node has just started or reaches no other", cell)
+		return fmt.Errorf("the replica of %v knows no leader, and the node has just started or "+
+			"reaches no node outside its failure domain", cell)
 	}
 	return nil
 }

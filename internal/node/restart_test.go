@@ -43,7 +43,8 @@ func TestNodeThatStartsAloneIsNotReady(t *testing.T) {
 		r.a.start()
 		time.Sleep(5 * time.Second)
 		require.EqualError(t, r.a.node.checkReadiness(),
-			"the replica of cell-001 knows no leader, and the node has just started or reaches no other")
+			"the replica of cell-001 knows no leader, and the node has just started or "+
+				"reaches no node outside its failure domain")
 
 		r.b.start()
 		r.waitUntil("node a is ready", func() bool { return r.a.node.checkReadiness() == nil })

@@ -53,6 +53,13 @@ func NewRule(nodes []routing.Node, roles routing.NodeRoles, otherNodes []routing
 // Level returns the level of the domains that the quorum counts.
 func (r Rule) Level() routing.DomainLevel { return r.level }
 
+// FindNodeInOtherDomain returns the index of the first of nodes that lies outside the domain of self, or -1.
+func (r Rule) FindNodeInOtherDomain(self string, nodes []routing.Node) int {
+	return slices.IndexFunc(nodes, func(node routing.Node) bool {
+		return r.topology.FindDomain(node.Name, r.level) != r.topology.FindDomain(self, r.level)
+	})
+}
+
 // AddWitnesses returns peers and some further nodes, so that a quorum does not depend on the
 // members of one cell. It prefers the nodes that follow self by name, which spreads the load.
 func (r Rule) AddWitnesses(self string, peers []routing.Node, controlNodes []string) []routing.Node {

@@ -52,9 +52,12 @@ func (a *Agent) runRounds(ctx context.Context) {
 			a.config.Logger.Error("failed to write the generations", "error", err)
 		}
 		roundContext = a.startRoundTimer(ctx)
-		witnesses := mergeNodes(a.selectWitnesses(round), accepted[:min(1, len(accepted))])
+		witnesses, rule := a.listWitnesses()
+		witnesses = mergeNodes(a.selectWitnesses(witnesses, round), accepted[:min(1, len(accepted))])
 		accepted, err = a.exchangeWithAll(roundContext, witnesses)
-		if isWitnessed = len(accepted) > 0; isWitnessed {
+		isWitnessed = len(accepted) > 0
+		if index := rule.FindNodeInOtherDomain(a.config.Self.Name, accepted); index >= 0 {
+			accepted = accepted[index:] // The next round repeats that witness.
 			a.firstContactTime.CompareAndSwap(nil, new(time.Now()))
 			a.lastContactTime.Store(new(time.Now()))
 		}
@@ -64,7 +67,8 @@ func (a *Agent) runRounds(ctx context.Context) {
 	}
 }
 
-// IsConnected reports whether the rounds have reached witnesses for startupPeriod, and still do.
+// IsConnected reports whether the rounds have reached witnesses for startupPeriod, and still do. Those in the
+// node's own failure domain do not count, because a partitioned domain has the majority of no cell.
 func (a *Agent) IsConnected() bool {
 	last := a.lastContactTime.Load()
 	return last != nil && time.Since(*last) < contactTimeout && time.Since(*a.firstContactTime.Load()) >= startupPeriod
@@ -95,8 +99,7 @@ func (a *Agent) startRoundTimer(ctx context.Context) context.Context {
 }
 
 // selectWitnesses returns all witnesses while they need this node's state urgently.
-func (a *Agent) selectWitnesses(round uint64) []routing.Node {
-	witnesses, _ := a.listWitnesses()
+func (a *Agent) selectWitnesses(witnesses []routing.Node, round uint64) []routing.Node {
 	if !a.config.Host.IsDiskFull() && !a.hasMoved() {
 		witnesses = selectInRotation(witnesses, peersPerRound, round)
 	}
