@@ -17,7 +17,7 @@ import (
 // Once a node has answered, the interval between a router's checks of its region doubles.
 const (
 	minRegionCheckInterval = time.Second
-	maxRegionCheckInterval = time.Minute
+	maxRegionCheckInterval = 10 * time.Second
 )
 
 // routerClient is the client of a router. A client keeps the region with which it starts, so one that

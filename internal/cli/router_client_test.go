@@ -76,3 +76,20 @@ func TestRouterLeavesItsCachedRegionOnlyUntilANodeConfirmsIt(t *testing.T) {
 		})
 	}
 }
+
+func TestRouterKeepsItsCacheIfANodeOfAnotherRegionReturnsFirst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network, path := transporttest.NewNetwork(), filepath.Join(t.TempDir(), "map")
+		require.NoError(t, mapstore.WriteMap(mapstore.LocalFile(path), newRegionMap(t, "cached")))
+		region := startRouterClient(t.Context(), client.Config{
+			Endpoints: []string{"a", "b", "c"}, Network: network, MapCacheFile: path,
+			Logger: slog.New(slog.DiscardHandler),
+		})
+		defer region.close()
+
+		defer serveRegionMap(t, network, "a", "earlier")()
+		time.Sleep(time.Minute)
+		require.Equal(t, "cached", region.current.Load().Map().RegionId)
+		require.Equal(t, "cached", mapstore.Open(mapstore.Config{File: mapstore.LocalFile(path)}).Current().RegionID())
+	})
+}

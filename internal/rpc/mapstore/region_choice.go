@@ -41,7 +41,8 @@ const (
 //  1. RegionID is set, and an endpoint belongs to it.
 //  2. A majority of the endpoints belong to one region. A node with several addresses counts once.
 //  3. The endpoints that answer belong to one region, or the cached region is among theirs. Most
-//     nodes that answer belong to it too, counting a sample of those that the maps list.
+//     nodes that answer belong to it too, counting a sample of those that the maps list. To replace
+//     the cached region, it must also run at most of the endpoints and its sampled addresses.
 //  4. No node contradicts the cached map.
 //
 // See journal/region-choice.md.
@@ -86,8 +87,8 @@ type runningSearch struct {
 	// isPending has every address that was asked. Its value is true until the first result.
 	isPending map[string]bool
 	failures  map[string]error
-	// isSampled has the IDs of the regions whose listed nodes were asked.
-	isSampled map[string]bool
+	// sampleSizes counts, by region ID, the listed addresses that were sampled and are no endpoints.
+	sampleSizes map[string]int
 	// These are zero until the first answer.
 	samplingTime, decisionTime time.Time
 
@@ -97,7 +98,7 @@ type runningSearch struct {
 
 // ChooseRegion searches until ctx ends. ctx must have a deadline.
 func (s RegionSearch) ChooseRegion(ctx context.Context) (RegionChoice, error) {
-	if s.Cached != nil && s.RegionID != "" && s.Cached.RegionID() != s.RegionID {
+	if s.RegionID != "" && s.getCachedID() != s.RegionID {
 		s.Cached = nil
 	}
 	r := &runningSearch{
@@ -107,7 +108,7 @@ func (s RegionSearch) ChooseRegion(ctx context.Context) (RegionChoice, error) {
 		isEndpoint:   make(map[string]bool),
 		isPending:    make(map[string]bool),
 		failures:     make(map[string]error),
-		isSampled:    make(map[string]bool),
+		sampleSizes:  make(map[string]int),
 		answers:      make(chan mapAnswer),
 	}
 	r.tally = newRegionTally(len(r.unasked))
@@ -172,12 +173,9 @@ func (r *runningSearch) findFinalRegion() (regionID string) {
 
 // findProvisionalRegion applies rules 3 and 4, and requests the evidence for them.
 func (r *runningSearch) findProvisionalRegion(ctx context.Context, cacheTime time.Time) (regionID string) {
-	now, cachedID := time.Now(), ""
-	if r.Cached != nil {
-		cachedID = r.Cached.RegionID()
-		if (len(r.isEndpoint) == 0 || !now.Before(cacheTime)) && !r.tally.hasOtherRegion(cachedID) {
-			return cachedID
-		}
+	now, cachedID := time.Now(), r.getCachedID()
+	if cachedID != "" && (len(r.isEndpoint) == 0 || !now.Before(cacheTime)) && !r.tally.hasOtherRegion(cachedID) {
+		return cachedID
 	}
 	if r.decisionTime.IsZero() {
 		return ""
@@ -185,10 +183,24 @@ func (r *runningSearch) findProvisionalRegion(ctx context.Context, cacheTime tim
 	if r.isIdle() || !now.Before(r.samplingTime) {
 		r.askListedNodes(ctx)
 	}
-	if r.isIdle() || !now.Before(r.decisionTime) {
-		return r.tally.findUncontested(cachedID)
+	if !r.isIdle() && now.Before(r.decisionTime) {
+		return ""
 	}
-	return ""
+	regionID = r.tally.findUncontested(cachedID)
+	// After a power loss, a few nodes of an earlier region can start before any node of the cached one.
+	addressCount := r.tally.endpointCount + r.sampleSizes[regionID]
+	if cachedID != "" && regionID != cachedID && 2*len(r.tally.nodes[regionID]) <= addressCount {
+		return ""
+	}
+	return regionID
+}
+
+// getCachedID returns "" without a cached map.
+func (s RegionSearch) getCachedID() string {
+	if s.Cached == nil {
+		return ""
+	}
+	return s.Cached.RegionID()
 }
 
 // isIdle reports whether every endpoint, and every other address that was asked, has had a result.
@@ -227,8 +239,8 @@ func (r *runningSearch) describeFailure(contextErr error) error {
 	if omittedCount := len(failures) - maxListedCount; omittedCount > 0 {
 		failures = append(failures[:maxListedCount], fmt.Errorf("and %d more endpoints", omittedCount))
 	}
-	if len(r.tally.nodes) > 1 {
-		return errors.Join(r.tally.describeAmbiguity(), errors.Join(failures...))
+	if cachedID := r.getCachedID(); len(r.tally.nodes) > 1 || cachedID != "" && r.tally.hasOtherRegion(cachedID) {
+		return errors.Join(r.tally.describeAmbiguity(cachedID), errors.Join(failures...))
 	}
 	return fmt.Errorf("no endpoint supplied the routing map: %w",
 		cmp.Or(errors.Join(contextErr, errors.Join(failures...)), errors.New("there are no endpoints")))
@@ -276,13 +288,17 @@ func (r *runningSearch) askEndpoints(ctx context.Context, count int) {
 // askListedNodes finds the nodes of another region at the addresses of a stale map.
 func (r *runningSearch) askListedNodes(ctx context.Context) {
 	for regionID, store := range r.stores {
-		if r.isSampled[regionID] || store.Current() == nil {
+		if _, isSampled := r.sampleSizes[regionID]; isSampled || store.Current() == nil {
 			continue
 		}
-		r.isSampled[regionID] = true
+		r.sampleSizes[regionID] = 0
 		nodes := store.Current().Nodes()
 		for _, i := range rand.Perm(len(nodes))[:min(len(nodes), listedNodeCount)] {
-			if _, wasAsked := r.isPending[nodes[i].Address]; !wasAsked && !r.isEndpoint[nodes[i].Address] {
+			if r.isEndpoint[nodes[i].Address] {
+				continue
+			}
+			r.sampleSizes[regionID]++
+			if _, wasAsked := r.isPending[nodes[i].Address]; !wasAsked {
 				r.startRequests(ctx, nodes[i].Address, false)
 			}
 		}

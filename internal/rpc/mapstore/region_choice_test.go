@@ -145,6 +145,9 @@ func TestRegionSearchChoosesByEvidence(t *testing.T) {
 		{processes: "N. N", cachedID: "old", expectedID: "new", maxDuration: fast},
 		{processes: "O.. NN", cachedID: "new", expectedID: ambiguous, maxDuration: searchTimeout},
 		{processes: "O~~ NN", cachedID: "old", expectedID: ambiguous, maxDuration: searchTimeout},
+		{processes: "O.. ..", cachedID: "new", expectedID: ambiguous, maxDuration: searchTimeout},
+		{processes: "OO~~~ ~~", cachedID: "new", expectedID: ambiguous, maxDuration: searchTimeout},
+		{processes: "N.. NN", cachedID: "old", expectedID: "new", maxDuration: fast},
 
 		{processes: "OON", pinnedID: "new", expectedID: "new", isFinal: true, maxDuration: fast},
 		{processes: "OON", cachedID: "old", pinnedID: "new", expectedID: "new", isFinal: true, maxDuration: fast},

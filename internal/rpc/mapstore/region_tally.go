@@ -79,8 +79,12 @@ func (t *regionTally) hasOtherRegion(regionID string) bool {
 	return len(t.identities) > len(t.nodes[regionID])
 }
 
-func (t *regionTally) describeAmbiguity() error {
+// describeAmbiguity accepts an empty cachedID.
+func (t *regionTally) describeAmbiguity(cachedID string) error {
 	var regions []string
+	if cachedID != "" && t.nodes[cachedID] == nil {
+		regions = append(regions, fmt.Sprintf("region %q is that of the cached map and answers nowhere", cachedID))
+	}
 	for _, regionID := range slices.Sorted(maps.Keys(t.nodes)) {
 		addresses := slices.Sorted(slices.Values(t.nodes[regionID]))
 		if len(addresses) > maxListedCount {

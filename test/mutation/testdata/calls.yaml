@@ -62,6 +62,12 @@ ListedNodesCannotContestARegion:
   replacement: 'true'
   tests: TestRegionSearchChoosesByEvidence
 
+FewNodesReplaceTheCachedRegion:
+  package: internal/rpc/mapstore
+  original: 2*len(r.tally.nodes[regionID]) <= addressCount
+  replacement: addressCount < 0
+  tests: TestRegionSearchChoosesByEvidence
+
 NodeAcceptsCallsForAnotherRegion:
   package: internal/rpc/mapstore
   original: current.RegionID() == expected[0]
