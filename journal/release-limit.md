@@ -70,7 +70,7 @@ for it, because the stored lineage counts only together with the resume time for
 
 ## Wrong guesses
 
-All three were found by reading, after the first version had passed the simulation.
+All were found by reading, after the first version had passed the simulation.
 
 - **"The limit also proves uncommitted entries safe."** It does for new locations. But a key may offer a released location
   again within the grace period, and a step of a bucket restore references old ones. Their records precede S, so a
@@ -82,3 +82,6 @@ All three were found by reading, after the first version had passed the simulati
   time only if the control cell has granted it afterwards, which it does not once a successor exists.
 - **"A verified recovery keeps the lineage of every span."** A span that the recovery serves empty has lost its buckets'
   own records of their deliveries. The proof lists the spans that the survivor owned.
+- **"Only a recovery sets a resume time."** An activation also set one for a span whose moves had stalled for 2 minutes in
+  total, because that [could be the trace of a recovery by version 3](erased-resume-time.md). A bucket restore across such
+  a move would have needed the flag. A handoff proof now says that its records have their resume times.

@@ -857,9 +857,11 @@ type Handoff struct {
 	// The source's cell time at the handoff.
 	SourceTime int64 `protobuf:"varint,2,opt,name=source_time,json=sourceTime,proto3" json:"source_time,omitempty"`
 	// The source's records of the span before the handoff.
-	Records       []*SpanRecord `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Records []*SpanRecord `protobuf:"bytes,3,rep,name=records,proto3" json:"records,omitempty"`
+	// Always set since protocol version 5. An earlier proof can be of a leader that has erased the resume times.
+	HasResumeTimes bool `protobuf:"varint,4,opt,name=has_resume_times,json=hasResumeTimes,proto3" json:"has_resume_times,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *Handoff) Reset() {
@@ -911,6 +913,13 @@ func (x *Handoff) GetRecords() []*SpanRecord {
 		return x.Records
 	}
 	return nil
+}
+
+func (x *Handoff) GetHasResumeTimes() bool {
+	if x != nil {
+		return x.HasResumeTimes
+	}
+	return false
 }
 
 // CellReport describes one replica of a data cell. Its size does not depend on
@@ -1659,12 +1668,13 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\vtime_offset\x18\x02 \x01(\x12R\n" +
 	"timeOffset\x12-\n" +
 	"\x12source_incarnation\x18\x03 \x01(\x04R\x11sourceIncarnation\x127\n" +
-	"\arecords\x18\x04 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\x8a\x01\n" +
+	"\arecords\x18\x04 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\xb4\x01\n" +
 	"\aHandoff\x12%\n" +
 	"\x0efence_sequence\x18\x01 \x01(\x04R\rfenceSequence\x12\x1f\n" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
 	"sourceTime\x127\n" +
-	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\"\x9e\b\n" +
+	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\x12(\n" +
+	"\x10has_resume_times\x18\x04 \x01(\bR\x0ehasResumeTimes\"\x9e\b\n" +
 	"\n" +
 	"CellReport\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x121\n" +

@@ -306,6 +306,7 @@ func (m *Handoff) CloneVT() *Handoff {
 	r := new(Handoff)
 	r.FenceSequence = m.FenceSequence
 	r.SourceTime = m.SourceTime
+	r.HasResumeTimes = m.HasResumeTimes
 	if rhs := m.Records; rhs != nil {
 		tmpContainer := make([]*SpanRecord, len(rhs))
 		for k, v := range rhs {
@@ -1018,6 +1019,9 @@ func (this *Handoff) EqualVT(that *Handoff) bool {
 				return false
 			}
 		}
+	}
+	if this.HasResumeTimes != that.HasResumeTimes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2218,6 +2222,16 @@ func (m *Handoff) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.HasResumeTimes {
+		i--
+		if m.HasResumeTimes {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x20
+	}
 	if len(m.Records) > 0 {
 		for iNdEx := len(m.Records) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Records[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3266,6 +3280,9 @@ func (m *Handoff) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.HasResumeTimes {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5460,6 +5477,26 @@ func (m *Handoff) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HasResumeTimes", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.HasResumeTimes = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

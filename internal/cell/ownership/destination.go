@@ -123,7 +123,9 @@ func (s *State) Activate(move Move, proof []byte, receipt Receipt, now time.Dura
 	for _, record := range verified.records {
 		record.Cell, record.Epoch = s.Cell, move.Epoch
 		record.TimeOffset += offset + skippedTime
-		record.restoreResumeTime(now)
+		if !verified.hasResumeTimes {
+			record.restoreResumeTime(now)
+		}
 		record.SkippedTime += skippedTime
 		next.setRecord(record)
 	}

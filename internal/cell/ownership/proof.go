@@ -15,6 +15,8 @@ type handoff struct {
 	sourceTime    time.Duration
 	// records are the source's records of the span before the handoff.
 	records []Record
+	// hasResumeTimes is false if records need Record.restoreResumeTime.
+	hasResumeTimes bool
 }
 
 // CheckProof refuses a proof that the source of move has not issued for it.
@@ -27,9 +29,10 @@ func CheckProof(move Move, proof []byte) error {
 
 func (h handoff) signMove(move Move) ([]byte, error) {
 	encoded, err := (&peerpb.Handoff{
-		FenceSequence: uint64(h.fenceSequence),
-		SourceTime:    int64(h.sourceTime),
-		Records:       EncodeRecords(h.records),
+		FenceSequence:  uint64(h.fenceSequence),
+		SourceTime:     int64(h.sourceTime),
+		Records:        EncodeRecords(h.records),
+		HasResumeTimes: h.hasResumeTimes,
 	}).MarshalVT()
 	return append(computeMAC(move, encoded), encoded...), err
 }
@@ -43,7 +46,8 @@ func verifyHandoff(move Move, proof []byte) (handoff, error) {
 		return handoff{}, fmt.Errorf("decode the handoff proof of %v: %w", move, err)
 	}
 	records, err := parseAll(message.Records, parseRecord)
-	return handoff{Sequence(message.FenceSequence), time.Duration(message.SourceTime), records}, err
+	sourceTime := time.Duration(message.SourceTime)
+	return handoff{Sequence(message.FenceSequence), sourceTime, records, message.HasResumeTimes}, err
 }
 
 func computeMAC(move Move, encoded []byte) []byte {

@@ -51,9 +51,15 @@ func TestErasedResumeTimeIsRestored(t *testing.T) {
 		require.Equal(t, expected, restored.FindOwned(modelKey).ResumeTime)
 		require.Same(t, restored, restored.RestoreResumeTimes(2*now))
 
-		proof := handOff(source, firstMove, now).FindProof(modelKey)
-		accepted := mustCommit(NewState(2).Accept(firstMove))
-		activated := mustCommit(accepted.Activate(firstMove, proof, Receipt{Progress: completeCopy}, now))
-		require.Equal(t, expected, activated.FindOwned(modelKey).ResumeTime)
+		activateMove := func(proof []byte) time.Duration {
+			accepted := mustCommit(NewState(2).Accept(firstMove))
+			activated := mustCommit(accepted.Activate(firstMove, proof, Receipt{Progress: completeCopy}, now))
+			return activated.FindOwned(modelKey).ResumeTime
+		}
+		earlierProof, err := handoff{sourceTime: now, records: source.Records}.signMove(firstMove)
+		require.NoError(t, err)
+		require.Equal(t, expected, activateMove(earlierProof))
+		require.Zero(t, activateMove(handOff(source, firstMove, now).FindProof(modelKey)),
+			"the skips of stalled moves are no recovery")
 	}
 }

@@ -88,7 +88,8 @@ func (s *State) HandOff(move Move, prepared Progress, now time.Duration) (*State
 	if !prepared.Includes(fence) {
 		return nil, newRefusal("%v is prepared at %v, expected all keys and sequence %d", move, prepared, fence)
 	}
-	proof, err := handoff{fence, now, s.clipRecords(move.Span)}.signMove(move)
+	content := handoff{fenceSequence: fence, sourceTime: now, records: s.clipRecords(move.Span), hasResumeTimes: true}
+	proof, err := content.signMove(move)
 	if err != nil {
 		return nil, err
 	}
