@@ -209,7 +209,7 @@ func (r *Retention) GetIncarnationStartTime(incarnation uint64) int64 {
 	return 0
 }
 
-// UpdateSettings commits each of settings of which the cell has an earlier revision. term
+// UpdateSettings commits the MergeRetention of settings and those of the cell. term
 // must end only with the leadership, or the leader could miss that they have committed.
 func (r *Retention) UpdateSettings(
 	term context.Context, settings *cellindexv1.RetentionSettings, baseRevision uint64,
@@ -220,7 +220,7 @@ func (r *Retention) UpdateSettings(
 	if current.GetRevision() > baseRevision && current.GetRevision() != settings.GetRevision() {
 		return ErrRetentionChanged
 	}
-	if settings = MergeRetention(current, settings); settings == current {
+	if settings = MergeRetention(settings, current); settings.EqualVT(current) {
 		return nil
 	}
 	next, previous := newCellSettings(settings), r.settings.Load()

@@ -9,9 +9,6 @@ import (
 	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
-// holdListingTimeout keeps a store that does not answer from delaying its own replacement.
-const holdListingTimeout = 2 * time.Second
-
 // inheritRestores lists in proposed the unfinished bucket restores whose backup it retires, so that the cells
 // continue to report them without a delay. It returns a loss for each.
 func (r *region) inheritRestores(
@@ -23,7 +20,7 @@ func (r *region) inheritRestores(
 	// The holds include the running restores, and those of cells without a leader.
 	var restores []*cellindexv1.RestoreBucketRequest
 	readHolds := func(ctx context.Context, stored *backup.Region) (err error) {
-		ctx, cancel := context.WithTimeout(ctx, holdListingTimeout)
+		ctx, cancel := context.WithTimeout(ctx, quickCheckTimeout)
 		defer cancel()
 		restores, err = stored.ReadHolds(ctx)
 		return err

@@ -8,6 +8,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -30,6 +32,8 @@ type Config struct {
 	Fences *fence.Store
 	Pool   *transport.Pool
 	Logger *slog.Logger
+	// WallClock dates the changes of the retention settings.
+	WallClock func() time.Time
 }
 
 // Controller is a node's entry to the control cell. Every node has one for its
@@ -44,10 +48,14 @@ type Controller struct {
 	leader atomic.Pointer[leader]
 	// recoveryMutex serializes RecoverControl.
 	recoveryMutex sync.Mutex
+	// retentionSlot serializes CommitRetention, so that a backup store gets its records in the order of the changes.
+	retentionSlot *semaphore.Weighted
 }
 
 // New returns a Controller that does not lead until Serve is called.
-func New(config Config) *Controller { return &Controller{config: config} }
+func New(config Config) *Controller {
+	return &Controller{config: config, retentionSlot: semaphore.NewWeighted(1)}
+}
 
 // Serve runs the control cell's leader whenever running leads, until ctx ends.
 func (c *Controller) Serve(ctx context.Context, running *replica.Replica) {

@@ -8,6 +8,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	grpcstatus "google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -60,7 +63,7 @@ func (b *MapBackup) Run(ctx context.Context) {
 		}
 		if b.hasUnretiredBackup() {
 			failureStart = cmp.Or(failureStart, time.Now())
-			err = cmp.Or(b.newService().releaseReplacedBackups(ctx), err)
+			err = cmp.Or(b.retireReplacedBackups(ctx), err)
 		}
 		if err == nil {
 			failureStart = time.Time{}
@@ -79,6 +82,15 @@ func (b *MapBackup) Run(ctx context.Context) {
 func (b *MapBackup) hasUnretiredBackup() bool {
 	published, _ := b.Controller.loadSnapshot()
 	return len(cell.ListUnretiredURLs(published.state.GetRetention())) > 0
+}
+
+// retireReplacedBackups commits an empty update, which retires them like any other.
+func (b *MapBackup) retireReplacedBackups(ctx context.Context) error {
+	if _, err := b.Controller.CommitRetention(ctx, &cellindexv1.UpdateRetentionRequest{}); err != nil {
+		return fmt.Errorf("all garbage is withheld until 'cellindex garbage resume' has retired a replaced backup: %s",
+			grpcstatus.Convert(err).Message())
+	}
+	return nil
 }
 
 // getBackupEnd returns zero unless the node leads the control cell and findBackupEnd has a result.
@@ -136,8 +148,7 @@ func (b *MapBackup) writeMap(ctx context.Context, writer *leader, routingMap *ro
 		return err
 	}
 	now := slices.MinFunc([]time.Time{backupEnd, b.WallClock()}, time.Time.Compare)
-	expiryErr := stored.Expire(ctx, routingMap, state.Retention, now)
-	return cmp.Or(expiryErr, b.newService().confirmProvisionalBackup(ctx, stored, state.Retention))
+	return stored.Expire(ctx, routingMap, state.Retention, now)
 }
 
 // checkBackupListsCell fails if a restore of the region could omit the cell name, and so any span that moves to it.
@@ -159,8 +170,4 @@ func (r *region) checkBackupListsCell(name string) error {
 			"see 'cellindex backup status'", name)
 	}
 	return err
-}
-
-func (b *MapBackup) newService() BackupService {
-	return BackupService{Controller: b.Controller, WallClock: b.WallClock}
 }

@@ -242,7 +242,9 @@ func (n *Node) openNetwork() error {
 	n.pool = n.versions.Pool()
 	n.runOnExit(n.pool.Close)
 	n.caller = peer.NewCaller(n.pool)
-	n.control = control.New(control.Config{Maps: n.maps, Fences: n.fences, Pool: n.pool, Logger: n.config.Logger})
+	n.control = control.New(control.Config{
+		Maps: n.maps, Fences: n.fences, Pool: n.pool, Logger: n.config.Logger, WallClock: n.config.WallClock,
+	})
 	return nil
 }
 

@@ -26,8 +26,10 @@ const (
 // RetentionSettings decide how long a region keeps earlier states and their locations.
 type RetentionSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Grows with each change. 0 if the settings were never changed.
+	// Grows with each change except a pause. 0 before the first one.
 	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// That of the control cell which committed revision, or 0. A later one prevails over any revision.
+	ControlEpoch uint64 `protobuf:"varint,68,opt,name=control_epoch,json=controlEpoch,proto3" json:"control_epoch,omitempty"`
 	// Empty if backup is disabled.
 	BackupUrl     string               `protobuf:"bytes,2,opt,name=backup_url,json=backupUrl,proto3" json:"backup_url,omitempty"`
 	RestoreWindow *durationpb.Duration `protobuf:"bytes,3,opt,name=restore_window,json=restoreWindow,proto3" json:"restore_window,omitempty"`
@@ -52,16 +54,12 @@ type RetentionSettings struct {
 	SettingRevisions  *SettingRevisions `protobuf:"bytes,60,opt,name=setting_revisions,json=settingRevisions,proto3" json:"setting_revisions,omitempty"`
 	// Set only in a stored retirement: the region whose update wrote it.
 	RetiringRegionId string `protobuf:"bytes,62,opt,name=retiring_region_id,json=retiringRegionId,proto3" json:"retiring_region_id,omitempty"`
-	// The latest backups that backup_url has replaced, newest first.
+	// Only protocol version 4 has added to these.
 	ReplacedBackups []*ReplacedBackup `protobuf:"bytes,63,rep,name=replaced_backups,json=replacedBackups,proto3" json:"replaced_backups,omitempty"`
 	// The bucket restores that were unfinished when this region was restored, or when backup_url changed.
 	InheritedRestores []*InheritedRestore `protobuf:"bytes,65,rep,name=inherited_restores,json=inheritedRestores,proto3" json:"inherited_restores,omitempty"`
-	// The last backup_url, while backup is disabled. Empty if that store was abandoned.
-	DisabledBackupUrl string `protobuf:"bytes,67,opt,name=disabled_backup_url,json=disabledBackupUrl,proto3" json:"disabled_backup_url,omitempty"`
-	// Set only in the stored record of a provisional backup: the nodes that did not answer its update.
-	SilentNodes   []string `protobuf:"bytes,80,rep,name=silent_nodes,json=silentNodes,proto3" json:"silent_nodes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *RetentionSettings) Reset() {
@@ -97,6 +95,13 @@ func (*RetentionSettings) Descriptor() ([]byte, []int) {
 func (x *RetentionSettings) GetRevision() uint64 {
 	if x != nil {
 		return x.Revision
+	}
+	return 0
+}
+
+func (x *RetentionSettings) GetControlEpoch() uint64 {
+	if x != nil {
+		return x.ControlEpoch
 	}
 	return 0
 }
@@ -213,20 +218,6 @@ func (x *RetentionSettings) GetInheritedRestores() []*InheritedRestore {
 	return nil
 }
 
-func (x *RetentionSettings) GetDisabledBackupUrl() string {
-	if x != nil {
-		return x.DisabledBackupUrl
-	}
-	return ""
-}
-
-func (x *RetentionSettings) GetSilentNodes() []string {
-	if x != nil {
-		return x.SilentNodes
-	}
-	return nil
-}
-
 // InheritedRestore is a bucket restore that began in a source of the region, or under an earlier backup_url.
 type InheritedRestore struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -293,8 +284,7 @@ func (x *InheritedRestore) GetSourceRegionId() string {
 type ReplacedBackup struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
 	EnableTime *timestamppb.Timestamp `protobuf:"bytes,1,opt,name=enable_time,json=enableTime,proto3" json:"enable_time,omitempty"`
-	// Empty once the backup is retired or abandoned. Until then, cells withhold all garbage. It is set
-	// if the update that replaced the backup had missed it, as on the other side of a partition.
+	// Empty once the backup is retired or abandoned. Until then, cells withhold all garbage.
 	UnretiredUrl  string `protobuf:"bytes,2,opt,name=unretired_url,json=unretiredUrl,proto3" json:"unretired_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -344,8 +334,8 @@ func (x *ReplacedBackup) GetUnretiredUrl() string {
 	return ""
 }
 
-// SettingRevisions has, for each field of RetentionSettings, the revision of the last update that named it.
-// For each setting the highest one prevails, so an update never undoes another that it has missed.
+// SettingRevisions has the revision of the last pause or resume. The other fields are the revision of
+// RetentionSettings, unless protocol version 4 has written them, which merges the settings one by one.
 type SettingRevisions struct {
 	state              protoimpl.MessageState `protogen:"open.v1"`
 	BackupUrl          uint64                 `protobuf:"varint,1,opt,name=backup_url,json=backupUrl,proto3" json:"backup_url,omitempty"`
@@ -353,10 +343,8 @@ type SettingRevisions struct {
 	GarbageGracePeriod uint64                 `protobuf:"varint,3,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
 	GarbagePaused      uint64                 `protobuf:"varint,4,opt,name=garbage_paused,json=garbagePaused,proto3" json:"garbage_paused,omitempty"`
 	UploadInterval     uint64                 `protobuf:"varint,5,opt,name=upload_interval,json=uploadInterval,proto3" json:"upload_interval,omitempty"`
-	// The revision that these describe. An update through a node of an earlier release leaves it behind.
-	DescribedRevision uint64 `protobuf:"varint,6,opt,name=described_revision,json=describedRevision,proto3" json:"described_revision,omitempty"`
-	// The last update through a node of an earlier release from which the backup URL descends.
-	// replaced_backups lacks the backups that were retired up to this revision.
+	// These apply only while this is the revision of RetentionSettings.
+	DescribedRevision  uint64 `protobuf:"varint,6,opt,name=described_revision,json=describedRevision,proto3" json:"described_revision,omitempty"`
 	UnrecordedRevision uint64 `protobuf:"varint,7,opt,name=unrecorded_revision,json=unrecordedRevision,proto3" json:"unrecorded_revision,omitempty"`
 	unknownFields      protoimpl.UnknownFields
 	sizeCache          protoimpl.SizeCache
@@ -1315,9 +1303,10 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xe4\b\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc2\b\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x1d\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
+	"\rcontrol_epoch\x18D \x01(\x04R\fcontrolEpoch\x12\x1d\n" +
 	"\n" +
 	"backup_url\x18\x02 \x01(\tR\tbackupUrl\x12@\n" +
 	"\x0erestore_window\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\rrestoreWindow\x12N\n" +
@@ -1334,9 +1323,7 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x11setting_revisions\x18< \x01(\v2\x1e.cellindex.v1.SettingRevisionsR\x10settingRevisions\x12,\n" +
 	"\x12retiring_region_id\x18> \x01(\tR\x10retiringRegionId\x12G\n" +
 	"\x10replaced_backups\x18? \x03(\v2\x1c.cellindex.v1.ReplacedBackupR\x0freplacedBackups\x12M\n" +
-	"\x12inherited_restores\x18A \x03(\v2\x1e.cellindex.v1.InheritedRestoreR\x11inheritedRestores\x12.\n" +
-	"\x13disabled_backup_url\x18C \x01(\tR\x11disabledBackupUrl\x12!\n" +
-	"\fsilent_nodes\x18P \x03(\tR\vsilentNodesJ\x04\b@\x10AJ\x04\bB\x10C\"\x8d\x01\n" +
+	"\x12inherited_restores\x18A \x03(\v2\x1e.cellindex.v1.InheritedRestoreR\x11inheritedRestoresJ\x04\b@\x10AJ\x04\bB\x10CJ\x04\bC\x10DJ\x04\bP\x10Q\"\x8d\x01\n" +
 	"\x10InheritedRestore\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +
 	"routingKey\x12.\n" +

@@ -31,11 +31,12 @@ const (
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
 // BackupService configures continuous backup and garbage delivery, and restores
-// from the backup. Every node serves it, and only RestoreCell needs the control cell.
+// from the backup. Every node serves it.
 // A refusal has the code FAILED_PRECONDITION and changes nothing.
 type BackupServiceClient interface {
 	GetBackupStatus(ctx context.Context, in *GetBackupStatusRequest, opts ...grpc.CallOption) (*BackupStatus, error)
-	// UpdateRetention returns once every serving cell has committed the settings.
+	// UpdateRetention returns once every serving cell has committed the settings. It needs the control
+	// cell and most nodes, unless it only pauses garbage or changes nothing.
 	UpdateRetention(ctx context.Context, in *UpdateRetentionRequest, opts ...grpc.CallOption) (*UpdateRetentionResponse, error)
 	// RestoreCell starts a new incarnation of a cell that has no readable replica, from
 	// the end of its backup. Only the leader of the control cell accepts it.
@@ -111,11 +112,12 @@ func (c *backupServiceClient) RestoreBucket(ctx context.Context, in *RestoreBuck
 // for forward compatibility.
 //
 // BackupService configures continuous backup and garbage delivery, and restores
-// from the backup. Every node serves it, and only RestoreCell needs the control cell.
+// from the backup. Every node serves it.
 // A refusal has the code FAILED_PRECONDITION and changes nothing.
 type BackupServiceServer interface {
 	GetBackupStatus(context.Context, *GetBackupStatusRequest) (*BackupStatus, error)
-	// UpdateRetention returns once every serving cell has committed the settings.
+	// UpdateRetention returns once every serving cell has committed the settings. It needs the control
+	// cell and most nodes, unless it only pauses garbage or changes nothing.
 	UpdateRetention(context.Context, *UpdateRetentionRequest) (*UpdateRetentionResponse, error)
 	// RestoreCell starts a new incarnation of a cell that has no readable replica, from
 	// the end of its backup. Only the leader of the control cell accepts it.

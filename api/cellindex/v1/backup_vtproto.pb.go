@@ -29,6 +29,7 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 	}
 	r := new(RetentionSettings)
 	r.Revision = m.Revision
+	r.ControlEpoch = m.ControlEpoch
 	r.BackupUrl = m.BackupUrl
 	r.RestoreWindow = (*durationpb.Duration)((*durationpb1.Duration)(m.RestoreWindow).CloneVT())
 	r.EarliestRestoreTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.EarliestRestoreTime).CloneVT())
@@ -42,7 +43,6 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 	r.ConfirmedRevision = m.ConfirmedRevision
 	r.SettingRevisions = m.SettingRevisions.CloneVT()
 	r.RetiringRegionId = m.RetiringRegionId
-	r.DisabledBackupUrl = m.DisabledBackupUrl
 	if rhs := m.EarlierSources; rhs != nil {
 		tmpContainer := make([]*SourceBackup, len(rhs))
 		for k, v := range rhs {
@@ -63,11 +63,6 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.InheritedRestores = tmpContainer
-	}
-	if rhs := m.SilentNodes; rhs != nil {
-		tmpContainer := make([]string, len(rhs))
-		copy(tmpContainer, rhs)
-		r.SilentNodes = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -514,17 +509,8 @@ func (this *RetentionSettings) EqualVT(that *RetentionSettings) bool {
 			}
 		}
 	}
-	if this.DisabledBackupUrl != that.DisabledBackupUrl {
+	if this.ControlEpoch != that.ControlEpoch {
 		return false
-	}
-	if len(this.SilentNodes) != len(that.SilentNodes) {
-		return false
-	}
-	for i, vx := range this.SilentNodes {
-		vy := that.SilentNodes[i]
-		if vx != vy {
-			return false
-		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1033,25 +1019,12 @@ func (m *RetentionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if len(m.SilentNodes) > 0 {
-		for iNdEx := len(m.SilentNodes) - 1; iNdEx >= 0; iNdEx-- {
-			i -= len(m.SilentNodes[iNdEx])
-			copy(dAtA[i:], m.SilentNodes[iNdEx])
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.SilentNodes[iNdEx])))
-			i--
-			dAtA[i] = 0x5
-			i--
-			dAtA[i] = 0x82
-		}
-	}
-	if len(m.DisabledBackupUrl) > 0 {
-		i -= len(m.DisabledBackupUrl)
-		copy(dAtA[i:], m.DisabledBackupUrl)
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.DisabledBackupUrl)))
+	if m.ControlEpoch != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlEpoch))
 		i--
 		dAtA[i] = 0x4
 		i--
-		dAtA[i] = 0x9a
+		dAtA[i] = 0xa0
 	}
 	if len(m.InheritedRestores) > 0 {
 		for iNdEx := len(m.InheritedRestores) - 1; iNdEx >= 0; iNdEx-- {
@@ -2351,15 +2324,8 @@ func (m *RetentionSettings) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
-	l = len(m.DisabledBackupUrl)
-	if l > 0 {
-		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-	}
-	if len(m.SilentNodes) > 0 {
-		for _, s := range m.SilentNodes {
-			l = len(s)
-			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
+	if m.ControlEpoch != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ControlEpoch))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3320,11 +3286,11 @@ func (m *RetentionSettings) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 67:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field DisabledBackupUrl", wireType)
+		case 68:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ControlEpoch", wireType)
 			}
-			var stringLen uint64
+			m.ControlEpoch = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -3334,56 +3300,11 @@ func (m *RetentionSettings) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
+				m.ControlEpoch |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
 			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.DisabledBackupUrl = string(dAtA[iNdEx:postIndex])
-			iNdEx = postIndex
-		case 80:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field SilentNodes", wireType)
-			}
-			var stringLen uint64
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				stringLen |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			intStringLen := int(stringLen)
-			if intStringLen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + intStringLen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.SilentNodes = append(m.SilentNodes, string(dAtA[iNdEx:postIndex]))
-			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -35,7 +35,7 @@ const (
 //
 // CellBackupService is a node's part in backups and restores. Every method is idempotent.
 type CellBackupServiceClient interface {
-	// SetRetention commits settings unless the cell has a later revision. Only the leader accepts it.
+	// SetRetention merges settings into those of the cell. Only the leader accepts it.
 	SetRetention(ctx context.Context, in *SetRetentionRequest, opts ...grpc.CallOption) (*SetRetentionResponse, error)
 	// GrantReleaseLimits passes limits to the leaders on the node, and does not wait until they have committed them.
 	GrantReleaseLimits(ctx context.Context, in *GrantReleaseLimitsRequest, opts ...grpc.CallOption) (*GrantReleaseLimitsResponse, error)
@@ -135,7 +135,7 @@ func (c *cellBackupServiceClient) AllocateRestoreID(ctx context.Context, in *Res
 //
 // CellBackupService is a node's part in backups and restores. Every method is idempotent.
 type CellBackupServiceServer interface {
-	// SetRetention commits settings unless the cell has a later revision. Only the leader accepts it.
+	// SetRetention merges settings into those of the cell. Only the leader accepts it.
 	SetRetention(context.Context, *SetRetentionRequest) (*SetRetentionResponse, error)
 	// GrantReleaseLimits passes limits to the leaders on the node, and does not wait until they have committed them.
 	GrantReleaseLimits(context.Context, *GrantReleaseLimitsRequest) (*GrantReleaseLimitsResponse, error)

@@ -509,10 +509,11 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\x05cells\x18\x03 \x03(\tR\x05cells\":\n" +
 	"\x0eAnonymousClaim\x12\x12\n" +
 	"\x04time\x18\x01 \x01(\x03R\x04time\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes2\xd5\x01\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes2\xb5\x02\n" +
 	"\x0eControlService\x12_\n" +
 	"\fRegisterNode\x12&.cellindex.peer.v1.RegisterNodeRequest\x1a'.cellindex.peer.v1.RegisterNodeResponse\x12b\n" +
-	"\x11CloseReleaseLimit\x12+.cellindex.peer.v1.CloseReleaseLimitRequest\x1a .cellindex.peer.v1.ReleaseRecordB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
+	"\x11CloseReleaseLimit\x12+.cellindex.peer.v1.CloseReleaseLimitRequest\x1a .cellindex.peer.v1.ReleaseRecord\x12^\n" +
+	"\x0fCommitRetention\x12$.cellindex.v1.UpdateRetentionRequest\x1a%.cellindex.v1.UpdateRetentionResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
 	file_internal_base_peerpb_control_proto_rawDescOnce sync.Once
@@ -528,21 +529,23 @@ func file_internal_base_peerpb_control_proto_rawDescGZIP() []byte {
 
 var file_internal_base_peerpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
 var file_internal_base_peerpb_control_proto_goTypes = []any{
-	(*RegisterNodeRequest)(nil),      // 0: cellindex.peer.v1.RegisterNodeRequest
-	(*RegisterNodeResponse)(nil),     // 1: cellindex.peer.v1.RegisterNodeResponse
-	(*ControlState)(nil),             // 2: cellindex.peer.v1.ControlState
-	(*NodeSet)(nil),                  // 3: cellindex.peer.v1.NodeSet
-	(*Withdrawal)(nil),               // 4: cellindex.peer.v1.Withdrawal
-	(*AnonymousClaim)(nil),           // 5: cellindex.peer.v1.AnonymousClaim
-	(*v1.RoutingNode)(nil),           // 6: cellindex.v1.RoutingNode
-	(*v1.Automation)(nil),            // 7: cellindex.v1.Automation
-	(*v1.Operation)(nil),             // 8: cellindex.v1.Operation
-	(*v1.Move)(nil),                  // 9: cellindex.v1.Move
-	(*v1.RoutingCell)(nil),           // 10: cellindex.v1.RoutingCell
-	(*v1.RateLimit)(nil),             // 11: cellindex.v1.RateLimit
-	(*v1.RetentionSettings)(nil),     // 12: cellindex.v1.RetentionSettings
-	(*CloseReleaseLimitRequest)(nil), // 13: cellindex.peer.v1.CloseReleaseLimitRequest
-	(*ReleaseRecord)(nil),            // 14: cellindex.peer.v1.ReleaseRecord
+	(*RegisterNodeRequest)(nil),        // 0: cellindex.peer.v1.RegisterNodeRequest
+	(*RegisterNodeResponse)(nil),       // 1: cellindex.peer.v1.RegisterNodeResponse
+	(*ControlState)(nil),               // 2: cellindex.peer.v1.ControlState
+	(*NodeSet)(nil),                    // 3: cellindex.peer.v1.NodeSet
+	(*Withdrawal)(nil),                 // 4: cellindex.peer.v1.Withdrawal
+	(*AnonymousClaim)(nil),             // 5: cellindex.peer.v1.AnonymousClaim
+	(*v1.RoutingNode)(nil),             // 6: cellindex.v1.RoutingNode
+	(*v1.Automation)(nil),              // 7: cellindex.v1.Automation
+	(*v1.Operation)(nil),               // 8: cellindex.v1.Operation
+	(*v1.Move)(nil),                    // 9: cellindex.v1.Move
+	(*v1.RoutingCell)(nil),             // 10: cellindex.v1.RoutingCell
+	(*v1.RateLimit)(nil),               // 11: cellindex.v1.RateLimit
+	(*v1.RetentionSettings)(nil),       // 12: cellindex.v1.RetentionSettings
+	(*CloseReleaseLimitRequest)(nil),   // 13: cellindex.peer.v1.CloseReleaseLimitRequest
+	(*v1.UpdateRetentionRequest)(nil),  // 14: cellindex.v1.UpdateRetentionRequest
+	(*ReleaseRecord)(nil),              // 15: cellindex.peer.v1.ReleaseRecord
+	(*v1.UpdateRetentionResponse)(nil), // 16: cellindex.v1.UpdateRetentionResponse
 }
 var file_internal_base_peerpb_control_proto_depIdxs = []int32{
 	6,  // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
@@ -557,10 +560,12 @@ var file_internal_base_peerpb_control_proto_depIdxs = []int32{
 	3,  // 9: cellindex.peer.v1.ControlState.control_only_nodes:type_name -> cellindex.peer.v1.NodeSet
 	0,  // 10: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
 	13, // 11: cellindex.peer.v1.ControlService.CloseReleaseLimit:input_type -> cellindex.peer.v1.CloseReleaseLimitRequest
-	1,  // 12: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
-	14, // 13: cellindex.peer.v1.ControlService.CloseReleaseLimit:output_type -> cellindex.peer.v1.ReleaseRecord
-	12, // [12:14] is the sub-list for method output_type
-	10, // [10:12] is the sub-list for method input_type
+	14, // 12: cellindex.peer.v1.ControlService.CommitRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	1,  // 13: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
+	15, // 14: cellindex.peer.v1.ControlService.CloseReleaseLimit:output_type -> cellindex.peer.v1.ReleaseRecord
+	16, // 15: cellindex.peer.v1.ControlService.CommitRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	13, // [13:16] is the sub-list for method output_type
+	10, // [10:13] is the sub-list for method input_type
 	10, // [10:10] is the sub-list for extension type_name
 	10, // [10:10] is the sub-list for extension extendee
 	0,  // [0:10] is the sub-list for field type_name

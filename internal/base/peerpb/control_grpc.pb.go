@@ -8,6 +8,7 @@ package peerpb
 
 import (
 	context "context"
+	v1 "github.com/vokara/cellindex/api/cellindex/v1"
 	grpc "google.golang.org/grpc"
 	codes "google.golang.org/grpc/codes"
 	status "google.golang.org/grpc/status"
@@ -21,6 +22,7 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	ControlService_RegisterNode_FullMethodName      = "/cellindex.peer.v1.ControlService/RegisterNode"
 	ControlService_CloseReleaseLimit_FullMethodName = "/cellindex.peer.v1.ControlService/CloseReleaseLimit"
+	ControlService_CommitRetention_FullMethodName   = "/cellindex.peer.v1.ControlService/CommitRetention"
 )
 
 // ControlServiceClient is the client API for ControlService service.
@@ -33,6 +35,8 @@ type ControlServiceClient interface {
 	RegisterNode(ctx context.Context, in *RegisterNodeRequest, opts ...grpc.CallOption) (*RegisterNodeResponse, error)
 	// CloseReleaseLimit commits that the earlier incarnations of a cell get no further limit, and returns its record.
 	CloseReleaseLimit(ctx context.Context, in *CloseReleaseLimitRequest, opts ...grpc.CallOption) (*ReleaseRecord, error)
+	// CommitRetention is BackupService.UpdateRetention, forwarded by the node that has received it.
+	CommitRetention(ctx context.Context, in *v1.UpdateRetentionRequest, opts ...grpc.CallOption) (*v1.UpdateRetentionResponse, error)
 }
 
 type controlServiceClient struct {
@@ -63,6 +67,16 @@ func (c *controlServiceClient) CloseReleaseLimit(ctx context.Context, in *CloseR
 	return out, nil
 }
 
+func (c *controlServiceClient) CommitRetention(ctx context.Context, in *v1.UpdateRetentionRequest, opts ...grpc.CallOption) (*v1.UpdateRetentionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(v1.UpdateRetentionResponse)
+	err := c.cc.Invoke(ctx, ControlService_CommitRetention_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // ControlServiceServer is the server API for ControlService service.
 // All implementations must embed UnimplementedControlServiceServer
 // for forward compatibility.
@@ -73,6 +87,8 @@ type ControlServiceServer interface {
 	RegisterNode(context.Context, *RegisterNodeRequest) (*RegisterNodeResponse, error)
 	// CloseReleaseLimit commits that the earlier incarnations of a cell get no further limit, and returns its record.
 	CloseReleaseLimit(context.Context, *CloseReleaseLimitRequest) (*ReleaseRecord, error)
+	// CommitRetention is BackupService.UpdateRetention, forwarded by the node that has received it.
+	CommitRetention(context.Context, *v1.UpdateRetentionRequest) (*v1.UpdateRetentionResponse, error)
 	mustEmbedUnimplementedControlServiceServer()
 }
 
@@ -88,6 +104,9 @@ func (UnimplementedControlServiceServer) RegisterNode(context.Context, *Register
 }
 func (UnimplementedControlServiceServer) CloseReleaseLimit(context.Context, *CloseReleaseLimitRequest) (*ReleaseRecord, error) {
 	return nil, status.Error(codes.Unimplemented, "method CloseReleaseLimit not implemented")
+}
+func (UnimplementedControlServiceServer) CommitRetention(context.Context, *v1.UpdateRetentionRequest) (*v1.UpdateRetentionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method CommitRetention not implemented")
 }
 func (UnimplementedControlServiceServer) mustEmbedUnimplementedControlServiceServer() {}
 func (UnimplementedControlServiceServer) testEmbeddedByValue()                        {}
@@ -146,6 +165,24 @@ func _ControlService_CloseReleaseLimit_Handler(srv interface{}, ctx context.Cont
 	return interceptor(ctx, in, info, handler)
 }
 
+func _ControlService_CommitRetention_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(v1.UpdateRetentionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(ControlServiceServer).CommitRetention(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: ControlService_CommitRetention_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(ControlServiceServer).CommitRetention(ctx, req.(*v1.UpdateRetentionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // ControlService_ServiceDesc is the grpc.ServiceDesc for ControlService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -160,6 +197,10 @@ var ControlService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "CloseReleaseLimit",
 			Handler:    _ControlService_CloseReleaseLimit_Handler,
+		},
+		{
+			MethodName: "CommitRetention",
+			Handler:    _ControlService_CommitRetention_Handler,
 		},
 	},
 	Streams:  []grpc.StreamDesc{},

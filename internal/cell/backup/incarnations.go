@@ -155,15 +155,3 @@ func (r *Region) deleteForeignStarts(ctx context.Context) error {
 		return err
 	})
 }
-
-// ErrSuperseded is wrapped by the error for an incarnation that a recovery has discarded.
-var ErrSuperseded = errors.New("a recovery has replaced incarnation")
-
-// CheckNotSuperseded fails if the backup records a successor of an incarnation of the cell id.
-func (r *Region) CheckNotSuperseded(ctx context.Context, id routing.CellID, incarnation uint64) error {
-	starts, err := r.openCell(id).listIncarnationStarts(ctx)
-	if findDiscardTime(starts, incarnation) != endOfTime {
-		return fmt.Errorf("%w %d of %v, whose locations its successor can have freed", ErrSuperseded, incarnation, id)
-	}
-	return err
-}

@@ -79,8 +79,7 @@ func (m *mark) releaseGarbage(end cell.EntryTime, settings *cellindexv1.Retentio
 		m.releasedCellTime, m.releasedTime = end.Cell-window, max(endTime-wallTime(window), 0)
 	case settings.GarbagePaused:
 		// A cell that is younger than window inherits the releases of its spans, whose earlier owners can be removed.
-		// A revision is at least the Unix time of its update in microseconds.
-		pauseTime := time.UnixMicro(int64(cell.GetSettingRevisions(settings).GarbagePaused))
+		pauseTime := time.UnixMicro(int64(cell.GetPauseRevision(settings)))
 		m.releasedTime = max(min(newWallTime(pauseTime), endTime)-wallTime(window), 0)
 	default:
 		// A span can be older than its cell. The limit of endTime corrects the mark of a clock that was fast.
@@ -159,7 +158,7 @@ func (s *shipper) writeMark(ctx context.Context, uploaded *segment) error {
 	next, endTime := w.last, cmp.Or(uploaded.lastTime, state.lastTime)
 	next.position, next.time = uploaded.name.position, newWallTime(endTime.Wall)
 	var releasedCellTime *time.Duration
-	if state.snapshot != nil && (settings.GarbagePaused || s.isUnreplaced(ctx, endTime.Cell, settings)) {
+	if state.snapshot != nil {
 		releasedCellTime = next.releaseGarbage(endTime, settings)
 	}
 	if time.Since(w.sampleTime) >= maxShippingDelay {

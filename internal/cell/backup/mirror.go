@@ -8,7 +8,7 @@ import (
 	"strings"
 )
 
-// The absence of a retirement, a fork or a provisional record permits a restore, and nothing else shows its loss.
+// The absence of a retirement or a fork permits a restore, and nothing else shows its loss.
 // Each therefore has an empty blob with the same path below mirrorDirectory, and either of the two counts.
 const mirrorDirectory = "mirror"
 

@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"regexp"
 	"slices"
@@ -107,15 +106,6 @@ func (r *Region) Initialize(ctx context.Context, routingMap *routing.Map, now ti
 		return err
 	}
 	return r.WriteMap(ctx, routingMap, now)
-}
-
-// IsInitialized reports whether the store has a routing map of the region. An absent directory has none.
-func (r *Region) IsInitialized(ctx context.Context) (bool, error) {
-	names, err := r.listMaps(ctx)
-	if errors.Is(err, blob.ErrRootAbsent) {
-		return false, nil
-	}
-	return len(names) > 0, err
 }
 
 // DescribeLeaderlessCell reads from the store what a leader would report.

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -56,44 +55,6 @@ func (r *Region) RecordRetirement(
 	return r.writeRevision(ctx, retirementsDirectory, settings, retiringRegionID)
 }
 
-// Successor is a backup that a retirement names.
-type Successor struct {
-	URL string
-	// IsAmbiguous means that URL can be that of a promoted copy, because the retirement does not name its region.
-	IsAmbiguous bool
-}
-
-// ListSuccessors returns the backups that the updates of r's region have named when they retired r, since its last
-// activation. Cells can have written those backups, although the caller's settings have missed the updates.
-func (r *Region) ListSuccessors(ctx context.Context) (successors []Successor, _ error) {
-	records := r.root.openSubdirectory(retirementsDirectory)
-	retirements, err := r.listCurrentRetirements(ctx)
-	if err != nil {
-		return nil, err
-	}
-	for _, retirement := range retirements {
-		var record cellindexv1.RetentionSettings
-		if err := records.readMessage(ctx, retirement.String(), &record); err != nil {
-			return nil, err
-		}
-		// An earlier release does not name the retiring region.
-		if record.BackupUrl != "" && cmp.Or(record.RetiringRegionId, r.id) == r.id {
-			// A change of the URL has its time as revision, unless an earlier update had a later clock.
-			isURLChange := record.Revision == uint64(record.BackupEnableTime.AsTime().UnixMicro())
-			successors = append(successors, Successor{record.BackupUrl, record.RetiringRegionId == "" && !isURLChange})
-		}
-	}
-	return successors, nil
-}
-
-// listCurrentRetirements returns the retirements since the last activation.
-func (r *Region) listCurrentRetirements(ctx context.Context) ([]revisionName, error) {
-	names, namesErr := listMirroredNames(ctx, r.root.openSubdirectory(retirementsDirectory), parseRevisionName)
-	activation, err := r.findNewestRevision(ctx, activationsDirectory)
-	names = slices.DeleteFunc(names, func(retirement revisionName) bool { return retirement <= activation })
-	return names, errors.Join(namesErr, err)
-}
-
 // writeRevision raises settings.Revision above any higher one in the store. A failed update or
 // another region can have left that, and it would prevail.
 func (r *Region) writeRevision(
@@ -104,8 +65,7 @@ func (r *Region) writeRevision(
 		return err
 	}
 	if newest := uint64(max(activation, retirement)); newest > settings.Revision {
-		settings.SettingRevisions = cell.GetSettingRevisions(settings)
-		settings.Revision, settings.SettingRevisions.DescribedRevision = newest+1, newest+1
+		cell.SetRevision(settings, newest+1)
 	}
 	record := RedactSettings(settings)
 	record.RetiringRegionId = retiringRegionID
@@ -151,7 +111,7 @@ func (r *Region) FindFirstRestorableRevision(ctx context.Context) (uint64, error
 	if activation < retirement {
 		return 0, r.newRetirementError()
 	}
-	return uint64(retirement), r.CheckNotProvisional(ctx)
+	return uint64(retirement), nil
 }
 
 func (r *Region) newRetirementError() error {

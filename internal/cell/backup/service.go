@@ -189,5 +189,5 @@ func (s *Service) SetRetention(
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	return &peerpb.SetRetentionResponse{}, nil
+	return &peerpb.SetRetentionResponse{Settings: t.leader.Retention.Settings()}, nil
 }

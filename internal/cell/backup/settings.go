@@ -41,14 +41,14 @@ func validatePeriod(name string, period *durationpb.Duration, minimum time.Durat
 	return nil
 }
 
-// UpdateSettings returns the revision that a valid request makes of previous.
+// UpdateSettings returns the revision that a valid request makes of previous. Each backup that it no longer protects
+// must be retired before a cell gets it.
 func UpdateSettings(
 	previous *cellindexv1.RetentionSettings, request *cellindexv1.UpdateRetentionRequest, now time.Time,
 ) (*cellindexv1.RetentionSettings, error) {
 	next := previous.CloneVT()
-	// The clock lets an update prevail over one that only unreachable cells have.
-	next.Revision = max(previous.Revision+1, uint64(now.UnixMicro()))
-	next.SettingRevisions = stampSettings(cell.GetSettingRevisions(previous), next.Revision, request)
+	// checkNotRetiredSince dates a retirement by its revision.
+	cell.SetRevision(next, max(previous.Revision+1, uint64(now.UnixMicro())))
 	next.GarbageGracePeriod = cmp.Or(request.GarbageGracePeriod, previous.GarbageGracePeriod)
 	next.UploadInterval = cmp.Or(request.UploadInterval, previous.UploadInterval)
 	next.RestoreWindow = cmp.Or(request.RestoreWindow, previous.RestoreWindow, durationpb.New(defaultRestoreWindow))
@@ -56,15 +56,8 @@ func UpdateSettings(
 	if request.BackupUrl != nil && !blob.IsSameURL(*request.BackupUrl, previous.BackupUrl) {
 		next.BackupUrl = *request.BackupUrl
 	}
-	if next.BackupUrl != previous.BackupUrl {
-		cell.AddReplacedBackups(next, listRetiredBackups(previous)...)
-		next.DisabledBackupUrl = ""
-		if next.BackupUrl == "" && !request.AbandonStore {
-			next.DisabledBackupUrl = previous.BackupUrl
-		}
-	}
-	if request.AbandonStore {
-		cell.MarkBackupsRetired(next)
+	for _, replaced := range next.ReplacedBackups {
+		replaced.UnretiredUrl = ""
 	}
 	previousWindow := previous.RestoreWindow.AsDuration()
 	switch windowStart := now.Add(-previousWindow); {
@@ -77,47 +70,19 @@ func UpdateSettings(
 	if request.Confirmed && request.GetBackupUrl() != "" && len(ListLosses(previous, next, now)) == 0 {
 		next.ConfirmedRevision = next.Revision
 	}
-	if request.GarbagePaused == nil {
+	switch {
+	case request.GarbagePaused == nil:
 		return next, nil
-	}
-	next.GarbagePaused = *request.GarbagePaused
-	if !next.GarbagePaused && next.SourceRegionId != "" {
+	case *request.GarbagePaused:
+		return cell.PauseGarbage(next, next, now), nil
+	case next.SourceRegionId != "":
 		if !request.SourceRegionRetired {
 			return nil, fmt.Errorf("this region is a restored copy of region %s, which may still reference "+
 				"its garbage; pass --confirm once that region and its backup are retired", next.SourceRegionId)
 		}
 		next.SourceRegionId, next.SourceBackupUrl, next.SourceCopyTime, next.EarlierSources = "", "", nil, nil
 	}
-	return next, nil
-}
-
-// listRetiredBackups returns the backup that an update of the URL of previous retires, if there is one.
-func listRetiredBackups(previous *cellindexv1.RetentionSettings) []*cellindexv1.ReplacedBackup {
-	if previous.BackupUrl == "" {
-		return nil
-	}
-	return []*cellindexv1.ReplacedBackup{{EnableTime: previous.BackupEnableTime}}
-}
-
-// stampSettings gives revision to each setting that request names.
-func stampSettings(
-	previous *cellindexv1.SettingRevisions, revision uint64, request *cellindexv1.UpdateRetentionRequest,
-) *cellindexv1.SettingRevisions {
-	chooseRevision := func(isNamed bool, previous uint64) uint64 {
-		if isNamed {
-			return revision
-		}
-		return previous
-	}
-	return &cellindexv1.SettingRevisions{
-		DescribedRevision:  revision,
-		UnrecordedRevision: previous.GetUnrecordedRevision(),
-		BackupUrl:          chooseRevision(request.BackupUrl != nil, previous.GetBackupUrl()),
-		RestoreWindow:      chooseRevision(request.RestoreWindow != nil, previous.GetRestoreWindow()),
-		GarbageGracePeriod: chooseRevision(request.GarbageGracePeriod != nil, previous.GetGarbageGracePeriod()),
-		GarbagePaused:      chooseRevision(request.GarbagePaused != nil, previous.GetGarbagePaused()),
-		UploadInterval:     chooseRevision(request.UploadInterval != nil, previous.GetUploadInterval()),
-	}
+	return cell.ResumeGarbage(next), nil
 }
 
 // GetEnableTime returns the earliest time at which a cell's backup may end to be restorable.
@@ -151,7 +116,7 @@ func ListLosses(current, proposed *cellindexv1.RetentionSettings, now time.Time)
 func RedactSettings(settings *cellindexv1.RetentionSettings) *cellindexv1.RetentionSettings {
 	redacted := settings.CloneVT()
 	redacted.BackupUrl = redact.URL(settings.BackupUrl)
-	redacted.DisabledBackupUrl = redact.URL(settings.DisabledBackupUrl)
+	redacted.ProtoReflect().SetUnknown(nil) // A reserved field has held a URL.
 	for _, replaced := range redacted.ReplacedBackups {
 		replaced.UnretiredUrl = redact.URL(replaced.UnretiredUrl)
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -28,41 +29,71 @@ func newUpdater(t *testing.T) func(*cellindexv1.RetentionSettings, ...*retention
 	}
 }
 
-func TestUpdateKeepsEachSettingThatItHasMissed(t *testing.T) {
+var (
+	pauseUpdate  = &retentionUpdate{GarbagePaused: new(true)}
+	resumeUpdate = &retentionUpdate{GarbagePaused: new(false)}
+	enableUpdate = &retentionUpdate{BackupUrl: new("file:///backup")}
+)
+
+// mergeBothWays also requires that the result is stable.
+func mergeBothWays(t *testing.T, a, b *cellindexv1.RetentionSettings) *cellindexv1.RetentionSettings {
+	merged := cell.MergeRetention(a, b)
+	for _, other := range []*cellindexv1.RetentionSettings{
+		cell.MergeRetention(b, a), cell.MergeRetention(a, merged), cell.MergeRetention(merged, b),
+		cell.MergeRetention(nil, merged), cell.MergeRetention(merged, nil),
+	} {
+		require.True(t, merged.EqualVT(other), "%v, expected %v", other, merged)
+	}
+	return merged
+}
+
+func TestPauseAndAChangeThatHaveMissedEachOtherBothApply(t *testing.T) {
 	applyUpdates := newUpdater(t)
-	initial := applyUpdates(&cellindexv1.RetentionSettings{}, &retentionUpdate{BackupUrl: new("file:///first")})
-	updates := []*retentionUpdate{
-		{GarbagePaused: new(true)},
-		{GarbageGracePeriod: durationpb.New(time.Hour)},
-		{BackupUrl: new("file:///second")},
-		{RestoreWindow: durationpb.New(72 * time.Hour)},
-		{UploadInterval: durationpb.New(time.Minute)},
-	}
-	getValues := func(s *cellindexv1.RetentionSettings) *cellindexv1.RetentionSettings {
-		return &cellindexv1.RetentionSettings{
-			GarbagePaused: s.GarbagePaused, GarbageGracePeriod: s.GarbageGracePeriod, BackupUrl: s.BackupUrl,
-			RestoreWindow: s.RestoreWindow, UploadInterval: s.UploadInterval,
-		}
-	}
-	for _, missed := range updates {
-		for _, later := range updates {
-			oneSide, otherSide := applyUpdates(initial, missed), applyUpdates(initial, later)
-			merged := cell.MergeRetention(oneSide, otherSide)
-			expected := getValues(applyUpdates(initial, missed, later))
-			assert.True(t, expected.EqualVT(getValues(merged)), "%v, then %v: %v", missed, later, merged)
-			assert.True(t, merged.EqualVT(cell.MergeRetention(otherSide, oneSide)))
-			assert.Same(t, merged, cell.MergeRetention(oneSide, merged))
-			assert.Same(t, merged, cell.MergeRetention(merged, otherSide))
+	for _, initial := range []*cellindexv1.RetentionSettings{
+		{}, applyUpdates(&cellindexv1.RetentionSettings{}, pauseUpdate),
+		applyUpdates(&cellindexv1.RetentionSettings{}, pauseUpdate, resumeUpdate),
+	} {
+		for _, pauseTime := range []time.Time{time.Unix(1, 0), time.Unix(2e9, 0)} {
+			paused := cell.PauseGarbage(initial, initial, pauseTime)
+			merged := mergeBothWays(t, paused, applyUpdates(initial, resumeUpdate, enableUpdate, resumeUpdate))
+			assert.True(t, merged.GarbagePaused)
+			assert.Equal(t, *enableUpdate.BackupUrl, merged.BackupUrl)
+			assert.False(t, mergeBothWays(t, paused, applyUpdates(merged, resumeUpdate)).GarbagePaused)
 		}
 	}
 }
 
+func TestLaterControlCellPrevailsOverAHigherRevision(t *testing.T) {
+	applyUpdates := newUpdater(t)
+	recovered := applyUpdates(&cellindexv1.RetentionSettings{ControlEpoch: 2}, resumeUpdate)
+	discarded := applyUpdates(&cellindexv1.RetentionSettings{ControlEpoch: 1}, enableUpdate)
+	assert.Empty(t, mergeBothWays(t, recovered, discarded).BackupUrl)
+}
+
+func TestPauseOfProtocolV4UndoesNoChangeThatItHasMissed(t *testing.T) {
+	applyUpdates := newUpdater(t)
+	paused := applyUpdates(&cellindexv1.RetentionSettings{}, &retentionUpdate{RestoreWindow: durationpb.New(time.Hour)})
+	enabled := applyUpdates(paused, enableUpdate)
+	paused.Revision, paused.GarbagePaused = enabled.Revision+1, true
+	paused.SettingRevisions.DescribedRevision, paused.SettingRevisions.GarbagePaused = paused.Revision, paused.Revision
+	merged := mergeBothWays(t, paused, enabled)
+	assert.True(t, merged.GarbagePaused)
+	assert.Equal(t, enabled.BackupUrl, merged.BackupUrl)
+}
+
 func TestUpdateThroughAnEarlierReleaseCountsForEverySetting(t *testing.T) {
 	applyUpdates := newUpdater(t)
-	pause, resume := &retentionUpdate{GarbagePaused: new(true)}, &retentionUpdate{GarbagePaused: new(false)}
-	initial := applyUpdates(&cellindexv1.RetentionSettings{}, pause)
-	resumed := applyUpdates(initial, resume)
-	pausedAgain := applyUpdates(initial, resume, pause)
+	initial := applyUpdates(&cellindexv1.RetentionSettings{}, pauseUpdate)
+	resumed := applyUpdates(initial, resumeUpdate)
+	pausedAgain := applyUpdates(initial, resumeUpdate, pauseUpdate)
 	pausedAgain.SettingRevisions = initial.SettingRevisions // That release copies them as an unknown field.
-	assert.True(t, cell.MergeRetention(resumed, pausedAgain).GarbagePaused)
+	assert.True(t, mergeBothWays(t, resumed, pausedAgain).GarbagePaused)
+}
+
+func TestRedactionDropsTheURLOfAReservedField(t *testing.T) {
+	const disabledURLField = 67
+	stored := protowire.AppendString(protowire.AppendTag(nil, disabledURLField, protowire.BytesType), "s3://key:secret@b")
+	var settings cellindexv1.RetentionSettings
+	require.NoError(t, settings.UnmarshalVT(stored))
+	assert.Zero(t, RedactSettings(&settings).SizeVT())
 }

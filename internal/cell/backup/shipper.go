@@ -78,7 +78,6 @@ type shipper struct {
 	volumeSegmentCount int
 	noAnswerCount      int
 	marks              markWriter
-	replacementCheck   replacementCheck
 	hasRecordedFork    bool
 }
 

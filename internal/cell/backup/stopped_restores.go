@@ -16,7 +16,7 @@ import (
 const restoreReportInterval = 30 * time.Second
 
 // restoreScan finds the restores of a replaced backup that the settings do not list. The command can have failed
-// to read their holds, or have run on another side of a partition.
+// to read their holds.
 type restoreScan struct {
 	// state and revision are the ownership and the revision of the settings at the start of the last scan.
 	state    *ownership.State
@@ -24,8 +24,7 @@ type restoreScan struct {
 	restores []index.UnfinishedRestore
 }
 
-// updateRestores reads every bucket record, if the cell has settings and the last scan is outdated. The settings do not
-// show every replacement: the previous release records none, nor does a merge of two enable times of one URL.
+// updateRestores reads every bucket record, if the cell has settings and the last scan is outdated.
 func (s *restoreScan) updateRestores(t *term) {
 	settings := t.leader.Retention.Settings()
 	state, _ := t.leader.Ownership()

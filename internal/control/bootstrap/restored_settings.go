@@ -33,7 +33,7 @@ func newRestoredRetention(
 	}
 	newest.Revision++
 	newest.BackupUrl, newest.GarbagePaused, newest.GarbageGracePeriod = "", true, durationpb.New(gracePeriod)
-	newest.ReplacedBackups, newest.DisabledBackupUrl = nil, "" // They are backups of another region.
+	newest.ReplacedBackups, newest.ControlEpoch = nil, 0 // They belong to another region.
 	newest.EarlierSources = backup.ListSources(newest)
 	newest.SourceRegionId, newest.SourceBackupUrl = source.RegionID(), backupURL
 	newest.SourceCopyTime = backup.FindCopyTime(listEnds(cells))

@@ -76,7 +76,7 @@ func TestDiscardedReplicasDoNotEnableABackupAfterTheirSuccessorHasDisabledIt(t *
 		for _, store := range []*backupStore{p.store, newBackupStore(t)} {
 			_, err := cellindexv1.NewBackupServiceClient(p.Connect(voters[0])).UpdateRetention(t.Context(),
 				&cellindexv1.UpdateRetentionRequest{BackupUrl: new(store.getURL()), Confirmed: true})
-			require.ErrorContains(t, err, "a recovery has replaced incarnation 1 of cell-001")
+			require.ErrorContains(t, err, noControlCell)
 		}
 	})
 }

@@ -256,17 +256,16 @@ func TestRecoveryDetectsAReleaseAfterTheCellHasContinuedARolledBackStore(t *test
 	})
 }
 
-func TestShorterWindowThatTheControlCellHasMissedReleasesNothing(t *testing.T) {
+func TestShorterWindowWithoutTheControlCellReleasesNothing(t *testing.T) {
 	Run(t, Config{CellCount: 1, NodeCount: 6}, func(t *testing.T, region *Region) {
 		p := startRestoreProbe(region, time.Hour)
 		voters := p.WaitForVoters(p.source)
 		require.NoError(t, p.restoreAfterRollback(func() {
 			p.putETag("current")
 			PowerOff(p.ControlMachines()...)
-			response, err := cellindexv1.NewBackupServiceClient(p.Connect(voters[0])).UpdateRetention(t.Context(),
-				&cellindexv1.UpdateRetentionRequest{RestoreWindow: durationpb.New(4 * time.Second), Confirmed: true})
-			require.NoError(t, err)
-			require.Empty(t, response.PendingCells)
+			require.ErrorContains(t, p.updateRetentionOn(voters[0], &cellindexv1.UpdateRetentionRequest{
+				RestoreWindow: durationpb.New(4 * time.Second), Confirmed: true,
+			}), noControlCell)
 			time.Sleep(30 * time.Second)
 			require.Zero(t, p.countGarbage())
 		}))

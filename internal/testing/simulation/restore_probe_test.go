@@ -20,8 +20,6 @@ type restoreProbe struct {
 	source, destination routing.CellID
 	// acceptsFreedLocations is the flag of recoverCell.
 	acceptsFreedLocations bool
-	// unmountsStoreOnLostSide hides the store while destroySideWithBackup enables another.
-	unmountsStoreOnLostSide bool
 }
 
 // separateCells is a region whose two cells share no machine.
