@@ -227,6 +227,7 @@ func TestRecoveredControlCellSpreadsAndSupersedesAChangeOfAFastClock(t *testing.
 		}
 		p.StartAll()
 		p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
+		time.Sleep(5 * time.Second)
 		_, err := p.recoverControlOn(other)
 		require.NoError(t, err)
 		requireGracePeriod(5 * time.Hour)
@@ -332,6 +333,7 @@ func TestProvisionalBackupOfProtocolV4IsAnOrdinaryOne(t *testing.T) {
 		require.Empty(t, p.fetchBackupStatusOn(p.Machines[0]).RoutingMapProblem)
 		p.requireVerifiedBackup()
 		p.wipeRegion()
+		p.pool = p.newPool(p.newEndpoint("operator")) // Its connections have gone silent.
 		p.requireUnverifiedBackup(p.store)
 		require.Equal(t, "current", p.restoreIntoEmptyRegion(p.store))
 	})

@@ -28,3 +28,45 @@ MoveStopsWaitingForTheBackup:
   replacement: if err := t.leader.Retention.WaitForOwnershipBackup(ctx); err != nil && ctx.Err() == nil {
   tests: TestRegionRestoreKeepsABucketWhoseDestinationCouldNotUploadForLong
   test_package: internal/testing/simulation
+
+SettingsAreSpreadWithoutAQuorum:
+  package: internal/control
+  original: spread = r.findAppliedRetention()
+  replacement: spread = newest
+  test_package: internal/testing/simulation
+  tests: TestChangeReachesNoCellBeforeMostNodesHaveStoredIt
+
+SettingsAreChangedWithoutAQuorum:
+  package: internal/control
+  original: err != nil || r.mapQuorumErr == nil
+  replacement: err != nil || r != nil
+  test_package: internal/testing/simulation
+  tests: TestControlCellWithoutMostNodesStartsNoBackup
+
+PauseSpreadsAChangeWithoutAQuorum:
+  package: internal/control
+  original: cmp.Or(r.findAppliedRetention(), r.newInitialRetention())
+  replacement: r.describeRetention()
+  test_package: internal/testing/simulation
+  tests: TestChangeReachesNoCellBeforeMostNodesHaveStoredIt
+
+ResumeUndoesAnUnseenPause:
+  package: internal/cell
+  original: withPause(settings, false, GetPauseRevision(settings)+1)
+  replacement: withPause(settings, false, max(GetPauseRevision(settings)+1, settings.Revision))
+  test_package: internal/cell/backup
+  tests: TestPauseAndAChangeThatHaveMissedEachOtherBothApply
+
+DiscardedControlCellPrevails:
+  package: internal/cell
+  original: cmp.Compare(a.GetControlEpoch(), b.GetControlEpoch()),
+  replacement: ''
+  test_package: internal/cell/backup
+  tests: TestLaterControlCellPrevailsOverAHigherRevision
+
+UnretiredBackupReleasesGarbage:
+  package: internal/cell
+  original: ' || len(ListUnretiredURLs(settings)) > 0'
+  replacement: ''
+  test_package: internal/testing/simulation
+  tests: TestUnretiredBackupOfProtocolV4WithholdsGarbageUntilItIsRetiredOrAbandoned
