@@ -8,7 +8,8 @@ import (
 )
 
 // The control cell orders every change of the retention settings except a pause, which any node can add. A pause
-// therefore has its own revision, and a resume undoes only the pauses that it has seen. See journal/ordered-settings.md.
+// therefore has its own revision, and a resume undoes only the pauses that it has seen.
+// See journal/ordered-settings.md.
 
 // MergeRetention returns the later of two settings, or first if neither is, with the later of their pauses and resumes.
 // Either may be nil. It modifies neither, and can return one of them.

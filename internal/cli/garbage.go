@@ -37,11 +37,14 @@ func newGarbageResumeCommand(env *environment) *cobra.Command {
 	command := &cobra.Command{
 		Use:   "resume",
 		Short: "Undo a pause",
-		Long: `Deliver garbage records again. A region that 'init --from-backup' created shares
-locations with its source, so there the command exits 3 without --confirm. With it,
-the command retires the backup of the source. If that backup shows that the source has
-since released locations of this region, it also requires --accept-freed-locations,
-and if the backup is unreadable, --accept-unverified-locations.`,
+		Long: `Deliver garbage records again. It needs the control cell, and keeps a pause that only
+unreachable cells have.
+
+A region that 'init --from-backup' created shares locations with its source, so there
+the command exits 3 without --confirm. With it, the command retires the backup of the
+source. If that backup shows that the source has since released locations of this
+region, it also requires --accept-freed-locations, and if the backup is unreadable,
+--accept-unverified-locations.`,
 		Example: "  cellindex garbage resume",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

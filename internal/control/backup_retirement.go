@@ -52,7 +52,9 @@ func (r *region) retireBackups(ctx context.Context, current, proposed *cellindex
 	return err
 }
 
-func (r *region) retireBackup(ctx context.Context, url, regionID string, settings *cellindexv1.RetentionSettings) error {
+func (r *region) retireBackup(
+	ctx context.Context, url, regionID string, settings *cellindexv1.RetentionSettings,
+) error {
 	err := updateStore(ctx, url, regionID, func(ctx context.Context, stored *backup.Region) error {
 		return stored.RecordRetirement(ctx, settings, r.routingMap.RegionID())
 	})

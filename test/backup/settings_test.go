@@ -153,8 +153,9 @@ func (f fixture) missLongerWindow(store backupStore) {
 	for _, name := range f.WaitForCell(lostCell).Voters {
 		voters = append(voters, f.FindNode(name))
 	}
-	devcluster.KillAll(append(voters, f.Nodes[6:]...)...) // The control cell would repeat the change.
+	devcluster.KillAll(voters...)
 	f.enableWithoutLostCell(store.url, "--restore-window", "1h")
+	devcluster.KillAll(f.Nodes[6:]...) // The control cell would repeat the change.
 	require.NoError(f.t, devcluster.StartAll(voters...))
 	f.WaitForCell(lostCell)
 }

@@ -92,7 +92,8 @@ func TestUpdateThroughAnEarlierReleaseCountsForEverySetting(t *testing.T) {
 
 func TestRedactionDropsTheURLOfAReservedField(t *testing.T) {
 	const disabledURLField = 67
-	stored := protowire.AppendString(protowire.AppendTag(nil, disabledURLField, protowire.BytesType), "s3://key:secret@b")
+	tag := protowire.AppendTag(nil, disabledURLField, protowire.BytesType)
+	stored := protowire.AppendString(tag, "s3://key:secret@b")
 	var settings cellindexv1.RetentionSettings
 	require.NoError(t, settings.UnmarshalVT(stored))
 	assert.Zero(t, RedactSettings(&settings).SizeVT())

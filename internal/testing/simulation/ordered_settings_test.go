@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -342,9 +341,12 @@ func TestProvisionalBackupOfProtocolV4IsAnOrdinaryOne(t *testing.T) {
 // addUnretiredBackup gives the cell the result of a merge of two URLs by protocol version 4.
 func (p restoreProbe) addUnretiredBackup(store *backupStore) {
 	settings, leader := p.fetchCellSettings(p.WaitForVoters(p.source))
-	settings.ReplacedBackups = []*cellindexv1.ReplacedBackup{{EnableTime: timestamppb.Now(), UnretiredUrl: store.getURL()}}
+	settings.ReplacedBackups = []*cellindexv1.ReplacedBackup{
+		{EnableTime: timestamppb.Now(), UnretiredUrl: store.getURL()},
+	}
 	cell.SetRevision(settings, settings.Revision+1)
-	_, err := peerpb.NewCellBackupServiceClient(p.Connect(leader)).SetRetention(p.t.Context(), &peerpb.SetRetentionRequest{
+	service := peerpb.NewCellBackupServiceClient(p.Connect(leader))
+	_, err := service.SetRetention(p.t.Context(), &peerpb.SetRetentionRequest{
 		RegionId: p.fetchBackupStatusOn(leader).RegionId, CellId: uint32(p.source), Settings: settings,
 		BaseRevision: math.MaxUint64,
 	})
@@ -358,7 +360,8 @@ func TestUnretiredBackupOfProtocolV4WithholdsGarbageUntilItIsRetiredOrAbandoned(
 				p, replaced := startRestoreProbe(region, time.Second), newBackupStore(t)
 				p.removeGracePeriod()
 				routingMap, err := p.openBackup(p.store).ReadNewestMap(t.Context())
-				require.NoError(t, errors.Join(err, p.openBackup(replaced).Initialize(t.Context(), routingMap, time.Now())))
+				require.NoError(t, err)
+				require.NoError(t, p.openBackup(replaced).Initialize(t.Context(), routingMap, time.Now()))
 				replaced.setUnmounted(true)
 				p.addUnretiredBackup(replaced)
 				p.putETag("freed")
