@@ -23,8 +23,17 @@ func TestBucketThatMovedWhileTheBackupWasDisabledIsRestorable(t *testing.T) {
 	f.RequireCLI("backup", "enable", store.url)
 	f.RequireCLI("backup", "disable", "--confirm")
 	f.RequireCLI("cell", "remove", lostCell.String(), "--confirm-count=1")
-	devcluster.KillAll(f.Nodes[3:]...) // The control cell would upload the current map.
+	mapPattern := filepath.Join(store.directory, "*", "routing-maps", "*")
+	outdatedMaps, err := filepath.Glob(mapPattern)
+	require.NoError(t, err)
 	f.RequireCLI("backup", "enable", store.url)
+	// The control cell fails before it has uploaded the current map.
+	devcluster.KillAll(f.Nodes[3:]...)
+	allMaps, err := filepath.Glob(mapPattern)
+	require.NoError(t, err)
+	for _, path := range allMaps[len(outdatedMaps):] {
+		require.NoError(t, os.Remove(path))
+	}
 	instant := formatNow()
 	f.putObject(bucket, "removed", "removed")
 	require.NoError(t, devcluster.StartAll(f.Nodes[3:]...))
