@@ -66,6 +66,8 @@ for it, because the stored lineage counts only together with the resume time for
 - A new leader releases nothing until the next round of the control cell.
 - With a grace period of 2 minutes or more, each cell commits one more entry every 30 s. With a grace period of 0, it
   commits one per round of the control cell, and a record is delivered up to two rounds late.
+- If all 8,192 cells request a limit in one round, as after a power loss, the control cell commits one entry. Its effects
+  measured 188,416 bytes. That load has not been run on real nodes.
 - The request path computes the garbage delay only for `FetchGarbage` and `ResolveLocation`, and no longer for every call.
 
 ## Wrong guesses
