@@ -59,25 +59,31 @@ func (m model) matchesLog(t *testing.T, log *Log) bool {
 
 // applyRandomOperation changes log and returns its new model.
 func (m model) applyRandomOperation(t *testing.T, log *Log, random *rand.Rand) model {
-	switch choice := random.IntN(20); {
-	case choice == 0:
+	if choice := random.IntN(20); choice == 0 || choice >= 4 {
+		return m.applyWrite(t, log, random, choice)
+	}
+	count := random.IntN(len(m.terms))
+	m.baseIndex, m.terms = m.baseIndex+uint64(count), m.terms[count:]
+	require.NoError(t, log.Truncate(m.baseIndex))
+	return m
+}
+
+// applyWrite resets log if choice is 0, overwrites a suffix if it is below 8, and otherwise appends.
+func (m model) applyWrite(t *testing.T, log *Log, random *rand.Rand, choice int) model {
+	if choice == 0 {
 		m.baseIndex, m.terms = m.baseIndex+1+random.Uint64N(20), []uint64{m.stateTerm}
 		require.NoError(t, log.Reset(m.baseIndex, m.stateTerm))
-	case choice < 4:
-		count := random.IntN(len(m.terms))
-		m.baseIndex, m.terms = m.baseIndex+uint64(count), m.terms[count:]
-		require.NoError(t, log.Truncate(m.baseIndex))
-	default:
-		if choice < 8 { // A new leader overwrites a suffix.
-			m.stateTerm++
-			m.terms = slices.Clone(m.terms[:1+random.IntN(len(m.terms))])
-		}
-		for range 1 + random.IntN(3) {
-			m.terms = append(m.terms, m.stateTerm)
-			log.Append(&raftpb.HardState{Term: &m.stateTerm}, []*raftpb.Entry{newEntry(m.lastIndex(), m.stateTerm)})
-		}
-		require.NoError(t, log.Sync())
+		return m
 	}
+	if choice < 8 {
+		m.stateTerm++
+		m.terms = slices.Clone(m.terms[:1+random.IntN(len(m.terms))])
+	}
+	for range 1 + random.IntN(3) {
+		m.terms = append(m.terms, m.stateTerm)
+		log.Append(&raftpb.HardState{Term: &m.stateTerm}, []*raftpb.Entry{newEntry(m.lastIndex(), m.stateTerm)})
+	}
+	require.NoError(t, log.Sync())
 	return m
 }
 
