@@ -8,12 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/control/backup"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
@@ -43,18 +42,23 @@ type Controller struct {
 	peerpb.UnimplementedControlServiceServer
 	passiveStateMachine
 
+	Backups *backup.Service
+
 	config Config
 	// leader is nil unless this node leads the control cell.
 	leader atomic.Pointer[leader]
 	// recoveryMutex serializes RecoverControl.
 	recoveryMutex sync.Mutex
-	// retentionSlot serializes CommitRetention, so that a backup store gets its records in the order of the changes.
-	retentionSlot *semaphore.Weighted
 }
 
 // New returns a Controller that does not lead until Serve is called.
 func New(config Config) *Controller {
-	return &Controller{config: config, retentionSlot: semaphore.NewWeighted(1)}
+	c := &Controller{config: config}
+	c.Backups = backup.NewService(backup.Config{
+		Maps: config.Maps, Fences: config.Fences, Pool: config.Pool, WallClock: config.WallClock,
+		GetLeadership: c.getLeadership,
+	})
+	return c
 }
 
 // Serve runs the control cell's leader whenever running leads, until ctx ends.
@@ -88,11 +92,10 @@ func runCommand[Response any](
 	if current == nil {
 		return nil, newNotLeaderError()
 	}
-	call := submission{result: make(chan error), command: func(ctx context.Context) (err error) {
+	err = current.submitCommand(ctx, func(ctx context.Context) (err error) {
 		response, err = command(ctx, current)
 		return err
-	}}
-	err = submitCall(ctx, current, current.commands, call, call.result)
+	})
 	return response, err
 }
 

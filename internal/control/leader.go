@@ -10,6 +10,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/control/backup"
 	"github.com/vokara/cellindex/internal/rpc/fence"
 )
 
@@ -58,9 +59,9 @@ type submission struct {
 }
 
 type snapshot struct {
-	state      *peerpb.ControlState
-	operations *cellindexv1.ListOperationsResponse
-	backupEnd  time.Time
+	state       *peerpb.ControlState
+	operations  *cellindexv1.ListOperationsResponse
+	observation backup.Observation
 }
 
 func newLeader(config Config, log replicatedLog) *leader {
@@ -129,6 +130,12 @@ func (l *leader) run(ctx context.Context) (err error) {
 	return err
 }
 
+// submitCommand runs command between rounds and on fresh reports.
+func (l *leader) submitCommand(ctx context.Context, command step) error {
+	call := submission{command, make(chan error)}
+	return submitCall(ctx, l, l.commands, call, call.result)
+}
+
 // submitCall passes call to the goroutine of l through queue, and waits for the result.
 // Once accepted, a call completes even if ctx ends.
 func submitCall[Call submission | registration](
@@ -151,7 +158,7 @@ func (l *leader) runStep(ctx context.Context, run step) error {
 		return err
 	}
 	err := run(fence.WithControlEpoch(ctx, l.controlEpoch()))
-	l.published.Store(&snapshot{l.state, l.describeOperations(), l.findBackupEnd()})
+	l.published.Store(&snapshot{l.state, l.describeOperations(), l.observeForBackup()})
 	return cmp.Or(err, l.distributeMap(ctx))
 }
 

@@ -66,7 +66,8 @@ func (m *mover) advanceMoves(ctx context.Context) error {
 			continue
 		}
 		if move.State == cellindexv1.Move_ANNOUNCING && move.CancelReason == "" {
-			if err := cmp.Or(m.mapQuorumErr, m.checkBackupListsCell(move.Destination)); err != nil {
+			backupErr := m.observeForBackup().CheckBackupListsCell(move.Destination, m.backedUpMap.Load())
+			if err := cmp.Or(m.mapQuorumErr, backupErr); err != nil {
 				move.WaitReason = err.Error()
 				continue
 			}

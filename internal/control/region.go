@@ -23,7 +23,7 @@ type region struct {
 	failures failureDetector
 	costs    capacity.Model
 	caller   *peer.Caller
-	// backedUpMap is the last routing map that MapBackup has stored during this leadership, or nil.
+	// backedUpMap is the last routing map that backup.MapBackup has stored during this leadership, or nil.
 	backedUpMap atomic.Pointer[routing.Map]
 }
 

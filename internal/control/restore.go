@@ -15,14 +15,21 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
-	"github.com/vokara/cellindex/internal/cell/backup"
+	cellbackup "github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/control/backup"
 	"github.com/vokara/cellindex/internal/control/recovery"
 )
 
-// restoreTimeout is many times what the largest cell or bucket takes.
-const restoreTimeout = 2 * time.Hour
-
 const maxPlacementAttemptCount = 3
+
+// BackupService implements cellindexv1.BackupServiceServer. It adds RestoreCell, which restarts a cell.
+type BackupService struct {
+	*backup.Service
+	Controller *Controller
+	Backups    cellbackup.Reader
+	// NodeContext ends when the node stops. RestoreCell uses it to outlive its caller.
+	NodeContext context.Context
+}
 
 // cellRestoration is the state of one RestoreCell. Its reads of the backup run between
 // commands, so that they delay no repair.
@@ -42,7 +49,7 @@ type cellRestoration struct {
 func (s BackupService) RestoreCell(
 	_ context.Context, request *cellindexv1.RestoreCellRequest,
 ) (*cellindexv1.CellRecoveryPlan, error) {
-	ctx, cancel := context.WithTimeout(s.NodeContext, restoreTimeout)
+	ctx, cancel := context.WithTimeout(s.NodeContext, backup.RestoreTimeout)
 	defer cancel()
 	c := &cellRestoration{BackupService: s, request: request}
 	stored, err := runCommand(ctx, s.Controller, c.openBackup)
@@ -66,7 +73,7 @@ func newUnrestorableRefusal(id routing.CellID, reason string) error {
 	return newRefusal(fmt.Sprintf("%s; 'cellindex cell recreate %v' starts it without its data", reason, id), nil)
 }
 
-func (c *cellRestoration) openBackup(ctx context.Context, l *leader) (*backup.Region, error) {
+func (c *cellRestoration) openBackup(ctx context.Context, l *leader) (*cellbackup.Region, error) {
 	lost, err := l.findDataCell(c.request.Cell)
 	if err != nil {
 		return nil, err
@@ -80,18 +87,18 @@ func (c *cellRestoration) openBackup(ctx context.Context, l *leader) (*backup.Re
 		return nil, newRefusal(fmt.Sprintf("%v is serving", c.id), nil)
 	case c.settings.GetBackupUrl() == "":
 		return nil, newRefusal("backup is disabled", nil)
-	case l.hasDivergedBackup():
+	case l.observeForBackup().HasDivergedBackup():
 		return nil, newRefusal("the backup belongs to another copy of the region; run 'cellindex backup status'", nil)
 	default:
-		return backup.OpenRegion(c.settings.BackupUrl, l.routingMap.RegionID())
+		return cellbackup.OpenRegion(c.settings.BackupUrl, l.routingMap.RegionID())
 	}
 }
 
 func (c *cellRestoration) restoreFrom(
-	ctx context.Context, stored *backup.Region,
+	ctx context.Context, stored *cellbackup.Region,
 ) (*cellindexv1.CellRecoveryPlan, error) {
 	state, err := c.Backups.ReadLastState(ctx, stored, c.id)
-	if errors.Is(err, backup.ErrNotRestorable) {
+	if errors.Is(err, cellbackup.ErrNotRestorable) {
 		return nil, newUnrestorableRefusal(c.id, err.Error())
 	}
 	if err != nil {
@@ -107,7 +114,7 @@ func (c *cellRestoration) restoreFrom(
 		return nil, err
 	}
 	source.Release = state.FindRelease(source.Writes)
-	if enableTime := backup.GetEnableTime(c.settings).AsTime(); state.Time.Before(enableTime) {
+	if enableTime := cellbackup.GetEnableTime(c.settings).AsTime(); state.Time.Before(enableTime) {
 		source.Release = fmt.Errorf("the backup of %v ends before it was last enabled, at %s",
 			c.id, enableTime.Format(time.RFC3339))
 	}
@@ -120,14 +127,16 @@ func (c *cellRestoration) restoreFrom(
 }
 
 // checkLosses refuses a state that lacks more than the request accepts.
-func (c *cellRestoration) checkLosses(ctx context.Context, stored *backup.Region, state *backup.PastState) error {
+func (c *cellRestoration) checkLosses(
+	ctx context.Context, stored *cellbackup.Region, state *cellbackup.PastState,
+) error {
 	state.AddRollbackLoss(c.reportedEnd)
 	fork, err := stored.FindForkLoss(ctx)
 	if err != nil {
 		return grpcstatus.Error(codes.Unknown, err.Error())
 	}
 	// The plan, which names the end of the restored state, suffices for the loss of one last segment.
-	if _, err := backup.CheckLosses(c.request.AcceptedLosses, state.Loss, fork); err != nil {
+	if _, err := cellbackup.CheckLosses(c.request.AcceptedLosses, state.Loss, fork); err != nil {
 		return newRefusal(err.Error(), nil)
 	}
 	if actual, expected := state.Time, c.request.MinBackupTime.AsTime(); actual.Before(expected) {

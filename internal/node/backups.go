@@ -31,11 +31,11 @@ func (n *Node) openBackups() (err error) {
 		Logger:        n.config.Logger,
 	})
 	commands := control.BackupService{
-		Controller: n.control, Backups: n.backups.Reader, WallClock: n.config.WallClock, NodeContext: n.ctx,
+		Service: n.control.Backups, Controller: n.control, Backups: n.backups.Reader, NodeContext: n.ctx,
 	}
 	cellindexv1.RegisterBackupServiceServer(n.server.GRPC(), commands)
 	peerpb.RegisterCellBackupServiceServer(n.server.GRPC(), n.backups)
-	n.mapBackup.Controller, n.mapBackup.Backups, n.mapBackup.WallClock = n.control, n.backups.Reader, n.config.WallClock
+	n.mapBackup.Service, n.mapBackup.Backups, n.mapBackup.Logger = n.control.Backups, n.backups.Reader, n.config.Logger
 	n.runInBackground(n.mapBackup.Run)
 	n.runInBackground(n.mapBackup.RunRemovedCellChecks)
 	return err

@@ -23,6 +23,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/control"
+	controlbackup "github.com/vokara/cellindex/internal/control/backup"
 	"github.com/vokara/cellindex/internal/node/callserver"
 	"github.com/vokara/cellindex/internal/node/callstats"
 	"github.com/vokara/cellindex/internal/node/datadir"
@@ -74,7 +75,7 @@ type Node struct {
 	control   *control.Controller
 	moves     *move.Service
 	backups   *backup.Service
-	mapBackup control.MapBackup
+	mapBackup controlbackup.MapBackup
 	// cells holds the data cells whose replicas may answer.
 	cells concurrent.Map[routing.CellID, *cell.Cell]
 

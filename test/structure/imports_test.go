@@ -60,6 +60,7 @@ func TestPackagesAvoidForbiddenDependencies(t *testing.T) {
 		"internal/node/replicahost":  {control, index},
 		"internal/storage":           {raft},
 		"internal/cell/index":        {raft, pebble},
+		"internal/control/backup":    {control},
 		"internal/control/placement": {control, raft},
 	} {
 		for _, dependency := range listPackages(t, "-deps", module+importer) {

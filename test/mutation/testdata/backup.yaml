@@ -30,23 +30,23 @@ MoveStopsWaitingForTheBackup:
   test_package: internal/testing/simulation
 
 SettingsAreSpreadWithoutAQuorum:
-  package: internal/control
-  original: spread = r.findAppliedRetention()
-  replacement: spread = newest
+  package: internal/control/backup
+  original: spread = o.findAppliedRetention()
+  replacement: spread = o.FindRetention()
   test_package: internal/testing/simulation
   tests: TestChangeReachesNoCellBeforeMostNodesHaveStoredIt
 
 SettingsAreChangedWithoutAQuorum:
-  package: internal/control
-  original: err != nil || r.mapQuorumErr == nil
-  replacement: err != nil || r != nil
+  package: internal/control/backup
+  original: err != nil || o.QuorumErr == nil
+  replacement: err != nil || o.Map != nil
   test_package: internal/testing/simulation
   tests: TestControlCellWithoutMostNodesStartsNoBackup
 
 PauseSpreadsAChangeWithoutAQuorum:
-  package: internal/control
-  original: cmp.Or(r.findAppliedRetention(), r.newInitialRetention())
-  replacement: r.describeRetention()
+  package: internal/control/backup
+  original: cmp.Or(o.findAppliedRetention(), o.newInitialRetention())
+  replacement: o.describeRetention()
   test_package: internal/testing/simulation
   tests: TestChangeReachesNoCellBeforeMostNodesHaveStoredIt
 

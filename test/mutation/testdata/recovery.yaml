@@ -162,7 +162,7 @@ EarlierReleaseRestartsCell:
   tests: TestNodeStartsNoIncarnationThatAnEarlierReleaseOrders
 
 MoveStartsBeforeItsDestinationIsBackedUp:
-  package: internal/control
+  package: internal/control/backup
   original: stored.CellNodes(id) == nil
   replacement: id == 0
   test_package: internal/testing/simulation

@@ -1,9 +1,8 @@
-package control
+package backup
 
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"google.golang.org/grpc"
@@ -14,8 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
-	"github.com/vokara/cellindex/internal/cell/backup"
-	"github.com/vokara/cellindex/internal/control/status"
+	cellbackup "github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
@@ -23,34 +21,35 @@ const (
 	// leaderSearchTimeout outlasts an election of the control cell.
 	leaderSearchTimeout = 10 * time.Second
 	// quorumTimeout outlasts a lost push of the routing map.
-	quorumTimeout = 10 * time.Second
+	quorumTimeout      = 10 * time.Second
+	quorumPollInterval = 500 * time.Millisecond
 	// commitTimeout covers the waits of an update for the backup stores, the quorum and the cells.
 	commitTimeout = 3 * time.Minute
 )
 
 // UpdateRetention implements cellindexv1.BackupServiceServer.
-func (s BackupService) UpdateRetention(
+func (s *Service) UpdateRetention(
 	ctx context.Context, request *cellindexv1.UpdateRetentionRequest,
 ) (*cellindexv1.UpdateRetentionResponse, error) {
-	if err := backup.ValidateUpdate(request); err != nil {
+	if err := cellbackup.ValidateUpdate(request); err != nil {
 		return nil, grpcstatus.Error(codes.InvalidArgument, err.Error())
 	}
-	r, err := s.observeRegion(ctx)
+	o, err := s.observeRegion(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if needsControlCell(request) {
-		return r.forwardUpdate(ctx, request)
+		return s.forwardUpdate(ctx, o.Map, request)
 	}
-	if err := r.checkServingCell(); err != nil {
+	if err := o.checkServingCell(); err != nil {
 		return nil, err
 	}
-	settings, known := cmp.Or(r.findAppliedRetention(), r.newInitialRetention()), r.findRetention()
+	settings, known := cmp.Or(o.findAppliedRetention(), o.newInitialRetention()), o.FindRetention()
 	for {
 		if request.GetGarbagePaused() {
-			settings = cell.PauseGarbage(settings, known, s.WallClock())
+			settings = cell.PauseGarbage(settings, known, s.config.WallClock())
 		}
-		response := r.applyRetention(ctx, settings)
+		response := s.applyRetention(ctx, o, settings)
 		// A cell that has sent no report can have a later resume.
 		if known = response.Settings; known.GarbagePaused || !request.GetGarbagePaused() {
 			return response, nil
@@ -65,32 +64,25 @@ func needsControlCell(request *cellindexv1.UpdateRetentionRequest) bool {
 		cmp.Or(request.RestoreWindow, request.GarbageGracePeriod, request.UploadInterval) != nil
 }
 
-func (r *region) checkServingCell() error {
-	if !slices.ContainsFunc(r.cells, func(observed *status.CellView) bool { return observed.Status.Serving }) {
-		return newRefusal("no data cell is serving", nil)
-	}
-	return nil
-}
-
-func (r *region) applyRetention(
-	ctx context.Context, settings *cellindexv1.RetentionSettings,
+func (s *Service) applyRetention(
+	ctx context.Context, o Observation, settings *cellindexv1.RetentionSettings,
 ) *cellindexv1.UpdateRetentionResponse {
 	ctx, cancel := context.WithTimeout(ctx, retentionTimeout)
 	defer cancel()
-	response := r.pushRetention(ctx, r.cells, settings)
-	response.Settings = backup.RedactSettings(response.Settings)
+	response := o.pushRetention(ctx, s.config.Pool, o.Cells, settings)
+	response.Settings = cellbackup.RedactSettings(response.Settings)
 	return response
 }
 
 // forwardUpdate repeats request only after NOT_LEADER, which precedes every change. After a commit, the same
 // confirmation would no longer have a loss, and so would let a copy of the region write the backup.
-func (r *region) forwardUpdate(
-	ctx context.Context, request *cellindexv1.UpdateRetentionRequest,
+func (s *Service) forwardUpdate(
+	ctx context.Context, routingMap *routing.Map, request *cellindexv1.UpdateRetentionRequest,
 ) (*cellindexv1.UpdateRetentionResponse, error) {
 	ctx, cancel := context.WithTimeout(ctx, commitTimeout)
 	defer cancel()
 	for {
-		leader, err := r.findControlLeader(ctx)
+		leader, err := s.findControlLeader(ctx, routingMap)
 		if err != nil {
 			return nil, err
 		}
@@ -101,7 +93,7 @@ func (r *region) forwardUpdate(
 	}
 }
 
-func (r *region) findControlLeader(ctx context.Context) (peerpb.ControlServiceClient, error) {
+func (s *Service) findControlLeader(ctx context.Context, routingMap *routing.Map) (peerpb.ControlServiceClient, error) {
 	ctx, cancel := context.WithTimeout(ctx, leaderSearchTimeout)
 	defer cancel()
 	isOutdated := false
@@ -109,104 +101,90 @@ func (r *region) findControlLeader(ctx context.Context) (peerpb.ControlServiceCl
 		client := peerpb.NewControlServiceClient(connection)
 		_, err := client.CloseReleaseLimit(ctx, &peerpb.CloseReleaseLimitRequest{}) // It only reads.
 		if grpcstatus.Code(err) == codes.Unimplemented {
-			isOutdated, err = true, newNotLeaderError()
+			isOutdated, err = true, cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "it runs an earlier release")
 		}
 		return client, err
 	}
-	leader, err := peer.CallLeader(ctx, r.caller, peer.TargetIn(r.routingMap, routing.ControlCell), probe)
+	target := peer.TargetIn(routingMap, routing.ControlCell)
+	leader, err := peer.CallLeader(ctx, peer.NewCaller(s.config.Pool), target, probe)
 	switch {
 	case err == nil:
 		return leader, nil
 	case isOutdated:
-		return nil, newRefusal("the control cell has no leader that runs this release; upgrade its nodes", nil)
+		return nil, newRefusal("the control cell has no leader that runs this release; upgrade its nodes")
 	default:
-		return nil, newRefusal("the control cell is not serving, and only 'cellindex garbage pause' works without it: "+
-			err.Error(), nil)
+		return nil, newRefusal("the control cell is not serving, and only 'cellindex garbage pause' works " +
+			"without it: " + err.Error())
 	}
 }
 
-// CommitRetention implements peerpb.ControlServiceServer. It uses the backup stores and the cells between
+// CommitRetention serves peerpb.ControlService. It uses the backup stores and the cells between
 // the commands of the leader, so that they delay no repair.
-func (c *Controller) CommitRetention(
+func (s *Service) CommitRetention(
 	ctx context.Context, request *cellindexv1.UpdateRetentionRequest,
 ) (*cellindexv1.UpdateRetentionResponse, error) {
-	if err := c.retentionSlot.Acquire(ctx, 1); err != nil {
+	if err := s.commitSlot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer c.retentionSlot.Release(1)
-	r, err := c.waitForQuorum(ctx)
+	defer s.commitSlot.Release(1)
+	leadership, err := s.config.GetLeadership()
 	if err != nil {
 		return nil, err
 	}
-	previous := r.describeRetention()
-	settings, err := r.prepareUpdate(ctx, request, previous)
+	o, err := waitForQuorum(ctx, leadership)
 	if err != nil {
 		return nil, err
 	}
-	_, err = runCommand(ctx, c, func(ctx context.Context, l *leader) (*struct{}, error) {
-		return nil, l.commitRetention(ctx, previous, settings)
-	})
+	previous := o.describeRetention()
+	settings, err := o.prepareUpdate(ctx, request, previous, s.config.WallClock)
 	if err != nil {
+		return nil, err
+	}
+	if err := leadership.CommitRetention(ctx, previous, settings); err != nil {
 		return nil, grpcstatus.Errorf(codes.Aborted, "the change may not be committed; repeat the command: %s",
 			grpcstatus.Convert(err).Message())
 	}
-	if r, err = c.waitForQuorum(ctx); err != nil {
+	if o, err = waitForQuorum(ctx, leadership); err != nil {
 		return nil, grpcstatus.Errorf(codes.Unavailable, "the change is committed, and takes effect once the control "+
 			"cell has reached most nodes: %s", grpcstatus.Convert(err).Message())
 	}
-	return r.applyRetention(ctx, r.findRetention()), nil
+	return s.applyRetention(ctx, o, o.FindRetention()), nil
 }
 
-// waitForQuorum returns the leader's view of the data cells, once most nodes have stored its routing map.
-func (c *Controller) waitForQuorum(ctx context.Context) (*region, error) {
-	copyView := func(_ context.Context, l *leader) (*region, error) {
-		r := newRegion(l.Config, nil)
-		r.state, r.routingMap, r.observation = l.state, l.routingMap, l.observation
-		r.cells = l.listDataCells()
-		return r, nil
-	}
-	for startTime := time.Now(); ; time.Sleep(minRoundInterval) {
-		r, err := runCommand(ctx, c, copyView)
-		if err != nil || r.mapQuorumErr == nil {
-			return r, err
+// waitForQuorum returns the first observation without a QuorumErr.
+func waitForQuorum(ctx context.Context, leadership Leadership) (Observation, error) {
+	for startTime := time.Now(); ; time.Sleep(quorumPollInterval) {
+		o, err := leadership.Observe(ctx)
+		if err != nil || o.QuorumErr == nil {
+			return o, err
 		}
 		if time.Since(startTime) >= quorumTimeout {
-			return nil, newRefusal(r.mapQuorumErr.Error(), nil)
+			return o, newRefusal(o.QuorumErr.Error())
 		}
 	}
 }
 
 // prepareUpdate checks request, and records the resulting settings in the backup stores.
-func (r *region) prepareUpdate(
+func (o Observation) prepareUpdate(
 	ctx context.Context, request *cellindexv1.UpdateRetentionRequest, previous *cellindexv1.RetentionSettings,
+	wallClock func() time.Time,
 ) (*cellindexv1.RetentionSettings, error) {
 	// Only a cell can tell that this region is a copy, which must not retire the backup of its original.
-	if err := r.checkServingCell(); err != nil {
+	if err := o.checkServingCell(); err != nil {
 		return nil, err
 	}
-	settings, err := backup.UpdateSettings(previous, request, r.WallClock())
+	settings, err := cellbackup.UpdateSettings(previous, request, wallClock())
 	if err != nil {
-		return nil, newRefusal(err.Error(), nil)
+		return nil, newRefusal(err.Error())
 	}
-	settings.ControlEpoch = r.controlEpoch()
-	losses := backup.ListLosses(previous, settings, r.WallClock())
-	losses = append(losses, r.inheritRestores(ctx, previous, settings)...)
+	settings.ControlEpoch = o.Map.Version().ControlEpoch
+	losses := cellbackup.ListLosses(previous, settings, wallClock())
+	losses = append(losses, o.inheritRestores(ctx, previous, settings)...)
 	if len(losses) > 0 && !request.Confirmed {
 		return nil, newConfirmationRefusal(previous, settings, losses)
 	}
-	if err := r.checkPromotion(ctx, previous, settings, request); err != nil {
+	if err := o.checkPromotion(ctx, previous, settings, request); err != nil {
 		return nil, err
 	}
-	return settings, r.updateStores(ctx, request, previous, settings, r.WallClock())
-}
-
-// commitRetention keeps a pause that has followed previous.
-func (r *region) commitRetention(ctx context.Context, previous, settings *cellindexv1.RetentionSettings) error {
-	current := r.findRetention()
-	if cell.CompareRetention(current, previous) > 0 {
-		return cell.ErrRetentionChanged
-	}
-	return r.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
-		state.Retention = cell.MergeRetention(settings, current)
-	})
+	return settings, o.updateStores(ctx, request, previous, settings, wallClock())
 }

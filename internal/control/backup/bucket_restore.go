@@ -1,4 +1,4 @@
-package control
+package backup
 
 import (
 	"cmp"
@@ -19,32 +19,36 @@ import (
 )
 
 const (
+	// RestoreTimeout is many times what the largest cell or bucket takes.
+	RestoreTimeout = 2 * time.Hour
+	// allocationTimeout covers one commit of a cell.
+	allocationTimeout = 3 * time.Second
 	// maxRestoreAttemptCount outlasts an election, or the fence of a move.
 	maxRestoreAttemptCount = 300
 	restoreRetryDelay      = 100 * time.Millisecond
 )
 
 // AllocateRestoreID implements cellindexv1.BackupServiceServer.
-func (s BackupService) AllocateRestoreID(
+func (s *Service) AllocateRestoreID(
 	ctx context.Context, request *cellindexv1.AllocateRestoreIDRequest,
 ) (*cellindexv1.AllocateRestoreIDResponse, error) {
-	order, err := newRestoreOrder(s.Controller.config.Maps.Current(), request.Account, request.Bucket)
+	order, err := newRestoreOrder(s.config.Maps.Current(), request.Account, request.Bucket)
 	if err != nil {
 		return nil, err
 	}
 	call := func(ctx context.Context, connection *grpc.ClientConn) (*cellindexv1.AllocateRestoreIDResponse, error) {
-		ctx, cancel := context.WithTimeout(ctx, orderTimeout)
+		ctx, cancel := context.WithTimeout(ctx, allocationTimeout)
 		defer cancel()
 		return peerpb.NewCellBackupServiceClient(connection).AllocateRestoreID(ctx, order)
 	}
-	return callBucketLeader(ctx, s.Controller.config, order, call)
+	return callBucketLeader(ctx, s.config, order, call)
 }
 
 // RestoreBucket implements cellindexv1.BackupServiceServer.
-func (s BackupService) RestoreBucket(
+func (s *Service) RestoreBucket(
 	ctx context.Context, request *cellindexv1.RestoreBucketRequest,
 ) (*cellindexv1.BucketRestorePlan, error) {
-	order, err := newRestoreOrder(s.Controller.config.Maps.Current(), request.Account, request.Bucket)
+	order, err := newRestoreOrder(s.config.Maps.Current(), request.Account, request.Bucket)
 	if err != nil {
 		return nil, err
 	}
@@ -68,12 +72,12 @@ func (s BackupService) RestoreBucket(
 		}
 		return plan, err
 	}
-	return callBucketLeader(ctx, s.Controller.config, order, call)
+	return callBucketLeader(ctx, s.config, order, call)
 }
 
 func newRestoreOrder(routingMap *routing.Map, account, bucket string) (*peerpb.RestoreBucketInCellRequest, error) {
 	if routingMap == nil {
-		return nil, newRefusal("node is not part of a region", nil)
+		return nil, newRefusal("node is not part of a region")
 	}
 	key := routingMap.Hasher().Key(account, bucket)
 	return &peerpb.RestoreBucketInCellRequest{
@@ -90,7 +94,7 @@ func callBucketLeader[Response any](
 ) (Response, error) {
 	for attemptCount := 1; ; attemptCount++ {
 		target := peer.TargetIn(config.Maps.Current(), routing.CellID(order.CellId))
-		target.AttemptTimeout, target.MaxAttemptCount = restoreTimeout, maxRestoreAttemptCount
+		target.AttemptTimeout, target.MaxAttemptCount = RestoreTimeout, maxRestoreAttemptCount
 		response, err := peer.CallLeader(ctx, peer.NewCaller(config.Pool), target, call)
 		failure := cellindexv1.AsError(err)
 		if failure.GetReason() != cellindexv1.Error_WRONG_CELL || attemptCount == maxRestoreAttemptCount {

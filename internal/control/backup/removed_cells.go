@@ -1,4 +1,4 @@
-package control
+package backup
 
 import (
 	"context"
@@ -9,7 +9,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/cell/backup"
+	cellbackup "github.com/vokara/cellindex/internal/cell/backup"
 )
 
 // RunRemovedCellChecks reports damage in the backups of removed cells while the node leads the control cell.
@@ -22,12 +22,12 @@ func (b *MapBackup) RunRemovedCellChecks(ctx context.Context) {
 	}
 }
 
-// findCheckedSettings returns nil unless getBackupEnd has a result.
+// findCheckedSettings returns nil unless the node leads the control cell, and findBackupEnd has a result.
 func (b *MapBackup) findCheckedSettings() (*routing.Map, *cellindexv1.RetentionSettings) {
-	if b.getBackupEnd().IsZero() {
+	if _, observed := b.observeLeadership(); observed.findBackupEnd().IsZero() {
 		return nil, nil
 	}
-	current := b.Controller.config.Maps.Current()
+	current := b.Service.config.Maps.Current()
 	return current, peerpb.ReadSettings(current.ControlBackup()).Retention
 }
 
@@ -39,18 +39,19 @@ func (b *MapBackup) checkRemovedCells(ctx context.Context, url, regionID string)
 	}
 	defer stored.Close()
 	defer b.removedCellDamage.Store(nil)
-	checker := backup.NewRemovedCellChecker(stored)
+	checker := cellbackup.NewRemovedCellChecker(stored)
 	for checkTime := time.Now(); concurrent.Sleep(ctx, mapBackupInterval); {
 		current, settings := b.findCheckedSettings()
 		if settings.GetBackupUrl() != url {
 			return
 		}
-		if time.Since(checkTime) < backup.GetCheckInterval(settings) {
+		if time.Since(checkTime) < cellbackup.GetCheckInterval(settings) {
 			continue
 		}
 		checkTime = time.Now()
 		// Run reports a store that fails.
-		if err := checker.CheckCells(ctx, current, settings, b.WallClock()); errors.Is(err, backup.ErrDamaged) {
+		err := checker.CheckCells(ctx, current, settings, b.Service.config.WallClock())
+		if errors.Is(err, cellbackup.ErrDamaged) {
 			b.removedCellDamage.Store(new("a restore to an earlier time needs a removed cell, and " + err.Error()))
 		} else if err == nil {
 			b.removedCellDamage.Store(nil)
