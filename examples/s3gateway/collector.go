@@ -152,8 +152,12 @@ func (c collector) resolveLabel(ctx context.Context, name string, unresolved lab
 	})
 	// The index has rejected the write for the same reason, before the log.
 	hasInvalidKey := errors.Is(err, cellindexv1.Error_KEY_TOO_LONG)
+	isUnreferenced := response.GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED
+	if isUnreferenced && followsRecovery {
+		err = c.checkBucketSurvives(ctx, unresolved)
+	}
 	switch {
-	case hasInvalidKey || response.GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED:
+	case hasInvalidKey || (isUnreferenced && err == nil):
 		c.blobs.discardIncoming(location) // A stalled write must not publish it later.
 		err := c.blobs.freeBlob(location, unresolved.owner)
 		if err != nil && !errors.Is(err, errOtherOwner) && !errors.Is(err, errForeignLocation) {
@@ -163,7 +167,7 @@ func (c collector) resolveLabel(ctx context.Context, name string, unresolved lab
 			return err
 		}
 	case followsRecovery && errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET):
-		slog.Warn("keeping a blob whose bucket ID is of another region", "location", location, "error", err)
+		slog.Warn("keeping a blob whose bucket the index does not have", "location", location, "error", err)
 	case err != nil || response.State == cellindexv1.ResolveLocationResponse_PENDING:
 		return err
 	}

@@ -69,6 +69,18 @@ func (c collector) checkHistories(ctx context.Context, buckets labelsByName) (er
 	return err
 }
 
+// checkBucketSurvives fails with NO_SUCH_BUCKET unless the bucket of lost still has its ID. A new bucket with that
+// name references no blob of one that was lost as a whole, although an import can bring back all of them.
+func (c collector) checkBucketSurvives(ctx context.Context, lost label) error {
+	current, err := c.index.GetBucket(ctx,
+		&cellindexv1.GetBucketRequest{Account: lost.Account, Bucket: lost.Bucket, OmitSpanTime: true})
+	if err == nil && current.Bucket.BucketId != lost.BucketID {
+		return cellindexv1.Errorf(cellindexv1.Error_NO_SUCH_BUCKET,
+			"bucket %q has the ID %s, expected %s", lost.Bucket, current.Bucket.BucketId, lost.BucketID)
+	}
+	return err
+}
+
 // markUnresolved links into unresolvedDirectory each label of buckets that has another history ID than its bucket.
 // The link's name ends with the new ID, so that an answer from the earlier history cannot remove it.
 func (s blobStore) markUnresolved(ctx context.Context, buckets labelsByName) error {

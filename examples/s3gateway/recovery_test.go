@@ -12,6 +12,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
 // findReplicas returns the cell of testBucket and the nodes of its replicas.
@@ -90,4 +92,34 @@ func TestRecoveryFreesOnlyTheBytesOfLostWrites(t *testing.T) {
 	h.waitUntilBlobCount(2)
 	require.Equal(t, "abc", requireResult(h.readObject("kept", s3.GetObjectInput{}))(t))
 	require.Equal(t, "jkl", requireResult(h.readObject("later", s3.GetObjectInput{}))(t))
+}
+
+// waitUntilHistoryIsResolved returns once the collector has resolved the labels of testBucket in its present history.
+func (h *harness) waitUntilHistoryIsResolved() {
+	index, blobs := h.connectToIndex(), blobStore{directory: h.getPath("objects")}
+	bucket := requireResult(index.GetBucket(h.t.Context(),
+		&cellindexv1.GetBucketRequest{Account: testAccount, Bucket: *testBucket}))(h.t)
+	name := formatHistoryName(owner{Account: testAccount, Bucket: *testBucket})
+	h.waitUntil("the labels are resolved", func() bool {
+		known, _ := blobs.readLabel(historiesDirectory, name)
+		return known.HistoryID == bucket.HistoryId && h.countFiles(unresolvedDirectory) == 0
+	})
+}
+
+func TestBytesOfALostBucketOutliveANewBucketWithItsName(t *testing.T) {
+	h := startHarness(t)
+	address, createBucket := testAccount+"/"+*testBucket, func() {
+		requireResult(h.s3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: testBucket}))(t)
+	}
+	requireResult(h.s3.DeleteBucket(t.Context(), &s3.DeleteBucketInput{Bucket: testBucket}))(t)
+	h.loseWrites(func() {
+		createBucket()
+		requireResult(h.putObject("lost", "abc", s3.PutObjectInput{}))(t)
+		h.runCLI("bucket", "export", address, h.getPath("export"))
+	})
+	createBucket() // Many S3 clients do that before each upload.
+	h.waitUntilHistoryIsResolved()
+
+	h.runCLI("bucket", "import", address, h.getPath("export"), "--accept-unverified-locations")
+	require.Equal(t, "abc", requireResult(h.readObject("lost", s3.GetObjectInput{}))(t))
 }
