@@ -157,6 +157,7 @@ func (m *SpanRecord) CloneVT() *SpanRecord {
 	r.Lineage = m.Lineage
 	r.LineageResumeTime = m.LineageResumeTime
 	r.LostReleaseTime = m.LostReleaseTime
+	r.PassedResumeTime = m.PassedResumeTime
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Span }); ok {
 			r.Span = vtpb.CloneVT()
@@ -821,6 +822,9 @@ func (this *SpanRecord) EqualVT(that *SpanRecord) bool {
 		return false
 	}
 	if this.LostReleaseTime != that.LostReleaseTime {
+		return false
+	}
+	if this.PassedResumeTime != that.PassedResumeTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1809,6 +1813,11 @@ func (m *SpanRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.PassedResumeTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedResumeTime))
+		i--
+		dAtA[i] = 0x68
 	}
 	if m.LostReleaseTime != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostReleaseTime))
@@ -3130,6 +3139,9 @@ func (m *SpanRecord) SizeVT() (n int) {
 	}
 	if m.LostReleaseTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostReleaseTime))
+	}
+	if m.PassedResumeTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassedResumeTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4555,6 +4567,25 @@ func (m *SpanRecord) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.LostReleaseTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PassedResumeTime", wireType)
+			}
+			m.PassedResumeTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.PassedResumeTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -50,6 +50,8 @@ type restoreAttempt struct {
 	arrivalTime time.Duration
 	// readsSource means that the attempt reads the backup of the region's source, whose cells have the same IDs.
 	readsSource bool
+	// isUnfinished means that the bucket has withheld its locations since an earlier attempt passed the checks.
+	isUnfinished bool
 }
 
 // isOwnCell reports whether the backup of id that the attempt reads is that of the leader's cell.
@@ -120,6 +122,7 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 	if err != nil {
 		return nil, err
 	}
+	a.isUnfinished = isUnfinished
 	if isInherited, err := a.isInherited(); err != nil {
 		return nil, err
 	} else if isInherited && isUnfinished {
@@ -173,12 +176,13 @@ func (a restoreAttempt) restoreFrom(
 	return apply(earlier, restore)
 }
 
-// checkLocations covers the deliveries that recoveries have lost since earlier. The bucket records the others.
+// checkLocations covers what the bucket does not record: the deliveries that recoveries have lost since earlier,
+// and the lost writes that ResolveLocation has called unreferenced.
 func (a restoreAttempt) checkLocations(earlier *PastState) error {
 	if a.readsSource {
 		return nil // finishInheritedRestore has checked the sources.
 	}
-	record, spanTime, err := earlier.Ownership.DateCopy(a.order.Key, earlier.step.from.Cell)
+	record, stateTime, err := earlier.Ownership.DateCopy(a.order.Key, earlier.step.from.Cell)
 	if err != nil {
 		return err
 	}
@@ -187,7 +191,10 @@ func (a restoreAttempt) checkLocations(earlier *PastState) error {
 	if current == nil {
 		return cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL, "%v no longer owns the bucket", a.cell)
 	}
-	return a.checkAccepted(locationcheck.CheckEarlierCopy(record, spanTime, *current))
+	if !a.isUnfinished {
+		current = new(current.AddPassedResumption(a.leader.GetReleasedTime()))
+	}
+	return a.checkAccepted(locationcheck.CheckEarlierCopy(record, stateTime, *current))
 }
 
 func (a restoreAttempt) checkAccepted(verdict locationcheck.Verdict) error {

@@ -148,6 +148,16 @@ func TestEarlierCopyNeedsAProofOfEachLaterRecovery(t *testing.T) {
 	require.Equal(t, Freed, checkCopy(initial, limit, last))
 	require.Equal(t, Safe, checkCopy(unverified, unverifiedTime, last))
 
+	// A limit before a resumption frees only what precedes it, and a later one also what the resumption has lost.
+	now = time.Hour
+	resumed := recoverState(initial, nil, true)
+	resumeTime := now
+	require.Equal(t, Safe, checkCopy(initial, limit+1, recoverState(resumed, new(limit), true)))
+	require.Equal(t, Freed, checkCopy(initial, limit, recoverState(resumed, new(limit), true)))
+	passed := recoverState(recoverState(resumed, &resumeTime, true), new(limit), true)
+	require.Equal(t, Freed, checkCopy(initial, resumeTime+time.Minute, passed))
+	require.Equal(t, Safe, checkCopy(resumed, resumeTime+time.Minute, passed))
+
 	disputed := last.ResumeSpans(ownership.NewState(1), now+time.Hour, ownership.MinResumeTime, history+1)
 	require.Equal(t, Unverified, checkCopy(last, now, disputed))
 

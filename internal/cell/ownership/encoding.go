@@ -169,6 +169,7 @@ func encodeRecord(record Record) *peerpb.SpanRecord {
 		Lineage:           int64(record.Lineage),
 		LineageResumeTime: int64(record.LineageResumeTime),
 		LostReleaseTime:   int64(record.ReleasedTime),
+		PassedResumeTime:  int64(record.PassedResumeTime),
 	}
 }
 
@@ -186,6 +187,7 @@ func parseRecord(message *peerpb.SpanRecord) (Record, error) {
 			Lineage:           time.Duration(message.Lineage),
 			LineageResumeTime: time.Duration(message.LineageResumeTime),
 			ReleasedTime:      time.Duration(message.LostReleaseTime),
+			PassedResumeTime:  time.Duration(message.PassedResumeTime),
 		},
 	}, err
 }

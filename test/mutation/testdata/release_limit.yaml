@@ -107,3 +107,10 @@ SuccessorCountsAsALostHistory:
   original: l.Limiter.histories.recordRequest(historyID, now) + record.TimeOffset
   replacement: min(l.Limiter.histories.recordRequest(historyID, now), 0) + record.ResumeTime
   tests: TestWriteOfALostHistoryIsResolvedAfterTheGracePeriod
+
+WallClockDecidesWhetherLostWritesAreFreed:
+  package: internal/cell/locationcheck
+  original: earlier.ResumeTime < current.PassedResumeTime
+  replacement: current.PassedResumeTime < 0
+  tests: TestNoClockRestoresALostWriteWhoseLocationIsUnreferenced
+  test_package: internal/testing/simulation
