@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -39,7 +40,25 @@ func (r *hostedReplica) openFiles() (*replicaFiles, error) {
 }
 
 func (h *Host) openFiles(replicaPath string) (*replicaFiles, error) {
-	files, err := openFilesWith(h.config.Engine, h.config.Directory.FS(), trimAndOpenLog, replicaPath)
+	return h.openFilesWithLog(replicaPath, trimAndOpenLog)
+}
+
+// openFilesForRun reads the log in a replay slot. storeOpenDuration does not depend on the size of the store.
+func (r *hostedReplica) openFilesForRun() (_ *replicaFiles, storeOpenDuration time.Duration, _ error) {
+	startTime := time.Now()
+	openLog := func(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.Log, error) {
+		storeOpenDuration = time.Since(startTime)
+		if err := raftlog.Trim(fs, directory, flushedIndex); err != nil {
+			return nil, err
+		}
+		return raftlog.OpenWithReadLimit(fs, directory, r.runInReplaySlot)
+	}
+	files, err := r.host.openFilesWithLog(r.host.config.Directory.ReplicaPath(r.name), openLog)
+	return files, storeOpenDuration, err
+}
+
+func (h *Host) openFilesWithLog(replicaPath string, openLog openLogFunc) (*replicaFiles, error) {
+	files, err := openFilesWith(h.config.Engine, h.config.Directory.FS(), openLog, replicaPath)
 	if errors.Is(err, os.ErrNotExist) {
 		// A replica's directory gets its name only once it is complete.
 		return nil, fmt.Errorf("%w: %w", kv.ErrCorruption, err)

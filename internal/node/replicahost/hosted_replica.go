@@ -60,6 +60,8 @@ type hostedReplica struct {
 	markReleased func()
 	// inspectionDue makes the monitor inspect the cell before its next tick.
 	inspectionDue chan struct{}
+	// startup is nil unless the process started with the replica.
+	startup *startupReplays
 	// waitingTasks passes a task to a replica that waits for admission.
 	waitingTasks chan func(*replica.Replica)
 
@@ -165,7 +167,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 			err = fmt.Errorf("%w: %v", replica.ErrPanic, value)
 		}
 	}()
-	files, err := r.openFiles()
+	files, storeOpenDuration, err := r.openFilesForRun()
 	if err != nil {
 		return err
 	}
@@ -185,7 +187,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		Logger:        r.logger,
 	})
 	damage := newDamageState()
-	started, err := replica.Start(replica.Config{
+	config := replica.Config{
 		ReplicaID:    manifest.ReplicaId,
 		Descriptor:   manifest.Cell,
 		Log:          files.log,
@@ -201,6 +203,11 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 
 		LeaderDelayAllowance: getLeaderDelayAllowance(r.name.Cell),
 		FollowersProbeLeader: r.name.Cell == routing.ControlCell,
+	}
+	var started *replica.Replica
+	err = r.runInReplaySlot(func() (err error) {
+		started, err = replica.Start(config)
+		return err
 	})
 	if err != nil {
 		return err
@@ -212,6 +219,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 	defer files.store.AfterFailure(started.Fail)()
 	started.ReportAddress(manifest.ReplicaId, r.host.config.Self.Address)
 	finishReplay()
+	r.yieldToReplays(storeOpenDuration)
 
 	isAdmitted := r.waitForAdmission(started)
 	if isAdmitted {

@@ -5,15 +5,13 @@ import (
 	"slices"
 	"time"
 
-	"golang.org/x/sync/errgroup"
-
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const (
-	// replaySlotTimeout keeps a stalled replay from blocking the following ones.
-	replaySlotTimeout = 10 * time.Second
+	// Opening a store takes seven syncs. Beyond saturatedOpenDuration, they have waited in the disk's queue.
+	saturatedOpenDuration = time.Second
 	// electionWaitTimeout bounds the time for which a cell that has no majority
 	// withholds compactions from the cells that serve.
 	electionWaitTimeout  = 5 * time.Second
@@ -60,18 +58,50 @@ func (i *instance) preloadMetadata() {
 }
 
 func (h *Host) replayInOrder(stored []*hostedReplica) {
-	var replays errgroup.Group
 	// A second replay uses a single core while the first waits for the disk.
-	replays.SetLimit(max(2, scheduling.GetCoreCount()))
+	startup := &startupReplays{stored: stored, slots: replaySlots{freeCount: max(2, scheduling.GetCoreCount())}}
 	for _, r := range stored {
-		replays.Go(func() error {
-			r.start()
-			ctx, cancel := context.WithTimeout(h.ctx, replaySlotTimeout)
-			defer cancel()
-			return concurrent.WaitForClose(ctx, r.replayed)
-		})
+		r.startup = startup
+		r.start()
 	}
-	_ = replays.Wait() // A replay that timed out continues.
+	for _, r := range stored {
+		ctx, cancel := context.WithTimeout(h.ctx, replaySlotTimeout)
+		_ = concurrent.WaitForClose(ctx, r.replayed) // A replay that timed out continues.
+		cancel()
+	}
+}
+
+// startupReplays coordinates the replicas with which the process started.
+type startupReplays struct {
+	stored []*hostedReplica
+	slots  replaySlots
+}
+
+// runInReplaySlot has no limit unless the process started with the replica.
+func (r *hostedReplica) runInReplaySlot(work func() error) error {
+	if r.startup == nil {
+		return work()
+	}
+	return r.startup.slots.runInSlot(r.runContext, r.name.Cell, work)
+}
+
+// yieldToReplays waits while the node's other replicas finish their replays, if opening the store has shown a
+// saturated disk. The writes of the cells that serve would otherwise keep the last ones from opening.
+func (r *hostedReplica) yieldToReplays(storeOpenDuration time.Duration) {
+	if r.startup == nil || storeOpenDuration < saturatedOpenDuration {
+		return
+	}
+	pending, progressTime := slices.Clone(r.startup.stored), time.Now()
+	for time.Since(progressTime) < replaySlotTimeout {
+		previousCount := len(pending)
+		pending = slices.DeleteFunc(pending, (*hostedReplica).isReplayed)
+		if len(pending) < previousCount {
+			progressTime = time.Now()
+		}
+		if len(pending) == 0 || !concurrent.Sleep(r.runContext, getDelayUntilTick(peerPollInterval)) {
+			return
+		}
+	}
 }
 
 // waitForLeaders returns the replicas that can run and still know no leader.

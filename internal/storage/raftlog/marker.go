@@ -45,14 +45,23 @@ func (m *syncMarker) verifySize(last *segment, size int64) error {
 	if _, err := m.file.ReadAt(m.content[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	if expected := decodeMarkerRecord(m.content[markerRecordSize:], sequenceSalt); last.sequence < expected {
+	if expected := m.getSequence(); last.sequence < expected {
 		return fmt.Errorf("%w: the last segment is %d, expected at least %d", kv.ErrCorruption, last.sequence, expected)
 	}
-	if expected := decodeMarkerRecord(m.content[:], last.header.Salt); uint64(size) < expected {
+	if expected := m.getSize(last); uint64(size) < expected {
 		return fmt.Errorf("%w: segment %d has %d valid bytes, expected at least %d",
 			kv.ErrCorruption, last.sequence, size, expected)
 	}
 	return nil
+}
+
+func (m *syncMarker) getSequence() uint64 {
+	return decodeMarkerRecord(m.content[markerRecordSize:], sequenceSalt)
+}
+
+// getSize returns 0 if the marker is that of another segment.
+func (m *syncMarker) getSize(synced *segment) uint64 {
+	return decodeMarkerRecord(m.content[:], synced.header.Salt)
 }
 
 func encodeMarkerRecord(record []byte, salt, value uint64) {

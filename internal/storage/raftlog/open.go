@@ -24,7 +24,17 @@ func Create(fs vfs.FS, directory string) (*Log, error) {
 // last record. Other damage is an error that wraps kv.ErrCorruption, and a
 // missing log one that wraps os.ErrNotExist.
 func Open(fs vfs.FS, directory string) (*Log, error) {
-	return newLog(fs, directory, "open", (*Log).load)
+	return OpenWithReadLimit(fs, directory, func(read func() error) error { return read() })
+}
+
+// OpenWithReadLimit is Open with all reads of segments, and none of its syncs, inside one call of limitRead.
+func OpenWithReadLimit(fs vfs.FS, directory string, limitRead func(read func() error) error) (*Log, error) {
+	return newLog(fs, directory, "open", func(l *Log) error {
+		if err := limitRead(l.load); err != nil {
+			return err
+		}
+		return l.resumeWriting()
+	})
 }
 
 func newLog(fs vfs.FS, directory, verb string, initialize func(*Log) error) (*Log, error) {
@@ -73,26 +83,7 @@ func (l *Log) load() error {
 	if len(l.segments) == 0 {
 		return fmt.Errorf("no segment: %w", os.ErrNotExist)
 	}
-	return l.continueInNewSegment()
-}
-
-// continueInNewSegment moves the last record, which is in l.record, to a new segment.
-//
-// After a failed sync the page cache can hold that record although the disk does not,
-// and a further sync does not write it. Rewriting it in place could destroy it.
-func (l *Log) continueInNewSegment() error {
-	last := l.active
-	validSize, syncContent := last.size, (*segment).syncFile
-	if len(l.record) > recordHeaderSize {
-		validSize, syncContent = last.size+int64(len(l.record)), l.syncRecord
-	}
-	if err := l.openMarker(); err != nil {
-		return err
-	}
-	if err := l.marker.verifySize(last, validSize); err != nil {
-		return err
-	}
-	return l.addSegment(last.sequence+1, last.size, syncContent)
+	return nil
 }
 
 // loadSegment applies the records of a segment, except for the last, which it leaves in l.record.
@@ -109,7 +100,7 @@ func (l *Log) loadSegment(sequence uint64) error {
 	if loaded.header, err = decodeSegmentHeader(content); err != nil {
 		return err
 	}
-	if content, err = restoreTail(content, loaded.header); err != nil {
+	if content, loaded.lastSlot, err = restoreTail(content, loaded.header); err != nil {
 		return err
 	}
 	if err := l.finishPreviousSegment(loaded); err != nil {
@@ -159,5 +150,6 @@ func (x *logIndex) applySegment(source *segment, content []byte) (lastPayload []
 			return nil, err
 		}
 		source.size, lastPayload = offset, payload
+		source.loadedRecordCount++
 	}
 }

@@ -73,7 +73,7 @@ func listCrashedDisks(t *testing.T, seed uint64) (disks []crashedDisk) {
 	// Short spares make the segments hold only a few records.
 	for range 20 {
 		sparePath := log.newSparePath()
-		require.NoError(t, createZeroedFile(fs, sparePath, random.Int64N(2*minSegmentCapacity)))
+		require.NoError(t, createZeroedFile(fs, sparePath, random.Int64N(2*minSegmentCapacity), vfs.File.Sync))
 		log.spares.addPath(sparePath)
 	}
 	var mutex sync.Mutex

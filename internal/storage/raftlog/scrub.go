@@ -52,7 +52,7 @@ func (l *Log) verifySegment(ctx context.Context, target *segment, limiter *rate.
 	}
 	if current, _ := l.getExtent(target); current.size != synced.size {
 		content = content[:synced.getTailOffset()] // The slots changed during the read.
-	} else if _, err := restoreTail(content, header); err != nil {
+	} else if _, _, err := restoreTail(content, header); err != nil {
 		return err
 	}
 	for offset := header.getRecordsOffset(); offset < int64(len(content)); {

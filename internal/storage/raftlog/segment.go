@@ -36,6 +36,8 @@ type segment struct {
 	capacity int64
 	// lastSlot is the slot that was written last.
 	lastSlot int
+	// loadedRecordCount is the number of records that Open found.
+	loadedRecordCount int
 }
 
 // extent locates the synced records of a segment.
@@ -157,11 +159,15 @@ func (l *Log) nameSegment(added *segment, sparePath string) error {
 
 // addSegment turns a spare into the active segment of a log that is being opened.
 func (l *Log) addSegment(sequence uint64, previousSize int64, syncContent func(*segment) error) error {
-	l.prepareSpare(minSegmentCapacity)
-	if err := l.spares.preparation.wait(); err != nil {
-		return err
-	}
 	sparePath := l.spares.takePath()
+	if sparePath == "" {
+		// syncContent covers the zeros.
+		sparePath = l.newSparePath()
+		skipSync := func(vfs.File) error { return nil }
+		if err := createZeroedFile(l.fs, sparePath, minSegmentCapacity, skipSync); err != nil {
+			return err
+		}
+	}
 	added, err := l.openSegment(sparePath, sequence)
 	if err != nil {
 		return err

@@ -82,29 +82,22 @@ func (l *Log) newSparePath() string {
 	return l.fs.PathJoin(l.directory, fmt.Sprintf("%016x%s", rand.Uint64(), spareSuffix))
 }
 
-// prepareSpareIfNeeded precedes the write of l.record to active.
+// prepareSpareIfNeeded precedes the write of l.record to active. A running or failed attempt prevents another.
 func (l *Log) prepareSpareIfNeeded(active *segment) {
 	leadSize := spareLeadCount * int64(len(l.record))
-	if active.capacity-active.size <= max(active.capacity/2, leadSize) {
-		capacity := max(2*active.capacity, minSegmentCapacity)
-		for capacity < min(leadSize, maxSegmentCapacity) {
-			capacity *= 2
-		}
-		l.prepareSpare(min(capacity, maxSegmentCapacity))
-	}
-}
-
-// prepareSpare starts to create a spare, unless there is one or an earlier attempt is running or has failed.
-func (l *Log) prepareSpare(capacity int64) {
-	if !l.spares.preparation.hasSucceeded() {
+	if active.capacity-active.size > max(active.capacity/2, leadSize) || !l.spares.preparation.hasSucceeded() {
 		return
 	}
 	if count, _ := l.spares.countPaths(); count > 0 {
 		return
 	}
+	capacity := max(2*active.capacity, minSegmentCapacity)
+	for capacity < leadSize {
+		capacity *= 2
+	}
 	l.spares.preparation = startBackgroundStep(func() error {
 		path := l.newSparePath()
-		if err := createZeroedFile(l.fs, path, capacity); err != nil {
+		if err := createZeroedFile(l.fs, path, min(capacity, maxSegmentCapacity), vfs.File.Sync); err != nil {
 			return err
 		}
 		l.spares.addPath(path)
@@ -112,7 +105,7 @@ func (l *Log) prepareSpare(capacity int64) {
 	})
 }
 
-func createZeroedFile(fs vfs.FS, path string, size int64) error {
+func createZeroedFile(fs vfs.FS, path string, size int64, syncFile func(vfs.File) error) error {
 	file, err := fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -124,7 +117,7 @@ func createZeroedFile(fs vfs.FS, path string, size int64) error {
 		_, err = file.WriteAt(zeros, written)
 		written += int64(len(zeros))
 		if err == nil && (written%zeroSyncSize == 0 || written >= size) {
-			err = file.Sync()
+			err = syncFile(file)
 		}
 	}
 	return errors.Join(err, file.Close())

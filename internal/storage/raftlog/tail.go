@@ -34,12 +34,14 @@ func appendSlot(buffer []byte, salt uint64, tailOffset int64, tail []byte) []byt
 }
 
 // restoreTail copies the records of the valid slots to their offsets in the content of a segment.
-func restoreTail(content []byte, header segmentHeader) ([]byte, error) {
+// lastSlot is the valid slot whose records end last.
+func restoreTail(content []byte, header segmentHeader) (_ []byte, lastSlot int, _ error) {
 	if header.Version < slotsVersion {
-		return content, nil
+		return content, 0, nil
 	}
 	// A crash damages at most the slot that was being written.
 	err := fmt.Errorf("%w: no tail slot is valid", kv.ErrCorruption)
+	var lastEnd uint64
 	for slot := 0; slot < slotCount && len(content) >= recordsOffset; slot++ {
 		payload, valid := decodeRecord(content[getSlotOffset(slot):][:blockSize], header.Salt)
 		if !valid || len(payload) < 8 {
@@ -48,9 +50,12 @@ func restoreTail(content []byte, header segmentHeader) ([]byte, error) {
 		if offset, tail := binary.LittleEndian.Uint64(payload), payload[8:]; offset <= uint64(len(content)) {
 			copiedSize := copy(content[offset:], tail)
 			content, err = append(content, tail[copiedSize:]...), nil
+			if end := offset + uint64(len(tail)); end > lastEnd {
+				lastSlot, lastEnd = slot, end
+			}
 		}
 	}
-	return content, err
+	return content, lastSlot, err
 }
 
 // recordWrite makes a record durable by writing the concatenation of parts at offset.

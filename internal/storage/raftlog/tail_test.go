@@ -88,7 +88,7 @@ func (fs *cachingFS) losePower(t *testing.T, damage func(previousContent []byte)
 }
 
 // failSyncAfter returns a closed log with syncedCount entries, whose next sync has failed.
-func failSyncAfter(t *testing.T, syncedCount uint64) (*cachingFS, model) {
+func failSyncAfter(t *testing.T, syncedCount uint64, reopensFirst bool) (*cachingFS, model) {
 	fs, synced := &cachingFS{FS: vfs.NewMem()}, model{terms: []uint64{0}}
 	log, err := Create(fs, testDirectory)
 	require.NoError(t, err)
@@ -96,6 +96,10 @@ func failSyncAfter(t *testing.T, syncedCount uint64) (*cachingFS, model) {
 		log.Append(nil, []*raftpb.Entry{newEntry(index+1, 1)})
 		syncAndSettle(t, log)
 		synced.terms = append(synced.terms, 1)
+	}
+	if reopensFirst {
+		require.NoError(t, log.Close())
+		log = openLog(t, fs)
 	}
 	fs.failsSyncs.Store(true)
 	log.Append(nil, []*raftpb.Entry{newEntry(syncedCount+1, 1)})
@@ -107,15 +111,17 @@ func failSyncAfter(t *testing.T, syncedCount uint64) (*cachingFS, model) {
 
 func TestWriteThatDestroysItsBlocksLosesNoSyncedEntry(t *testing.T) {
 	for syncedCount := range uint64(30) {
-		fs, synced := failSyncAfter(t, syncedCount)
-		fs.losePower(t, func(content []byte) { clear(content) })
-		require.True(t, synced.matchesLog(t, openLog(t, fs)), "%d synced entries", syncedCount)
+		for _, reopensFirst := range []bool{false, true} {
+			fs, synced := failSyncAfter(t, syncedCount, reopensFirst)
+			fs.losePower(t, func(content []byte) { clear(content) })
+			require.True(t, synced.matchesLog(t, openLog(t, fs)), "%d synced entries", syncedCount)
+		}
 	}
 }
 
 func TestOpenAfterAFailedSyncPresentsOnlyDurableEntries(t *testing.T) {
 	for syncedCount := range uint64(30) {
-		fs, presented := failSyncAfter(t, syncedCount)
+		fs, presented := failSyncAfter(t, syncedCount, false)
 		reopened := openLog(t, fs)
 		if reopened.LastIndex() > syncedCount {
 			presented.terms = append(presented.terms, 1)

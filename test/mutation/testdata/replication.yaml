@@ -44,6 +44,24 @@ SecondRecordPrecedesTheMarker:
   replacement: ''
   tests: TestLostSegmentWithTwoSyncedRecordsIsCorruption
 
+UnmarkedRecordCountsAsDurable:
+  package: internal/storage/raftlog
+  original: if isMarked {
+  replacement: if isMarked || true {
+  tests: TestOpenAfterAFailedSyncPresentsOnlyDurableEntries
+
+LastRecordIsNotComparedWithTheDisk:
+  package: internal/storage/raftlog
+  original: '&& bytes.Equal(expected, actual)'
+  replacement: '|| bytes.Equal(expected, actual)'
+  tests: TestOpenContinuesTheLastSegmentOnlyIfTheDiskHasItsLastRecord
+
+OpenForgetsTheLastSlot:
+  package: internal/storage/raftlog
+  original: lastSlot, lastEnd = slot, end
+  replacement: lastEnd = end
+  tests: TestWriteThatDestroysItsBlocksLosesNoSyncedEntry
+
 ResponsePrecedesSync:
   package: internal/replica
   original: w.queue = append(w.queue, write)
