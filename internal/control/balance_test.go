@@ -125,6 +125,20 @@ func TestNodeThatDeclinesLeadershipReceivesNone(t *testing.T) {
 	})
 }
 
+func TestLeadersAreNotBalancedWhileAllDisksAreSlow(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 3, rackCount: 3, cellCount: 6}, func(t *testing.T, r *testRegion) {
+		nodes := []string{"node-01", "node-02", "node-03"}
+		r.SetMachine(controltest.Machine{CallDelay: time.Second}, nodes...)
+		r.requireAccepted(maintenance, "node-03")
+		r.releaseNodes(maintenance, "node-03")
+		transferCount, _ := r.countActions(time.Minute)
+		require.Zero(t, transferCount)
+		r.SetMachine(controltest.Machine{}, nodes...)
+		transferCount, _ = r.countActions(time.Minute)
+		require.Positive(t, transferCount)
+	})
+}
+
 func TestNewLeaderKeepsItsLeadershipAtFirst(t *testing.T) {
 	runInRegion(t, topology{nodeCount: 6, rackCount: 3, cellCount: 12}, func(t *testing.T, r *testRegion) {
 		r.startLoad(1000)

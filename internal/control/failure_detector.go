@@ -74,7 +74,7 @@ func (d *failureDetector) update(
 				d.fullSince[member.Node] = cmp.Or(previous.fullSince[member.Node], now)
 			}
 			key := memberKey{cell.ID, member.Id}
-			if !member.Healthy && cell.Status.Serving && !isReplicating(cell, member) {
+			if !member.Healthy && cell.Status.Serving && !isReplicating(cell, member) && !sharesSlowness(cell, member) {
 				d.unhealthySince[key] = cmp.Or(previous.unhealthySince[key], now)
 			}
 		}
@@ -153,6 +153,21 @@ func (d *failureDetector) listPenalizedNodes() []string {
 // overrules the control cell, which may be the only one that cannot reach it.
 func isReplicating(cell *status.CellView, member *cellindexv1.CellReplicaStatus) bool {
 	return cell.FindProgress(member.Id).GetHealthy()
+}
+
+// sharesSlowness reports whether member is one of a majority of voters that answer their leader but do not keep up.
+// Their disks are then slow, and a copy would add to that.
+func sharesSlowness(cell *status.CellView, member *cellindexv1.CellReplicaStatus) bool {
+	isSlow := func(member *cellindexv1.CellReplicaStatus) bool {
+		return member.Voter && cell.FindProgress(member.Id).GetActive() && !isReplicating(cell, member)
+	}
+	slowCount := 0
+	for _, other := range cell.Status.Replicas {
+		if isSlow(other) {
+			slowCount++
+		}
+	}
+	return isSlow(member) && 2*slowCount > len(cell.Status.Voters)
 }
 
 // hasFailed reports whether member should be replaced. A replica of a cell that

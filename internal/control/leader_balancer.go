@@ -28,6 +28,8 @@ const (
 	minLeadershipAge = 10 * time.Second
 	// minHotLeadershipAge replaces it for a hot cell that has a stronger voter.
 	minHotLeadershipAge = 2 * time.Second
+	// maxDestinationDelay bounds the call delay of a new leader. A transfer stops the writes for several times that.
+	maxDestinationDelay = 250 * time.Millisecond
 	// destinationProbeTimeout is short, because commands wait for the round.
 	destinationProbeTimeout = time.Second
 	// A round transfers one leader per nodesPerTransfer nodes, and at least minTransferLimit.
@@ -180,11 +182,17 @@ func (b *leaderBalancer) describeLeaderships() (cells []placement.CellLeadership
 			next.Candidates = b.listCandidates(cell, reserved, minLeaderUptime)
 		}
 		next.Candidates = slices.DeleteFunc(next.Candidates, func(node string) bool {
-			return b.formerLeaders.isDelayed(cellNode{cell.ID, node})
+			return b.formerLeaders.isDelayed(cellNode{cell.ID, node}) || findCallDelay(cell, node) > maxDestinationDelay
 		})
 		cells = append(cells, next)
 	}
 	return cells
+}
+
+// findCallDelay returns what the leader of cell has measured for the member on node.
+func findCallDelay(cell *status.CellView, node string) time.Duration {
+	member := peerpb.FindMemberOn(cell.Leader.Status.Cell.Members, node)
+	return time.Duration(cell.FindProgress(member.GetReplicaId()).GetCallDelayNanoseconds())
 }
 
 func (b *leaderBalancer) transferLeaders(ctx context.Context, transfers []placement.LeaderTransfer) {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/control/controltest"
 	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/testing/faultnet"
 )
@@ -93,6 +94,19 @@ func TestNodeThatOnlyTheControlCellCannotReachIsNotRepaired(t *testing.T) {
 		time.Sleep(2 * settleDuration)
 		require.Equal(t, voters, r.listFirstCellVoters())
 		r.requireRefused(maintenance, voters[2])
+	})
+}
+
+func TestLaggingVoterIsRepairedOnlyWhileMostVotersKeepUp(t *testing.T) {
+	runInRegion(t, topology{nodeCount: 6, rackCount: 3, cellCount: 1}, func(t *testing.T, r *testRegion) {
+		voters := r.listFirstCellVoters()
+		r.SetMachine(controltest.Machine{IsLagging: true}, voters...)
+		time.Sleep(extendedRepairDelay + time.Minute)
+		require.Zero(t, r.Statistics().CopyCount)
+
+		r.SetMachine(controltest.Machine{}, voters[:2]...)
+		time.Sleep(extendedRepairDelay + time.Minute)
+		require.NotContains(t, r.listFirstCellVoters(), voters[2])
 	})
 }
 

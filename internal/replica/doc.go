@@ -142,8 +142,13 @@
 //     their own (election).
 //     TestVotersLeadInDescriptorOrderWithOneElectionEach, TestPartialPartitionsKeepLeader.
 //   - On a slow network, a leader replaces most calls of Tick by MsgBeat, which lengthens the quorum check
-//     (Replica.sendHeartbeatLocked), and a pre-candidate withholds grants from the library (election.isDeferring).
+//     (Replica.sendHeartbeatLocked).
 //     TestFailoverWithLongRoundTripsTakesOneElection.
+//   - A pre-candidate that has granted one to a lower ID withholds pre-votes from the library (election.isDeferring).
+//     TestCrossingPreVotesDoNotSplitTheVote.
+//   - A candidate sends the pre-votes of its next campaign itself, and calls Campaign at the first response
+//     (election.requestPreVotes). A voter withholds pre-votes while votes are being synced (election.awaitsVoteSyncs).
+//     TestElectionOnSlowDisksTakesOneTerm, TestLateVoterDoesNotEndAnElectionOnSlowDisks.
 //   - An empty replica, or one that has promised a lease, withholds vote requests from the
 //     library (election.receiveVoteRequest).
 //     TestWipedReplicaDoesNotVote, TestEachGrantOfALeaseExcludesAVote.

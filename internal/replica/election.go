@@ -26,6 +26,8 @@ const (
 	voteSyncFactor = 2
 	// On a slow network, a replica gives a candidate candidateRoundTripCount round trips after a vote or pre-vote.
 	candidateRoundTripCount = 2
+	// minDeferralTicks is how long a pre-candidate leaves the term to another on any network.
+	minDeferralTicks = 2
 )
 
 // election decides when a replica without a leader campaigns.
@@ -37,6 +39,7 @@ const (
 type election struct {
 	local      *localState
 	raft       *raftNode
+	outbox     *outbox
 	log        *logView
 	lease      *lease
 	speed      *speedMonitor
@@ -55,6 +58,10 @@ type election struct {
 	campaignCount, voteCount int
 	// voteTick is the tick of the last vote, if voteCount is positive.
 	voteTick uint64
+	// voteSyncEndTime ends the wait that the sync of the last vote has caused.
+	voteSyncEndTime time.Time
+	// requestedTerm is the term of the last requestPreVotes.
+	requestedTerm uint64
 	// deferredTerm is 0, or the term of the last pre-vote for a lower replica ID. The first was at deferredTick.
 	deferredTerm, deferredTick uint64
 	// transferOrder is nil or a leader's order to campaign, received at transferOrderTick.
@@ -126,8 +133,32 @@ func (e *election) startCampaign() {
 		e.campaignCount++
 		// The response to a ping then precedes the one to the pre-vote.
 		e.roundTrips.pingVoters()
-		_ = e.raft.Campaign() // It only ever returns nil.
+		if e.raft.isCandidate() {
+			e.requestPreVotes()
+		} else {
+			_ = e.raft.Campaign() // It only ever returns nil.
+		}
 	}
+}
+
+// requestPreVotes begins the next campaign of a candidate, which raft would make discard the votes that are still being
+// synced. A voter's response follows its vote, so the candidacy lasts until one arrives.
+func (e *election) requestPreVotes() {
+	e.requestedTerm = e.raft.term() + 1
+	for _, voter := range e.local.descriptor.Load().ListVoters() {
+		if voter.ReplicaId != e.local.id {
+			e.outbox.sendMessage(&peerpb.RaftMessage{
+				Type: peerpb.RaftMessage_PRE_VOTE, To: voter.ReplicaId, Term: e.requestedTerm,
+				LogTerm: e.log.lastTerm, Index: e.log.lastIndex,
+			})
+		}
+	}
+}
+
+// isAnswerToCandidate reports whether response answers requestPreVotes.
+func (e *election) isAnswerToCandidate(response *peerpb.RaftMessage) bool {
+	return response.Type == peerpb.RaftMessage_PRE_VOTE_RESPONSE && e.raft.isCandidate() &&
+		e.requestedTerm == e.raft.term()+1 && (response.Reject || response.Term == e.requestedTerm)
 }
 
 // awaitsCandidate reports whether the network is too slow for a candidate to have used a grant of grantTick.
@@ -135,10 +166,11 @@ func (e *election) awaitsCandidate(grantTick uint64) bool {
 	return e.local.ticksSince(grantTick) < candidateRoundTripCount*e.local.slowRoundTripTicks
 }
 
-// isDeferring reports whether this replica leaves the next term to a pre-candidate with a lower ID. On a slow
-// network, campaignStagger is shorter than the way of a pre-vote, so both would become candidates and split the vote.
+// isDeferring reports whether this replica leaves the next term to a pre-candidate with a lower ID. If their
+// pre-votes cross, both would become candidates and split the vote, which on slow disks costs several syncs.
 func (e *election) isDeferring() bool {
-	return e.deferredTerm == e.raft.term()+1 && e.awaitsCandidate(e.deferredTick)
+	isRecent := e.local.ticksSince(e.deferredTick) < minDeferralTicks || e.awaitsCandidate(e.deferredTick)
+	return e.deferredTerm == e.raft.term()+1 && isRecent
 }
 
 func (e *election) receiveTransferOrder(order *peerpb.RaftMessage) {
@@ -172,9 +204,16 @@ func (e *election) observeLogSync(duration time.Duration) {
 	if e.raft.hasLeader() || e.voteCount == 0 {
 		return
 	}
-	if delay := min(voteSyncFactor*duration, electionTimeout<<maxVoteBackoff); delay > time.Until(e.deadline) {
+	delay := min(voteSyncFactor*duration, electionTimeout<<maxVoteBackoff)
+	e.voteSyncEndTime = time.Now().Add(delay)
+	if e.voteSyncEndTime.After(e.deadline) {
 		e.scheduleCampaign(delay)
 	}
+}
+
+// awaitsVoteSyncs reports whether the election in which this replica has voted may still wait for a disk.
+func (e *election) awaitsVoteSyncs() bool {
+	return e.voteCount > 0 && (e.isWritingLog() || time.Now().Before(e.voteSyncEndTime))
 }
 
 func (e *election) receiveVoteRequest(message *peerpb.RaftMessage) {
@@ -188,6 +227,9 @@ func (e *election) receiveVoteRequest(message *peerpb.RaftMessage) {
 	if isNewCampaign && message.From == e.raft.leaderID() {
 		e.raft.dropLeader()
 		e.raft.drainReady()
+		return
+	}
+	if isNewCampaign && e.awaitsVoteSyncs() {
 		return
 	}
 	// A leader gives up its lease before it orders a successor to campaign.
@@ -208,6 +250,10 @@ func (e *election) observeVoteRequest(request *peerpb.RaftMessage) {
 }
 
 func (e *election) receiveVoteResponse(response *peerpb.RaftMessage) {
+	if e.isAnswerToCandidate(response) {
+		_ = e.raft.Campaign()
+		e.raft.drainReady()
+	}
 	if response.Type == peerpb.RaftMessage_PRE_VOTE_RESPONSE && !response.Reject && e.isDeferring() {
 		return
 	}

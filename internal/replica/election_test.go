@@ -133,6 +133,20 @@ func TestSplitVoteResolvesInNextTerm(t *testing.T) {
 	})
 }
 
+func TestCrossingPreVotesDoNotSplitTheVote(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		putValues(t, leader, "key", 1)
+		time.Sleep(time.Second)
+		term := leader.Replica().TermState().Term
+		// The delay exceeds the time between the campaigns of two voters.
+		g.SetFilter(func(_, _ *node, _ *peerpb.RaftMessage) deliveryRule {
+			return deliveryRule{Delay: 40 * time.Millisecond}
+		})
+		leader.Crash()
+		require.Equal(t, term+1, g.WaitForLeader().Replica().TermState().Term)
+	})
+}
+
 func TestFailedTransferResumesWrites(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		g.SetFilter(func(_, _ *node, message *peerpb.RaftMessage) deliveryRule {

@@ -78,7 +78,7 @@ func (r *Replica) deliverResponsesLocked(responses []*raftpb.Message) {
 }
 
 func (r *Replica) observeLogSyncLocked(duration time.Duration) {
-	r.speed.logSync.Add(duration)
+	r.speed.logSync.addSample(duration)
 	r.election.observeLogSync(duration)
 	r.local.counters.LogSyncs++
 	r.local.counters.LogSyncNanoseconds += uint64(duration)

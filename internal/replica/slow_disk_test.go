@@ -120,9 +120,10 @@ func TestRequestedTransferSucceedsOnSlowDisks(t *testing.T) {
 
 func TestElectionOnSlowDisksTakesOneTerm(t *testing.T) {
 	for name, durations := range map[string][2]time.Duration{
-		"equal":               {time.Second, time.Second},
-		"candidate is slower": {5 * time.Second, 3 * time.Second},
-		"voter is slower":     {3 * time.Second, 5 * time.Second},
+		"equal":                  {time.Second, time.Second},
+		"candidate is slower":    {5 * time.Second, 3 * time.Second},
+		"voter is slower":        {3 * time.Second, 5 * time.Second},
+		"only the voter is slow": {0, 8 * time.Second},
 	} {
 		t.Run(name, func(t *testing.T) {
 			runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
@@ -137,4 +138,19 @@ func TestElectionOnSlowDisksTakesOneTerm(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestLateVoterDoesNotEndAnElectionOnSlowDisks(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, late *node) {
+		putValues(t, late, "key", 1)
+		time.Sleep(time.Second)
+		term := late.Replica().TermState().Term
+		slowDownLogWrites(t, 3*time.Second, g.ListOthers(late)...)
+		late.Crash()
+		time.Sleep(time.Second)
+		late.Restart()
+		late.Replica().AdoptTerm(term + 1)
+		time.Sleep(20 * time.Second)
+		require.Equal(t, term+1, g.WaitForLeader().Replica().TermState().Term)
+	})
 }

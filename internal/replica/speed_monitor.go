@@ -22,6 +22,8 @@ const (
 	slowMargin = 15 * time.Millisecond
 	// congestionFactor times the excess delay of the node's peers does not count against a leader.
 	congestionFactor = 5
+	// Two consecutive log syncs of minSustainedSync show a slow disk.
+	minSustainedSync = 250 * time.Millisecond
 	// slowTickLimit is the excess of slow ticks over others at which a leader transfers the leadership.
 	slowTickLimit = 10
 	// declineTicks is how long a replica declines the leadership after the transferPolicy
@@ -45,7 +47,7 @@ type speedMonitor struct {
 	hasOtherHotReplica func(routing.CellID) bool
 	getCellQueueDelay  func(routing.CellID) time.Duration
 
-	logSync scheduling.RecentDelay
+	logSync logSyncMeter
 
 	// A follower measures its round trips while its leader asks for them, which is isProbingRequested. On a
 	// congested link that answer takes seconds, so it also measures them while its node leads no cell.
@@ -56,7 +58,9 @@ type speedMonitor struct {
 	declineEndTick uint64
 }
 
-func (m *speedMonitor) getLocalDelay() time.Duration { return m.process.Delay() + m.logSync.Median() }
+func (m *speedMonitor) getLocalDelay() time.Duration {
+	return m.process.Delay() + m.logSync.estimateDuration()
+}
 
 func (m *speedMonitor) getCellID() routing.CellID {
 	return routing.CellID(m.local.descriptor.Load().CellId)
@@ -194,4 +198,24 @@ func (m *speedMonitor) receiveProbeResponse(response *peerpb.RaftMessage) {
 	if probed := m.probed[response.From]; probed != nil {
 		probed.recordAnswer(response.ReadRound, time.Now())
 	}
+}
+
+// logSyncMeter estimates the duration of the next log sync.
+type logSyncMeter struct {
+	recent scheduling.RecentDelay
+	// sustained is the shorter of the last two samples.
+	last, sustained time.Duration
+}
+
+func (m *logSyncMeter) addSample(duration time.Duration) {
+	m.recent.Add(duration)
+	m.last, m.sustained = duration, min(m.last, duration)
+}
+
+// estimateDuration does not wait for the third slow sample that the median needs, because an election gives only two.
+func (m *logSyncMeter) estimateDuration() time.Duration {
+	if m.sustained >= minSustainedSync {
+		return max(m.recent.Median(), m.sustained)
+	}
+	return m.recent.Median()
 }

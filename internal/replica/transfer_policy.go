@@ -57,7 +57,7 @@ func (p *transferPolicy) leaveIfAllowedLocked(lead *leadership, cause transferCa
 	p.local.logger.Warn("transferring leadership because "+cause.description,
 		"delay", cause.delay,
 		"process_delay", p.speed.process.Delay(),
-		"log_sync", p.speed.logSync.Median(),
+		"log_sync", p.speed.logSync.estimateDuration(),
 		"successor", successor.id,
 		"successor_delay", successor.estimateCallDelay(now))
 	p.recordAttempt()
@@ -152,7 +152,7 @@ func (p *transferPolicy) leaveIfSlowLocked(lead *leadership) {
 // getSharedSyncDelayLocked returns the leader's log sync if it is long and every majority includes
 // a voter whose sync is similar, and otherwise 0. Writes would wait for it under any leader.
 func (p *transferPolicy) getSharedSyncDelayLocked(lead *leadership) time.Duration {
-	logSync := p.speed.logSync.Median()
+	logSync := p.speed.logSync.estimateDuration()
 	if logSync < tickInterval || lead.peers.hasMajority(false, func(voter *peer) bool {
 		syncDelay := max(voter.localDelay, voter.acknowledgements.estimateDelay()-voter.estimateRoundTrip(time.Now()))
 		return !lead.peers.isActive(voter) || isMuchHigher(logSync, syncDelay)

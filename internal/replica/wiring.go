@@ -49,6 +49,7 @@ func (r *Replica) connectRoles() {
 	}
 	r.election = election{
 		roundTrips:   &r.roundTrips,
+		outbox:       &r.outbox,
 		local:        &r.local,
 		raft:         &r.raft,
 		log:          &r.log,

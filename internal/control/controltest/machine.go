@@ -3,6 +3,7 @@ package controltest
 import (
 	"math"
 	"math/rand/v2"
+	"time"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -37,6 +38,8 @@ type Machine struct {
 	RegionID string
 	// IsLagging makes the followers on the node unhealthy.
 	IsLagging bool
+	// CallDelay is what leaders measure for the replicas on the node.
+	CallDelay time.Duration
 	// IsRefusedAsLeader makes every cell refuse a transfer to the node.
 	IsRefusedAsLeader bool
 	// DeclinesLeadership applies to the replicas that the node has had since their cell was created.

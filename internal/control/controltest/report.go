@@ -35,6 +35,7 @@ func (c *simulatedCell) reportReplicaLocked(nodeName string) *peerpb.ReplicaRepo
 		report.Status.Members = append(report.Status.Members, &peerpb.MemberProgress{
 			ReplicaId: member.ReplicaId, MatchIndex: counterValue,
 			Active: isActive, Healthy: isHealthy, ReceivingSnapshot: isActive && !member.IsVoter(),
+			CallDelayNanoseconds: int64(c.fleet.nodes[member.Node].machine.CallDelay),
 		})
 	}
 	addUsage(report.Cell, c.fleet.nodes[nodeName].addNoiseLocked(c.callsPerSecond))
