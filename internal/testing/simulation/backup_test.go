@@ -262,6 +262,11 @@ func (r *backupRun) restoreLostCells() (stop func()) {
 			if !cell.Serving && status.Observer == status.Control.Leader {
 				request := &cellindexv1.RestoreCellRequest{Cell: cell.Id, StoppedNodes: ListHosts(r.Machines...)}
 				_, err := cellindexv1.NewBackupServiceClient(connection).RestoreCell(ctx, request)
+				// No cell can show how a move has ended whose source and destination are both lost.
+				if err != nil && strings.Contains(err.Error(), "a copy that precedes a move") {
+					request.AcceptUnverifiedLocations = true
+					_, err = cellindexv1.NewBackupServiceClient(connection).RestoreCell(ctx, request)
+				}
 				r.logger.Info("requested the restore of a cell", "cell", cell.Id, "error", err)
 			}
 		}
