@@ -74,6 +74,8 @@ type Config struct {
 	FS                    vfs.FS
 	Network               transport.Network
 	WallClock, LeaseClock func() time.Time
+	// BeforeTick, unless it is nil, lets a simulation hold the replicas' timeouts, as a paused process does.
+	BeforeTick func()
 	// WrapBackupStore, unless it is nil, lets a simulation delay and fail the calls to the backup store.
 	WrapBackupStore func(blob.Store) blob.Store
 }

@@ -301,6 +301,7 @@ func (n *Node) openHost() (err error) {
 		HasOtherHotReplica: func(id routing.CellID) bool { return n.calls.HasOtherHotReplica(id) },
 		GetQueueDelay:      func(id routing.CellID) time.Duration { return n.calls.GetQueueDelay(id) },
 	}
+	shared.Ticker.BeforeTick = n.config.BeforeTick
 	witnessedMarks := witness.OpenMarkStore(n.config.FS, n.directory.Path(), n.config.Logger)
 	n.closeOnExit(witnessedMarks)
 	n.runInBackground(witnessedMarks.Run)

@@ -11,6 +11,9 @@ import (
 // Ticker ticks all replicas of a node in one task of its loop. An idle node therefore wakes once
 // per tickInterval, and its heartbeats share frames, however many replicas it has.
 type Ticker struct {
+	// BeforeTick, unless it is nil, precedes each tick and may block. Set it before the first replica starts.
+	BeforeTick func()
+
 	// origin is the start of a heartbeat period. The wall clock sets it once; intervals are monotonic.
 	origin time.Time
 
@@ -26,7 +29,12 @@ type Ticker struct {
 func NewTicker(loop *scheduling.Loop) *Ticker {
 	now := time.Now()
 	t := &Ticker{origin: now.Add(-(time.Duration(now.UnixNano()) % (heartbeatTicks * tickInterval)).Abs())}
-	t.timer = newStoppedTimer(func() { loop.Post(t.tickReplicas) })
+	t.timer = newStoppedTimer(func() {
+		if t.BeforeTick != nil {
+			t.BeforeTick()
+		}
+		loop.Post(t.tickReplicas)
+	})
 	return t
 }
 

@@ -49,6 +49,12 @@ func TestProcessAndNetworkFaults(t *testing.T) {
 	requireNoViolation(t, faultNames, "--duration=0", "--nodes=3", "--cells=2", "--rate=500")
 }
 
+func TestSlowAndPausedRegion(t *testing.T) {
+	t.Parallel()
+	faultNames := []string{"all-disks-slow", "all-paused", "move"}
+	requireNoViolation(t, faultNames, "--duration=0", "--nodes=3", "--cells=2", "--rate=500")
+}
+
 func TestCellChangesDuringMoves(t *testing.T) {
 	t.Parallel()
 	faultNames := []string{"add-cell", "remove-cell", "recover-cell", "wipe", "move"}

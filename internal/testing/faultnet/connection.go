@@ -67,7 +67,8 @@ func (c *connection) Read(buffer []byte) (int, error) {
 
 func (c *connection) isReadableLocked() bool {
 	return len(c.inbound) > 0 && !time.Now().Before(c.inbound[0].arrivalTime) && c.server.portFault < PortStalled &&
-		!c.endpoint.network.conditions[c.peer.getOutboundLink()].Blocked
+		!c.endpoint.network.conditions[c.peer.getOutboundLink()].Blocked && !c.endpoint.isPausedLocked() &&
+		!c.peer.endpoint.isPausedLocked()
 }
 
 func (c *connection) Write(data []byte) (writtenSize int, err error) {

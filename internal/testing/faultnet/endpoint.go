@@ -19,6 +19,7 @@ type Endpoint struct {
 	host    string
 
 	isClosed    bool
+	pauseCount  int
 	portFault   PortFault
 	listeners   map[string]*listener
 	connections map[*connection]struct{}
@@ -42,6 +43,22 @@ func (e *Endpoint) InjectPortFault(fault PortFault) {
 	e.network.mutex.Lock()
 	defer e.network.mutex.Unlock()
 	e.portFault = fault
+}
+
+// Pause holds the bytes that the process sends and receives until resume is called. Dials still succeed.
+func (e *Endpoint) Pause() (resume func()) {
+	e.network.mutex.Lock()
+	defer e.network.mutex.Unlock()
+	e.pauseCount++
+	return func() {
+		e.network.mutex.Lock()
+		defer e.network.mutex.Unlock()
+		e.pauseCount--
+		for connection := range e.connections {
+			connection.changed.Broadcast()
+			connection.peer.changed.Broadcast()
+		}
+	}
 }
 
 // NewEndpoint returns the endpoint of a new process on host, and powers the host
@@ -75,6 +92,8 @@ func (e *Endpoint) PowerOff() {
 	}
 	e.closeLocked()
 }
+
+func (e *Endpoint) isPausedLocked() bool { return e.pauseCount > 0 && !e.isClosed }
 
 func (e *Endpoint) hasPowerLocked() bool { return e.network.endpoints[e.host] == e }
 

@@ -25,7 +25,8 @@ const meanLogSyncDuration = 2 * time.Millisecond
 func (m *Machine) delayLogSyncs() vfs.FS {
 	delay := errorfs.RandomLatency(nil, meanLogSyncDuration, m.region.Random.Int64(), 0)
 	return errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileSyncData && strings.Contains(operation.Path, "/log/") {
+		isSync := operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileSync
+		if isSync && strings.Contains(operation.Path+"/", "/log/") {
 			time.Sleep(time.Duration(m.extraSyncDuration.Load()))
 			return delay.MaybeError(operation)
 		}
@@ -37,6 +38,14 @@ func (m *Machine) delayLogSyncs() vfs.FS {
 func (m *Machine) SlowDownSyncs(duration time.Duration) (restore func()) {
 	m.extraSyncDuration.Store(int64(duration))
 	return func() { m.extraSyncDuration.Store(0) }
+}
+
+// SlowDownAllSyncs is SlowDownSyncs on every machine.
+func (r *Region) SlowDownAllSyncs(duration time.Duration) (restore func()) {
+	for _, machine := range r.Machines {
+		machine.SlowDownSyncs(duration)
+	}
+	return func() { r.SlowDownAllSyncs(0) }
 }
 
 // Disk returns the current disk. A power loss replaces it with one without faults.

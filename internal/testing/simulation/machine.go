@@ -40,6 +40,8 @@ type Machine struct {
 	isStoreFull, refusesDeletions                       atomic.Bool
 	// frozenTime is nil while the clock of leases runs.
 	frozenTime atomic.Pointer[time.Time]
+	// resumed is nil or closed, except while the process is paused.
+	resumed atomic.Pointer[chan struct{}]
 	// process is nil unless the node is running.
 	process *process
 }
@@ -82,6 +84,7 @@ func (m *Machine) Start() {
 		Network:         endpoint,
 		LeaseClock:      func() time.Time { return *cmp.Or(m.frozenTime.Load(), new(time.Now())) },
 		WallClock:       func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
+		BeforeTick:      m.waitUntilResumed,
 		WrapBackupStore: func(store blob.Store) blob.Store { return storeConnection{store, m, hasEnded} },
 	})
 	if errors.Is(err, syscall.EIO) || errors.Is(err, syscall.ENOSPC) {
@@ -164,6 +167,31 @@ func (m *Machine) SchedulePowerLoss(operationNumber int, victims ...*Machine) <-
 		return nil
 	})
 	return occurred
+}
+
+// PauseAll stops the ticks of every node's replicas, its disk and its connections until resume is called.
+// Unlike SIGSTOP, it lets the other timers of the nodes expire meanwhile.
+func (r *Region) PauseAll() (resume func()) {
+	resumed := make(chan struct{})
+	var resumeParts []func()
+	for _, machine := range r.Machines {
+		if machine.IsRunning() {
+			machine.resumed.Store(&resumed)
+			resumeParts = append(resumeParts, machine.StallDisk(), machine.process.endpoint.Pause())
+		}
+	}
+	return func() {
+		for _, resumePart := range resumeParts {
+			resumePart()
+		}
+		close(resumed)
+	}
+}
+
+func (m *Machine) waitUntilResumed() {
+	if resumed := m.resumed.Load(); resumed != nil {
+		<-*resumed
+	}
 }
 
 // StepClock makes the wall clock differ from the true time by offset until restore is called.

@@ -106,6 +106,8 @@ var faultKinds = []faultKind{
 	{"clock jump", (*injector).stepClock},
 	{"stalled disk", func(_ *injector, target *Machine) func() { return target.StallDisk() }},
 	{"slow disk", func(i *injector, target *Machine) func() { return target.SlowDownSyncs(i.drawDelay()) }},
+	{"all disks slow", func(i *injector, _ *Machine) func() { return i.SlowDownAllSyncs(i.drawDelay()) }},
+	{"all processes paused", (*injector).pauseProcesses},
 	{"full disk", func(_ *injector, target *Machine) func() { return target.FillDisk() }},
 	{"disk errors", (*injector).failDiskOperations},
 	{"wipe", func(i *injector, _ *Machine) func() { i.dataLossMachine.WipeDisk(); return i.dataLossMachine.Start }},
@@ -195,6 +197,13 @@ func (i *injector) cutRegionPower(target *Machine) (startTarget func()) {
 		}
 	}
 	return target.Start
+}
+
+// pauseProcesses ends before the next fault starts, which may need a node to answer.
+func (i *injector) pauseProcesses(*Machine) (end func()) {
+	defer i.PauseAll()()
+	i.sleepUpTo(3 * time.Second)
+	return func() {}
 }
 
 func (i *injector) listHosts() []string {

@@ -6,15 +6,17 @@ import (
 	"slices"
 	"sync/atomic"
 	"syscall"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
 	"github.com/vokara/cellindex/internal/storage/directio"
 )
 
 const sectorSize = 512
 
-// fileSystem adds the bad sectors of a rule file to a powerLossFS.
+// fileSystem adds the bad sectors and the SyncDelay of a rule file to a powerLossFS.
 type fileSystem struct {
 	*powerLossFS
 	rules *atomic.Pointer[Rules]
@@ -25,9 +27,24 @@ var _ directio.Interceptor = fileSystem{}
 // NewFS returns the file system of a node under test, which follows ruleFile until ctx
 // ends. On PowerLossSignal the process reverts its unsynced writes and exits.
 func NewFS(ctx context.Context, ruleFile string) vfs.FS {
-	disk := &powerLossFS{FS: vfs.Default}
+	rules := followRules(ctx, ruleFile)
+	disk := &powerLossFS{FS: errorfs.Wrap(vfs.Default, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSync || operation.Kind == errorfs.OpFileSyncData {
+			time.Sleep(rules.Load().SyncDelay)
+		}
+		return nil
+	}))}
 	disk.exitOnPowerLoss()
-	return fileSystem{disk, followRules(ctx, ruleFile)}
+	return fileSystem{disk, rules}
+}
+
+// InterceptDirectWrites implements directio.Interceptor. Each direct write is a sync.
+func (f fileSystem) InterceptDirectWrites(write directio.WriteFunc) directio.WriteFunc {
+	write = f.powerLossFS.InterceptDirectWrites(write)
+	return func(file *os.File, data []byte, offset int64) error {
+		time.Sleep(f.rules.Load().SyncDelay)
+		return write(file, data, offset)
+	}
 }
 
 func (f fileSystem) Open(name string, options ...vfs.OpenOption) (vfs.File, error) {

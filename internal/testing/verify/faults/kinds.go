@@ -42,6 +42,9 @@ var definitions = map[Kind]definition{
 	"remove-cell":  {prepare: (*fault).startCellRemoval},
 	"recover-cell": {inject: (*fault).destroyAndRecoverCell, isExclusive: true},
 
+	"all-disks-slow": {inject: (*fault).slowDownAllDisks, isExclusive: true},
+	"all-paused":     {inject: (*fault).pauseAllNodes, isExclusive: true},
+
 	"zone-kill":       {inject: (*fault).killZone, isExclusive: true},
 	"zone-pause":      {inject: (*fault).pauseZone, isExclusive: true},
 	"zone-partition":  {inject: (*fault).partitionZone, isExclusive: true},

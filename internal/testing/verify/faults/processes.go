@@ -18,6 +18,8 @@ const (
 	// One in longFaultPeriod lasts so long that a call which waits for its end fails.
 	longFaultDuration = client.DefaultCallTimeout + time.Second
 	longFaultPeriod   = 4
+	// Neither of these may fail a call.
+	regionPauseDuration, slowSyncDelay = 2 * time.Second, time.Second
 )
 
 func (f *fault) drawDuration(minimum, maximum time.Duration) time.Duration {
@@ -30,6 +32,12 @@ func (f *fault) holdFault(ctx context.Context) error {
 		duration = longFaultDuration
 	}
 	concurrent.Sleep(ctx, duration)
+	return ctx.Err()
+}
+
+// holdLongFault always lasts so long that a call which waits for its end fails.
+func holdLongFault(ctx context.Context) error {
+	concurrent.Sleep(ctx, longFaultDuration)
 	return ctx.Err()
 }
 
@@ -49,6 +57,16 @@ func (f *fault) pauseNode(ctx context.Context) error {
 	f.processes.RLock()
 	defer f.processes.RUnlock()
 	return errors.Join(f.target.Signal(syscall.SIGSTOP), f.holdFault(ctx), f.target.Signal(syscall.SIGCONT))
+}
+
+func (f *fault) pauseAllNodes(ctx context.Context) error {
+	err := devcluster.SignalAll(syscall.SIGSTOP, f.Region.Nodes...)
+	concurrent.Sleep(ctx, regionPauseDuration)
+	return errors.Join(err, ctx.Err(), devcluster.SignalAll(syscall.SIGCONT, f.Region.Nodes...))
+}
+
+func (f *fault) slowDownAllDisks(ctx context.Context) error {
+	return f.Rules.ApplyDuring(Rules{SyncDelay: slowSyncDelay}, func() error { return holdLongFault(ctx) })
 }
 
 func (f *fault) cutRegionPower(context.Context) error {

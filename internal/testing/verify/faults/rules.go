@@ -46,6 +46,8 @@ type Rules struct {
 	BlockedLinks, ResetLinks []Link
 	// BadSectorFiles are the paths of the files whose first sector is unreadable.
 	BadSectorFiles []string
+	// SyncDelay is added to each sync of a file or directory.
+	SyncDelay time.Duration
 
 	// replaced is closed when the process has loaded newer rules.
 	replaced chan struct{}
@@ -118,6 +120,7 @@ func (f *RuleFile) setActive(rules *Rules, isActive bool) error {
 		union.BlockedLinks = append(union.BlockedLinks, active.BlockedLinks...)
 		union.ResetLinks = append(union.ResetLinks, active.ResetLinks...)
 		union.BadSectorFiles = append(union.BadSectorFiles, active.BadSectorFiles...)
+		union.SyncDelay = max(union.SyncDelay, active.SyncDelay)
 	}
 	return writeRules(f.Path, union)
 }

@@ -9,7 +9,6 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
@@ -28,23 +27,17 @@ func (f *fault) splitByZone() (inside, outside []*devcluster.Process) {
 	return inside, outside
 }
 
-// holdZoneFault always lasts so long that a call which waits for its end fails.
-func holdZoneFault(ctx context.Context) error {
-	concurrent.Sleep(ctx, longFaultDuration)
-	return ctx.Err()
-}
-
 func (f *fault) killZone(ctx context.Context) error {
 	zone, _ := f.splitByZone()
 	devcluster.KillAll(zone...)
-	return errors.Join(holdZoneFault(ctx), devcluster.StartAll(zone...))
+	return errors.Join(holdLongFault(ctx), devcluster.StartAll(zone...))
 }
 
 func (f *fault) pauseZone(ctx context.Context) error {
 	zone, _ := f.splitByZone()
 	return errors.Join(
 		devcluster.SignalAll(syscall.SIGSTOP, zone...),
-		holdZoneFault(ctx),
+		holdLongFault(ctx),
 		devcluster.SignalAll(syscall.SIGCONT, zone...),
 	)
 }
@@ -57,7 +50,7 @@ func (f *fault) partitionZone(ctx context.Context) error {
 		peers = append(peers, ClientAddress)
 	}
 	rules := Rules{BlockedLinks: ListLinks(devcluster.ListAddresses(zone...), peers)}
-	return f.Rules.ApplyDuring(rules, func() error { return holdZoneFault(ctx) })
+	return f.Rules.ApplyDuring(rules, func() error { return holdLongFault(ctx) })
 }
 
 // cutPowerAndKeepZoneDown fails unless every cell serves before the zone returns.
