@@ -7,6 +7,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/storage/faultfs"
@@ -48,7 +49,7 @@ func TestPowerLossDuringConcurrentRotationAndTruncationKeepsOldOrNewState(t *tes
 			require.NoError(t, err)
 			for range 30 {
 				sparePath := log.newSparePath()
-				require.NoError(t, createZeroedFile(fs, sparePath, random.Int64N(minSegmentCapacity)))
+				require.NoError(t, createZeroedFile(fs, sparePath, random.Int64N(minSegmentCapacity), vfs.File.Sync))
 				log.spares.addPath(sparePath)
 			}
 			recorder := &crashRecorder{random: rand.New(rand.NewPCG(seed, 1))}
