@@ -27,6 +27,9 @@ in the list of the bugs that were known at 2a452cb.
 | [interfaces](interfaces.md) | The cost of every call through every interface | The gap of unbounded scans, by [long-scans](long-scans.md) |
 | [read-confirmation](read-confirmation.md) | Confirming reads from the client | **Entirely,** by [request-path](request-path.md), and then by [quorum-reads](quorum-reads.md) |
 | [congestion](congestion.md) | Pacing the frames to a congested node | **Entirely,** by [request-path](request-path.md), and then by [proxies](proxies.md) |
+| [client-zone](client-zone.md) | A client prefers its zone; a router's readiness | |
+| [method-table](method-table.md) | One table of API methods, and generated forwarding code | |
+| [region-choice](region-choice.md) | Which region a list of endpoints means | |
 
 ## Data model
 
@@ -36,6 +39,9 @@ in the list of the bugs that were known at 2a452cb.
 | [exactly-once](exactly-once.md) | Retaining results for retries | |
 | [location-reuse](location-reuse.md) | Locations that a key uses more than once, and write IDs | |
 | [long-scans](long-scans.md) | Bounding the work that other accounts wait for | |
+| [location-owner](location-owner.md) | The data plane checks the generation and the owner of a location | |
+| [record-kinds](record-kinds.md) | One table of record kinds, bucket settings and room for attributes | |
+| [version-changes](version-changes.md) | One function through which every version changes, and its cost | |
 
 ## Replication
 
@@ -76,6 +82,8 @@ in the list of the bugs that were known at 2a452cb.
 | [move-tables](move-tables.md) | Encoding and verifying a span as tables | Sending tables through the log, by [table-shipping](table-shipping.md) |
 | [cutover-latency](cutover-latency.md) | Slow calls during a move | Sending tables through the log, by [table-shipping](table-shipping.md) |
 | [catch-up](catch-up.md) | Log retention and snapshots of a large cell | The snapshot stream, by [snapshot-files](snapshot-files.md) |
+| [store-contract](store-contract.md) | Listings, cut responses, deletions and credentials of the backup store | |
+| [unverified-imports](unverified-imports.md) | Why every import of locations needs a confirmation and a count; exports to a descriptor | |
 
 ## Restart and recovery
 
@@ -88,6 +96,10 @@ in the list of the bugs that were known at 2a452cb.
 | [backup-chain](backup-chain.md) | Gaps, clones and damage in a backup | The checks and the open cases, by [backup-marks](backup-marks.md) |
 | [backup-marks](backup-marks.md) | Deleted last files, forks, and checking the whole window | |
 | [exact-restores](exact-restores.md) | Restoring once, without freed locations, and on a full disk | |
+| [history-id](history-id.md) | A deadline names its history, which replaces the resume clock | |
+| [one-restart-procedure](one-restart-procedure.md) | One plan, check, fence and start for a replica, an archive, a backup or nothing | |
+| [recovery-confirmations](recovery-confirmations.md) | Stopped nodes, uncommitted writes, unmapped cells and mixed releases: what a recovery now refuses | |
+| [release-limit](release-limit.md) | Garbage waits for a limit that the control cell has committed, which alone proves an older state safe | |
 
 ## Control and operations
 
@@ -99,6 +111,8 @@ in the list of the bugs that were known at 2a452cb.
 | [hot-cell-balancing](hot-cell-balancing.md) | Relieving hot cells, cheapest remedy first | |
 | [operator-limits](operator-limits.md) | Bounding what one command or setting can do | |
 | [client-view](client-view.md) | Showing what clients experience, and rate limits | |
+| [upgrade-floor](upgrade-floor.md) | Refusing nodes below protocol version 4 on every connection, although the previous release declares no version | |
+| [zones](zones.md) | Racks and zones as one concept; getting zones into a running region; the layout that `init` refuses | |
 
 ## Testing
 
@@ -110,6 +124,7 @@ in the list of the bugs that were known at 2a452cb.
 | [backup-simulation](backup-simulation.md) | Checking backups, restores and imports under random faults | |
 | [mutation-tests](mutation-tests.md) | Testing the tests with planted bugs | |
 | [ci-time](ci-time.md) | Compiler flags for CI on two cores | **Entirely:** CI sets no compiler flags |
+| [bufconn-stale-deadline](bufconn-stale-deadline.md) | A test network failed reads after a cleared deadline | |
 
 ## Measurement
 
@@ -127,6 +142,7 @@ in the list of the bugs that were known at 2a452cb.
 | [real-machines](real-machines.md) | The first runs of the test region | Frame pacing, by [request-path](request-path.md); leader balancing by calls per second, by [load-balancing](load-balancing.md) |
 | [hot-cell](hot-cell.md) | The hottest cell on 1-core nodes | Frame pacing, by [request-path](request-path.md), and then by [proxies](proxies.md) |
 | [deep](deep.md) | A region with more data than memory, in which every node is saturated | The rule that defers appends and limits read rounds under congestion, by [quorum-reads](quorum-reads.md); the rate of copies, by [copy-pacing](copy-pacing.md) |
+| [where-time-goes](where-time-goes.md) | The phases of a call on real machines, beside their limits | |
 
 ## Bugs
 
