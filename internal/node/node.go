@@ -20,7 +20,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
-	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/control"
 	controlbackup "github.com/vokara/cellindex/internal/control/backup"
@@ -74,7 +73,7 @@ type Node struct {
 	delay     scheduling.DelayMeter
 	control   *control.Controller
 	moves     *move.Service
-	backups   *backup.Service
+	backups   backupServices
 	mapBackup controlbackup.MapBackup
 	// cells holds the data cells whose replicas may answer.
 	cells concurrent.Map[routing.CellID, *cell.Cell]

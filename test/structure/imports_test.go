@@ -51,6 +51,7 @@ func TestPackagesAvoidForbiddenDependencies(t *testing.T) {
 		pebble  = "github.com/cockroachdb/pebble/v2"
 		minio   = "github.com/minio/minio-go/v7"
 		control = module + "internal/control"
+		upload  = module + "internal/cell/backup/upload"
 		index   = module + "internal/cell/index"
 	)
 	for importer, forbidden := range map[string][]string{
@@ -60,7 +61,7 @@ func TestPackagesAvoidForbiddenDependencies(t *testing.T) {
 		"internal/node/replicahost":  {control, index},
 		"internal/storage":           {raft},
 		"internal/cell/index":        {raft, pebble},
-		"internal/control/backup":    {control},
+		"internal/control/backup":    {control, upload},
 		"internal/control/placement": {control, raft},
 	} {
 		for _, dependency := range listPackages(t, "-deps", module+importer) {

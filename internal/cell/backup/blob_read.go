@@ -36,7 +36,7 @@ func (r *digestingReader) Read(buffer []byte) (int, error) {
 //
 // Invariant: the result wraps ErrDamaged only if a listing agrees with the response, and a second download with
 // its content. The page of a proxy, with any status, and a corrupted download are failures of the store.
-func (d directory) readBlob(ctx context.Context, name string, consume func(io.Reader) error) error {
+func (d Directory) readBlob(ctx context.Context, name string, consume func(io.Reader) error) error {
 	return retryTransfer(ctx, func() error {
 		var response *digestingReader
 		err := d.downloadBlob(ctx, name, func(content io.Reader) error {
@@ -51,7 +51,7 @@ func (d directory) readBlob(ctx context.Context, name string, consume func(io.Re
 }
 
 // downloadBlob is one attempt of readBlob, without the confirmation of damage that consume finds.
-func (d directory) downloadBlob(ctx context.Context, name string, consume func(io.Reader) error) error {
+func (d Directory) downloadBlob(ctx context.Context, name string, consume func(io.Reader) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readTimeout)
 	defer cancel()
 	content, err := d.store.Get(ctx, d.getPath(name))
@@ -72,7 +72,7 @@ func (d directory) downloadBlob(ctx context.Context, name string, consume func(i
 }
 
 // confirmResponse returns nil if a listing shows the size of response, and a second download has its hash.
-func (d directory) confirmResponse(ctx context.Context, name string, response *digestingReader) error {
+func (d Directory) confirmResponse(ctx context.Context, name string, response *digestingReader) error {
 	switch listedSize, err := d.findListedSize(ctx, name); {
 	case err != nil:
 		return err
@@ -90,8 +90,8 @@ func (d directory) confirmResponse(ctx context.Context, name string, response *d
 }
 
 // findListedSize returns ErrDamaged if a listing lacks the blob.
-func (d directory) findListedSize(ctx context.Context, name string) (int64, error) {
-	var firstPage listing
+func (d Directory) findListedSize(ctx context.Context, name string) (int64, error) {
+	var firstPage Listing
 	err := d.scanPages(ctx, name[:len(name)-1], func(page []blob.Entry) error {
 		firstPage = page
 		return kv.ErrStopScan
@@ -107,7 +107,7 @@ func (d directory) findListedSize(ctx context.Context, name string) (int64, erro
 }
 
 // readBytes is readBlob for content that fits in memory. consume must have no effect if it returns ErrDamaged.
-func (d directory) readBytes(ctx context.Context, name string, consume func([]byte) error) error {
+func (d Directory) readBytes(ctx context.Context, name string, consume func([]byte) error) error {
 	return d.readBlob(ctx, name, func(content io.Reader) error {
 		encoded, err := io.ReadAll(content)
 		if err != nil {
@@ -117,7 +117,7 @@ func (d directory) readBytes(ctx context.Context, name string, consume func([]by
 	})
 }
 
-func (d directory) readMessage(ctx context.Context, name string, stored message) error {
+func (d Directory) readMessage(ctx context.Context, name string, stored message) error {
 	return d.readBytes(ctx, name, func(encoded []byte) error {
 		err := decodeMessage(encoded, stored)
 		if err == nil || errors.Is(err, errUnknownFormat) {

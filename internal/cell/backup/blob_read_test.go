@@ -33,11 +33,11 @@ func TestDamageOfOneBlobDoesNotSpreadToConcurrentReads(t *testing.T) {
 	shared, damaged := b.addFile(1, "-shared"), b.addFile(1, "-damaged")
 	b.addSnapshot(volume, 1, shared)
 	b.addSnapshot(volume, 3, shared, damaged)
-	b.addSegments(volume, link{}, "ab", "cd")
-	require.NoError(t, filedamage.FlipBit(filepath.Join(b.store.root, b.files.getPath(damaged))))
+	b.addSegments(volume, Link{}, "ab", "cd")
+	require.NoError(t, filedamage.FlipBit(filepath.Join(b.store.root, b.Files.getPath(damaged))))
 	hasBlocked := false
 	b.store.interceptGet = func(ctx context.Context, path string) (io.Reader, error) {
-		if path != b.files.getPath(shared) || hasBlocked {
+		if path != b.Files.getPath(shared) || hasBlocked {
 			return nil, nil
 		}
 		hasBlocked = true
@@ -52,7 +52,7 @@ func TestPageOfAProxyIsNotDamage(t *testing.T) {
 			b, volume := newTestBackup(t), newVolume(1, 1, 1)
 			file := b.addFile(1, "-file")
 			b.addSnapshot(volume, 1, file)
-			last := b.addSegments(volume, link{}, "ab", "cd")[1]
+			last := b.addSegments(volume, Link{}, "ab", "cd")[1]
 			for _, blobName := range []string{file, last.String()} {
 				b.store.interceptGet = func(_ context.Context, path string) (io.Reader, error) {
 					if filepath.Base(path) != blobName {
@@ -61,7 +61,7 @@ func TestPageOfAProxyIsNotDamage(t *testing.T) {
 					return strings.NewReader("<html>no backend</html>"), failure
 				}
 				_, err := b.findVerifiedChain(t.Context())
-				scrubErr := newUnlimitedScrub(b.cellBackup, snapshotName{}).run(t.Context())
+				scrubErr := newUnlimitedScrub(b.CellBackup, SnapshotName{}).Run(t.Context())
 				require.Error(t, err)
 				require.Error(t, scrubErr)
 				require.NotErrorIs(t, errors.Join(err, scrubErr), ErrDamaged)
@@ -90,8 +90,8 @@ func (s *testStore) corruptDownloads(blobName string, downloadCount int64) {
 func TestCorruptedDownloadOfASnapshotOrSegmentLosesNothing(t *testing.T) {
 	b, volume := newTestBackup(t), newVolume(1, 1, 1)
 	b.addSnapshot(volume, 1, b.addFile(1, "-file"))
-	last := b.addSegments(volume, link{}, "ab", "cd")[1]
-	snapshots, err := b.listSnapshots(t.Context())
+	last := b.addSegments(volume, Link{}, "ab", "cd")[1]
+	snapshots, err := b.ListSnapshots(t.Context())
 	require.NoError(t, err)
 	for _, blobName := range []string{snapshots[0].String(), last.String()} {
 		b.store.corruptDownloads(blobName, 1)
@@ -103,7 +103,7 @@ func TestCorruptedDownloadOfAFileIsNotDamage(t *testing.T) {
 	b, volume := newTestBackup(t), newVolume(1, 1, 1)
 	file := b.addFile(1, "-file")
 	b.addSnapshot(volume, 1, file)
-	b.addSegments(volume, link{}, "ab", "cd")
+	b.addSegments(volume, Link{}, "ab", "cd")
 	var requestCount atomic.Int64
 	b.store.corruptDownloads(file, math.MaxInt64)
 	corruptDownload := b.store.interceptGet

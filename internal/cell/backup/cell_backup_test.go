@@ -61,7 +61,7 @@ func (s *testStore) Get(ctx context.Context, path string) (io.ReadCloser, error)
 
 // testBackup holds entries whose time is their index.
 type testBackup struct {
-	cellBackup
+	CellBackup
 	t     *testing.T
 	store *testStore
 }
@@ -71,71 +71,71 @@ func newTestBackup(t *testing.T) testBackup {
 	var err error
 	store.Store, err = blob.Open("file://" + store.root)
 	require.NoError(t, err)
-	return testBackup{(&Region{root: newRootDirectory(store)}).openCell(1), t, store}
+	return testBackup{(&Region{Root: newRootDirectory(store)}).OpenCell(1), t, store}
 }
 
-func newVolume(firstIndex, term, nonce uint64) volumeName {
-	return volumeName{position{1, firstIndex}, writerID{term, nonce}}
+func newVolume(firstIndex, term, nonce uint64) VolumeName {
+	return VolumeName{Position{1, firstIndex}, WriterID{term, nonce}}
 }
 
 // addSegment stores one entry for each byte of content.
-func (b testBackup) addSegment(volume volumeName, previous link, content string) segmentName {
-	next := newSegment(volume, previous)
+func (b testBackup) addSegment(volume VolumeName, previous Link, content string) SegmentName {
+	next := NewSegment(volume, previous)
 	for _, value := range []byte(content) {
-		next.addEntry(kv.Batch{value})
+		next.AddEntry(kv.Batch{value})
 	}
-	next.name.time = wallTime(next.name.index)
-	require.NoError(b.t, next.writeEntries(b.t.Context(), b.cellBackup))
-	return next.name
+	next.Name.Time = WallTime(next.Name.Index)
+	require.NoError(b.t, next.WriteEntries(b.t.Context(), b.CellBackup))
+	return next.Name
 }
 
-func (b testBackup) addSegments(volume volumeName, previous link, contents ...string) (names []segmentName) {
+func (b testBackup) addSegments(volume VolumeName, previous Link, contents ...string) (names []SegmentName) {
 	for _, content := range contents {
 		names = append(names, b.addSegment(volume, previous, content))
-		previous = names[len(names)-1].getEnd()
+		previous = names[len(names)-1].GetEnd()
 	}
 	return names
 }
 
-func (b testBackup) addSnapshot(volume volumeName, index uint64, blobs ...string) snapshotName {
+func (b testBackup) addSnapshot(volume VolumeName, index uint64, blobs ...string) SnapshotName {
 	stored := &peerpb.BackupSnapshot{}
 	for _, name := range blobs {
 		file := &peerpb.BackupSnapshot_File{Blob: name, Size: int64(len(name)), Checksum: xxhash.Sum64String(name)}
 		stored.Files = append(stored.Files, file)
 	}
-	name := snapshotName{position: position{1, index}, time: wallTime(index), volume: volume}
-	require.NoError(b.t, b.snapshots.writeMessage(b.t.Context(), name.String(), stored))
-	if volume.writer != layout1Writer {
-		b.addMark(mark{position: position{1, 0}})
+	name := SnapshotName{Position: Position{1, index}, Time: WallTime(index), Volume: volume}
+	require.NoError(b.t, b.Snapshots.WriteMessage(b.t.Context(), name.String(), stored))
+	if volume.Writer != Layout1Writer {
+		b.addMark(Mark{Position: Position{1, 0}})
 	}
 	return name
 }
 
-func (b testBackup) addMark(name mark) {
-	require.NoError(b.t, b.marks.writeEmptyBlob(b.t.Context(), name.String()))
+func (b testBackup) addMark(name Mark) {
+	require.NoError(b.t, b.Marks.WriteEmptyBlob(b.t.Context(), name.String()))
 }
 
 // addFile stores a file whose content is its name.
 func (b testBackup) addFile(term uint64, suffix string) string {
-	name := position{1, term}.String() + suffix
-	require.NoError(b.t, b.files.writeBlob(b.t.Context(), name, blob.NewContent([]byte(name))))
+	name := Position{1, term}.String() + suffix
+	require.NoError(b.t, b.Files.WriteBlob(b.t.Context(), name, blob.NewContent([]byte(name))))
 	return name
 }
 
-func (b testBackup) getSegmentPath(name segmentName) string {
-	return filepath.Join(b.store.root, b.openVolume(name.volume).getPath(name.String()))
+func (b testBackup) getSegmentPath(name SegmentName) string {
+	return filepath.Join(b.store.root, b.openVolume(name.Volume).getPath(name.String()))
 }
 
-func (b testBackup) readContent(found chain, err error) (content string) {
+func (b testBackup) readContent(found Chain, err error) (content string) {
 	require.NoError(b.t, err)
-	require.NoError(b.t, found.scanEntries(b.t.Context(), func(_ position, effects kv.Batch) error {
+	require.NoError(b.t, found.ScanEntries(b.t.Context(), func(_ Position, effects kv.Batch) error {
 		content += string(effects)
 		return nil
 	}))
 	return content
 }
 
-func (b testBackup) listNames(d directory) (names []string) {
+func (b testBackup) listNames(d Directory) (names []string) {
 	entries, err := d.listEntries(b.t.Context(), "")
 	require.NoError(b.t, err)
 	for _, entry := range entries {
@@ -149,12 +149,12 @@ func newWindow(window time.Duration) *cellindexv1.RetentionSettings {
 }
 
 func TestClockThatJumpsAheadExpiresNoPartOfTheWindow(t *testing.T) {
-	var snapshots []snapshotName
+	var snapshots []SnapshotName
 	for _, step := range []struct{ hour, expectedFirstHour time.Duration }{
 		{1, 1}, {2, 1}, {3, 1}, {4, 1}, {5, 1}, {6, 2}, {1000, 3}, {6, 2}, {7, 3},
 	} {
-		snapshots = append(snapshots, snapshotName{time: wallTime(step.hour * time.Hour)})
-		actual := listKeptSnapshots(snapshots, newWindow(2*time.Hour), 0)[0].time
+		snapshots = append(snapshots, SnapshotName{Time: WallTime(step.hour * time.Hour)})
+		actual := listKeptSnapshots(snapshots, newWindow(2*time.Hour), 0)[0].Time
 		require.EqualValues(t, step.expectedFirstHour*time.Hour, actual)
 	}
 }
@@ -168,38 +168,38 @@ func TestExpiryKeepsTheWindowAndTheUploadsOfALaterLeader(t *testing.T) {
 	for index := range uint64(3) {
 		b.addSnapshot(second, 5+index)
 	}
-	end := b.addSegment(first, b.addSegment(layout1, link{}, "a").getEnd(), "b").getEnd()
+	end := b.addSegment(first, b.addSegment(layout1, Link{}, "a").GetEnd(), "b").GetEnd()
 	kept := b.addSegments(second, end, "c", "defg")[1]
-	require.NoError(t, b.deleteExpired(t.Context(), newWindow(1), position{1, 5}, snapshotAge{}))
+	require.NoError(t, b.DeleteExpired(t.Context(), newWindow(1), Position{1, 5}, SnapshotAge{}))
 
-	require.Equal(t, "efg", b.readContent(b.followLog(t.Context(), oldestKept)))
-	require.Equal(t, []string{shared, unpublished}, b.listNames(b.files))
+	require.Equal(t, "efg", b.readContent(b.FollowLog(t.Context(), oldestKept)))
+	require.Equal(t, []string{shared, unpublished}, b.listNames(b.Files))
 	require.Empty(t, b.listNames(b.layout1Log))
 	require.Equal(t, []string{second.String()}, b.listNames(b.volumes))
 	require.Equal(t, []string{kept.String()}, b.listNames(b.openVolume(second)))
 }
 
 func TestOldRestoresAndExpiryDoNotListTheLaterLog(t *testing.T) {
-	for name, writer := range map[string]writerID{"layout 1": layout1Writer, "layout 2": {1, 1}} {
+	for name, writer := range map[string]WriterID{"layout 1": Layout1Writer, "layout 2": {1, 1}} {
 		t.Run(name, func(t *testing.T) {
-			b, volume, end := newTestBackup(t), volumeName{}, link{}
-			for end.index < 5*blob.PageSize {
-				if end.index%maxVolumeSegmentCount == 0 {
-					volume = volumeName{position{1, end.index + 1}, writer}
-					b.addSnapshot(volume, end.index+10)
+			b, volume, end := newTestBackup(t), VolumeName{}, Link{}
+			for end.Index < 5*blob.PageSize {
+				if end.Index%MaxVolumeSegmentCount == 0 {
+					volume = VolumeName{Position{1, end.Index + 1}, writer}
+					b.addSnapshot(volume, end.Index+10)
 				}
-				end = b.addSegment(volume, end, "a").getEnd()
+				end = b.addSegment(volume, end, "a").GetEnd()
 			}
-			require.Len(t, b.readContent(b.findChain(t.Context(), 20)), 11)
+			require.Len(t, b.readContent(b.FindChain(t.Context(), 20)), 11)
 			require.Less(t, b.store.listedCount.Swap(0), int64(2*blob.PageSize))
-			require.NoError(t, b.deleteExpired(t.Context(), newWindow(time.Hour), position{1, 1}, snapshotAge{}))
+			require.NoError(t, b.DeleteExpired(t.Context(), newWindow(time.Hour), Position{1, 1}, SnapshotAge{}))
 			require.Less(t, b.store.listedCount.Load(), int64(2*blob.PageSize))
 
-			snapshots, err := b.listSnapshots(t.Context())
+			snapshots, err := b.ListSnapshots(t.Context())
 			require.NoError(t, err)
-			whole, err := b.followLog(t.Context(), snapshots[0])
+			whole, err := b.FollowLog(t.Context(), snapshots[0])
 			require.NoError(t, err)
-			require.Equal(t, end.index, whole.lastIndex)
+			require.Equal(t, end.Index, whole.LastIndex)
 		})
 	}
 }

@@ -16,79 +16,79 @@ import (
 // ErrNotRestorable is wrapped by the error for a state that a backup does not include.
 var ErrNotRestorable = errors.New("not restorable")
 
-// chain is a snapshot and the segments that link to it, of which none is known to be damaged.
-type chain struct {
-	cellBackup
-	snapshot snapshotName
+// Chain is a snapshot and the segments that link to it, of which none is known to be damaged.
+type Chain struct {
+	CellBackup
+	Snapshot SnapshotName
 	// The first segment overlaps the snapshot. Those of layout 1 can overlap each other.
-	segments            []segmentName
-	lastIndex, lastHash uint64
-	lastTime            wallTime
-	logSize             int64
+	Segments            []SegmentName
+	LastIndex, LastHash uint64
+	LastTime            WallTime
+	LogSize             int64
 
 	// The fields below describe every blob that the search listed, whether it links or not.
 
-	// lastListed has the highest position.
-	lastListed segmentName
-	// lastByWriter holds the highest position of each writer.
-	lastByWriter map[writerID]position
+	// LastListed has the highest position.
+	LastListed SegmentName
+	// LastByWriter holds the highest position of each writer.
+	LastByWriter map[WriterID]Position
 	// damage is that of a blob without which the chain ends early. It is nil if that blob is absent.
 	damage error
 	// damagedSegments would link if they were intact.
-	damagedSegments []segmentName
+	damagedSegments []SegmentName
 
 	// Only findLastChain sets these.
-	mark        mark
-	listedMarks []mark
+	mark        Mark
+	listedMarks []Mark
 	lacksMark   bool
 	// discardTime is 0 unless the chain continues after the start of a later incarnation.
-	discardTime wallTime
+	discardTime WallTime
 }
 
-func (c chain) getEnd() position { return position{c.snapshot.incarnation, c.lastIndex} }
+func (c Chain) getEnd() Position { return Position{c.Snapshot.Incarnation, c.LastIndex} }
 
 // getCompleteTime returns the time before which the chain has every acknowledged write.
-func (c chain) getCompleteTime() time.Time { return cmp.Or(c.discardTime, c.lastTime).toTime() }
+func (c Chain) getCompleteTime() time.Time { return cmp.Or(c.discardTime, c.LastTime).ToTime() }
 
-// isBroken reports whether the backup has had entries that the chain does not reach. A leader
+// IsBroken reports whether the backup has had entries that the chain does not reach. A leader
 // writes a snapshot only after a mark, and after a segment that follows it.
-func (c chain) isBroken() bool {
-	return c.lastListed.isAfter(c.getEnd()) || len(c.segments) == 0 || c.lacksMark || c.discardTime != 0
+func (c Chain) IsBroken() bool {
+	return c.LastListed.IsAfter(c.getEnd()) || len(c.Segments) == 0 || c.lacksMark || c.discardTime != 0
 }
 
-// describeBreak returns why the chain ends earlier than expected.
-func (c chain) describeBreak() error {
+// DescribeBreak returns why the chain ends earlier than expected.
+func (c Chain) DescribeBreak() error {
 	if c.discardTime != 0 {
 		return fmt.Errorf("the log of %v is %w: since %s it is from replicas that a recovery has discarded. "+
 			"Stop them; or, if only a copy of the region was recovered, run 'cellindex backup enable URL --confirm'",
-			c.cell, ErrDamaged, formatTime(c.discardTime.toTime()))
+			c.Cell, ErrDamaged, FormatTime(c.discardTime.ToTime()))
 	}
-	if c.lacksMark && !c.lastListed.isAfter(c.getEnd()) {
+	if c.lacksMark && !c.LastListed.IsAfter(c.getEnd()) {
 		return fmt.Errorf("%s is %w: it has no high-water mark, so the end of the log is unknown",
-			c.marks.path, ErrDamaged)
+			c.Marks.path, ErrDamaged)
 	}
 	return cmp.Or(c.damage, fmt.Errorf("the log of %v is %w: it lacks the segment after entry %d at %s",
-		c.cell, ErrDamaged, c.lastIndex, formatTime(c.lastTime.toTime())))
+		c.Cell, ErrDamaged, c.LastIndex, FormatTime(c.LastTime.ToTime())))
 }
 
-// findChain returns a chain that ends with its first segment after instant. If a clock has gone back,
+// FindChain returns a chain that ends with its first segment after instant. If a clock has gone back,
 // several pass instant, and it chooses the one that does not jump across it.
-func (b cellBackup) findChain(ctx context.Context, instant wallTime) (chain, error) {
-	stored, err := b.takeInventory(ctx)
+func (b CellBackup) FindChain(ctx context.Context, instant WallTime) (Chain, error) {
+	stored, err := b.TakeInventory(ctx)
 	if err != nil {
-		return chain{}, err
+		return Chain{}, err
 	}
 	best, err := b.findChainIn(ctx, stored, instant)
-	for other := best; err == nil && instant != endOfTime && best.measureSilence(instant) > maxClockSkew; {
+	for other := best; err == nil && instant != EndOfTime && best.measureSilence(instant) > MaxClockSkew; {
 		// A clock that goes back starts a new continuousSince.
-		stored.snapshots = stored.snapshots[:slices.IndexFunc(stored.snapshots, func(name snapshotName) bool {
-			return name.continuousSince == other.snapshot.continuousSince
+		stored.Snapshots = stored.Snapshots[:slices.IndexFunc(stored.Snapshots, func(name SnapshotName) bool {
+			return name.ContinuousSince == other.Snapshot.ContinuousSince
 		})]
 		other, err = b.findChainIn(ctx, stored, instant)
 		if errors.Is(err, ErrNotRestorable) || errors.Is(err, ErrDamaged) {
 			return best, nil
 		}
-		isAlternative := other.snapshot.incarnation == best.snapshot.incarnation && other.lastTime > instant
+		isAlternative := other.Snapshot.Incarnation == best.Snapshot.Incarnation && other.LastTime > instant
 		if isAlternative && other.measureSilence(instant) < best.measureSilence(instant) {
 			best = other
 		}
@@ -97,11 +97,11 @@ func (b cellBackup) findChain(ctx context.Context, instant wallTime) (chain, err
 }
 
 // measureSilence returns how long before instant the last snapshot or segment ends.
-func (c chain) measureSilence(instant wallTime) time.Duration {
-	latest := c.snapshot.time
-	for _, segment := range c.segments {
-		if segment.time <= instant {
-			latest = max(latest, segment.time)
+func (c Chain) measureSilence(instant WallTime) time.Duration {
+	latest := c.Snapshot.Time
+	for _, segment := range c.Segments {
+		if segment.Time <= instant {
+			latest = max(latest, segment.Time)
 		} else if segment.isMerged() && segment.firstTime <= instant {
 			return 0 // It has no jump.
 		}
@@ -110,66 +110,66 @@ func (c chain) measureSilence(instant wallTime) time.Duration {
 }
 
 // findChainIn starts from the last intact snapshot of stored that is not after instant.
-func (b cellBackup) findChainIn(ctx context.Context, stored inventory, instant wallTime) (chain, error) {
-	if len(stored.snapshots) == 0 {
-		return chain{}, fmt.Errorf("%v is %w: its backup has no snapshot", b.cell, ErrNotRestorable)
+func (b CellBackup) findChainIn(ctx context.Context, stored Inventory, instant WallTime) (Chain, error) {
+	if len(stored.Snapshots) == 0 {
+		return Chain{}, fmt.Errorf("%v is %w: its backup has no snapshot", b.Cell, ErrNotRestorable)
 	}
-	var skipped snapshotName
+	var skipped SnapshotName
 	var skippedDamage error
-	for _, snapshot := range slices.Backward(stored.snapshots) {
-		if snapshot.time > instant || snapshot.incarnation < skipped.incarnation {
+	for _, snapshot := range slices.Backward(stored.Snapshots) {
+		if snapshot.Time > instant || snapshot.Incarnation < skipped.Incarnation {
 			continue
 		}
-		if err := b.checkSnapshot(ctx, snapshot, stored.files); errors.Is(err, ErrDamaged) {
+		if err := b.CheckSnapshot(ctx, snapshot, stored.Files); errors.Is(err, ErrDamaged) {
 			skipped, skippedDamage = cmp.Or(skipped, snapshot), cmp.Or(skippedDamage, err)
 			continue
 		} else if err != nil {
-			return chain{}, err
+			return Chain{}, err
 		}
-		found, err := b.followLogUntil(ctx, snapshot, func(segment segmentName) bool { return segment.time > instant })
-		if skipped.isAfter(found.lastListed.position) {
-			found.lastListed = segmentName{position: skipped.position, time: skipped.time}
+		found, err := b.followLogUntil(ctx, snapshot, func(segment SegmentName) bool { return segment.Time > instant })
+		if skipped.IsAfter(found.LastListed.Position) {
+			found.LastListed = SegmentName{Position: skipped.Position, Time: skipped.Time}
 		}
 		return found, err
 	}
-	return chain{}, cmp.Or(skippedDamage, fmt.Errorf("%s is %w: the backup of %v starts at %s",
-		formatTime(instant.toTime()), ErrNotRestorable, b.cell, formatTime(stored.snapshots[0].time.toTime())))
+	return Chain{}, cmp.Or(skippedDamage, fmt.Errorf("%s is %w: the backup of %v starts at %s",
+		FormatTime(instant.ToTime()), ErrNotRestorable, b.Cell, FormatTime(stored.Snapshots[0].Time.ToTime())))
 }
 
 // findLastChain searches twice before it returns a broken chain, because a listing can miss a
 // blob that a leader is adding and show the next.
-func (b cellBackup) findLastChain(ctx context.Context) (chain, error) {
-	if found, err := b.findMarkedChain(ctx); err != nil || !found.isBroken() {
+func (b CellBackup) findLastChain(ctx context.Context) (Chain, error) {
+	if found, err := b.findMarkedChain(ctx); err != nil || !found.IsBroken() {
 		return found, err
 	}
 	return b.findMarkedChain(ctx)
 }
 
 // findMarkedChain lists the marks first, because a leader writes a mark after the log that it covers.
-func (b cellBackup) findMarkedChain(ctx context.Context) (chain, error) {
-	marks, err := b.listMarks(ctx)
+func (b CellBackup) findMarkedChain(ctx context.Context) (Chain, error) {
+	marks, err := b.ListMarks(ctx)
 	if err != nil {
-		return chain{}, err
+		return Chain{}, err
 	}
-	starts, err := b.listIncarnationStarts(ctx)
+	starts, err := b.ListIncarnationStarts(ctx)
 	if err != nil {
-		return chain{}, err
+		return Chain{}, err
 	}
-	found, err := b.findChain(ctx, endOfTime)
-	if discardTime := findDiscardTime(starts, found.snapshot.incarnation); discardTime <= found.lastTime {
+	found, err := b.FindChain(ctx, EndOfTime)
+	if discardTime := FindDiscardTime(starts, found.Snapshot.Incarnation); discardTime <= found.LastTime {
 		found.discardTime = discardTime
 	}
-	found.mark, found.listedMarks = mergeMarks(marks), marks
-	expectsMark := found.snapshot.volume.writer != layout1Writer
-	found.lacksMark = expectsMark && found.mark.incarnation < found.snapshot.incarnation
-	if found.mark.isAfter(found.lastListed.position) {
-		found.lastListed = segmentName{position: found.mark.position, time: found.mark.time}
+	found.mark, found.listedMarks = MergeMarks(marks), marks
+	expectsMark := found.Snapshot.Volume.Writer != Layout1Writer
+	found.lacksMark = expectsMark && found.mark.Incarnation < found.Snapshot.Incarnation
+	if found.mark.IsAfter(found.LastListed.Position) {
+		found.LastListed = SegmentName{Position: found.mark.Position, Time: found.mark.Time}
 	}
 	return found, err
 }
 
 // findVerifiedChain is like findLastChain, but reads the chain and so avoids all damage.
-func (b cellBackup) findVerifiedChain(ctx context.Context) (chain, error) {
+func (b CellBackup) findVerifiedChain(ctx context.Context) (Chain, error) {
 	for {
 		found, err := b.findLastChain(ctx)
 		if err != nil {
@@ -182,40 +182,40 @@ func (b cellBackup) findVerifiedChain(ctx context.Context) (chain, error) {
 	}
 }
 
-func (c chain) verifyBlobs(ctx context.Context) error {
-	files, err := c.readFileList(ctx, c.snapshot)
+func (c Chain) verifyBlobs(ctx context.Context) error {
+	files, err := c.ReadFileList(ctx, c.Snapshot)
 	if err != nil {
 		return err
 	}
 	verifyFile := func(ctx context.Context, _ int, file *peerpb.BackupSnapshot_File) error {
 		return c.verifyFile(ctx, file)
 	}
-	if err := concurrent.ForEach(ctx, maxConcurrentRequests, files, verifyFile); err != nil {
+	if err := concurrent.ForEach(ctx, MaxConcurrentRequests, files, verifyFile); err != nil {
 		return err
 	}
-	verifySegment := func(ctx context.Context, _ int, name segmentName) error {
-		return c.verifySegment(ctx, name, c.snapshot)
+	verifySegment := func(ctx context.Context, _ int, name SegmentName) error {
+		return c.verifySegment(ctx, name, c.Snapshot)
 	}
-	return concurrent.ForEach(ctx, maxConcurrentRequests, c.segments, verifySegment)
+	return concurrent.ForEach(ctx, MaxConcurrentRequests, c.Segments, verifySegment)
 }
 
-// scanEntries visits the entries after the snapshot up to lastIndex, until visit returns
+// ScanEntries visits the entries after the snapshot up to lastIndex, until visit returns
 // an error or kv.ErrStopScan.
-func (c chain) scanEntries(ctx context.Context, visit func(position, kv.Batch) error) error {
-	current := c.snapshot.position
-	for names := range slices.Chunk(c.segments, maxConcurrentRequests) {
-		if current.index == c.lastIndex {
+func (c Chain) ScanEntries(ctx context.Context, visit func(Position, kv.Batch) error) error {
+	current := c.Snapshot.Position
+	for names := range slices.Chunk(c.Segments, MaxConcurrentRequests) {
+		if current.Index == c.LastIndex {
 			break
 		}
 		segments := make([]peerpb.BackupSegment, len(names))
-		readSegment := func(ctx context.Context, i int, name segmentName) error {
+		readSegment := func(ctx context.Context, i int, name SegmentName) error {
 			return c.readAndRecordSegment(ctx, name, &segments[i])
 		}
-		err := concurrent.ForEach(ctx, maxConcurrentRequests, names, readSegment)
+		err := concurrent.ForEach(ctx, MaxConcurrentRequests, names, readSegment)
 		for i := range segments {
-			for err == nil && current.index < min(names[i].index, c.lastIndex) {
+			for err == nil && current.Index < min(names[i].Index, c.LastIndex) {
 				current = current.next()
-				err = visit(current, segments[i].Entries[current.index-segments[i].FirstIndex])
+				err = visit(current, segments[i].Entries[current.Index-segments[i].FirstIndex])
 			}
 		}
 		if errors.Is(err, kv.ErrStopScan) {
@@ -225,8 +225,8 @@ func (c chain) scanEntries(ctx context.Context, visit func(position, kv.Batch) e
 			return err
 		}
 	}
-	if current.index != c.lastIndex {
-		return fmt.Errorf("the backup of %v ends at entry %d, expected %d", c.cell, current.index, c.lastIndex)
+	if current.Index != c.LastIndex {
+		return fmt.Errorf("the backup of %v ends at entry %d, expected %d", c.Cell, current.Index, c.LastIndex)
 	}
 	return nil
 }

@@ -16,22 +16,22 @@ import (
 func TestLayout1ChainMergesOverlappingSegmentsAndEndsAtAGap(t *testing.T) {
 	b, volume := newTestBackup(t), newVolume(1, 0, 0)
 	b.addSnapshot(volume, 2)
-	b.addSegments(volume, link{}, "abcd", "ef", "g")
-	b.addSegment(volume, link{index: 4}, "efgh")
-	b.addSegment(volume, link{index: 9}, "jkl")
-	b.addSegment(volumeName{position: position{2, 9}}, link{index: 8}, "I")
+	b.addSegments(volume, Link{}, "abcd", "ef", "g")
+	b.addSegment(volume, Link{Index: 4}, "efgh")
+	b.addSegment(volume, Link{Index: 9}, "jkl")
+	b.addSegment(VolumeName{Position: Position{2, 9}}, Link{Index: 8}, "I")
 	found, err := b.findLastChain(t.Context())
 	require.Equal(t, "cdefgh", b.readContent(found, err))
 	require.False(t, found.findLoss().isLastSegment)
-	_, err = b.findChain(t.Context(), 1)
+	_, err = b.FindChain(t.Context(), 1)
 	require.ErrorIs(t, err, ErrNotRestorable)
 }
 
 func TestChainIgnoresTheLateUploadsOfADeposedLeader(t *testing.T) {
 	b, deposed := newTestBackup(t), newVolume(1, 1, 1)
 	b.addSnapshot(deposed, 1)
-	shared := b.addSegments(deposed, link{}, "ab", "c", "de")[0]
-	b.addSegments(newVolume(3, 2, 1), shared.getEnd(), "cd", "ef")
+	shared := b.addSegments(deposed, Link{}, "ab", "c", "de")[0]
+	b.addSegments(newVolume(3, 2, 1), shared.GetEnd(), "cd", "ef")
 	found, err := b.findLastChain(t.Context())
 	require.Equal(t, "bcdef", b.readContent(found, err))
 	require.Nil(t, found.findLoss())
@@ -40,8 +40,8 @@ func TestChainIgnoresTheLateUploadsOfADeposedLeader(t *testing.T) {
 func TestChainDoesNotMixTheEntriesOfTwoCopiesOfACell(t *testing.T) {
 	b, original := newTestBackup(t), newVolume(1, 1, 1)
 	b.addSnapshot(original, 1)
-	shared := b.addSegments(original, link{}, "ab", "cd")[0]
-	cloned := b.addSegments(newVolume(3, 2, 7), shared.getEnd(), "CD", "EF")
+	shared := b.addSegments(original, Link{}, "ab", "cd")[0]
+	cloned := b.addSegments(newVolume(3, 2, 7), shared.GetEnd(), "CD", "EF")
 	require.Equal(t, "bCDEF", b.readContent(b.findLastChain(t.Context())))
 	require.NoError(t, os.Remove(b.getSegmentPath(cloned[0])))
 	require.Equal(t, "bcd", b.readContent(b.findLastChain(t.Context())))
@@ -49,18 +49,18 @@ func TestChainDoesNotMixTheEntriesOfTwoCopiesOfACell(t *testing.T) {
 
 func TestSegmentWithTheContentOfAnotherIsDamaged(t *testing.T) {
 	b := newTestBackup(t)
-	own, other := b.addSegment(newVolume(1, 1, 1), link{}, "ab"), b.addSegment(newVolume(1, 1, 7), link{}, "AB")
+	own, other := b.addSegment(newVolume(1, 1, 1), Link{}, "ab"), b.addSegment(newVolume(1, 1, 7), Link{}, "AB")
 	require.NoError(t, os.Rename(b.getSegmentPath(other), b.getSegmentPath(own)))
-	require.ErrorIs(t, b.verifySegment(t.Context(), own, snapshotName{}), ErrDamaged)
+	require.ErrorIs(t, b.verifySegment(t.Context(), own, SnapshotName{}), ErrDamaged)
 }
 
 func TestDamagedSegmentIsANamedLoss(t *testing.T) {
-	for layout, volume := range map[string]volumeName{"1": newVolume(1, 0, 0), "2": newVolume(1, 1, 1)} {
+	for layout, volume := range map[string]VolumeName{"1": newVolume(1, 0, 0), "2": newVolume(1, 1, 1)} {
 		for name, damage := range filedamage.ByName {
 			t.Run("layout "+layout+", "+name, func(t *testing.T) {
 				b := newTestBackup(t)
 				b.addSnapshot(volume, 1)
-				segments := b.addSegments(volume, link{}, "ab", "cd", "ef", "gh")
+				segments := b.addSegments(volume, Link{}, "ab", "cd", "ef", "gh")
 				require.NoError(t, damage(b.getSegmentPath(segments[3])))
 				found, err := b.findVerifiedChain(t.Context())
 				require.Equal(t, "bcdef", b.readContent(found, err))
@@ -82,10 +82,10 @@ func TestDamagedSegmentIsANamedLoss(t *testing.T) {
 }
 
 func TestDeletedVolumeIsAGap(t *testing.T) {
-	b, end := newTestBackup(t), link{}
+	b, end := newTestBackup(t), Link{}
 	b.addSnapshot(newVolume(1, 1, 1), 1)
 	for _, content := range []string{"ab", "cd", "ef"} {
-		end = b.addSegment(newVolume(end.index+1, 1, 1), end, content).getEnd()
+		end = b.addSegment(newVolume(end.Index+1, 1, 1), end, content).GetEnd()
 	}
 	require.NoError(t, b.deleteVolume(t.Context(), newVolume(3, 1, 1)))
 	found, err := b.findLastChain(t.Context())
@@ -94,7 +94,7 @@ func TestDeletedVolumeIsAGap(t *testing.T) {
 }
 
 func TestSnapshotWithoutAnyLogIsAGap(t *testing.T) {
-	for _, volume := range []volumeName{newVolume(1, 0, 0), newVolume(1, 1, 1)} {
+	for _, volume := range []VolumeName{newVolume(1, 0, 0), newVolume(1, 1, 1)} {
 		b := newTestBackup(t)
 		b.addSnapshot(volume, 1)
 		found, err := b.findLastChain(t.Context())
@@ -111,8 +111,8 @@ func TestRestoreReplaysTheLogAcrossADamagedSnapshot(t *testing.T) {
 			file := b.addFile(1, "-new")
 			b.addSnapshot(volume, 1, b.addFile(1, "-old"))
 			b.addSnapshot(volume, 3, file)
-			b.addSegments(volume, link{}, "ab", "cd")
-			require.NoError(t, damage(filepath.Join(b.store.root, b.files.getPath(file))))
+			b.addSegments(volume, Link{}, "ab", "cd")
+			require.NoError(t, damage(filepath.Join(b.store.root, b.Files.getPath(file))))
 			found, err := b.findVerifiedChain(t.Context())
 			require.Equal(t, "bcd", b.readContent(found, err))
 			require.Nil(t, found.findLoss())
@@ -123,75 +123,37 @@ func TestRestoreReplaysTheLogAcrossADamagedSnapshot(t *testing.T) {
 func TestRestoreChoosesTheChainThatNoClockJumpedAcross(t *testing.T) {
 	for name, test := range map[string]struct {
 		// seconds holds the time of each entry. The entry at stepIndex is the first after the clock went back.
-		seconds       []wallTime
+		seconds       []WallTime
 		stepIndex     uint64
 		expectedIndex uint64
 	}{
-		"back and corrected":  {[]wallTime{500, 600, 601, 5, 6, 700}, 4, 3},
-		"ahead and corrected": {[]wallTime{500, 5000, 501, 600, 601, 700}, 3, 5},
+		"back and corrected":  {[]WallTime{500, 600, 601, 5, 6, 700}, 4, 3},
+		"ahead and corrected": {[]WallTime{500, 5000, 501, 600, 601, 700}, 3, 5},
 	} {
-		b, volume, end := newTestBackup(t), newVolume(1, 1, 1), link{}
+		b, volume, end := newTestBackup(t), newVolume(1, 1, 1), Link{}
 		for _, second := range test.seconds {
-			next, instant := newSegment(volume, end), second*wallTime(time.Second)
-			next.addEntry(kv.Batch{0})
-			next.name.time = instant
-			require.NoError(t, next.writeEntries(t.Context(), b.cellBackup))
-			if end = next.name.getEnd(); end.index == 1 || end.index == test.stepIndex {
-				snapshot := snapshotName{next.name.position, instant, instant, volume}
-				require.NoError(t, b.snapshots.writeMessage(t.Context(), snapshot.String(), &peerpb.BackupSnapshot{}))
+			next, instant := NewSegment(volume, end), second*WallTime(time.Second)
+			next.AddEntry(kv.Batch{0})
+			next.Name.Time = instant
+			require.NoError(t, next.WriteEntries(t.Context(), b.CellBackup))
+			if end = next.Name.GetEnd(); end.Index == 1 || end.Index == test.stepIndex {
+				snapshot := SnapshotName{next.Name.Position, instant, instant, volume}
+				require.NoError(t, b.Snapshots.WriteMessage(t.Context(), snapshot.String(), &peerpb.BackupSnapshot{}))
 			}
 		}
-		found, err := b.findChain(t.Context(), 600*wallTime(time.Second))
+		found, err := b.FindChain(t.Context(), 600*WallTime(time.Second))
 		require.NoError(t, err)
-		require.Equal(t, test.expectedIndex, found.lastIndex, name)
+		require.Equal(t, test.expectedIndex, found.LastIndex, name)
 	}
 }
 
 func TestScrubFindsAFlippedBitInAnEarlierInterval(t *testing.T) {
 	b, volume := newTestBackup(t), newVolume(1, 1, 1)
 	earlier := interval{b.addSnapshot(volume, 1), b.addSnapshot(volume, 5)}
-	path := b.getSegmentPath(b.addSegments(volume, link{}, "ab", "cd", "ef")[1])
+	path := b.getSegmentPath(b.addSegments(volume, Link{}, "ab", "cd", "ef")[1])
 	for _, expected := range []error{ErrDamaged, nil} {
 		require.NoError(t, filedamage.FlipBit(path))
-		require.NoError(t, newUnlimitedScrub(b.cellBackup, snapshotName{}).run(t.Context()))
+		require.NoError(t, newUnlimitedScrub(b.CellBackup, SnapshotName{}).Run(t.Context()))
 		require.ErrorIs(t, b.checkInterval(t.Context(), earlier, nil), expected)
 	}
-}
-
-func TestWriterHistoryRecognizesOtherCopiesOfTheCell(t *testing.T) {
-	history := writerHistory{}.addWriter(layout1Writer).endLastWriter(5, 0).
-		addWriter(writerID{2, 1}).endLastWriter(10, 0).addWriter(writerID{3, 1})
-	for name, test := range map[string]struct {
-		writer   writerID
-		last     position
-		expected error
-	}{
-		"own term":                         {writerID{3, 1}, position{2, 99}, nil},
-		"previous leader":                  {writerID{2, 1}, position{2, 10}, nil},
-		"previous release":                 {layout1Writer, position{2, 5}, nil},
-		"earlier incarnation":              {writerID{9, 7}, position{1, 99}, nil},
-		"original after the copy":          {writerID{2, 1}, position{2, 11}, errDiverged},
-		"original of the previous release": {layout1Writer, position{2, 6}, errDiverged},
-		"other leader of the same term":    {writerID{3, 7}, position{2, 11}, errDiverged},
-		"later incarnation":                {writerID{3, 1}, position{3, 1}, errDiverged},
-	} {
-		found := chain{lastByWriter: map[writerID]position{test.writer: test.last}}
-		require.ErrorIs(t, history.checkWriters(found, 2), test.expected, name)
-	}
-	for term := range uint64(maxWriterCount) {
-		history = history.endLastWriter(20, 0).addWriter(writerID{4 + term, 1})
-	}
-	require.Len(t, history, maxWriterCount)
-	require.True(t, history.includesEntry(writerID{2, 1}, 10), "a forgotten writer")
-	require.False(t, history.includesEntry(writerID{9, 7}, 10))
-}
-
-func TestCellIsACopyOnlyIfNoKnownMemberHasKeptItsDirectory(t *testing.T) {
-	last := &peerpb.BackupWriters_Writer{Term: 5, DirectoryIdByReplica: map[uint64]uint64{1: 10, 2: 20}}
-	var restarted, follower term
-	follower.start.FollowedTerm = last.Term
-	require.False(t, follower.isCopyOf(last, map[uint64]uint64{1: 11}))
-	require.True(t, restarted.isCopyOf(last, map[uint64]uint64{1: 11, 3: 30}))
-	require.False(t, restarted.isCopyOf(last, map[uint64]uint64{1: 11, 2: 20}))
-	require.False(t, restarted.isCopyOf(last, map[uint64]uint64{3: 30, 4: 40}))
 }

@@ -22,7 +22,7 @@ const (
 	// readTimeout applies to one blob, or to one page of a listing.
 	readTimeout = 2 * time.Minute
 
-	maxConcurrentRequests = 8
+	MaxConcurrentRequests = 8
 
 	// maxTransferCount bounds the attempts of a call whose response is cut or corrupted.
 	maxTransferCount   = 4
@@ -32,8 +32,8 @@ const (
 // ErrDamaged is wrapped by the error for a blob that a working store has lost or changed.
 var ErrDamaged = errors.New("damaged")
 
-// directory is the blobs of one kind. Its calls have timeouts.
-type directory struct {
+// Directory is the blobs of one kind. Its calls have timeouts.
+type Directory struct {
 	store blob.Store
 	path  string
 	// damage is shared with the parent and the subdirectories.
@@ -48,18 +48,18 @@ type damageRecord struct {
 	deletedPaths []string
 }
 
-func newRootDirectory(store blob.Store) directory {
-	return directory{store: store, damage: &damageRecord{errorByPath: map[string]error{}}}
+func newRootDirectory(store blob.Store) Directory {
+	return Directory{store: store, damage: &damageRecord{errorByPath: map[string]error{}}}
 }
 
-func (d directory) openSubdirectory(name string) directory {
+func (d Directory) openSubdirectory(name string) Directory {
 	d.path = d.getPath(name)
 	return d
 }
 
-func (d directory) getPath(name string) string { return path.Join(d.path, name) }
+func (d Directory) getPath(name string) string { return path.Join(d.path, name) }
 
-func (d directory) newDamageError(name, format string, arguments ...any) error {
+func (d Directory) newDamageError(name, format string, arguments ...any) error {
 	return fmt.Errorf("%s is %w: %s", d.getPath(name), ErrDamaged, fmt.Sprintf(format, arguments...))
 }
 
@@ -93,15 +93,15 @@ func callStore(ctx context.Context, timeout time.Duration, call func(context.Con
 	})
 }
 
-// countDamagedBlobs covers all directories.
-func (d directory) countDamagedBlobs() int {
+// CountDamagedBlobs covers all directories.
+func (d Directory) CountDamagedBlobs() int {
 	d.damage.mutex.Lock()
 	defer d.damage.mutex.Unlock()
 	return len(d.damage.errorByPath)
 }
 
 // recordOutcome returns err, which is the result of reading or writing a whole blob.
-func (d directory) recordOutcome(name string, err error) error {
+func (d Directory) recordOutcome(name string, err error) error {
 	d.damage.mutex.Lock()
 	defer d.damage.mutex.Unlock()
 	if errors.Is(err, ErrDamaged) {
@@ -113,7 +113,7 @@ func (d directory) recordOutcome(name string, err error) error {
 }
 
 // checkEntry returns the damage of a listed blob that is known without reading it now.
-func (d directory) checkEntry(listed blob.Entry, expectedSize int64) error {
+func (d Directory) checkEntry(listed blob.Entry, expectedSize int64) error {
 	if listed.Size != expectedSize {
 		return d.newDamageError(listed.Name, "it has %d bytes, expected %d", listed.Size, expectedSize)
 	}
@@ -122,39 +122,41 @@ func (d directory) checkEntry(listed blob.Entry, expectedSize int64) error {
 	return d.damage.errorByPath[d.getPath(listed.Name)]
 }
 
-func (d directory) writeBlob(ctx context.Context, name string, content blob.Content) error {
+// WriteBlob creates or replaces the blob name.
+func (d Directory) WriteBlob(ctx context.Context, name string, content blob.Content) error {
 	timeout := writeTimeout + time.Duration(content.Size/minWriteBytesPerSecond)*time.Second
 	return d.recordOutcome(name, callStore(ctx, timeout, func(ctx context.Context) error {
 		return d.store.Put(ctx, d.getPath(name), content)
 	}))
 }
 
-// writeEmptyBlob stores a fact that its name holds, and that a listing therefore shows.
-func (d directory) writeEmptyBlob(ctx context.Context, name string) error {
-	return d.writeBlob(ctx, name, blob.NewContent(nil))
+// WriteEmptyBlob stores a fact that its name holds, and that a listing therefore shows.
+func (d Directory) WriteEmptyBlob(ctx context.Context, name string) error {
+	return d.WriteBlob(ctx, name, blob.NewContent(nil))
 }
 
-func (d directory) writeMessage(ctx context.Context, name string, stored message) error {
+// WriteMessage stores the encoding of a message, with its format version and checksum.
+func (d Directory) WriteMessage(ctx context.Context, name string, stored message) error {
 	encoded, err := encodeMessage(stored)
 	if err != nil {
 		return err
 	}
-	return d.writeBlob(ctx, name, blob.NewContent(encoded))
+	return d.WriteBlob(ctx, name, blob.NewContent(encoded))
 }
 
 // scanPages visits the entries after startAfter, until visit returns an error or kv.ErrStopScan.
-func (d directory) scanPages(ctx context.Context, startAfter string, visit func([]blob.Entry) error) error {
+func (d Directory) scanPages(ctx context.Context, startAfter string, visit func([]blob.Entry) error) error {
 	return d.scanListing(ctx, d.store.List, startAfter, visit)
 }
 
 // scanTree is like scanPages for the blobs of all subdirectories.
-func (d directory) scanTree(ctx context.Context, visit func([]blob.Entry) error) error {
+func (d Directory) scanTree(ctx context.Context, visit func([]blob.Entry) error) error {
 	return d.scanListing(ctx, d.store.ListTree, "", visit)
 }
 
 type listFunc func(ctx context.Context, directory, startAfter string) ([]blob.Entry, error)
 
-func (d directory) scanListing(
+func (d Directory) scanListing(
 	ctx context.Context, listPage listFunc, startAfter string, visit func([]blob.Entry) error,
 ) error {
 	for {
@@ -175,18 +177,18 @@ func (d directory) scanListing(
 	}
 }
 
-// listing is sorted by name.
-type listing []blob.Entry
+// Listing is sorted by name.
+type Listing []blob.Entry
 
 // findIndex returns the index at which name is, or would be.
-func (l listing) findIndex(name string) (_ int, found bool) {
+func (l Listing) findIndex(name string) (_ int, found bool) {
 	return slices.BinarySearchFunc(l, name, func(entry blob.Entry, name string) int {
 		return strings.Compare(entry.Name, name)
 	})
 }
 
 // listEntries names subdirectories without their slash.
-func (d directory) listEntries(ctx context.Context, startAfter string) (entries listing, err error) {
+func (d Directory) listEntries(ctx context.Context, startAfter string) (entries Listing, err error) {
 	err = d.scanPages(ctx, startAfter, func(page []blob.Entry) error {
 		for _, entry := range page {
 			if entry.Name = strings.TrimSuffix(entry.Name, "/"); entry.Name > startAfter {
@@ -200,14 +202,14 @@ func (d directory) listEntries(ctx context.Context, startAfter string) (entries 
 }
 
 func listParsedNames[Name fmt.Stringer](
-	ctx context.Context, d directory, startAfter string, parse func(string) (Name, error),
+	ctx context.Context, d Directory, startAfter string, parse func(string) (Name, error),
 ) ([]Name, error) {
 	entries, err := d.listEntries(ctx, startAfter)
 	return parseNames(entries, parse), err
 }
 
 // parseNames omits the files of other programs, whose names do not parse.
-func parseNames[Name fmt.Stringer](entries listing, parse func(string) (Name, error)) (names []Name) {
+func parseNames[Name fmt.Stringer](entries Listing, parse func(string) (Name, error)) (names []Name) {
 	for _, entry := range entries {
 		if name, err := parse(entry.Name); err == nil && name.String() == entry.Name {
 			names = append(names, name)
@@ -216,7 +218,8 @@ func parseNames[Name fmt.Stringer](entries listing, parse func(string) (Name, er
 	return names
 }
 
-func (d directory) deleteBlob(ctx context.Context, name string) error {
+// DeleteBlob succeeds if the blob name is absent.
+func (d Directory) DeleteBlob(ctx context.Context, name string) error {
 	d.damage.mutex.Lock()
 	d.damage.deletedPaths = append(d.damage.deletedPaths, d.getPath(name))
 	d.damage.mutex.Unlock()
@@ -226,25 +229,25 @@ func (d directory) deleteBlob(ctx context.Context, name string) error {
 }
 
 // takeDeletedPaths returns the blobs, of any directory, whose deletion has started since the last call.
-func (d directory) takeDeletedPaths() (paths []string) {
+func (d Directory) takeDeletedPaths() (paths []string) {
 	d.damage.mutex.Lock()
 	defer d.damage.mutex.Unlock()
 	paths, d.damage.deletedPaths = d.damage.deletedPaths, nil
 	return paths
 }
 
-func (d directory) deleteBlobs(ctx context.Context, entries []blob.Entry) error {
-	deleteEntry := func(ctx context.Context, _ int, entry blob.Entry) error { return d.deleteBlob(ctx, entry.Name) }
-	return concurrent.ForEach(ctx, maxConcurrentRequests, entries, deleteEntry)
+func (d Directory) deleteBlobs(ctx context.Context, entries []blob.Entry) error {
+	deleteEntry := func(ctx context.Context, _ int, entry blob.Entry) error { return d.DeleteBlob(ctx, entry.Name) }
+	return concurrent.ForEach(ctx, MaxConcurrentRequests, entries, deleteEntry)
 }
 
 // afterEveryName sorts after the names of all blobs.
 const afterEveryName = "~"
 
 // deleteBlobsBefore lists at most one page of the blobs that it keeps.
-func (d directory) deleteBlobsBefore(ctx context.Context, firstKeptName string) error {
+func (d Directory) deleteBlobsBefore(ctx context.Context, firstKeptName string) error {
 	return d.scanPages(ctx, "", func(page []blob.Entry) error {
-		expiredCount, _ := listing(page).findIndex(firstKeptName)
+		expiredCount, _ := Listing(page).findIndex(firstKeptName)
 		if err := d.deleteBlobs(ctx, page[:expiredCount]); err != nil || expiredCount == len(page) {
 			return err
 		}

@@ -18,7 +18,7 @@ func TestDownloadStopsBeforeTheDiskReserve(t *testing.T) {
 	require.NoError(t, reader.checkFreeSpace(int64(usage.TotalBytes/4)))
 
 	file := &peerpb.BackupSnapshot_File{Size: int64(usage.TotalBytes / 2)}
-	require.ErrorContains(t, reader.downloadFile(t.Context(), cellBackup{}, file, "/restore/a"), "too little space")
+	require.ErrorContains(t, reader.downloadFile(t.Context(), CellBackup{}, file, "/restore/a"), "too little space")
 	fs.SetFull(true) // The report is now outdated.
 	require.ErrorContains(t, reader.checkFreeSpace(1), "too little space")
 }

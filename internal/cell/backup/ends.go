@@ -27,33 +27,33 @@ type End struct {
 
 	cell routing.CellID
 	// mark merges those of marks that the last incarnation has written.
-	mark  mark
-	marks []mark
+	mark  Mark
+	marks []Mark
 }
 
-func (r *Region) describeEnd(c chain) End {
+func (r *Region) describeEnd(c Chain) End {
 	point := &peerpb.RestorePoint{
 		BackupUrl:   r.url,
 		RegionId:    r.id,
-		CellId:      uint32(c.cell),
-		Snapshot:    c.snapshot.String(),
-		LastIndex:   c.lastIndex,
-		Incarnation: c.snapshot.incarnation,
+		CellId:      uint32(c.Cell),
+		Snapshot:    c.Snapshot.String(),
+		LastIndex:   c.LastIndex,
+		Incarnation: c.Snapshot.Incarnation,
 	}
 	return End{
-		Point: point, Loss: c.findLoss(), Time: c.getCompleteTime(), cell: c.cell, mark: c.mark, marks: c.listedMarks,
+		Point: point, Loss: c.findLoss(), Time: c.getCompleteTime(), cell: c.Cell, mark: c.mark, marks: c.listedMarks,
 	}
 }
 
 // describeLostCell returns the end of a cell that has no intact snapshot, for the reason cause. failed is the result
 // of findLastChain, whose marks still show how long the cell has run and what it has released.
-func describeLostCell(id routing.CellID, failed chain, cause error) End {
+func describeLostCell(id routing.CellID, failed Chain, cause error) End {
 	return End{Loss: newCellLoss(id, cause), cell: id, mark: failed.mark, marks: failed.listedMarks}
 }
 
 // getLastKnownTime returns Time, or that of the mark if more than the last segment is lost.
 func (e End) getLastKnownTime() time.Time {
-	if markTime := e.mark.time.toTime(); e.Loss != nil && !e.Loss.isLastSegment && markTime.After(e.Time) {
+	if markTime := e.mark.Time.ToTime(); e.Loss != nil && !e.Loss.isLastSegment && markTime.After(e.Time) {
 		return markTime
 	}
 	return e.Time
@@ -69,9 +69,9 @@ func (r *Region) FindEnds(ctx context.Context, routingMap *routing.Map) ([]End, 
 	cells, startTime := routingMap.DataCells(), time.Now()
 	ends := make([]End, len(cells))
 	findEnd := func(ctx context.Context, i int, listed routing.Cell) error {
-		newest, err := r.openCell(listed.ID).findLastChain(ctx)
+		newest, err := r.OpenCell(listed.ID).findLastChain(ctx)
 		switch hasNoSnapshot := errors.Is(err, ErrNotRestorable); {
-		case hasNoSnapshot && !hasRoute[listed.ID] && !slices.ContainsFunc(newest.listedMarks, mark.provesSnapshot):
+		case hasNoSnapshot && !hasRoute[listed.ID] && !slices.ContainsFunc(newest.listedMarks, Mark.provesSnapshot):
 			// A new cell holds the only copy of nothing, and ownership.RecoverAll refuses any other.
 		case hasNoSnapshot || errors.Is(err, ErrDamaged):
 			ends[i] = describeLostCell(listed.ID, newest, err)
@@ -91,12 +91,12 @@ func (r *Region) FindEnds(ctx context.Context, routingMap *routing.Map) ([]End, 
 
 // FindLaterEnd returns the end of a cell's backup, and whether it is intact and has advanced since earlier.
 func (r *Region) FindLaterEnd(ctx context.Context, id routing.CellID, earlier End) (_ End, hasAdvanced bool, _ error) {
-	newest, err := r.openCell(id).findLastChain(ctx)
+	newest, err := r.OpenCell(id).findLastChain(ctx)
 	if errors.Is(err, ErrNotRestorable) {
 		return End{}, false, nil
 	}
-	isLater := newest.getEnd().isAfter(position{earlier.Point.GetIncarnation(), earlier.Point.GetLastIndex()})
-	return r.describeEnd(newest), err == nil && isLater && !newest.isBroken(), err
+	isLater := newest.getEnd().IsAfter(Position{earlier.Point.GetIncarnation(), earlier.Point.GetLastIndex()})
+	return r.describeEnd(newest), err == nil && isLater && !newest.IsBroken(), err
 }
 
 // findLatestEnd returns the element of ends, which is not empty, with the highest getLastKnownTime.
@@ -107,7 +107,7 @@ func findLatestEnd(ends []End) End {
 // addEarlyEndLosses sets the Loss of each cell whose backup ends well before the latest of ends, as after
 // failed uploads. A running region has advanced by searchDuration between the first and the last of ends.
 func addEarlyEndLosses(ends []End, settings *cellindexv1.RetentionSettings, searchDuration time.Duration) {
-	latest, maxSpread := findLatestEnd(ends), getUploadInterval(settings)+maxShippingDelay+searchDuration
+	latest, maxSpread := findLatestEnd(ends), GetUploadInterval(settings)+MaxShippingDelay+searchDuration
 	latestTime := latest.getLastKnownTime()
 	for i := range ends {
 		end := &ends[i]
@@ -118,7 +118,7 @@ func addEarlyEndLosses(ends []End, settings *cellindexv1.RetentionSettings, sear
 			end.Loss = &Loss{
 				Name: formatLossName(id, end.Point.LastIndex),
 				Description: fmt.Sprintf("%v loses any writes after %s, where its backup ends, while %v reaches %s",
-					id, formatTime(end.Time), latest.cell, formatTime(latestTime)),
+					id, FormatTime(end.Time), latest.cell, FormatTime(latestTime)),
 			}
 		}
 	}
@@ -144,7 +144,7 @@ func (r *Region) ListLosses(ctx context.Context, ends []End) ([]*Loss, error) {
 func (r *Region) AvoidDamage(
 	ctx context.Context, id routing.CellID, failed *peerpb.RestorePoint,
 ) (_ End, hasChanged bool) {
-	verified, err := r.openCell(id).findVerifiedChain(ctx)
+	verified, err := r.OpenCell(id).findVerifiedChain(ctx)
 	if errors.Is(err, ErrDamaged) {
 		return describeLostCell(id, verified, err), true
 	}

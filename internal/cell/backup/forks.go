@@ -18,41 +18,30 @@ const (
 	forkLossName   = "fork"
 )
 
-// errForked is the errDiverged of a copy that has the same incarnation, and so the same claim to the backup.
-var errForked = fmt.Errorf("%w", errDiverged)
-
-// recordFork does nothing if the directory IDs show that this is the copy.
-func (s *shipper) recordFork(ctx context.Context) error {
-	writers := *s.writers.Load()
-	if s.isCopyOf(writers[len(writers)-1], listDirectoryIDs(s.service.describeMembers(ctx, s.term))) {
-		return nil
-	}
-	return s.target.writeFork(ctx)
-}
-
-func (b cellBackup) writeFork(ctx context.Context) error {
-	if err := b.forks.writeEmptyBlob(ctx, b.cell.String()); err != nil {
+// WriteFork records that two copies of the cell have run.
+func (b CellBackup) WriteFork(ctx context.Context) error {
+	if err := b.forks.WriteEmptyBlob(ctx, b.Cell.String()); err != nil {
 		return err
 	}
-	return b.forks.openMirror().writeEmptyBlob(ctx, b.cell.String())
+	return b.forks.openMirror().WriteEmptyBlob(ctx, b.Cell.String())
 }
 
-func (b cellBackup) listForkedCells(ctx context.Context) ([]routing.CellID, error) {
+func (b CellBackup) listForkedCells(ctx context.Context) ([]routing.CellID, error) {
 	return listMirroredNames(ctx, b.forks, routing.ParseCellID)
 }
 
-// checkNotForked refuses to read the backup of another cell, which the other copy of that cell may have written.
-func (b cellBackup) checkNotForked(ctx context.Context) error {
+// CheckNotForked refuses to read the backup of another cell, which the other copy of that cell may have written.
+func (b CellBackup) CheckNotForked(ctx context.Context) error {
 	forked, err := b.listForkedCells(ctx)
-	if slices.Contains(forked, b.cell) {
-		return fmt.Errorf("the backup of %v is %w: two copies of that cell have run", b.cell, ErrNotRestorable)
+	if slices.Contains(forked, b.Cell) {
+		return fmt.Errorf("the backup of %v is %w: two copies of that cell have run", b.Cell, ErrNotRestorable)
 	}
 	return err
 }
 
 // FindForkLoss returns nil unless two copies of some cell have had a claim to the backup.
 func (r *Region) FindForkLoss(ctx context.Context) (*Loss, error) {
-	forked, err := r.openCell(routing.ControlCell).listForkedCells(ctx)
+	forked, err := r.OpenCell(routing.ControlCell).listForkedCells(ctx)
 	if len(forked) == 0 {
 		return nil, err
 	}
@@ -79,7 +68,7 @@ func (r *Region) DeleteForks(ctx context.Context) error {
 	if err := r.deleteForeignStarts(ctx); err != nil {
 		return err
 	}
-	forks := r.root.openSubdirectory(forksDirectory)
+	forks := r.Root.openSubdirectory(forksDirectory)
 	if err := forks.openMirror().deleteBlobsBefore(ctx, afterEveryName); err != nil {
 		return err
 	}

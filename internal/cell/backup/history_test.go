@@ -14,30 +14,30 @@ import (
 )
 
 // addIntervals gives each of intervalCount+1 snapshots its own file, and a volume with one segment per byte of content.
-func (b testBackup) addIntervals(intervalCount int, content string) (snapshots []snapshotName) {
-	var end link
+func (b testBackup) addIntervals(intervalCount int, content string) (snapshots []SnapshotName) {
+	var end Link
 	for i := range uint64(intervalCount + 1) {
-		volume := newVolume(end.index+1, 1, 1)
-		snapshots = append(snapshots, b.addSnapshot(volume, end.index+1, b.addFile(i, "-file")))
+		volume := newVolume(end.Index+1, 1, 1)
+		snapshots = append(snapshots, b.addSnapshot(volume, end.Index+1, b.addFile(i, "-file")))
 		for _, entry := range content {
-			end = b.addSegment(volume, end, string(entry)).getEnd()
+			end = b.addSegment(volume, end, string(entry)).GetEnd()
 		}
 	}
 	return snapshots
 }
 
-func (b testBackup) runMergePass(newest snapshotName) {
-	require.NoError(b.t, b.mergeSegments(b.t.Context(), newest, semaphore.NewWeighted(1)))
+func (b testBackup) runMergePass(newest SnapshotName) {
+	require.NoError(b.t, b.MergeSegments(b.t.Context(), newest, semaphore.NewWeighted(1)))
 }
 
 // findDamagedSnapshots makes one check, and returns the start of each damaged interval.
-func (b testBackup) findDamagedSnapshots(checked *history) (damaged []snapshotName) {
-	stored, err := b.takeInventory(b.t.Context())
+func (b testBackup) findDamagedSnapshots(checked *History) (damaged []SnapshotName) {
+	stored, err := b.TakeInventory(b.t.Context())
 	require.NoError(b.t, err)
-	require.NoError(b.t, checked.checkIntervals(b.t.Context(), stored))
-	for _, next := range listIntervals(stored.snapshots) {
+	require.NoError(b.t, checked.CheckIntervals(b.t.Context(), stored))
+	for _, next := range ListIntervals(stored.Snapshots) {
 		if checked.damageByInterval[next] != nil {
-			damaged = append(damaged, next.start)
+			damaged = append(damaged, next.Start)
 		}
 	}
 	return damaged
@@ -45,7 +45,7 @@ func (b testBackup) findDamagedSnapshots(checked *history) (damaged []snapshotNa
 
 func TestOneCheckCoversEveryFileOfTheWindow(t *testing.T) {
 	b := newTestBackup(t)
-	snapshots, checked := b.addIntervals(48, "abcdefghijklmnopqrstuvwxyz"), newHistory(b.cellBackup)
+	snapshots, checked := b.addIntervals(48, "abcdefghijklmnopqrstuvwxyz"), NewHistory(b.CellBackup)
 	for range 2 {
 		require.Empty(t, b.findDamagedSnapshots(checked))
 		b.runMergePass(snapshots[48])
@@ -54,10 +54,10 @@ func TestOneCheckCoversEveryFileOfTheWindow(t *testing.T) {
 	require.Empty(t, b.findDamagedSnapshots(checked))
 	require.EqualValues(t, 4, b.store.requestCount.Load(), "one listing of each directory")
 
-	volume := b.openVolume(snapshots[20].volume)
+	volume := b.openVolume(snapshots[20].Volume)
 	for _, path := range []string{
 		volume.getPath(b.listNames(volume)[0]),
-		b.files.getPath(b.listNames(b.files)[20]),
+		b.Files.getPath(b.listNames(b.Files)[20]),
 	} {
 		path = filepath.Join(b.store.root, path)
 		intact, err := os.ReadFile(path)
@@ -70,8 +70,8 @@ func TestOneCheckCoversEveryFileOfTheWindow(t *testing.T) {
 		}
 	}
 	for _, damage := range []func(string) error{filedamage.FlipBit, filedamage.Truncate} {
-		require.NoError(t, damage(filepath.Join(b.store.root, b.snapshots.getPath(snapshots[30].String()))))
-		require.NoError(t, newUnlimitedScrub(b.cellBackup, snapshotName{}).run(t.Context()))
+		require.NoError(t, damage(filepath.Join(b.store.root, b.Snapshots.getPath(snapshots[30].String()))))
+		require.NoError(t, newUnlimitedScrub(b.CellBackup, SnapshotName{}).Run(t.Context()))
 		require.Equal(t, snapshots[30:31], b.findDamagedSnapshots(checked))
 	}
 }
@@ -79,21 +79,21 @@ func TestOneCheckCoversEveryFileOfTheWindow(t *testing.T) {
 func TestEveryStateIsRestorableAtEachStepOfAMerge(t *testing.T) {
 	b := newTestBackup(t)
 	snapshots := b.addIntervals(2, "abcd")
-	volume := b.openVolume(snapshots[0].volume)
+	volume := b.openVolume(snapshots[0].Volume)
 	parts := b.listNames(volume)
 	requireContent := func() {
 		t.Helper()
-		require.Equal(t, "bcdabcdabcd", b.readContent(b.followLog(t.Context(), snapshots[0])))
-		require.Equal(t, "bcd", b.readContent(b.findChain(t.Context(), 2)))
+		require.Equal(t, "bcdabcdabcd", b.readContent(b.FollowLog(t.Context(), snapshots[0])))
+		require.Equal(t, "bcd", b.readContent(b.FindChain(t.Context(), 2)))
 	}
 	b.runMergePass(snapshots[2])
 	require.Subset(t, b.listNames(volume), parts, "readers may still use the parts")
 	requireContent()
-	require.NoError(t, volume.deleteBlob(t.Context(), parts[1]))
+	require.NoError(t, volume.DeleteBlob(t.Context(), parts[1]))
 	requireContent()
 	b.runMergePass(snapshots[2])
 	require.Len(t, b.listNames(volume), 1)
-	require.Len(t, b.listNames(b.openVolume(snapshots[2].volume)), 4)
+	require.Len(t, b.listNames(b.openVolume(snapshots[2].Volume)), 4)
 	requireContent()
 }
 
@@ -103,13 +103,13 @@ func TestDamagedMergedSegmentIsWrittenAgainBeforeItsPartsAreDeleted(t *testing.T
 			b := newTestBackup(t)
 			snapshots := b.addIntervals(1, "abcd")
 			b.runMergePass(snapshots[1])
-			found, err := b.followLog(t.Context(), snapshots[0])
+			found, err := b.FollowLog(t.Context(), snapshots[0])
 			require.NoError(t, err)
-			require.NoError(t, damage(b.getSegmentPath(found.segments[0])))
+			require.NoError(t, damage(b.getSegmentPath(found.Segments[0])))
 			for _, expectedCount := range []int{5, 1} {
 				b.runMergePass(snapshots[1])
-				require.Len(t, b.listNames(b.openVolume(snapshots[0].volume)), expectedCount)
-				require.Equal(t, "bcdabcd", b.readContent(b.followLog(t.Context(), snapshots[0])))
+				require.Len(t, b.listNames(b.openVolume(snapshots[0].Volume)), expectedCount)
+				require.Equal(t, "bcdabcd", b.readContent(b.FollowLog(t.Context(), snapshots[0])))
 			}
 		})
 	}
@@ -117,15 +117,15 @@ func TestDamagedMergedSegmentIsWrittenAgainBeforeItsPartsAreDeleted(t *testing.T
 
 func TestMergeKeepsEveryBranchOfTheLog(t *testing.T) {
 	first := newVolume(1, 1, 1)
-	for name, addLog := range map[string]func(testBackup) link{
-		"late uploads of a deposed leader": func(b testBackup) link {
-			shared := b.addSegments(first, link{}, "a", "b", "c", "d")[1]
-			return b.addSegments(newVolume(3, 2, 1), shared.getEnd(), "cde", "f")[1].getEnd()
+	for name, addLog := range map[string]func(testBackup) Link{
+		"late uploads of a deposed leader": func(b testBackup) Link {
+			shared := b.addSegments(first, Link{}, "a", "b", "c", "d")[1]
+			return b.addSegments(newVolume(3, 2, 1), shared.GetEnd(), "cde", "f")[1].GetEnd()
 		},
-		"repair of a first segment": func(b testBackup) link {
-			lost := b.addSegments(first, link{}, "a", "b", "cd", "e")[0]
+		"repair of a first segment": func(b testBackup) Link {
+			lost := b.addSegments(first, Link{}, "a", "b", "cd", "e")[0]
 			require.NoError(t, os.Remove(b.getSegmentPath(lost)))
-			return b.addSegments(first, link{}, "abcde", "f")[1].getEnd()
+			return b.addSegments(first, Link{}, "abcde", "f")[1].GetEnd()
 		},
 	} {
 		b, last := newTestBackup(t), newVolume(7, 3, 1)
@@ -133,27 +133,27 @@ func TestMergeKeepsEveryBranchOfTheLog(t *testing.T) {
 		b.addSegment(last, addLog(b), "g")
 		for range 2 {
 			b.runMergePass(newest)
-			require.Equal(t, "abcdefg", b.readContent(b.followLog(t.Context(), oldest)), name)
+			require.Equal(t, "abcdefg", b.readContent(b.FollowLog(t.Context(), oldest)), name)
 		}
 	}
 }
 
 func TestMergedSegmentHidesNoClockJump(t *testing.T) {
-	b, volume, end := newTestBackup(t), newVolume(1, 1, 1), link{}
+	b, volume, end := newTestBackup(t), newVolume(1, 1, 1), Link{}
 	oldest := b.addSnapshot(volume, 0)
-	for _, second := range []wallTime{100, 150, 200, 5000, 5001, 201, 202} {
-		next := newSegment(volume, end)
-		next.addEntry(kv.Batch{0})
-		next.name.time = second * wallTime(time.Second)
-		require.NoError(t, next.writeEntries(t.Context(), b.cellBackup))
-		end = next.name.getEnd()
+	for _, second := range []WallTime{100, 150, 200, 5000, 5001, 201, 202} {
+		next := NewSegment(volume, end)
+		next.AddEntry(kv.Batch{0})
+		next.Name.Time = second * WallTime(time.Second)
+		require.NoError(t, next.WriteEntries(t.Context(), b.CellBackup))
+		end = next.Name.GetEnd()
 	}
 	b.runMergePass(b.addSnapshot(newVolume(8, 1, 1), 8))
-	found, err := b.followLog(t.Context(), oldest)
+	found, err := b.FollowLog(t.Context(), oldest)
 	require.NoError(t, err)
-	require.Len(t, found.segments, 3)
-	require.Zero(t, found.measureSilence(wallTime(190*time.Second)))
-	require.Greater(t, found.measureSilence(wallTime(1000*time.Second)), maxClockSkew)
+	require.Len(t, found.Segments, 3)
+	require.Zero(t, found.measureSilence(WallTime(190*time.Second)))
+	require.Greater(t, found.measureSilence(WallTime(1000*time.Second)), MaxClockSkew)
 }
 
 func TestMissingSegmentBeforeARecoveryOrAGapIsDamage(t *testing.T) {
@@ -166,11 +166,11 @@ func TestMissingSegmentBeforeARecoveryOrAGapIsDamage(t *testing.T) {
 		"inner segment before a gap":      {1, 1},
 	} {
 		b, volume := newTestBackup(t), newVolume(1, 1, 1)
-		end := snapshotName{position: position{test.endIncarnation, 21}, continuousSince: 21}
+		end := SnapshotName{Position: Position{test.endIncarnation, 21}, ContinuousSince: 21}
 		last := interval{b.addSnapshot(volume, 1), end}
-		segments := b.addSegments(volume, link{}, "ab", "cd", "ef")
-		b.addMark(mark{position: segments[2].position})
-		b.addSegment(volumeName{position{test.endIncarnation, 20}, volume.writer}, link{index: 19}, "tuv")
+		segments := b.addSegments(volume, Link{}, "ab", "cd", "ef")
+		b.addMark(Mark{Position: segments[2].Position})
+		b.addSegment(VolumeName{Position{test.endIncarnation, 20}, volume.Writer}, Link{Index: 19}, "tuv")
 		require.NoError(t, b.checkInterval(t.Context(), last, nil), name)
 		require.NoError(t, os.Remove(b.getSegmentPath(segments[test.deletedIndex])))
 		require.ErrorIs(t, b.checkInterval(t.Context(), last, nil), ErrDamaged, name)
@@ -179,7 +179,7 @@ func TestMissingSegmentBeforeARecoveryOrAGapIsDamage(t *testing.T) {
 
 func TestOneCheckCoversEverySegmentOfLayout1(t *testing.T) {
 	b, volume := newTestBackup(t), newVolume(1, 0, 0)
-	segments, checked := b.addSegments(volume, link{}, "ab", "cd", "ef", "gh", "ij", "kl"), newHistory(b.cellBackup)
+	segments, checked := b.addSegments(volume, Link{}, "ab", "cd", "ef", "gh", "ij", "kl"), NewHistory(b.CellBackup)
 	for index := range uint64(6) {
 		b.addSnapshot(volume, 2*index)
 	}

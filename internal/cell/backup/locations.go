@@ -26,10 +26,10 @@ func (e End) FindRelease(state kv.Batch) error {
 	}
 	for _, m := range e.marks {
 		// A later incarnation can have started from a state before the restored one.
-		isLaterRelease := m.incarnation > e.Point.Incarnation && m.releasedCellTime > 0
+		isLaterRelease := m.Incarnation > e.Point.Incarnation && m.releasedCellTime > 0
 		if isLaterRelease || m.hasReleasedAfter(e.Point.Incarnation, restored) {
 			return fmt.Errorf("the state at %s is from %s, and the cell has released its garbage until %s",
-				e.Loss.Name, formatTime(e.Time), formatTime(m.releasedTime.toTime()))
+				e.Loss.Name, FormatTime(e.Time), FormatTime(m.ReleasedTime.ToTime()))
 		}
 	}
 	return nil
@@ -108,25 +108,25 @@ func CheckSources(
 // findOldCopy fails if a cell ends before the release of some mark, and has no mark of its own, or another cell has
 // a loss. The restore can then take a span of the second from the old copy of the first.
 func findOldCopy(cells []RestoredCell) error {
-	var releasedTime wallTime
+	var releasedTime WallTime
 	var incomplete []*Loss
 	for _, restored := range cells {
 		for _, m := range restored.marks {
-			releasedTime = max(releasedTime, m.releasedTime)
+			releasedTime = max(releasedTime, m.ReleasedTime)
 		}
 		if restored.Loss != nil {
 			incomplete = append(incomplete, restored.Loss)
 		}
 	}
 	for _, holder := range cells {
-		if holder.Point == nil || newWallTime(holder.Time) >= releasedTime {
+		if holder.Point == nil || NewWallTime(holder.Time) >= releasedTime {
 			continue
 		}
-		isUnmarked := holder.mark.incarnation < holder.Point.Incarnation
+		isUnmarked := holder.mark.Incarnation < holder.Point.Incarnation
 		if slices.ContainsFunc(incomplete, func(loss *Loss) bool { return loss != holder.Loss || isUnmarked }) {
 			return fmt.Errorf("%v has a state from %s, which can be an old copy of a span whose later states are "+
 				"lost, and garbage has been released until %s",
-				holder.getCell(), formatTime(holder.Time), formatTime(releasedTime.toTime()))
+				holder.getCell(), FormatTime(holder.Time), FormatTime(releasedTime.ToTime()))
 		}
 	}
 	return nil

@@ -19,20 +19,20 @@ type Loss struct {
 }
 
 // findLoss returns nil if the chain reaches the end of the backup.
-func (c chain) findLoss() *Loss {
-	if !c.isBroken() {
+func (c Chain) findLoss() *Loss {
+	if !c.IsBroken() {
 		return nil
 	}
 	endTime := "an unknown time"
-	if c.lastListed.time > c.lastTime {
-		endTime = "at least " + formatTime(c.lastListed.time.toTime())
+	if c.LastListed.Time > c.LastTime {
+		endTime = "at least " + FormatTime(c.LastListed.Time.ToTime())
 	}
 	loss := &Loss{
-		Name: formatLossName(c.cell, c.lastIndex),
+		Name: formatLossName(c.Cell, c.LastIndex),
 		Description: fmt.Sprintf("%v loses its writes from %s to %s: %v",
-			c.cell, formatTime(c.getCompleteTime()), endTime, c.describeBreak()),
+			c.Cell, FormatTime(c.getCompleteTime()), endTime, c.DescribeBreak()),
 		isLastSegment: c.discardTime == 0 && !c.lacksMark &&
-			position{c.lastListed.incarnation, c.lastListed.firstIndex} == c.getEnd().next(),
+			Position{c.LastListed.Incarnation, c.LastListed.firstIndex} == c.getEnd().next(),
 	}
 	return loss
 }
@@ -63,8 +63,8 @@ func (e *End) AddSpanLoss(id routing.CellID, span routing.Span) {
 // AddRollbackLoss records a loss if the store has had a later mark than it has now. recorded is the end that the
 // cell has last reported to the control cell, or nil. Read it before e, so that a new mark cannot look like a lost one.
 func (e *End) AddRollbackLoss(recorded *peerpb.BackupEnd) {
-	last := position{recorded.GetIncarnation(), recorded.GetIndex()}
-	isReached := !last.isAfter(position{e.Point.Incarnation, e.Point.LastIndex}) || !last.isAfter(e.mark.position)
+	last := Position{recorded.GetIncarnation(), recorded.GetIndex()}
+	isReached := !last.IsAfter(Position{e.Point.Incarnation, e.Point.LastIndex}) || !last.IsAfter(e.mark.Position)
 	if isReached || (e.Loss != nil && !e.Loss.isLastSegment) {
 		return
 	}
@@ -72,7 +72,7 @@ func (e *End) AddRollbackLoss(recorded *peerpb.BackupEnd) {
 	e.Loss = &Loss{
 		Name: formatLossName(id, e.Point.LastIndex),
 		Description: fmt.Sprintf("%v loses its writes after %s: the backup store has lost its record of the log "+
-			"up to entry %d of incarnation %d", id, formatTime(e.Time), last.index, last.incarnation),
+			"up to entry %d of incarnation %d", id, FormatTime(e.Time), last.Index, last.Incarnation),
 	}
 }
 

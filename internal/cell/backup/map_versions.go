@@ -25,7 +25,7 @@ func parseMapVersionName(text string) (n mapVersionName, err error) {
 
 // findMapVersion returns zero if no version is recorded.
 func (r *Region) findMapVersion(ctx context.Context) (routing.Version, error) {
-	names, err := listParsedNames(ctx, r.root.openSubdirectory(mapVersionsDirectory), "", parseMapVersionName)
+	names, err := listParsedNames(ctx, r.Root.openSubdirectory(mapVersionsDirectory), "", parseMapVersionName)
 	if len(names) == 0 {
 		return routing.Version{}, err
 	}
@@ -36,8 +36,8 @@ func (r *Region) recordMapVersion(ctx context.Context, version routing.Version) 
 	if recorded, err := r.findMapVersion(ctx); err != nil || recorded.Compare(version) >= 0 {
 		return err
 	}
-	versions, name := r.root.openSubdirectory(mapVersionsDirectory), mapVersionName(version).String()
-	if err := versions.writeEmptyBlob(ctx, name); err != nil {
+	versions, name := r.Root.openSubdirectory(mapVersionsDirectory), mapVersionName(version).String()
+	if err := versions.WriteEmptyBlob(ctx, name); err != nil {
 		return err
 	}
 	return versions.deleteBlobsBefore(ctx, name)
@@ -51,7 +51,7 @@ func (r *Region) findMapLoss(ctx context.Context, ends []End) (*Loss, error) {
 		return nil, err
 	}
 	for _, end := range ends {
-		expected = getLaterVersion(expected, end.mark.mapVersion)
+		expected = GetLaterVersion(expected, end.mark.MapVersion)
 	}
 	names, err := r.listMaps(ctx)
 	if err != nil || len(names) == 0 {

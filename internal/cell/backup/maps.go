@@ -18,7 +18,7 @@ import (
 const mapsDirectory = "routing-maps"
 
 // mapName is the time at which a routing map was written.
-type mapName wallTime
+type mapName WallTime
 
 func (n mapName) String() string { return fmt.Sprintf("%020d", int64(n)) }
 
@@ -45,39 +45,39 @@ func (r *Region) updateMaps(ctx context.Context, routingMap *routing.Map, now ti
 	if err != nil {
 		return err
 	}
-	name := mapName(newWallTime(now))
+	name := mapName(NewWallTime(now))
 	if len(names) == 0 {
-		return r.maps.writeMessage(ctx, name.String(), routingMap.Proto())
+		return r.maps.WriteMessage(ctx, name.String(), routingMap.Proto())
 	}
 	lastName, sampledName := names[len(names)-1], names[rand.N(len(names))]
 	switch newest, err := r.readMap(ctx, lastName); {
 	case errors.Is(err, ErrDamaged):
-		if err := r.maps.writeMessage(ctx, max(name, lastName+1).String(), routingMap.Proto()); err != nil {
+		if err := r.maps.WriteMessage(ctx, max(name, lastName+1).String(), routingMap.Proto()); err != nil {
 			return err
 		}
-		return r.maps.deleteBlob(ctx, lastName.String())
+		return r.maps.DeleteBlob(ctx, lastName.String())
 	case err != nil:
 		return err
 	case newest.Version().Compare(routingMap.Version()) < 0:
-		return r.maps.writeMessage(ctx, max(name, lastName+1).String(), routingMap.Proto())
+		return r.maps.WriteMessage(ctx, max(name, lastName+1).String(), routingMap.Proto())
 	case sampledName == lastName:
 		return nil
 	}
 	if _, err := r.readMap(ctx, sampledName); !errors.Is(err, ErrDamaged) {
 		return err
 	}
-	return r.maps.deleteBlob(ctx, sampledName.String())
+	return r.maps.DeleteBlob(ctx, sampledName.String())
 }
 
 // ReadNewestMap returns the intact routing map that was written last, together with the cells that
 // have a backup and that no stored map lists. Those were added while uploads of the map failed.
 // Their nodes in the result are arbitrary, and their own records say which spans they own.
 func (r *Region) ReadNewestMap(ctx context.Context) (*routing.Map, error) {
-	unlisted, err := listParsedNames(ctx, r.root, "", routing.ParseCellID)
+	unlisted, err := listParsedNames(ctx, r.Root, "", routing.ParseCellID)
 	if err != nil {
 		return nil, err
 	}
-	names, err := r.listMapsUntil(ctx, endOfTime)
+	names, err := r.listMapsUntil(ctx, EndOfTime)
 	if err != nil {
 		return nil, err
 	}
@@ -105,13 +105,13 @@ func (r *Region) ReadNewestMap(ctx context.Context) (*routing.Map, error) {
 	}
 	var addition routing.Change
 	for _, id := range unlisted {
-		snapshots, snapshotErr := r.openCell(id).listSnapshots(ctx)
-		marks, markErr := r.openCell(id).listMarks(ctx)
+		snapshots, snapshotErr := r.OpenCell(id).ListSnapshots(ctx)
+		marks, markErr := r.OpenCell(id).ListMarks(ctx)
 		if err := errors.Join(snapshotErr, markErr); err != nil {
 			return nil, err
 		}
 		// An expired cell leaves empty directories, and no move into a cell finishes before its first snapshot.
-		if len(snapshots) > 0 || slices.ContainsFunc(marks, mark.provesSnapshot) {
+		if len(snapshots) > 0 || slices.ContainsFunc(marks, Mark.provesSnapshot) {
 			addition.SetCells = append(addition.SetCells, routing.Cell{ID: id, Nodes: newest.DataCells()[0].Nodes})
 		}
 	}
@@ -128,8 +128,8 @@ func isRemovedCell(state *peerpb.ControlState, id routing.CellID) bool {
 	return uint32(id) < state.NextCellId && !slices.ContainsFunc(state.Operations, namesCell)
 }
 
-// readMapAt returns the last intact map that was written before instant, or else the first.
-func (r *Region) readMapAt(ctx context.Context, instant wallTime) (_ *routing.Map, earlier []mapName, _ error) {
+// ReadMapAt returns the last intact map that was written before instant, or else the first.
+func (r *Region) ReadMapAt(ctx context.Context, instant WallTime) (_ *routing.Map, earlier []mapName, _ error) {
 	names, err := r.listMapsUntil(ctx, instant)
 	if err != nil {
 		return nil, nil, err
@@ -138,7 +138,7 @@ func (r *Region) readMapAt(ctx context.Context, instant wallTime) (_ *routing.Ma
 }
 
 // listMapsUntil returns the maps that were written before instant, or else the first.
-func (r *Region) listMapsUntil(ctx context.Context, instant wallTime) ([]mapName, error) {
+func (r *Region) listMapsUntil(ctx context.Context, instant WallTime) ([]mapName, error) {
 	names, err := r.listMaps(ctx)
 	if err != nil {
 		return nil, err
@@ -150,7 +150,7 @@ func (r *Region) listMapsUntil(ctx context.Context, instant wallTime) ([]mapName
 }
 
 // findMapIndex returns the index of the last name before instant, or else 0.
-func findMapIndex(names []mapName, instant wallTime) int {
+func findMapIndex(names []mapName, instant WallTime) int {
 	laterIndex, _ := slices.BinarySearch(names, mapName(instant))
 	return max(laterIndex-1, 0)
 }
@@ -177,8 +177,8 @@ func (r *Region) readMap(ctx context.Context, name mapName) (*routing.Map, error
 func (r *Region) Expire(
 	ctx context.Context, current *routing.Map, settings *cellindexv1.RetentionSettings, now time.Time,
 ) error {
-	shared := r.openCell(routing.ControlCell)
-	extended, err := shared.extendWindow(ctx, settings, newWallTime(now))
+	shared := r.OpenCell(routing.ControlCell)
+	extended, err := shared.extendWindow(ctx, settings, NewWallTime(now))
 	if err != nil {
 		return err
 	}
@@ -189,7 +189,7 @@ func (r *Region) Expire(
 }
 
 func (r *Region) deleteMapsBefore(ctx context.Context, current *routing.Map, expiryTime time.Time) error {
-	kept, expiredNames, err := r.readMapAt(ctx, newWallTime(expiryTime))
+	kept, expiredNames, err := r.ReadMapAt(ctx, NewWallTime(expiryTime))
 	if err != nil || len(expiredNames) == 0 {
 		return err
 	}
@@ -204,7 +204,7 @@ func (r *Region) deleteMapsBefore(ctx context.Context, current *routing.Map, exp
 			if kept.CellNodes(listed.ID) != nil || current.CellNodes(listed.ID) != nil {
 				continue
 			}
-			if err := r.openCell(listed.ID).deleteAll(ctx); err != nil {
+			if err := r.OpenCell(listed.ID).deleteAll(ctx); err != nil {
 				return err
 			}
 		}

@@ -29,7 +29,7 @@ func TestCorruptedDownloadsNeverGiveAnEarlierMapWithoutALoss(t *testing.T) {
 	current, err := earlier.Apply(routing.Change{ControlBackup: []byte("changed")})
 	require.NoError(t, err)
 	root := newRootDirectory(store)
-	region := &Region{root: root, maps: root.openSubdirectory(mapsDirectory)}
+	region := &Region{Root: root, maps: root.openSubdirectory(mapsDirectory)}
 	require.NoError(t, region.WriteMap(t.Context(), earlier, time.Unix(0, 1)))
 	require.NoError(t, region.WriteMap(t.Context(), current, time.Unix(0, 2)))
 	readWithCorruption := func(downloadCount int64) (routing.Version, *Loss) {
@@ -77,7 +77,7 @@ func TestDamagedRoutingMapIsANamedLossUntilItIsWrittenAgain(t *testing.T) {
 			require.NoError(t, region.WriteMap(t.Context(), current, time.Unix(0, 9)))
 			requireNewest(current)
 			require.Nil(t, findLoss())
-			neverUploaded := End{mark: mark{mapVersion: current.Version().Next()}}
+			neverUploaded := End{mark: Mark{MapVersion: current.Version().Next()}}
 			require.Equal(t, "routing-map:"+current.Version().String(), findLoss(neverUploaded).Name)
 			names, err := region.listMaps(t.Context())
 			require.NoError(t, err)

@@ -21,36 +21,36 @@ import (
 // Readers prefer it at once, and its parts are deleted only by the next pass.
 
 // maxMergedTimeStep keeps a jump of the clock out of a merged segment, whose name would hide it.
-const maxMergedTimeStep = maxUploadInterval + maxIdleDelay
+const maxMergedTimeStep = maxUploadInterval + MaxIdleDelay
 
 // listedSegment is a segment with its entry in a listing.
 type listedSegment struct {
-	segmentName
+	SegmentName
 	entry blob.Entry
 }
 
 // parseSegments omits the files of other programs.
-func (n volumeName) parseSegments(entries []blob.Entry) (segments []listedSegment) {
+func (n VolumeName) parseSegments(entries []blob.Entry) (segments []listedSegment) {
 	for _, entry := range entries {
-		if name, err := n.parseSegmentName(entry.Name); err == nil && name.String() == entry.Name {
+		if name, err := n.ParseSegmentName(entry.Name); err == nil && name.String() == entry.Name {
 			segments = append(segments, listedSegment{name, entry})
 		}
 	}
 	return segments
 }
 
-func (n segmentName) isMerged() bool { return n.firstTime != 0 }
+func (n SegmentName) isMerged() bool { return n.firstTime != 0 }
 
-func (n segmentName) hasPart(part listedSegment) bool {
-	return !part.isMerged() && n.firstIndex <= part.firstIndex && part.index <= n.index
+func (n SegmentName) hasPart(part listedSegment) bool {
+	return !part.isMerged() && n.firstIndex <= part.firstIndex && part.Index <= n.Index
 }
 
-func (b cellBackup) isKnownAsDamaged(segment listedSegment) bool {
-	return b.openVolume(segment.volume).checkEntry(segment.entry, segment.storedSize) != nil
+func (b CellBackup) isKnownAsDamaged(segment listedSegment) bool {
+	return b.openVolume(segment.Volume).checkEntry(segment.entry, segment.storedSize) != nil
 }
 
 // omitMergedParts returns the segments of a volume that no intact merged segment replaces.
-func (b cellBackup) omitMergedParts(segments []listedSegment) []listedSegment {
+func (b CellBackup) omitMergedParts(segments []listedSegment) []listedSegment {
 	remaining := slices.Clone(segments)
 	for _, merged := range segments {
 		if merged.isMerged() && !b.isKnownAsDamaged(merged) {
@@ -61,9 +61,9 @@ func (b cellBackup) omitMergedParts(segments []listedSegment) []listedSegment {
 }
 
 // listSegmentsUntil returns the blobs, as VOLUME/SEGMENT, of the volumes that start at last or earlier.
-func (b cellBackup) listSegmentsUntil(ctx context.Context, last position) (entries listing, err error) {
+func (b CellBackup) listSegmentsUntil(ctx context.Context, last Position) (entries Listing, err error) {
 	err = b.volumes.scanTree(ctx, func(page []blob.Entry) error {
-		count, _ := listing(page).findIndex(last.next().String())
+		count, _ := Listing(page).findIndex(last.next().String())
 		if entries = append(entries, page[:count]...); count < len(page) {
 			return kv.ErrStopScan
 		}
@@ -72,24 +72,10 @@ func (b cellBackup) listSegmentsUntil(ctx context.Context, last position) (entri
 	return entries, err
 }
 
-// runMerges leaves readers as much time to finish with the parts as the expiry does.
-func (s *shipper) runMerges(ctx context.Context) {
-	for concurrent.Sleep(ctx, getExpiryDelay(s.leader.Retention.Settings())) {
-		state := s.progress.getState()
-		if state.snapshot == nil || state.logFailure != nil {
-			continue
-		}
-		err := s.target.mergeSegments(ctx, *state.snapshot, s.service.snapshotSlot)
-		if err != nil && ctx.Err() == nil {
-			s.service.config.Logger.Warn("merge of backup segments failed", "cell", s.cell, "error", err)
-		}
-	}
-}
-
-// mergeSegments makes one pass over the volumes before that of newest. It holds slot while it has
+// MergeSegments makes one pass over the volumes before that of newest. It holds slot while it has
 // the content of a merged segment in memory.
-func (b cellBackup) mergeSegments(ctx context.Context, newest snapshotName, slot *semaphore.Weighted) error {
-	entries, err := b.listSegmentsUntil(ctx, newest.volume.position)
+func (b CellBackup) MergeSegments(ctx context.Context, newest SnapshotName, slot *semaphore.Weighted) error {
+	entries, err := b.listSegmentsUntil(ctx, newest.Volume.Position)
 	if err != nil {
 		return err
 	}
@@ -98,16 +84,16 @@ func (b cellBackup) mergeSegments(ctx context.Context, newest snapshotName, slot
 		volume, name, _ := strings.Cut(entry.Name, "/")
 		entriesByVolume[volume] = append(entriesByVolume[volume], blob.Entry{Name: name, Size: entry.Size})
 	}
-	volumes, err := b.listVolumes(ctx, volumeName{})
+	volumes, err := b.listVolumes(ctx, VolumeName{})
 	if err != nil {
 		return err
 	}
-	isVolumeStart := map[position]bool{}
+	isVolumeStart := map[Position]bool{}
 	for _, volume := range volumes {
-		isVolumeStart[volume.position] = true
+		isVolumeStart[volume.Position] = true
 	}
 	for _, volume := range volumes {
-		if !newest.volume.isAfter(volume.position) {
+		if !newest.Volume.IsAfter(volume.Position) {
 			break
 		}
 		segments := volume.parseSegments(entriesByVolume[volume.String()])
@@ -124,7 +110,7 @@ func (b cellBackup) mergeSegments(ctx context.Context, newest snapshotName, slot
 }
 
 // mergeVolume skips what it finds damaged, which the checks report.
-func (b cellBackup) mergeVolume(ctx context.Context, segments []listedSegment, isVolumeStart map[position]bool) error {
+func (b CellBackup) mergeVolume(ctx context.Context, segments []listedSegment, isVolumeStart map[Position]bool) error {
 	for _, merged := range segments {
 		if err := b.deleteParts(ctx, merged, segments); err != nil && !errors.Is(err, ErrDamaged) {
 			return err
@@ -140,7 +126,7 @@ func (b cellBackup) mergeVolume(ctx context.Context, segments []listedSegment, i
 }
 
 // deleteParts reads merged first, unless it is not a merged segment or has no part left.
-func (b cellBackup) deleteParts(ctx context.Context, merged listedSegment, segments []listedSegment) error {
+func (b CellBackup) deleteParts(ctx context.Context, merged listedSegment, segments []listedSegment) error {
 	var parts []blob.Entry
 	for i := 0; merged.isMerged() && i < len(segments); i++ {
 		if merged.hasPart(segments[i]) {
@@ -150,59 +136,59 @@ func (b cellBackup) deleteParts(ctx context.Context, merged listedSegment, segme
 	if len(parts) == 0 {
 		return nil
 	}
-	if err := b.readAndRecordSegment(ctx, merged.segmentName, &peerpb.BackupSegment{}); err != nil {
+	if err := b.readAndRecordSegment(ctx, merged.SegmentName, &peerpb.BackupSegment{}); err != nil {
 		return err
 	}
-	return b.openVolume(merged.volume).deleteBlobs(ctx, parts)
+	return b.openVolume(merged.Volume).deleteBlobs(ctx, parts)
 }
 
-func (b cellBackup) readAndRecordSegment(ctx context.Context, name segmentName, segment *peerpb.BackupSegment) error {
+func (b CellBackup) readAndRecordSegment(ctx context.Context, name SegmentName, segment *peerpb.BackupSegment) error {
 	err := b.readSegment(ctx, name, segment)
 	if err == nil {
 		return nil // Its tables can still be damaged.
 	}
-	return b.openVolume(name.volume).recordOutcome(name.String(), err)
+	return b.openVolume(name.Volume).recordOutcome(name.String(), err)
 }
 
 // listMergeableRuns returns runs of linked segments. A run ends where another volume may link to it.
 // A volume whose segments overlap has two branches, of which the index alone cannot tell the parts.
-func listMergeableRuns(segments []listedSegment, isVolumeStart map[position]bool) (runs [][]segmentName) {
+func listMergeableRuns(segments []listedSegment, isVolumeStart map[Position]bool) (runs [][]SegmentName) {
 	var runSize int64
-	var previous segmentName
+	var previous SegmentName
 	for i, next := range segments {
-		if i > 0 && next.firstIndex <= previous.index {
+		if i > 0 && next.firstIndex <= previous.Index {
 			return nil
 		}
-		size, timeStep := next.size-next.tableSize, time.Duration(next.time-previous.time)
-		continuesRun := i > 0 && previous.getEnd() == link{next.firstIndex - 1, next.previousHash} &&
+		size, timeStep := next.Size-next.tableSize, time.Duration(next.Time-previous.Time)
+		continuesRun := i > 0 && previous.GetEnd() == Link{next.firstIndex - 1, next.PreviousHash} &&
 			!isVolumeStart[previous.next()] && !previous.isMerged() && !next.isMerged() &&
-			previous.time != 0 && timeStep >= 0 && timeStep <= maxMergedTimeStep &&
+			previous.Time != 0 && timeStep >= 0 && timeStep <= maxMergedTimeStep &&
 			runSize+size <= maxSegmentEffectsSize
 		if !continuesRun {
 			runs, runSize = append(runs, nil), 0
 		}
-		previous, runSize = next.segmentName, runSize+size
+		previous, runSize = next.SegmentName, runSize+size
 		runs[len(runs)-1] = append(runs[len(runs)-1], previous)
 	}
-	return slices.DeleteFunc(runs, func(run []segmentName) bool { return len(run) == 1 })
+	return slices.DeleteFunc(runs, func(run []SegmentName) bool { return len(run) == 1 })
 }
 
-func (b cellBackup) writeMergedSegment(ctx context.Context, run []segmentName) error {
+func (b CellBackup) writeMergedSegment(ctx context.Context, run []SegmentName) error {
 	parts := make([]peerpb.BackupSegment, len(run))
-	readPart := func(ctx context.Context, i int, name segmentName) error {
+	readPart := func(ctx context.Context, i int, name SegmentName) error {
 		return b.readAndRecordSegment(ctx, name, &parts[i])
 	}
-	if err := concurrent.ForEach(ctx, maxConcurrentRequests, run, readPart); err != nil {
+	if err := concurrent.ForEach(ctx, MaxConcurrentRequests, run, readPart); err != nil {
 		return err
 	}
-	merged := newSegment(run[0].volume, link{run[0].firstIndex - 1, run[0].previousHash})
+	merged := NewSegment(run[0].Volume, Link{run[0].firstIndex - 1, run[0].PreviousHash})
 	for i, part := range run {
 		merged.Entries = append(merged.Entries, parts[i].Entries...)
 		merged.PartEntryCounts = append(merged.PartEntryCounts, uint32(len(parts[i].Entries)))
 		merged.ProtocolVersion = max(merged.ProtocolVersion, parts[i].ProtocolVersion)
-		name := &merged.name
-		name.position, name.time, name.firstTime = part.position, part.time, cmp.Or(name.firstTime, part.time)
-		name.size, name.tableSize = name.size+part.size, name.tableSize+part.tableSize
+		name := &merged.Name
+		name.Position, name.Time, name.firstTime = part.Position, part.Time, cmp.Or(name.firstTime, part.Time)
+		name.Size, name.tableSize = name.Size+part.Size, name.tableSize+part.tableSize
 	}
-	return merged.writeEntries(ctx, b)
+	return merged.WriteEntries(ctx, b)
 }

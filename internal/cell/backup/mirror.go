@@ -12,17 +12,17 @@ import (
 // Each therefore has an empty blob with the same path below mirrorDirectory, and either of the two counts.
 const mirrorDirectory = "mirror"
 
-func (d directory) openMirror() directory {
+func (d Directory) openMirror() Directory {
 	d.path = path.Join(mirrorDirectory, d.path)
 	return d
 }
 
 // writeMirrored writes the blob name, and then its mirror.
-func (d directory) writeMirrored(ctx context.Context, name fmt.Stringer, stored message) error {
-	if err := d.writeMessage(ctx, name.String(), stored); err != nil {
+func (d Directory) writeMirrored(ctx context.Context, name fmt.Stringer, stored message) error {
+	if err := d.WriteMessage(ctx, name.String(), stored); err != nil {
 		return err
 	}
-	return d.openMirror().writeEmptyBlob(ctx, name.String())
+	return d.openMirror().WriteEmptyBlob(ctx, name.String())
 }
 
 type mirroredName interface {
@@ -32,7 +32,7 @@ type mirroredName interface {
 
 // listMirroredNames returns the sorted names that d or its mirror has.
 func listMirroredNames[Name mirroredName](
-	ctx context.Context, d directory, parse func(string) (Name, error),
+	ctx context.Context, d Directory, parse func(string) (Name, error),
 ) ([]Name, error) {
 	names, err := listParsedNames(ctx, d, "", parse)
 	if err != nil {

@@ -12,10 +12,10 @@ import (
 
 func TestRetirementAndForkOutliveTheirDirectories(t *testing.T) {
 	b := newTestBackup(t)
-	region := &Region{root: newRootDirectory(b.store)}
+	region := &Region{Root: newRootDirectory(b.store)}
 	require.NoError(t, region.RecordActivation(t.Context(), &cellindexv1.RetentionSettings{Revision: 1}))
 	require.NoError(t, region.RecordRetirement(t.Context(), &cellindexv1.RetentionSettings{Revision: 2}, ""))
-	require.NoError(t, b.writeFork(t.Context()))
+	require.NoError(t, b.WriteFork(t.Context()))
 	for _, name := range []string{retirementsDirectory, forksDirectory} {
 		require.NoError(t, os.RemoveAll(filepath.Join(b.store.root, name)))
 	}

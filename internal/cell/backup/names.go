@@ -10,126 +10,136 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
-// position identifies a log entry of a cell.
-type position struct {
-	incarnation, index uint64
+// Position identifies a log entry of a cell.
+type Position struct {
+	Incarnation, Index uint64
 }
 
 // String returns a prefix of blob names that sorts as positions do.
-func (p position) String() string { return fmt.Sprintf("%020d-%020d", p.incarnation, p.index) }
+func (p Position) String() string { return fmt.Sprintf("%020d-%020d", p.Incarnation, p.Index) }
 
-func (p position) next() position { return position{p.incarnation, p.index + 1} }
+func (p Position) next() Position { return Position{p.Incarnation, p.Index + 1} }
 
-func (p position) isAfter(other position) bool {
-	return cmp.Or(cmp.Compare(p.incarnation, other.incarnation), cmp.Compare(p.index, other.index)) > 0
+// IsAfter compares the incarnations first.
+func (p Position) IsAfter(other Position) bool {
+	return cmp.Or(cmp.Compare(p.Incarnation, other.Incarnation), cmp.Compare(p.Index, other.Index)) > 0
 }
 
-// wallTime is a Unix time in nanoseconds, or 0 for entries that were logged while backup was disabled.
-type wallTime int64
+// WallTime is a Unix time in nanoseconds, or 0 for entries that were logged while backup was disabled.
+type WallTime int64
 
-const endOfTime wallTime = math.MaxInt64
+// EndOfTime follows every entry.
+const EndOfTime WallTime = math.MaxInt64
 
-func newWallTime(instant time.Time) wallTime {
+// NewWallTime returns 0 for the zero time.
+func NewWallTime(instant time.Time) WallTime {
 	if instant.IsZero() {
 		return 0
 	}
-	return wallTime(instant.UnixNano())
+	return WallTime(instant.UnixNano())
 }
 
-func (t wallTime) toTime() time.Time { return time.Unix(0, int64(t)).UTC() }
+// ToTime returns t in UTC.
+func (t WallTime) ToTime() time.Time { return time.Unix(0, int64(t)).UTC() }
 
-func formatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
+// FormatTime keeps every digit, so that the result is a valid time for a restore.
+func FormatTime(instant time.Time) string { return instant.UTC().Format(time.RFC3339Nano) }
 
-// writerID identifies a leader. Two copies of a cell reach the same terms, and draw different nonces.
-type writerID struct {
-	term, nonce uint64
+// WriterID identifies a leader. Two copies of a cell reach the same terms, and draw different nonces.
+type WriterID struct {
+	Term, Nonce uint64
 }
 
-// layout1Writer stands for every leader before protocol version 3. Its names have no writer, hash
+// Layout1Writer stands for every leader before protocol version 3. Its names have no writer, hash
 // or stored size, and its segments are all in one directory.
-var layout1Writer writerID
+var Layout1Writer WriterID
 
-// volumeName describes a directory of one writer's consecutive segments by its first entry.
-type volumeName struct {
-	position
-	writer writerID
+// MaxVolumeSegmentCount lets one request list a volume, and keeps directories small.
+const MaxVolumeSegmentCount = 990
+
+// VolumeName describes a directory of one writer's consecutive segments by its first entry.
+type VolumeName struct {
+	Position
+	Writer WriterID
 }
 
-func (n volumeName) String() string {
-	return fmt.Sprintf("%v-%d-%016x", n.position, n.writer.term, n.writer.nonce)
+func (n VolumeName) String() string {
+	return fmt.Sprintf("%v-%d-%016x", n.Position, n.Writer.Term, n.Writer.Nonce)
 }
 
-func parseVolumeName(text string) (n volumeName, err error) {
-	_, err = fmt.Sscanf(text, "%d-%d-%d-%x", &n.incarnation, &n.index, &n.writer.term, &n.writer.nonce)
+// ParseVolumeName is the inverse of VolumeName.String.
+func ParseVolumeName(text string) (n VolumeName, err error) {
+	_, err = fmt.Sscanf(text, "%d-%d-%d-%x", &n.Incarnation, &n.Index, &n.Writer.Term, &n.Writer.Nonce)
 	return n, err
 }
 
-// snapshotName describes a snapshot by its last entry.
-type snapshotName struct {
-	position
-	// time is that of a slightly later entry, because a checkpoint can hold the tables of
+// SnapshotName describes a snapshot by its last entry.
+type SnapshotName struct {
+	Position
+	// Time is that of a slightly later entry, because a checkpoint can hold the tables of
 	// entries after its last one. Only states from then on are exact.
-	time wallTime
-	// continuousSince is the time of the first snapshot since which every entry was uploaded,
+	Time WallTime
+	// ContinuousSince is the time of the first snapshot since which every entry was uploaded,
 	// and no clock has gone back.
-	continuousSince wallTime
-	// volume is from the same writer. It or a later one holds the next entry.
-	volume volumeName
+	ContinuousSince WallTime
+	// Volume is from the same writer. It or a later one holds the next entry.
+	Volume VolumeName
 }
 
-func (n snapshotName) String() string {
-	text := fmt.Sprintf("%v-%d-%d", n.position, n.time, n.continuousSince)
-	if n.volume.writer == layout1Writer {
+func (n SnapshotName) String() string {
+	text := fmt.Sprintf("%v-%d-%d", n.Position, n.Time, n.ContinuousSince)
+	if n.Volume.Writer == Layout1Writer {
 		return text
 	}
-	return fmt.Sprintf("%s-%d-%d-%016x", text, n.volume.index, n.volume.writer.term, n.volume.writer.nonce)
+	return fmt.Sprintf("%s-%d-%d-%016x", text, n.Volume.Index, n.Volume.Writer.Term, n.Volume.Writer.Nonce)
 }
 
-func parseSnapshotName(text string) (n snapshotName, err error) {
+func parseSnapshotName(text string) (n SnapshotName, err error) {
 	fields := strings.NewReader(text)
-	_, err = fmt.Fscanf(fields, "%d-%d-%d-%d", &n.incarnation, &n.index, &n.time, &n.continuousSince)
+	_, err = fmt.Fscanf(fields, "%d-%d-%d-%d", &n.Incarnation, &n.Index, &n.Time, &n.ContinuousSince)
 	if err == nil && fields.Len() > 0 {
-		n.volume.incarnation = n.incarnation
-		_, err = fmt.Fscanf(fields, "-%d-%d-%x", &n.volume.index, &n.volume.writer.term, &n.volume.writer.nonce)
+		n.Volume.Incarnation = n.Incarnation
+		_, err = fmt.Fscanf(fields, "-%d-%d-%x", &n.Volume.Index, &n.Volume.Writer.Term, &n.Volume.Writer.Nonce)
 	}
 	return n, err
 }
 
-// segmentName describes a segment by its last entry.
-type segmentName struct {
-	position
+// SegmentName describes a segment by its last entry.
+type SegmentName struct {
+	Position
 	firstIndex uint64
 	// firstTime is the time of the first part of a merged segment, and 0 for any other.
-	time, firstTime wallTime
-	// size counts the uncompressed entries and their tables, and tableSize only the latter.
-	size, tableSize int64
+	Time, firstTime WallTime
+	// Size counts the uncompressed entries and their tables, and tableSize only the latter.
+	Size, tableSize int64
 	// storedSize is the size of the blob.
 	storedSize int64
-	// hash covers previousHash and the entries. previousHash is the hash of the segment that
+	// Hash covers PreviousHash and the entries. PreviousHash is the hash of the segment that
 	// ends before firstIndex, the writer's nonce of a snapshot that does, or 0 after a gap.
-	previousHash, hash uint64
-	// volume is the directory of the blob.
-	volume volumeName
+	PreviousHash, Hash uint64
+	// Volume is the directory of the blob.
+	Volume VolumeName
 }
 
-func (n segmentName) String() string {
-	text := fmt.Sprintf("%v-%d-%d-%d", n.position, n.firstIndex, n.time, n.size)
-	if n.volume.writer == layout1Writer {
+func (n SegmentName) String() string {
+	text := fmt.Sprintf("%v-%d-%d-%d", n.Position, n.firstIndex, n.Time, n.Size)
+	if n.Volume.Writer == Layout1Writer {
 		return text
 	}
-	text = fmt.Sprintf("%s-%d-%d-%016x-%016x", text, n.tableSize, n.storedSize, n.previousHash, n.hash)
+	text = fmt.Sprintf("%s-%d-%d-%016x-%016x", text, n.tableSize, n.storedSize, n.PreviousHash, n.Hash)
 	if !n.isMerged() {
 		return text
 	}
 	return fmt.Sprintf("%s-%d", text, n.firstTime)
 }
 
-func (n volumeName) parseSegmentName(text string) (s segmentName, err error) {
+// ParseSegmentName is the inverse of SegmentName.String, for a segment in n.
+func (n VolumeName) ParseSegmentName(text string) (s SegmentName, err error) {
 	fields := strings.NewReader(text)
-	s.volume = n
-	_, err = fmt.Fscanf(fields, "%d-%d-%d-%d-%d", &s.incarnation, &s.index, &s.firstIndex, &s.time, &s.size)
-	if err == nil && n.writer != layout1Writer {
-		_, err = fmt.Fscanf(fields, "-%d-%d-%x-%x", &s.tableSize, &s.storedSize, &s.previousHash, &s.hash)
+	s.Volume = n
+	_, err = fmt.Fscanf(fields, "%d-%d-%d-%d-%d", &s.Incarnation, &s.Index, &s.firstIndex, &s.Time, &s.Size)
+	if err == nil && n.Writer != Layout1Writer {
+		_, err = fmt.Fscanf(fields, "-%d-%d-%x-%x", &s.tableSize, &s.storedSize, &s.PreviousHash, &s.Hash)
 	}
 	if err == nil && fields.Len() > 0 {
 		_, err = fmt.Fscanf(fields, "-%d", &s.firstTime)
@@ -137,6 +147,7 @@ func (n volumeName) parseSegmentName(text string) (s segmentName, err error) {
 	return s, err
 }
 
-func formatTableName(entry position, table kv.Table) string {
+// FormatTableName returns the name of the blob of a table that entry ingests.
+func FormatTableName(entry Position, table kv.Table) string {
 	return fmt.Sprintf("%v-%s", entry, table.FileName())
 }

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"runtime/debug"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -42,24 +43,24 @@ type PastState struct {
 	// Only ReadLastState sets Buckets.
 	Buckets *cellindexv1.AffectedBuckets
 
-	// step leads from the last entry to the next, whose time is zero if the chain lacks it.
-	step clockStep
-	// nextIndex is the index of that next entry, or 0.
-	nextIndex uint64
+	// Step leads from the last entry to the next, whose time is zero if the chain lacks it.
+	Step ClockStep
+	// NextIndex is the index of that next entry, or 0.
+	NextIndex uint64
 }
 
-// hasSuccessor reports whether the backup shows that s lasted until the requested instant.
-func (s *PastState) hasSuccessor() bool { return !s.step.to.Wall.IsZero() }
+// HasSuccessor reports whether the backup shows that s lasted until the requested instant.
+func (s *PastState) HasSuccessor() bool { return !s.Step.To.Wall.IsZero() }
 
 // ReadLastState returns the ownership and the bucket records at the end of a cell's backup.
 // It downloads only a few tables and the log since the last snapshot. The caller closes the result.
 func (r Reader) ReadLastState(ctx context.Context, region *Region, id routing.CellID) (_ *PastState, err error) {
-	defer containPanic(&err)
-	newest, err := region.openCell(id).findLastChain(ctx)
+	defer ContainPanic(&err)
+	newest, err := region.OpenCell(id).findLastChain(ctx)
 	if err != nil {
 		return nil, err
 	}
-	state, err := r.readState(ctx, newest, endOfTime, index.BucketRecordRange())
+	state, err := r.ReadState(ctx, newest, EndOfTime, index.BucketRecordRange())
 	if err != nil {
 		return nil, err
 	}
@@ -75,17 +76,17 @@ func (r Reader) ReadLastState(ctx context.Context, region *Region, id routing.Ce
 	return state, nil
 }
 
-// containPanic turns a panic into an error. A caller that retries would otherwise stop one
+// ContainPanic turns a panic into an error. A caller that retries would otherwise stop one
 // node after another with the same backup.
-func containPanic(err *error) {
+func ContainPanic(err *error) {
 	if value := recover(); value != nil {
 		*err = fmt.Errorf("panic while reading the backup: %v\n%s", value, debug.Stack())
 	}
 }
 
-// readState returns the ownership and ranges that precede the first entry of c after instant.
-func (r Reader) readState(ctx context.Context, c chain, instant wallTime, ranges ...kv.Range) (*PastState, error) {
-	files, err := c.readFileList(ctx, c.snapshot)
+// ReadState returns the ownership and ranges that precede the first entry of c after instant.
+func (r Reader) ReadState(ctx context.Context, c Chain, instant WallTime, ranges ...kv.Range) (*PastState, error) {
+	files, err := c.ReadFileList(ctx, c.Snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -100,27 +101,27 @@ func (r Reader) readState(ctx context.Context, c chain, instant wallTime, ranges
 	store, err := r.Engine.OpenPartialStore(storage.PartialStoreConfig{
 		Directory: path, Ranges: ranges, FileNames: fileNames, CheckFreeSpace: r.checkFreeSpace,
 		FetchFile: func(fileIndex int) error {
-			return r.downloadFile(ctx, c.cellBackup, files[fileIndex], path)
+			return r.downloadFile(ctx, c.CellBackup, files[fileIndex], path)
 		},
 	})
 	if err != nil {
-		return nil, fmt.Errorf("open snapshot %v of %v: %w", c.snapshot, c.cell, err)
+		return nil, fmt.Errorf("open snapshot %v of %v: %w", c.Snapshot, c.Cell, err)
 	}
 	state := &PastState{PartialStore: store}
 	if err := state.replayLog(ctx, c, instant); err != nil {
-		return nil, errors.Join(fmt.Errorf("read the backup of %v: %w", c.cell, err), store.Close())
+		return nil, errors.Join(fmt.Errorf("read the backup of %v: %w", c.Cell, err), store.Close())
 	}
 	return state, nil
 }
 
-func (s *PastState) replayLog(ctx context.Context, c chain, instant wallTime) error {
-	err := c.scanEntries(ctx, func(entry position, effects kv.Batch) error {
+func (s *PastState) replayLog(ctx context.Context, c Chain, instant WallTime) error {
+	err := c.ScanEntries(ctx, func(entry Position, effects kv.Batch) error {
 		logged, err := cell.ParseEntryTime(effects)
 		if err != nil {
 			return err
 		}
-		if newWallTime(logged.Wall) > instant {
-			s.step.to, s.nextIndex = logged, entry.index
+		if NewWallTime(logged.Wall) > instant {
+			s.Step.To, s.NextIndex = logged, entry.Index
 			return kv.ErrStopScan
 		}
 		if err := c.readTables(ctx, entry, effects, s.IngestTable); err != nil {
@@ -132,8 +133,8 @@ func (s *PastState) replayLog(ctx context.Context, c chain, instant wallTime) er
 		return err
 	}
 	logged, timeErr := cell.ReadEntryTime(s)
-	s.Time, s.step.from = logged.Wall, logged
-	s.Ownership, err = readOwnership(s, c.snapshot.incarnation)
+	s.Time, s.Step.From = logged.Wall, logged
+	s.Ownership, err = readOwnership(s, c.Snapshot.Incarnation)
 	return errors.Join(timeErr, err)
 }
 
@@ -149,7 +150,7 @@ func (r Reader) newTemporaryPath() string {
 	return r.FS.PathJoin(r.Directory, rand.Text())
 }
 
-func (r Reader) downloadFile(ctx context.Context, b cellBackup, file *peerpb.BackupSnapshot_File, path string) error {
+func (r Reader) downloadFile(ctx context.Context, b CellBackup, file *peerpb.BackupSnapshot_File, path string) error {
 	if err := r.checkFreeSpace(file.Size); err != nil {
 		return err
 	}
@@ -157,4 +158,15 @@ func (r Reader) downloadFile(ctx context.Context, b cellBackup, file *peerpb.Bac
 	return b.readFile(ctx, file, func(content io.Reader) error {
 		return r.Engine.WriteCheckpointFile(path, expected, content)
 	})
+}
+
+// ClockStep holds the times of two consecutive entries.
+type ClockStep struct {
+	From, To cell.EntryTime
+}
+
+// MeasureSkip returns by how much the wall clock must have jumped to pass instant within s. Cell time
+// is monotonic, but stands still without a leader, so an election counts as a jump too.
+func (s ClockStep) MeasureSkip(instant time.Time) time.Duration {
+	return max(instant.Sub(s.From.Wall)-(s.To.Cell-s.From.Cell), 0)
 }

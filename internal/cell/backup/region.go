@@ -19,7 +19,7 @@ import (
 // Region is the backup of one region. It is safe for concurrent use.
 type Region struct {
 	url, id    string
-	root, maps directory
+	Root, maps Directory
 	// skippedMapLoss is set if the last ReadNewestMap found the newest map damaged, and returned an earlier one.
 	skippedMapLoss atomic.Pointer[Loss]
 }
@@ -38,7 +38,7 @@ func (r Reader) OpenRegion(url, regionID string) (*Region, error) {
 	}
 	// Only Initialize creates this root, so an empty mount point does not pass for the store.
 	root := newRootDirectory(store.OpenSubdirectory(regionID))
-	return &Region{url: url, id: regionID, root: root, maps: root.openSubdirectory(mapsDirectory)}, nil
+	return &Region{url: url, id: regionID, Root: root, maps: root.openSubdirectory(mapsDirectory)}, nil
 }
 
 // FindRegion opens the backup of regionID, or the only one at url if regionID is empty.
@@ -94,12 +94,12 @@ func listRegions(ctx context.Context, url, requestedID string) (ids []string, er
 }
 
 // Close releases the connections to the store.
-func (r *Region) Close() { r.root.store.Close() }
+func (r *Region) Close() { r.Root.store.Close() }
 
 // Initialize creates the backup if it is absent. It adds no map to an existing backup,
 // which may belong to another copy of the region.
 func (r *Region) Initialize(ctx context.Context, routingMap *routing.Map, now time.Time) error {
-	if err := r.root.store.Prepare(ctx); err != nil {
+	if err := r.Root.store.Prepare(ctx); err != nil {
 		return err
 	}
 	if names, err := r.listMaps(ctx); err != nil || len(names) > 0 {
@@ -112,14 +112,14 @@ func (r *Region) Initialize(ctx context.Context, routingMap *routing.Map, now ti
 func (r *Region) DescribeLeaderlessCell(
 	ctx context.Context, id routing.CellID, settings *cellindexv1.RetentionSettings, now time.Time,
 ) *cellindexv1.CellBackupStatus {
-	newest, err := r.openCell(id).findLastChain(ctx)
+	newest, err := r.OpenCell(id).findLastChain(ctx)
 	if err != nil {
 		return &cellindexv1.CellBackupStatus{Problem: err.Error()}
 	}
-	status := describeInterval(settings, newest.snapshot.continuousSince, newest.lastTime)
-	status.Lag, status.Problem = durationpb.New(now.Sub(newest.lastTime.toTime())), "no leader writes the backup"
-	if newest.isBroken() {
-		status.Damage = newest.describeBreak().Error()
+	status := DescribeInterval(settings, newest.Snapshot.ContinuousSince, newest.LastTime)
+	status.Lag, status.Problem = durationpb.New(now.Sub(newest.LastTime.ToTime())), "no leader writes the backup"
+	if newest.IsBroken() {
+		status.Damage = newest.DescribeBreak().Error()
 	}
 	return status
 }

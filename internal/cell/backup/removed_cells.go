@@ -17,24 +17,24 @@ import (
 // RemovedCellChecker checks the backups that restores to earlier times need, and that have no leader any more.
 type RemovedCellChecker struct {
 	region        *Region
-	historyByCell map[routing.CellID]*history
+	historyByCell map[routing.CellID]*History
 }
 
 // NewRemovedCellChecker returns a checker that uses region for all its checks.
 func NewRemovedCellChecker(region *Region) *RemovedCellChecker {
-	return &RemovedCellChecker{region, map[routing.CellID]*history{}}
+	return &RemovedCellChecker{region, map[routing.CellID]*History{}}
 }
 
 // CheckCells returns an error that wraps ErrDamaged if a cell outside current lacks a file of the window before now.
 func (c *RemovedCellChecker) CheckCells(
 	ctx context.Context, current *routing.Map, settings *cellindexv1.RetentionSettings, now time.Time,
 ) error {
-	windowStart := getWindowStart(settings, newWallTime(now))
-	ids, err := listParsedNames(ctx, c.region.root, "", routing.ParseCellID)
+	windowStart := GetWindowStart(settings, NewWallTime(now))
+	ids, err := listParsedNames(ctx, c.region.Root, "", routing.ParseCellID)
 	if err != nil {
 		return err
 	}
-	earliest, _, err := c.region.readMapAt(ctx, windowStart)
+	earliest, _, err := c.region.ReadMapAt(ctx, windowStart)
 	if err != nil {
 		return err
 	}
@@ -42,10 +42,10 @@ func (c *RemovedCellChecker) CheckCells(
 	for route := range earliest.Routes() {
 		hadRoute[route.Cell] = true
 	}
-	removed := map[routing.CellID]*history{}
+	removed := map[routing.CellID]*History{}
 	for _, id := range slices.AppendSeq(ids, maps.Keys(hadRoute)) {
 		if current.CellNodes(id) == nil {
-			removed[id] = cmp.Or(c.historyByCell[id], newHistory(c.region.openCell(id)))
+			removed[id] = cmp.Or(c.historyByCell[id], NewHistory(c.region.OpenCell(id)))
 		}
 	}
 	c.historyByCell = removed
@@ -58,25 +58,25 @@ func (c *RemovedCellChecker) CheckCells(
 		}
 		return err
 	}
-	return concurrent.ForEach(ctx, maxConcurrentRequests, slices.Sorted(maps.Keys(removed)), checkCell)
+	return concurrent.ForEach(ctx, MaxConcurrentRequests, slices.Sorted(maps.Keys(removed)), checkCell)
 }
 
-func (h *history) checkRemovedCell(ctx context.Context, windowStart wallTime) error {
+func (h *History) checkRemovedCell(ctx context.Context, windowStart WallTime) error {
 	last, err := h.findLastChain(ctx)
-	if err != nil || max(last.lastTime, last.lastListed.time) < windowStart {
+	if err != nil || max(last.LastTime, last.LastListed.Time) < windowStart {
 		return err
 	}
-	if last.isBroken() {
-		return last.describeBreak()
+	if last.IsBroken() {
+		return last.DescribeBreak()
 	}
-	stored, err := h.takeInventory(ctx)
-	if err != nil || len(stored.snapshots) == 0 {
+	stored, err := h.TakeInventory(ctx)
+	if err != nil || len(stored.Snapshots) == 0 {
 		return err
 	}
-	stored.snapshots = dropExpired(stored.snapshots, windowStart)
-	if err := h.checkIntervals(ctx, stored); err != nil {
+	stored.Snapshots = DropExpired(stored.Snapshots, windowStart)
+	if err := h.CheckIntervals(ctx, stored); err != nil {
 		return err
 	}
-	_, damage := h.findLatestDamage(stored.snapshots, windowStart)
+	_, damage := h.FindLatestDamage(stored.Snapshots, windowStart)
 	return damage
 }

@@ -69,12 +69,12 @@ func (r *Region) writeRevision(
 	}
 	record := RedactSettings(settings)
 	record.RetiringRegionId = retiringRegionID
-	return r.root.openSubdirectory(kind).writeMirrored(ctx, revisionName(settings.Revision), record)
+	return r.Root.openSubdirectory(kind).writeMirrored(ctx, revisionName(settings.Revision), record)
 }
 
 // findNewestRevision returns 0 if the directory kind is empty.
 func (r *Region) findNewestRevision(ctx context.Context, kind string) (revisionName, error) {
-	names, err := listMirroredNames(ctx, r.root.openSubdirectory(kind), parseRevisionName)
+	names, err := listMirroredNames(ctx, r.Root.openSubdirectory(kind), parseRevisionName)
 	if len(names) == 0 {
 		return 0, err
 	}

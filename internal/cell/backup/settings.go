@@ -99,11 +99,11 @@ func ListLosses(current, proposed *cellindexv1.RetentionSettings, now time.Time)
 			redact.URL(current.BackupUrl)))
 	case window < current.RestoreWindow.AsDuration():
 		losses = append(losses, fmt.Sprintf("No state before %s could be restored, even with a longer window later.",
-			formatTime(now.Add(-window).Truncate(time.Second))))
+			FormatTime(now.Add(-window).Truncate(time.Second))))
 	}
-	if interval := getUploadInterval(proposed); current.BackupUrl != "" && interval > getUploadInterval(current) {
+	if interval := GetUploadInterval(proposed); current.BackupUrl != "" && interval > GetUploadInterval(current) {
 		losses = append(losses, fmt.Sprintf("A destroyed cell would lose the writes of its last %v instead of %v.",
-			interval, getUploadInterval(current)))
+			interval, GetUploadInterval(current)))
 	}
 	if reduction := current.GarbageGracePeriod.AsDuration() - proposed.GarbageGracePeriod.AsDuration(); reduction > 0 {
 		losses = append(losses, fmt.Sprintf(

@@ -21,9 +21,9 @@ const maxConcurrentMarkListings = 32
 func (r *Region) checkNotRetiredSince(
 	ctx context.Context, copyTime *timestamppb.Timestamp, pausedRegionID string,
 ) error {
-	records := r.root.openSubdirectory(retirementsDirectory)
+	records := r.Root.openSubdirectory(retirementsDirectory)
 	retirements, retirementsErr := listMirroredNames(ctx, records, parseRevisionName)
-	activations, err := listMirroredNames(ctx, r.root.openSubdirectory(activationsDirectory), parseRevisionName)
+	activations, err := listMirroredNames(ctx, r.Root.openSubdirectory(activationsDirectory), parseRevisionName)
 	if err := errors.Join(retirementsErr, err); err != nil {
 		return err
 	}
@@ -48,20 +48,20 @@ func (r *Region) checkNotRetiredSince(
 // cell is lost. Idle cells end at different times, so without a loss it includes what their marks have released.
 func FindCopyTime(ends []End) *timestamppb.Timestamp {
 	hasLoss := slices.ContainsFunc(ends, func(end End) bool { return end.Loss != nil })
-	earliestEnd, releasedTime := endOfTime, wallTime(0)
+	earliestEnd, releasedTime := EndOfTime, WallTime(0)
 	for _, end := range ends {
 		if end.Point != nil {
-			earliestEnd = min(earliestEnd, newWallTime(end.Time))
-			releasedTime = max(releasedTime, end.mark.releasedTime)
+			earliestEnd = min(earliestEnd, NewWallTime(end.Time))
+			releasedTime = max(releasedTime, end.mark.ReleasedTime)
 		}
 	}
 	switch {
-	case earliestEnd == endOfTime:
+	case earliestEnd == EndOfTime:
 		return nil
 	case hasLoss:
-		return timestamppb.New(earliestEnd.toTime())
+		return timestamppb.New(earliestEnd.ToTime())
 	default:
-		return timestamppb.New(max(earliestEnd, releasedTime).toTime())
+		return timestamppb.New(max(earliestEnd, releasedTime).ToTime())
 	}
 }
 
@@ -72,7 +72,7 @@ func (r *Region) checkReleasedGarbage(ctx context.Context, copyTime *timestamppb
 	if err != nil {
 		return err
 	}
-	ids, err := listParsedNames(ctx, r.root, "", routing.ParseCellID)
+	ids, err := listParsedNames(ctx, r.Root, "", routing.ParseCellID)
 	if err != nil {
 		return err
 	}
@@ -84,14 +84,14 @@ func (r *Region) checkReleasedGarbage(ctx context.Context, copyTime *timestamppb
 	// A missing record must not end the search, because a release needs the stronger flag.
 	missingRecords := make([]error, len(ids))
 	checkCell := func(ctx context.Context, i int, id routing.CellID) error {
-		marks, err := r.openCell(id).listMarks(ctx)
+		marks, err := r.OpenCell(id).ListMarks(ctx)
 		if missingRecords[i] = err; err == nil && len(marks) == 0 && routingMap.CellNodes(id) != nil {
 			missingRecords[i] = fmt.Errorf("%v has no record of its released garbage", id)
 		}
 		for _, m := range marks {
-			if m.releasedTime > newWallTime(copyTime.AsTime()) {
+			if m.ReleasedTime > NewWallTime(copyTime.AsTime()) {
 				return fmt.Errorf("region %s has released the garbage of %v until %s, so a copy of an earlier state %w",
-					r.id, id, formatTime(m.releasedTime.toTime()), ErrRetired)
+					r.id, id, FormatTime(m.ReleasedTime.ToTime()), ErrRetired)
 			}
 		}
 		return nil

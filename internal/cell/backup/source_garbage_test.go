@@ -16,21 +16,21 @@ func TestSourceWithoutMarksMayHaveFreedLocations(t *testing.T) {
 	sources := []*cellindexv1.SourceBackup{{RegionId: "region", Url: "file://" + t.TempDir()}}
 	region, err := OpenRegion(sources[0].Url, sources[0].RegionId)
 	require.NoError(t, err)
-	require.NoError(t, region.root.store.Prepare(t.Context()))
+	require.NoError(t, region.Root.store.Prepare(t.Context()))
 	require.Equal(t, locationcheck.Unverified, CheckSources(t.Context(), sources, "").Level)
 	require.NoError(t, region.Initialize(t.Context(), newTestMap(t), time.Now()))
 	require.Equal(t, locationcheck.Unverified, CheckSources(t.Context(), sources, "").Level)
-	require.NoError(t, region.openCell(1).marks.writeEmptyBlob(t.Context(), mark{position: position{1, 1}}.String()))
+	require.NoError(t, region.OpenCell(1).Marks.WriteEmptyBlob(t.Context(), Mark{Position: Position{1, 1}}.String()))
 	require.Equal(t, locationcheck.Safe, CheckSources(t.Context(), sources, "").Level)
-	released := mark{position: position{1, 2}, releasedTime: 1}
-	require.NoError(t, region.openCell(2).marks.writeEmptyBlob(t.Context(), released.String()))
-	require.NoError(t, region.openCell(1).marks.deleteBlob(t.Context(), mark{position: position{1, 1}}.String()))
+	released := Mark{Position: Position{1, 2}, ReleasedTime: 1}
+	require.NoError(t, region.OpenCell(2).Marks.WriteEmptyBlob(t.Context(), released.String()))
+	require.NoError(t, region.OpenCell(1).Marks.DeleteBlob(t.Context(), Mark{Position: Position{1, 1}}.String()))
 	require.Equal(t, locationcheck.Freed, CheckSources(t.Context(), sources, "").Level,
 		"a cell without a mark does not hide the release of another")
 }
 
 func TestRetirementOfASourceCountsUnlessItEndedBeforeTheCopyOrIsTheCopysOwn(t *testing.T) {
-	ctx, region := t.Context(), &Region{root: newRootDirectory(newTestBackup(t).store)}
+	ctx, region := t.Context(), &Region{Root: newRootDirectory(newTestBackup(t).store)}
 	newSettings := func(revision uint64) *cellindexv1.RetentionSettings {
 		return &cellindexv1.RetentionSettings{Revision: revision}
 	}
@@ -49,8 +49,8 @@ func TestRetirementOfASourceCountsUnlessItEndedBeforeTheCopyOrIsTheCopysOwn(t *t
 
 func TestCopyTimeIncludesTheReleasedGarbageOnlyWithoutALoss(t *testing.T) {
 	ends := []End{
-		{Point: &peerpb.RestorePoint{}, Time: time.Unix(0, 10), mark: mark{releasedTime: 9}},
-		{Point: &peerpb.RestorePoint{}, Time: time.Unix(0, 13), mark: mark{releasedTime: 12}},
+		{Point: &peerpb.RestorePoint{}, Time: time.Unix(0, 10), mark: Mark{ReleasedTime: 9}},
+		{Point: &peerpb.RestorePoint{}, Time: time.Unix(0, 13), mark: Mark{ReleasedTime: 12}},
 	}
 	require.EqualValues(t, 12, FindCopyTime(ends).Nanos)
 	ends[0].Loss = &Loss{}

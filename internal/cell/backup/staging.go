@@ -6,6 +6,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -17,21 +19,33 @@ import (
 // stagedStoreLifetime is how long a store waits for the restore that staged it, or for a repetition.
 const stagedStoreLifetime = time.Hour
 
+// Stager builds the stores from which restored replicas start. It is safe for concurrent use.
+type Stager struct {
+	Reader
+	// slot limits a node to staging one store at a time, which saturates its disk's bandwidth.
+	slot *semaphore.Weighted
+}
+
+// NewStager empties the Directory of reader, which is on the file system of the replicas.
+func NewStager(reader Reader) (*Stager, error) {
+	return &Stager{reader, semaphore.NewWeighted(1)}, reader.FS.RemoveAll(reader.Directory)
+}
+
 // GetStagedPath returns the directory in which StageRestore leaves the closed store of point.
-func (s *Service) GetStagedPath(point *peerpb.RestorePoint) string {
-	name := fmt.Sprintf("%x-%d-%v", point.RegionId, point.CellId, position{point.Incarnation, point.LastIndex})
+func (s *Stager) GetStagedPath(point *peerpb.RestorePoint) string {
+	name := fmt.Sprintf("%x-%d-%v", point.RegionId, point.CellId, Position{point.Incarnation, point.LastIndex})
 	return s.FS.PathJoin(s.Directory, name)
 }
 
 // StageRestore implements peerpb.CellBackupServiceServer.
-func (s *Service) StageRestore(
+func (s *Stager) StageRestore(
 	ctx context.Context, point *peerpb.RestorePoint,
 ) (_ *peerpb.StageRestoreResponse, err error) {
-	defer containPanic(&err)
-	if err := s.stagingSlot.Acquire(ctx, 1); err != nil {
+	defer ContainPanic(&err)
+	if err := s.slot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer s.stagingSlot.Release(1)
+	defer s.slot.Release(1)
 	path := s.GetStagedPath(point)
 	if err := s.stageStore(ctx, point, path); err != nil {
 		return nil, err
@@ -55,12 +69,12 @@ func describeStagedStore(ctx context.Context, reader kv.Reader) (*peerpb.StageRe
 	response := &peerpb.StageRestoreResponse{State: state}
 	restores, err := listOwnAndInheritedRestores(ctx, reader, settings.Retention)
 	for _, restore := range restores {
-		response.UnfinishedRestores = append(response.UnfinishedRestores, describeRestore(restore))
+		response.UnfinishedRestores = append(response.UnfinishedRestores, DescribeRestore(restore))
 	}
 	return response, err
 }
 
-func (s *Service) stageStore(ctx context.Context, point *peerpb.RestorePoint, path string) error {
+func (s *Stager) stageStore(ctx context.Context, point *peerpb.RestorePoint, path string) error {
 	fs := s.FS
 	if _, err := fs.Stat(path); err == nil {
 		return nil
@@ -74,12 +88,12 @@ func (s *Service) stageStore(ctx context.Context, point *peerpb.RestorePoint, pa
 	if err != nil {
 		return fmt.Errorf("snapshot name %q: %w", point.Snapshot, err)
 	}
-	isLast := func(segment segmentName) bool { return segment.index >= point.LastIndex }
-	source, err := region.openCell(routing.CellID(point.CellId)).followLogUntil(ctx, snapshot, isLast)
+	isLast := func(segment SegmentName) bool { return segment.Index >= point.LastIndex }
+	source, err := region.OpenCell(routing.CellID(point.CellId)).followLogUntil(ctx, snapshot, isLast)
 	if err != nil {
 		return err
 	}
-	source.lastIndex = point.LastIndex
+	source.LastIndex = point.LastIndex
 
 	parent := s.newTemporaryPath()
 	defer s.removeDirectory(parent)
@@ -104,8 +118,8 @@ func (r Reader) removeDirectory(path string) {
 }
 
 // buildStore returns a new store at path with the last state of source. It creates siblings of path too.
-func (r Reader) buildStore(ctx context.Context, source chain, path string) (*storage.Store, error) {
-	files, err := source.readFileList(ctx, source.snapshot)
+func (r Reader) buildStore(ctx context.Context, source Chain, path string) (*storage.Store, error) {
+	files, err := source.ReadFileList(ctx, source.Snapshot)
 	if err != nil {
 		return nil, err
 	}
@@ -113,14 +127,14 @@ func (r Reader) buildStore(ctx context.Context, source chain, path string) (*sto
 	for _, file := range files {
 		snapshotSize += file.Size
 	}
-	if err := r.checkFreeSpace(snapshotSize + source.logSize); err != nil {
+	if err := r.checkFreeSpace(snapshotSize + source.LogSize); err != nil {
 		return nil, err
 	}
 	checkpointPath := path + ".checkpoint"
 	download := func(ctx context.Context, _ int, file *peerpb.BackupSnapshot_File) error {
-		return r.downloadFile(ctx, source.cellBackup, file, checkpointPath)
+		return r.downloadFile(ctx, source.CellBackup, file, checkpointPath)
 	}
-	if err := concurrent.ForEach(ctx, maxConcurrentRequests, files, download); err != nil {
+	if err := concurrent.ForEach(ctx, MaxConcurrentRequests, files, download); err != nil {
 		return nil, err
 	}
 	if err := r.Engine.InstallCheckpoint(checkpointPath, path); err != nil {
@@ -132,7 +146,7 @@ func (r Reader) buildStore(ctx context.Context, source chain, path string) (*sto
 	}
 	// A new incarnation compares no term with those of earlier ones.
 	_, term := store.Applied()
-	err = source.scanEntries(ctx, func(entry position, effects kv.Batch) error {
+	err = source.ScanEntries(ctx, func(entry Position, effects kv.Batch) error {
 		err := source.readTables(ctx, entry, effects, func(encoded []byte) error {
 			_, err := store.Tables().Write(ctx, encoded)
 			return err
@@ -140,7 +154,7 @@ func (r Reader) buildStore(ctx context.Context, source chain, path string) (*sto
 		if err != nil {
 			return err
 		}
-		return store.Apply(entry.index, term, effects)
+		return store.Apply(entry.Index, term, effects)
 	})
 	if err != nil {
 		return nil, errors.Join(err, store.Close())

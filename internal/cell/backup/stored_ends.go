@@ -1,14 +1,12 @@
 package backup
 
-import (
-	"github.com/vokara/cellindex/internal/base/peerpb"
-)
+import "github.com/vokara/cellindex/internal/base/peerpb"
 
 // Encode returns the fields from which ParseEnd reproduces e.
 func (e End) Encode() *peerpb.InitialRestore_Cell {
 	stored := &peerpb.InitialRestore_Cell{Point: e.Point}
 	if e.Point != nil {
-		stored.EndTimeNanoseconds = int64(newWallTime(e.Time))
+		stored.EndTimeNanoseconds = int64(NewWallTime(e.Time))
 	}
 	if e.Loss != nil {
 		stored.Loss = &peerpb.InitialRestore_Loss{
@@ -29,7 +27,7 @@ func ParseEnd(stored *peerpb.InitialRestore_Cell, latest End) End {
 	if end.Point == nil {
 		return end
 	}
-	end.Time = wallTime(stored.EndTimeNanoseconds).toTime()
+	end.Time = WallTime(stored.EndTimeNanoseconds).ToTime()
 	if latest.Loss == nil || !latest.Point.EqualVT(end.Point) {
 		return end
 	}

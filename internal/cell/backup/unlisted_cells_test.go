@@ -23,8 +23,8 @@ func TestCellThatWasRemovedBetweenTwoMapsIsNotRestored(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, region.Initialize(t.Context(), stored, time.Now()))
 	for _, id := range []routing.CellID{removed, pending, later} {
-		name := snapshotName{position: position{1, 1}, time: 1}
-		require.NoError(t, region.openCell(id).snapshots.writeEmptyBlob(t.Context(), name.String()))
+		name := SnapshotName{Position: Position{1, 1}, Time: 1}
+		require.NoError(t, region.OpenCell(id).Snapshots.WriteEmptyBlob(t.Context(), name.String()))
 	}
 
 	actual, err := region.ReadNewestMap(t.Context())

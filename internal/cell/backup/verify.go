@@ -65,12 +65,12 @@ func (v *Verifier) ListCells(ctx context.Context) ([]routing.CellID, error) {
 // versions and compares them with the buckets' usage. It also reads every blob that a
 // restore to an earlier time needs.
 func (v *Verifier) VerifyCell(ctx context.Context, id routing.CellID) (Verification, error) {
-	newest, err := v.region.openCell(id).findLastChain(ctx)
+	newest, err := v.region.OpenCell(id).findLastChain(ctx)
 	if err != nil {
 		return Verification{}, err
 	}
-	if newest.isBroken() {
-		return Verification{}, newest.describeBreak()
+	if newest.IsBroken() {
+		return Verification{}, newest.DescribeBreak()
 	}
 	parent := v.reader.newTemporaryPath()
 	defer v.reader.removeDirectory(parent)
@@ -81,12 +81,12 @@ func (v *Verifier) VerifyCell(ctx context.Context, id routing.CellID) (Verificat
 	defer store.Close()
 	view := store.NewView()
 	defer view.Close()
-	state, err := readOwnership(view, newest.snapshot.incarnation)
+	state, err := readOwnership(view, newest.Snapshot.Incarnation)
 	if err != nil {
 		return Verification{}, err
 	}
 	v.ownershipByCell[id] = state
-	result := Verification{Time: newest.lastTime.toTime()}
+	result := Verification{Time: newest.LastTime.ToTime()}
 	for _, record := range state.ListOwned() {
 		err = errors.Join(err, index.VerifyBuckets(view, record.Span, func(objectCount int64) {
 			result.BucketCount++
@@ -97,42 +97,42 @@ func (v *Verifier) VerifyCell(ctx context.Context, id routing.CellID) (Verificat
 }
 
 // verifyHistory reads the blobs outside verified, and checks every snapshot and interval.
-func (v *Verifier) verifyHistory(ctx context.Context, verified chain) error {
-	b := verified.cellBackup
-	if err := newUnlimitedScrub(b, verified.snapshot).run(ctx); err != nil {
+func (v *Verifier) verifyHistory(ctx context.Context, verified Chain) error {
+	b := verified.CellBackup
+	if err := newUnlimitedScrub(b, verified.Snapshot).Run(ctx); err != nil {
 		return err
 	}
 	for {
-		stored, err := b.takeInventory(ctx)
-		if err != nil || len(stored.snapshots) == 0 {
+		stored, err := b.TakeInventory(ctx)
+		if err != nil || len(stored.Snapshots) == 0 {
 			return err
 		}
 		if err = v.checkInventory(ctx, b, stored); err == nil {
 			return nil
 		}
-		remaining, listErr := b.listSnapshots(ctx)
-		if hasExpired := listErr == nil && !slices.Contains(remaining, stored.snapshots[0]); !hasExpired {
+		remaining, listErr := b.ListSnapshots(ctx)
+		if hasExpired := listErr == nil && !slices.Contains(remaining, stored.Snapshots[0]); !hasExpired {
 			return err
 		}
 	}
 }
 
-func (v *Verifier) checkInventory(ctx context.Context, b cellBackup, stored inventory) error {
-	newest := stored.snapshots[len(stored.snapshots)-1]
-	if err := b.checkSnapshot(ctx, newest, stored.files); err != nil {
+func (v *Verifier) checkInventory(ctx context.Context, b CellBackup, stored Inventory) error {
+	newest := stored.Snapshots[len(stored.Snapshots)-1]
+	if err := b.CheckSnapshot(ctx, newest, stored.Files); err != nil {
 		return err
 	}
 	// The first map of a backup precedes its settings.
 	settings := peerpb.ReadSettings(v.routingMap.ControlBackup()).Retention
 	if settings.GetBackupUrl() != "" {
-		windowStart := getWindowStart(settings, newest.time)
-		stored.snapshots = dropExpired(stored.snapshots, windowStart)
-		if err := b.checkFirstSnapshot(stored.snapshots[0], windowStart); err != nil {
+		windowStart := GetWindowStart(settings, newest.Time)
+		stored.Snapshots = DropExpired(stored.Snapshots, windowStart)
+		if err := b.checkFirstSnapshot(stored.Snapshots[0], windowStart); err != nil {
 			return err
 		}
 	}
-	for _, next := range slices.Backward(listIntervals(stored.snapshots)) {
-		if err := b.checkInterval(ctx, next, stored.files); err != nil {
+	for _, next := range slices.Backward(ListIntervals(stored.Snapshots)) {
+		if err := b.checkInterval(ctx, next, stored.Files); err != nil {
 			return err
 		}
 	}

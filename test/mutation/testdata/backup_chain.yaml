@@ -1,6 +1,6 @@
 SegmentsLinkByIndexAlone:
   package: internal/cell/backup
-  original: 'case writer == layout1Writer: return f.last,'
+  original: 'case writer == Layout1Writer: return f.last,'
   replacement: 'case true: return f.last,'
   tests: TestChainDoesNotMixTheEntriesOfTwoCopiesOfACell
 GapNeedsNoAcceptance:
@@ -9,13 +9,13 @@ GapNeedsNoAcceptance:
   replacement: 'false'
   tests: TestDamagedSegmentIsANamedLoss
 CloneAcceptsLaterEntriesOfItsOriginal:
-  package: internal/cell/backup
+  package: internal/cell/backup/upload
   original: record.LastIndex == 0 || index <= record.LastIndex
   replacement: 'true'
   tests: TestWriterHistoryRecognizesOtherCopiesOfTheCell
 HighWaterMarkIsIgnored:
   package: internal/cell/backup
-  original: if found.mark.isAfter(found.lastListed.position) {
+  original: if found.mark.IsAfter(found.LastListed.Position) {
   replacement: if false {
   tests: TestMarkShowsMissingLastSegments
 MergeCrossesABranch:
@@ -24,13 +24,13 @@ MergeCrossesABranch:
   replacement: ''
   tests: TestMergeKeepsEveryBranchOfTheLog
 CopyOfDirectoriesClaimsTheBackup:
-  package: internal/cell/backup
+  package: internal/cell/backup/upload
   original: return isCopy && !t.hasFollowed(last)
   replacement: return isCopy && t.hasFollowed(last)
   tests: TestCellIsACopyOnlyIfNoKnownMemberHasKeptItsDirectory
 
 NewLeaderFetchesNoEntryFromAMember:
-  package: internal/cell/backup
+  package: internal/cell/backup/upload
   original: 'err := s.copyFromMember(ctx, next, lastIndex)'
   replacement: 'err := errGap'
   tests: TestRebuiltMemberThatLeadsLeavesNoGap

@@ -1,4 +1,4 @@
-package backup
+package upload
 
 import (
 	"cmp"
@@ -9,6 +9,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/replica"
 )
 
@@ -17,8 +18,6 @@ const (
 	retryDelay           = time.Second
 	// An upload interval ends early at maxUnshippedSize, well before the replica would truncate its log.
 	maxUnshippedSize = 16 << 20
-	// maxVolumeSegmentCount lets one request list a volume, and keeps directories small.
-	maxVolumeSegmentCount = 990
 	// After maxRetentionWithoutProgress, a failed store delays no replacement of a member, and the log is
 	// kept for it only while its ingested tables have at most maxRetainedTableSize.
 	maxRetentionWithoutProgress = 10 * time.Minute
@@ -28,47 +27,47 @@ const (
 )
 
 // runShippers follows the backup URL in the cell's settings until the term ends.
-func (s *Service) runShippers(t *term) {
-	for ; t.ctx.Err() == nil; concurrent.Sleep(t.ctx, settingsPollInterval) {
-		activation := t.leader.Retention.GetBackupActivation()
+func (s *Service) runShippers(t *Term) {
+	for ; t.Context.Err() == nil; concurrent.Sleep(t.Context, settingsPollInterval) {
+		activation := t.Leader.Retention.GetBackupActivation()
 		if activation.URL == "" {
 			continue
 		}
-		tracker := &progress{retention: t.leader.Retention, activation: activation}
-		region, err := s.OpenRegion(activation.URL, s.config.GetRegionID())
-		tracker.updateState(func(state *progressState) { state.lagStart, state.logFailure = s.config.WallClock(), err })
+		tracker := &progress{retention: t.Leader.Retention, activation: activation}
+		region, err := s.OpenRegion(activation.URL, s.Config.GetRegionID())
+		tracker.updateState(func(state *progressState) { state.lagStart, state.logFailure = s.Config.WallClock(), err })
 		if err != nil {
 			continue
 		}
-		running := t.leader.Replica()
+		running := t.Leader.Replica()
 		current := shipper{
-			term:       t,
+			Term:       t,
 			service:    s,
 			replica:    running,
-			leadership: position{running.Descriptor().Incarnation, t.start.Term},
+			leadership: backup.Position{Incarnation: running.Descriptor().Incarnation, Index: t.start.Term},
 			region:     region,
-			target:     region.openCell(t.cell),
+			target:     region.OpenCell(t.Cell),
 			progress:   tracker,
 		}
-		current.run(t.ctx)
+		current.run(t.Context)
 		region.Close()
-		t.leader.Retention.SetBackupProgress(cell.BackupProgress{})
+		t.Leader.Retention.SetBackupProgress(cell.BackupProgress{})
 	}
 }
 
 // shipper writes a cell's backup during one activation and one term. It reads the replica's log and
 // checkpoints, so no call waits for it.
 type shipper struct {
-	*term
+	*Term
 	service *Service
 	replica *replica.Replica
 	// leadership has the Raft term in place of an index.
-	leadership position
-	region     *Region
-	target     cellBackup
+	leadership backup.Position
+	region     *backup.Region
+	target     backup.CellBackup
 	progress   *progress
 	// These belong to the expiry, whose calls never overlap.
-	stalledSnapshot    snapshotAge
+	stalledSnapshot    backup.SnapshotAge
 	isExpiryIncomplete bool
 
 	// Only the goroutine of run accesses the fields below.
@@ -82,7 +81,7 @@ type shipper struct {
 }
 
 func (s *shipper) isCurrent(ctx context.Context) bool {
-	return ctx.Err() == nil && s.leader.Retention.GetBackupActivation() == s.progress.activation
+	return ctx.Err() == nil && s.Leader.Retention.GetBackupActivation() == s.progress.activation
 }
 
 func (s *shipper) retainLog(firstIndex uint64) {
@@ -95,7 +94,7 @@ func (s *shipper) startTasks(ctx context.Context, tasks ...func(context.Context)
 	var group sync.WaitGroup
 	ctx, cancel := context.WithCancel(ctx)
 	for _, task := range tasks {
-		s.leader.Go(&group, func() { task(ctx) })
+		s.Leader.Go(&group, func() { task(ctx) })
 	}
 	return func() {
 		cancel()
@@ -118,7 +117,7 @@ func (s *shipper) run(ctx context.Context) {
 		}
 		state := s.progress.getState()
 		if state.logFailure == nil {
-			s.service.config.Logger.Warn("backup is interrupted", "cell", s.cell, "error", err)
+			s.service.Config.Logger.Warn("backup is interrupted", "cell", s.Cell, "error", err)
 			state.lagStart = cmp.Or(s.estimateBackupEnd(), state.lagStart)
 		}
 		s.progress.updateState(func(next *progressState) { next.lagStart, next.logFailure = state.lagStart, err })
@@ -129,7 +128,7 @@ func (s *shipper) run(ctx context.Context) {
 // limitRetention follows a failed attempt. The replica itself bounds the size of the entries.
 func (s *shipper) limitRetention() {
 	switch isOverdue := time.Since(s.lastSuccessTime) > maxRetentionWithoutProgress; {
-	case s.service.IsDiskFull(), isOverdue && s.store.Tables().MeasureSize() > maxRetainedTableSize:
+	case s.service.IsDiskFull(), isOverdue && s.Store.Tables().MeasureSize() > maxRetainedTableSize:
 		s.retainLog(0)
 	case isOverdue:
 		s.firstRetainedIndex.Store(0)
@@ -152,7 +151,7 @@ func (s *shipper) estimateBackupEnd() time.Time {
 
 // runAttempt continues from the state of the store, until an error or a change of the activation.
 func (s *shipper) runAttempt(ctx context.Context, checks *checker) error {
-	writer, deletions := writerID{s.leadership.index, s.nonce}, make(chan []mark, 1)
+	writer, deletions := backup.WriterID{Term: s.leadership.Index, Nonce: s.nonce}, make(chan []backup.Mark, 1)
 	s.marks.deletions = deletions
 	if err := s.resumeLog(ctx, writer); err != nil {
 		return err
@@ -164,7 +163,7 @@ func (s *shipper) runAttempt(ctx context.Context, checks *checker) error {
 		func(ctx context.Context) { s.runMarkDeletions(ctx, deletions) })()
 	for s.isCurrent(ctx) {
 		// A move waits for the backup of its activation.
-		_, ownershipChanged := s.leader.Ownership()
+		_, ownershipChanged := s.Leader.Ownership()
 		startTime := time.Now()
 		if err := s.shipLog(ctx); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
@@ -178,19 +177,19 @@ func (s *shipper) waitUntilUploadIsDue(ctx context.Context, lastUpload time.Time
 	log, _ := s.replica.Files()
 	shippedIndex := s.progress.getState().lastIndex
 	for s.isCurrent(ctx) && log.SizeBetween(shippedIndex, log.LastIndex()) < maxUnshippedSize {
-		remaining := getUploadInterval(s.leader.Retention.Settings()) - time.Since(lastUpload)
+		remaining := backup.GetUploadInterval(s.Leader.Retention.Settings()) - time.Since(lastUpload)
 		if remaining <= 0 {
 			return
 		}
 		select {
 		case <-time.After(min(remaining, settingsPollInterval)):
-			if s.marks.isPaused && !s.leader.Retention.Settings().GarbagePaused {
+			if s.marks.isPaused && !s.Leader.Retention.Settings().GarbagePaused {
 				return // The garbage waits for the next mark.
 			}
 		case <-ctx.Done():
 		case <-ownershipChanged:
 			return
-		case <-s.uploadRequests:
+		case <-s.UploadRequests:
 			return
 		}
 	}
@@ -198,7 +197,7 @@ func (s *shipper) waitUntilUploadIsDue(ctx context.Context, lastUpload time.Time
 }
 
 // resumeLog continues from the first resume point that the log of some member reaches.
-func (s *shipper) resumeLog(ctx context.Context, writer writerID) error {
+func (s *shipper) resumeLog(ctx context.Context, writer backup.WriterID) error {
 	newest, err := s.claimBackup(ctx, writer)
 	if err != nil {
 		return err
@@ -210,81 +209,83 @@ func (s *shipper) resumeLog(ctx context.Context, writer writerID) error {
 	return nil
 }
 
-func (s *shipper) extendChain(ctx context.Context, writer writerID, newest chain) (err error) {
+func (s *shipper) extendChain(ctx context.Context, writer backup.WriterID, newest backup.Chain) (err error) {
 	if err := s.loadMarks(ctx, newest); err != nil {
 		return err
 	}
 	points := s.listResumePoints(newest)
 	// Every later checkpoint then has a wall time, and so has the next segment.
-	if err := s.leader.LogTime(ctx); err != nil {
+	if err := s.Leader.LogTime(ctx); err != nil {
 		return err
 	}
 	for _, point := range points {
 		s.progress.updateState(func(state *progressState) {
 			state.snapshot, state.continuousSince = point.snapshot, point.continuousSince
-			state.lastTime, state.logSize = cell.EntryTime{Wall: newest.lastTime.toTime()}, newest.logSize
-			state.maxTime = newest.lastTime
+			state.lastTime, state.logSize = cell.EntryTime{Wall: newest.LastTime.ToTime()}, newest.LogSize
+			state.maxTime = newest.LastTime
 		})
-		s.startVolume(writer, point.link)
+		s.startVolume(writer, point.Link)
 		// A store that refuses writes fails here, before a checkpoint has cost a flush.
 		if err = s.shipLog(ctx); !errors.Is(err, errGap) {
 			break
 		}
-		s.service.config.Logger.Warn("backup has a gap", "cell", s.cell, "last_index", s.progress.getState().lastIndex)
+		s.service.Config.Logger.Warn("backup has a gap", "cell", s.Cell, "last_index", s.progress.getState().lastIndex)
 	}
 	return err
 }
 
 // resumePoint is a predecessor for the next segment, with the fields of progressState that follow from it.
 type resumePoint struct {
-	link
-	snapshot        *snapshotName
-	continuousSince wallTime
+	backup.Link
+	snapshot        *backup.SnapshotName
+	continuousSince backup.WallTime
 }
 
 // listResumePoints prefers the end of newest, which replaces any segments from a damaged one on. The
 // next choice is the last upload, so that putting the damaged file back closes the gap.
-func (s *shipper) listResumePoints(newest chain) (points []resumePoint) {
-	appliedIndex, _ := s.store.Applied()
-	afterGap := resumePoint{link: link{index: appliedIndex}}
-	if newest.snapshot.incarnation == s.leadership.incarnation {
-		end := link{newest.lastIndex, newest.lastHash}
-		points = append(points, resumePoint{end, &newest.snapshot, newest.snapshot.continuousSince})
+func (s *shipper) listResumePoints(newest backup.Chain) (points []resumePoint) {
+	appliedIndex, _ := s.Store.Applied()
+	afterGap := resumePoint{Link: backup.Link{Index: appliedIndex}}
+	if newest.Snapshot.Incarnation == s.leadership.Incarnation {
+		end := backup.Link{Index: newest.LastIndex, Hash: newest.LastHash}
+		points = append(points, resumePoint{end, &newest.Snapshot, newest.Snapshot.ContinuousSince})
 	}
 	// Entries that the store has lost are damage, which a new continuousSince would hide.
-	if previous := s.progress.getState(); previous.lastIndex > newest.lastIndex && previous.continuousSince != 0 {
+	if previous := s.progress.getState(); previous.lastIndex > newest.LastIndex && previous.continuousSince != 0 {
 		afterGap.continuousSince = previous.continuousSince
-		points = append(points, resumePoint{link{previous.lastIndex, previous.lastHash}, nil, previous.continuousSince})
-	} else if len(points) > 0 && newest.isBroken() {
-		afterGap.continuousSince = newest.snapshot.continuousSince
-		points = append(points, resumePoint{newest.lastListed.getEnd(), nil, newest.snapshot.continuousSince})
+		lastUpload := backup.Link{Index: previous.lastIndex, Hash: previous.lastHash}
+		points = append(points, resumePoint{lastUpload, nil, previous.continuousSince})
+	} else if len(points) > 0 && newest.IsBroken() {
+		afterGap.continuousSince = newest.Snapshot.ContinuousSince
+		points = append(points, resumePoint{newest.LastListed.GetEnd(), nil, newest.Snapshot.ContinuousSince})
 	}
 	return append(points, afterGap)
 }
 
 // startVolume makes the next segment the successor of previous, in a new directory.
-func (s *shipper) startVolume(writer writerID, previous link) {
-	s.retainLog(previous.index + 1)
+func (s *shipper) startVolume(writer backup.WriterID, previous backup.Link) {
+	s.retainLog(previous.Index + 1)
 	s.volumeSegmentCount = 0
 	s.progress.updateState(func(state *progressState) {
-		state.volume = volumeName{position{s.leadership.incarnation, previous.index + 1}, writer}
-		state.lastIndex, state.lastHash = previous.index, previous.hash
+		first := backup.Position{Incarnation: s.leadership.Incarnation, Index: previous.Index + 1}
+		state.volume = backup.VolumeName{Position: first, Writer: writer}
+		state.lastIndex, state.lastHash = previous.Index, previous.Hash
 	})
 }
 
 // shipLog writes the entries that the replica has applied and synced.
 func (s *shipper) shipLog(ctx context.Context) error {
-	appliedIndex, appliedTerm := s.store.Applied()
+	appliedIndex, appliedTerm := s.Store.Applied()
 	if appliedTerm > s.start.Term {
 		return &replica.NotLeaderError{}
 	}
 	for {
 		shipped := s.progress.getState()
-		next := newSegment(shipped.volume, link{shipped.lastIndex, shipped.lastHash})
+		next := backup.NewSegment(shipped.volume, backup.Link{Index: shipped.lastIndex, Hash: shipped.lastHash})
 		if err := s.shipSegment(ctx, next, appliedIndex); err != nil {
 			return err
 		}
-		if next.isEmpty() {
+		if next.IsEmpty() {
 			s.lastSuccessTime = time.Now()
 			return nil
 		}
@@ -292,22 +293,22 @@ func (s *shipper) shipLog(ctx context.Context) error {
 		if err := s.writeMark(ctx, next); err != nil {
 			return err
 		}
-		s.retainLog(next.name.index + 1)
+		s.retainLog(next.Name.Index + 1)
 		s.progress.updateState(func(state *progressState) {
-			state.lastIndex, state.lastHash = next.name.index, next.name.hash
+			state.lastIndex, state.lastHash = next.Name.Index, next.Name.Hash
 			state.clearLogFailure()
-			state.lastTime, state.logSize = cmp.Or(next.lastTime, state.lastTime), state.logSize+next.name.size
-			state.maxTime = max(state.maxTime, next.name.time)
+			state.lastTime, state.logSize = cmp.Or(next.LastTime, state.lastTime), state.logSize+next.Name.Size
+			state.maxTime = max(state.maxTime, next.Name.Time)
 		})
-		if s.volumeSegmentCount++; s.volumeSegmentCount == maxVolumeSegmentCount {
-			s.startVolume(shipped.volume.writer, next.name.getEnd())
+		if s.volumeSegmentCount++; s.volumeSegmentCount == backup.MaxVolumeSegmentCount {
+			s.startVolume(shipped.volume.Writer, next.Name.GetEnd())
 		}
 	}
 }
 
 // shipSegment uploads from the leader's log if it can, and else from that of another member.
-func (s *shipper) shipSegment(ctx context.Context, next *segment, lastIndex uint64) error {
-	if err := next.copyEntries(ctx, s.replica, lastIndex, s.target); !errors.Is(err, errGap) {
+func (s *shipper) shipSegment(ctx context.Context, next *backup.Segment, lastIndex uint64) error {
+	if err := copyEntries(ctx, next, s.replica, lastIndex, s.target); !errors.Is(err, errGap) {
 		return err
 	}
 	err := s.copyFromMember(ctx, next, lastIndex)

@@ -1,4 +1,4 @@
-package backup
+package upload
 
 import (
 	"cmp"
@@ -6,10 +6,10 @@ import (
 	"time"
 
 	"google.golang.org/protobuf/types/known/durationpb"
-	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/backup"
 )
 
 // progressState is how far a leader has written its backup.
@@ -18,25 +18,25 @@ type progressState struct {
 	lastIndex, lastHash uint64
 	lastTime            cell.EntryTime
 	// volume gets the next segment.
-	volume volumeName
+	volume backup.VolumeName
 	// snapshot is the newest from which the log reaches lastIndex. It is nil after a gap, or if it is damaged.
-	snapshot *snapshotName
+	snapshot *backup.SnapshotName
 	// continuousSince is that of the next snapshot, or 0 after a gap.
-	continuousSince wallTime
+	continuousSince backup.WallTime
 	// logSize is the size of the log since snapshot.
 	logSize int64
 	// maxTime is the latest time of snapshot and of that log. It exceeds lastTime after the clock has gone back.
-	maxTime wallTime
+	maxTime backup.WallTime
 	// releasedCellTime is the cell.BackupProgress.ReleasedTime that the last mark in the store covers.
 	releasedCellTime *time.Duration
 	// marked is that mark.
-	marked mark
+	marked backup.Mark
 	// lagStart stands in for the end of the backup until that is known.
 	lagStart time.Time
 
 	// damage is the latest within the restore window. No state from intactSince on depends on it.
 	damage      error
-	intactSince wallTime
+	intactSince backup.WallTime
 
 	logFailure, snapshotFailure, checkFailure, scrubFailure, markDeletionFailure error
 }
@@ -57,7 +57,7 @@ type progress struct {
 	mutex sync.Mutex
 	state progressState
 	// These describe the restorable interval, which stands still after a gap.
-	firstRestorable wallTime
+	firstRestorable backup.WallTime
 	lastRestorable  cell.EntryTime
 	// failureStart is zero while state has no failure.
 	failureStart time.Time
@@ -74,10 +74,10 @@ func (p *progress) updateState(change func(*progressState)) {
 	defer p.mutex.Unlock()
 	change(&p.state)
 	if p.state.snapshot != nil {
-		p.firstRestorable, p.lastRestorable = p.state.snapshot.continuousSince, p.state.lastTime
+		p.firstRestorable, p.lastRestorable = p.state.snapshot.ContinuousSince, p.state.lastTime
 	}
-	first, last := max(p.firstRestorable, p.state.intactSince), newWallTime(p.lastRestorable.Wall)
-	status := describeInterval(p.retention.Settings(), first, last)
+	first, last := max(p.firstRestorable, p.state.intactSince), backup.NewWallTime(p.lastRestorable.Wall)
+	status := backup.DescribeInterval(p.retention.Settings(), first, last)
 	if isForeign(p.state.logFailure) {
 		status = &cellindexv1.CellBackupStatus{Diverged: true}
 	}
@@ -88,8 +88,8 @@ func (p *progress) updateState(change func(*progressState)) {
 		ReleasedTime: p.state.releasedCellTime,
 		LagStart:     cmp.Or(p.lastRestorable.Wall, p.state.lagStart),
 		Status:       status,
-		Incarnation:  p.state.marked.incarnation,
-		MarkedIndex:  p.state.marked.index,
+		Incarnation:  p.state.marked.Incarnation,
+		MarkedIndex:  p.state.marked.Index,
 	})
 }
 
@@ -107,21 +107,5 @@ func (p *progress) addProblemsLocked(status *cellindexv1.CellBackupStatus) {
 	p.failureStart = time.Time{}
 	if p.state.snapshot == nil && p.firstRestorable != 0 {
 		status.Problem = "later states are restorable only from the next snapshot on"
-	}
-}
-
-// getWindowStart returns the earliest time to which settings permit a restore of a backup that ends at last.
-func getWindowStart(settings *cellindexv1.RetentionSettings, last wallTime) wallTime {
-	return max(last-wallTime(settings.RestoreWindow.AsDuration()), newWallTime(settings.EarliestRestoreTime.AsTime()))
-}
-
-// describeInterval returns the times to which settings permit a restore of a log without a gap.
-func describeInterval(settings *cellindexv1.RetentionSettings, first, last wallTime) *cellindexv1.CellBackupStatus {
-	first = max(first, getWindowStart(settings, last))
-	if first > last {
-		return &cellindexv1.CellBackupStatus{}
-	}
-	return &cellindexv1.CellBackupStatus{
-		RestorableFrom: timestamppb.New(first.toTime()), RestorableUntil: timestamppb.New(last.toTime()),
 	}
 }

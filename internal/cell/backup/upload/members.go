@@ -1,4 +1,4 @@
-package backup
+package upload
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
@@ -61,7 +62,7 @@ func (s *Service) acquireMember(log *peerpb.CellLog) (*member, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	found := s.members[routing.CellID(log.GetCellId())]
-	if found == nil || log.RegionId != s.config.GetRegionID() ||
+	if found == nil || log.RegionId != s.Config.GetRegionID() ||
 		log.Incarnation != found.replica.Descriptor().GetIncarnation() {
 		return nil, status.Errorf(codes.NotFound, "the node runs no replica of %v", log)
 	}
@@ -96,7 +97,7 @@ func (s *Service) describeReplica(running *replica.Replica) (*peerpb.MemberDescr
 func (s *Service) ShipSegment(
 	ctx context.Context, request *peerpb.ShipSegmentRequest,
 ) (*peerpb.ShipSegmentResponse, error) {
-	volume, err := parseVolumeName(request.Volume)
+	volume, err := backup.ParseVolumeName(request.Volume)
 	if err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "volume %q: %v", request.Volume, err)
 	}
@@ -113,27 +114,27 @@ func (s *Service) ShipSegment(
 		return nil, err
 	}
 	defer region.Close()
-	next := newSegment(volume, link{request.FirstIndex - 1, request.PreviousHash})
-	err = next.copyEntries(ctx, source.replica, request.LastIndex, region.openCell(routing.CellID(request.Log.CellId)))
+	next := backup.NewSegment(volume, backup.Link{Index: request.FirstIndex - 1, Hash: request.PreviousHash})
+	err = copyEntries(ctx, next, source.replica, request.LastIndex, region.OpenCell(routing.CellID(request.Log.CellId)))
 	if errors.Is(err, errGap) {
 		return nil, status.Error(codes.OutOfRange, err.Error())
 	}
-	if err == nil && next.isEmpty() {
+	if err == nil && next.IsEmpty() {
 		err = fmt.Errorf("the replica has not applied entry %d", request.FirstIndex)
 	}
-	return &peerpb.ShipSegmentResponse{Segment: next.name.String()}, err
+	return &peerpb.ShipSegmentResponse{Segment: next.Name.String()}, err
 }
 
-func (s *Service) identifyLog(t *term) *peerpb.CellLog {
-	incarnation := t.leader.Replica().Descriptor().Incarnation
-	return &peerpb.CellLog{RegionId: s.config.GetRegionID(), CellId: uint32(t.cell), Incarnation: incarnation}
+func (s *Service) identifyLog(t *Term) *peerpb.CellLog {
+	incarnation := t.Leader.Replica().Descriptor().Incarnation
+	return &peerpb.CellLog{RegionId: s.Config.GetRegionID(), CellId: uint32(t.Cell), Incarnation: incarnation}
 }
 
 // describeMembers returns the members that answer, by address. It always has the leader, although in
 // a copy of the cell the leader's recorded address can be that of the original.
-func (s *Service) describeMembers(ctx context.Context, t *term) map[string]*peerpb.MemberDescription {
+func (s *Service) describeMembers(ctx context.Context, t *Term) map[string]*peerpb.MemberDescription {
 	var others []routing.Node
-	running, members := t.leader.Replica(), map[string]*peerpb.MemberDescription{}
+	running, members := t.Leader.Replica(), map[string]*peerpb.MemberDescription{}
 	for _, listed := range running.Descriptor().Members {
 		if listed.ReplicaId != running.TermState().ReplicaID {
 			others = append(others, routing.Node{Name: listed.Address, Address: listed.Address})
@@ -141,17 +142,17 @@ func (s *Service) describeMembers(ctx context.Context, t *term) map[string]*peer
 			members[listed.Address] = described
 		}
 	}
-	maps.Copy(members, peer.CallAll(ctx, s.config.Pool, others, describeTimeout,
+	maps.Copy(members, peer.CallAll(ctx, s.Config.Pool, others, describeTimeout,
 		func(ctx context.Context, _ routing.Node, connection *grpc.ClientConn) (*peerpb.MemberDescription, error) {
 			return peerpb.NewCellBackupServiceClient(connection).DescribeMember(ctx, s.identifyLog(t))
 		}))
 	return members
 }
 
-// copyFromMember is like segment.copyEntries for any other member. It returns errGap
+// copyFromMember is like copyEntries for any other member. It returns errGap
 // if every member has answered that it lacks the first entry.
-func (s *shipper) copyFromMember(ctx context.Context, next *segment, lastIndex uint64) error {
-	members, failure := s.service.describeMembers(ctx, s.term), errGap
+func (s *shipper) copyFromMember(ctx context.Context, next *backup.Segment, lastIndex uint64) error {
+	members, failure := s.service.describeMembers(ctx, s.Term), errGap
 	for _, listed := range s.replica.Descriptor().Members {
 		switch described, hasAnswered := members[listed.Address]; {
 		case listed.ReplicaId == s.replica.TermState().ReplicaID || described.GetFirstIndex() > next.FirstIndex:
@@ -171,39 +172,39 @@ func (s *shipper) copyFromMember(ctx context.Context, next *segment, lastIndex u
 	return failure
 }
 
-func (s *shipper) requestSegment(ctx context.Context, address string, next *segment, lastIndex uint64) error {
-	connection, err := s.service.config.Pool.Get(address)
+func (s *shipper) requestSegment(ctx context.Context, address string, next *backup.Segment, lastIndex uint64) error {
+	connection, err := s.service.Config.Pool.Get(address)
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, memberUploadTimeout)
 	defer cancel()
 	response, err := peerpb.NewCellBackupServiceClient(connection).ShipSegment(ctx, &peerpb.ShipSegmentRequest{
-		Log:          s.service.identifyLog(s.term),
+		Log:          s.service.identifyLog(s.Term),
 		BackupUrl:    s.progress.activation.URL,
-		Volume:       next.name.volume.String(),
+		Volume:       next.Name.Volume.String(),
 		FirstIndex:   next.FirstIndex,
 		LastIndex:    lastIndex,
-		PreviousHash: next.name.previousHash,
+		PreviousHash: next.Name.PreviousHash,
 	})
 	if err != nil {
 		return err
 	}
-	next.name, err = next.name.volume.parseSegmentName(response.Segment)
+	next.Name, err = next.Name.Volume.ParseSegmentName(response.Segment)
 	return err
 }
 
 // CheckReplacement refuses to replace a running member while only its log has entries that the
 // backup lacks. The refusals end with the next upload, or after maxRetentionWithoutProgress.
 func (s *Service) CheckReplacement(ctx context.Context, id routing.CellID, old *peerpb.Member) error {
-	t, _ := s.acquireTerm(s.config.GetRegionID(), uint32(id))
+	t, _ := s.AcquireTerm(s.Config.GetRegionID(), uint32(id))
 	if t == nil {
 		return nil // The control cell has no backup, and a follower refuses the order itself.
 	}
-	defer t.calls.Done()
-	log, _ := t.leader.Replica().Files()
+	defer t.Release()
+	log, _ := t.Leader.Replica().Files()
 	neededIndex := t.firstRetainedIndex.Load()
-	isLeader := old.GetReplicaId() == t.leader.Replica().TermState().ReplicaID
+	isLeader := old.GetReplicaId() == t.Leader.Replica().TermState().ReplicaID
 	if neededIndex == 0 || (!isLeader && log.FirstIndex() <= neededIndex) {
 		return nil
 	}
@@ -219,7 +220,7 @@ func (s *Service) CheckReplacement(ctx context.Context, id routing.CellID, old *
 			return nil
 		}
 	}
-	t.uploadRequests.addRequest()
+	t.UploadRequests.AddRequest()
 	return fmt.Errorf("%w: only %s has entry %d, which the backup of %v lacks",
 		replica.ErrRefused, old.Node, neededIndex, id)
 }

@@ -1,4 +1,4 @@
-package backup
+package bucketrestore
 
 import (
 	"context"
@@ -8,6 +8,8 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/cell/backup/upload"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
@@ -25,69 +27,69 @@ type restoreScan struct {
 }
 
 // updateRestores reads every bucket record, if the cell has settings and the last scan is outdated.
-func (s *restoreScan) updateRestores(t *term) {
-	settings := t.leader.Retention.Settings()
-	state, _ := t.leader.Ownership()
+func (s *restoreScan) updateRestores(t *upload.Term) {
+	settings := t.Leader.Retention.Settings()
+	state, _ := t.Leader.Ownership()
 	if settings.GetRevision() == 0 || (state == s.state && settings.Revision == s.revision) {
 		return
 	}
-	view := t.store.NewBackgroundView()
+	view := t.Store.NewBackgroundView()
 	defer view.Close()
 	// The next interval repeats a failed scan.
-	if restores, err := index.ListUnfinishedRestores(t.ctx, view, time.Time{}); err == nil {
+	if restores, err := index.ListUnfinishedRestores(t.Context, view, time.Time{}); err == nil {
 		*s = restoreScan{state, settings.Revision, restores}
 	}
 }
 
 // runRestoreReports publishes the unfinished restores of the cell's buckets until the term ends. In the first
 // interval it reads only the buckets that have a hold in the store, or that the settings list as inherited.
-func (s *Service) runRestoreReports(t *term) {
-	var holds []holdName
+func (s *Service) runRestoreReports(t *upload.Term) {
+	var holds []backup.HoldName
 	var scan restoreScan
 	ticker := time.NewTicker(restoreReportInterval)
 	defer ticker.Stop()
 	for {
 		// The inherited restores must not wait for the store.
-		t.reportStoppedRestores(holds, scan.restores)
+		reportStoppedRestores(t, holds, scan.restores)
 		// The shipper reports a failure of the store.
 		if listed, err := s.listCurrentHolds(t); err == nil && !slices.Equal(listed, holds) {
 			holds = listed
-			t.reportStoppedRestores(holds, scan.restores)
+			reportStoppedRestores(t, holds, scan.restores)
 		}
 		select {
 		case <-ticker.C:
 			scan.updateRestores(t)
-		case <-t.reportRequests:
-		case <-t.ctx.Done():
+		case <-t.ReportRequests:
+		case <-t.Context.Done():
 			return
 		}
 	}
 }
 
-func (s *Service) listCurrentHolds(t *term) ([]holdName, error) {
-	url := t.leader.Retention.Settings().GetBackupUrl()
+func (s *Service) listCurrentHolds(t *upload.Term) ([]backup.HoldName, error) {
+	url := t.Leader.Retention.Settings().GetBackupUrl()
 	if url == "" {
 		return nil, nil
 	}
-	region, err := s.OpenRegion(url, s.config.GetRegionID())
+	region, err := s.OpenRegion(url, s.Config.GetRegionID())
 	if err != nil {
 		return nil, err
 	}
 	defer region.Close()
-	ctx, cancel := context.WithTimeout(t.ctx, restoreReportInterval)
+	ctx, cancel := context.WithTimeout(t.Context, restoreReportInterval)
 	defer cancel()
-	return region.openCell(t.cell).listHolds(ctx)
+	return region.OpenCell(t.Cell).ListHolds(ctx)
 }
 
 // reportStoppedRestores keeps the previous report while a restore runs, or if a read fails.
-func (t *term) reportStoppedRestores(holds []holdName, scanned []index.UnfinishedRestore) {
-	if !t.restoreSlot.TryAcquire(1) {
+func reportStoppedRestores(t *upload.Term, holds []backup.HoldName, scanned []index.UnfinishedRestore) {
+	if !t.RestoreSlot.TryAcquire(1) {
 		return
 	}
-	defer t.restoreSlot.Release(1)
-	settings, minTimeByKey := t.leader.Retention.Settings(), map[routing.Key]time.Time{}
+	defer t.RestoreSlot.Release(1)
+	settings, minTimeByKey := t.Leader.Retention.Settings(), map[routing.Key]time.Time{}
 	for _, hold := range holds {
-		minTimeByKey[hold.key] = settings.GetBackupEnableTime().AsTime()
+		minTimeByKey[hold.Key] = settings.GetBackupEnableTime().AsTime()
 	}
 	for _, restore := range scanned {
 		minTimeByKey[restore.Key] = time.Time{}
@@ -97,8 +99,8 @@ func (t *term) reportStoppedRestores(holds []holdName, scanned []index.Unfinishe
 			minTimeByKey[key] = time.Time{}
 		}
 	}
-	state, _ := t.leader.Ownership()
-	view := t.store.NewView()
+	state, _ := t.Leader.Ownership()
+	view := t.Store.NewView()
 	defer view.Close()
 	var stopped []*cellindexv1.RestoreBucketRequest
 	for _, key := range slices.SortedFunc(maps.Keys(minTimeByKey), routing.Key.Compare) {
@@ -109,15 +111,9 @@ func (t *term) reportStoppedRestores(holds []holdName, scanned []index.Unfinishe
 		if err != nil {
 			return
 		}
-		if restore != nil && !isRestoreObsolete(*restore, settings) {
-			stopped = append(stopped, describeRestore(*restore))
+		if restore != nil && !backup.IsRestoreObsolete(*restore, settings) {
+			stopped = append(stopped, backup.DescribeRestore(*restore))
 		}
 	}
-	t.leader.Retention.SetStoppedRestores(stopped)
-}
-
-// isRestoreObsolete reports whether restore has left no mix, and withholds no garbage in a cell with settings.
-func isRestoreObsolete(restore index.UnfinishedRestore, settings *cellindexv1.RetentionSettings) bool {
-	return restore.IsBucketDeleted &&
-		(settings.GetBackupUrl() == "" || restore.TargetTime.Before(settings.GetBackupEnableTime().AsTime()))
+	t.Leader.Retention.SetStoppedRestores(stopped)
 }

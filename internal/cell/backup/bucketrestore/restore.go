@@ -1,4 +1,4 @@
-package backup
+package bucketrestore
 
 import (
 	"cmp"
@@ -13,9 +13,23 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/backup"
+	"github.com/vokara/cellindex/internal/cell/backup/upload"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/locationcheck"
+	"github.com/vokara/cellindex/internal/storage"
 )
+
+// Service adds bucket restores to the uploads of a node. It is safe for concurrent use.
+type Service struct {
+	*upload.Service
+}
+
+// Lead writes the backup of a cell, and serves the restores of its buckets, until ctx ends with the term.
+func (s *Service) Lead(ctx context.Context, leader *cell.Leader, store *storage.Store) {
+	s.Service.Lead(ctx, leader, store, s.runRestoreReports)
+}
 
 // AllocateRestoreID implements peerpb.CellBackupServiceServer.
 func (s *Service) AllocateRestoreID(
@@ -25,24 +39,24 @@ func (s *Service) AllocateRestoreID(
 	if err != nil {
 		return nil, err
 	}
-	defer t.calls.Done()
-	spanTime, err := t.leader.Restorer.LogSpanTime(ctx, key)
+	defer t.Release()
+	spanTime, err := t.Leader.Restorer.LogSpanTime(ctx, key)
 	return &cellindexv1.AllocateRestoreIDResponse{RestoreId: int64(spanTime)}, err
 }
 
-// acquireBucketTerm is acquireTerm for a request with a routing key.
-func (s *Service) acquireBucketTerm(request *peerpb.RestoreBucketInCellRequest) (*term, routing.Key, error) {
+// acquireBucketTerm is AcquireTerm for a request with a routing key.
+func (s *Service) acquireBucketTerm(request *peerpb.RestoreBucketInCellRequest) (*upload.Term, routing.Key, error) {
 	key, err := routing.ParseKey(request.RoutingKey)
 	if err != nil {
 		return nil, key, status.Error(codes.InvalidArgument, err.Error())
 	}
-	t, err := s.acquireTerm(request.RegionId, request.CellId)
+	t, err := s.AcquireTerm(request.RegionId, request.CellId)
 	return t, key, err
 }
 
 // restoreAttempt is one call of RestoreBucket.
 type restoreAttempt struct {
-	*term
+	*upload.Term
 	service *Service
 	order   index.RestoreOrder
 	request *peerpb.RestoreBucketInCellRequest
@@ -55,7 +69,7 @@ type restoreAttempt struct {
 }
 
 // isOwnCell reports whether the backup of id that the attempt reads is that of the leader's cell.
-func (a restoreAttempt) isOwnCell(id routing.CellID) bool { return id == a.cell && !a.readsSource }
+func (a restoreAttempt) isOwnCell(id routing.CellID) bool { return id == a.Cell && !a.readsSource }
 
 // RestoreBucket implements peerpb.CellBackupServiceServer.
 func (s *Service) RestoreBucket(
@@ -70,36 +84,36 @@ func (s *Service) RestoreBucket(
 	if err != nil {
 		return nil, err
 	}
-	defer t.calls.Done()
+	defer t.Release()
 	// The entry also lets the backup of an idle cell pass a recent request.Time.
-	arrivalTime, err := t.leader.Restorer.LogSpanTime(ctx, key)
+	arrivalTime, err := t.Leader.Restorer.LogSpanTime(ctx, key)
 	if err != nil {
 		return nil, err
 	}
-	if err := t.restoreSlot.Acquire(ctx, 1); err != nil {
+	if err := t.RestoreSlot.Acquire(ctx, 1); err != nil {
 		return nil, err
 	}
-	defer t.reportRequests.addRequest()
-	defer t.restoreSlot.Release(1)
+	defer t.ReportRequests.AddRequest()
+	defer t.RestoreSlot.Release(1)
 
 	// Only a plan ends with its caller. A restore would leave a mix of two states.
-	attemptContext, cancel := context.WithCancel(t.ctx)
+	attemptContext, cancel := context.WithCancel(t.Context)
 	defer cancel()
 	if request.DryRun {
 		defer context.AfterFunc(ctx, cancel)()
 	}
 	id := index.RestoreID(cmp.Or(request.RestoreId, int64(arrivalTime)))
 	attempt := restoreAttempt{
-		term:        t,
+		Term:        t,
 		service:     s,
 		order:       index.RestoreOrder{Key: key, ID: id, TargetTime: request.Time.AsTime()},
 		request:     request,
 		arrivalTime: arrivalTime,
 	}
 	switch plan, err := attempt.run(attemptContext); {
-	case err != nil && t.ctx.Err() != nil:
-		return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "the node no longer leads %v", t.cell)
-	case errors.Is(err, ErrNotRestorable), errors.Is(err, errDiverged):
+	case err != nil && t.Context.Err() != nil:
+		return nil, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "the node no longer leads %v", t.Cell)
+	case errors.Is(err, backup.ErrNotRestorable), errors.Is(err, upload.ErrDiverged):
 		return nil, status.Error(codes.FailedPrecondition, err.Error())
 	case errors.Is(err, context.DeadlineExceeded):
 		// The caller must not take a timeout of the store for one of this node.
@@ -110,15 +124,15 @@ func (s *Service) RestoreBucket(
 }
 
 func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePlan, err error) {
-	defer containPanic(&err)
-	progress, err := a.leader.Restorer.AdmitAttempt(a.order, a.arrivalTime)
+	defer backup.ContainPanic(&err)
+	progress, err := a.Leader.Restorer.AdmitAttempt(a.order, a.arrivalTime)
 	if err != nil || progress.Result != nil {
 		return progress.Result, err
 	}
 	// The hold precedes the check, so that the window cannot pass instant afterwards.
-	defer a.leader.Retention.HoldGarbage()()
-	settings, instant := a.leader.Retention.Settings(), a.order.TargetTime
-	isUnfinished, err := a.leader.Restorer.IsUnfinished(a.order.Key, instant)
+	defer a.Leader.Retention.HoldGarbage()()
+	settings, instant := a.Leader.Retention.Settings(), a.order.TargetTime
+	isUnfinished, err := a.Leader.Restorer.IsUnfinished(a.order.Key, instant)
 	if err != nil {
 		return nil, err
 	}
@@ -128,31 +142,33 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 	} else if isInherited && isUnfinished {
 		return a.finishInheritedRestore(ctx, settings, progress.StartTime)
 	}
-	if err := checkRestoreTime(settings, instant, a.service.config.WallClock(), isUnfinished); err != nil {
+	if err := checkRestoreTime(settings, instant, a.service.Config.WallClock(), isUnfinished); err != nil {
 		return nil, err
 	}
-	region, err := a.service.OpenRegion(settings.BackupUrl, a.service.config.GetRegionID())
+	region, err := a.service.OpenRegion(settings.BackupUrl, a.service.Config.GetRegionID())
 	if err != nil {
 		return nil, err
 	}
 	defer region.Close()
-	if _, err := a.findOwnChain(ctx, region.openCell(a.cell)); err != nil {
+	if _, err := a.FindOwnChain(ctx, region.OpenCell(a.Cell)); err != nil {
 		return nil, err
 	}
-	return a.restoreFrom(ctx, region, func(earlier *PastState, restore *index.BucketRestore) (*restorePlan, error) {
-		isOwnState := earlier.Ownership.Cell == a.cell && earlier.Ownership.FindOwned(a.order.Key) != nil
-		if err := a.recordHold(ctx, region.openCell(a.cell), restore, !isOwnState && !isUnfinished); err != nil {
+	apply := func(earlier *backup.PastState, restore *index.BucketRestore) (*restorePlan, error) {
+		isOwnState := earlier.Ownership.Cell == a.Cell && earlier.Ownership.FindOwned(a.order.Key) != nil
+		if err := a.recordHold(ctx, region.OpenCell(a.Cell), restore, !isOwnState && !isUnfinished); err != nil {
 			return nil, err
 		}
 		return a.applyRestore(ctx, region, restore, progress.StartTime)
-	})
+	}
+	return a.restoreFrom(ctx, region, apply)
 }
 
 type restorePlan = cellindexv1.BucketRestorePlan
 
 // restoreFrom reads the bucket's earlier state from region. It plans the restore in a dry run, and else calls apply.
 func (a restoreAttempt) restoreFrom(
-	ctx context.Context, region *Region, apply func(*PastState, *index.BucketRestore) (*restorePlan, error),
+	ctx context.Context, region *backup.Region,
+	apply func(*backup.PastState, *index.BucketRestore) (*restorePlan, error),
 ) (*restorePlan, error) {
 	earlier, err := a.readBucket(ctx, region, a.order.Key, a.order.TargetTime)
 	if err != nil {
@@ -165,62 +181,62 @@ func (a restoreAttempt) restoreFrom(
 		return nil, err
 	case !found:
 		return nil, fmt.Errorf("%s is %w: the bucket did not exist then",
-			formatTime(a.order.TargetTime), ErrNotRestorable)
+			backup.FormatTime(a.order.TargetTime), backup.ErrNotRestorable)
 	}
 	if err := a.checkLocations(earlier); err != nil {
 		return nil, err
 	}
 	if a.request.DryRun {
-		return a.leader.Restorer.PlanRestore(ctx, restore)
+		return a.Leader.Restorer.PlanRestore(ctx, restore)
 	}
 	return apply(earlier, restore)
 }
 
 // checkLocations covers what the bucket does not record: the deliveries that recoveries have lost since earlier,
 // and the lost writes that ResolveLocation has called unreferenced.
-func (a restoreAttempt) checkLocations(earlier *PastState) error {
+func (a restoreAttempt) checkLocations(earlier *backup.PastState) error {
 	if a.readsSource {
 		return nil // finishInheritedRestore has checked the sources.
 	}
-	record, stateTime, err := earlier.Ownership.DateCopy(a.order.Key, earlier.step.from.Cell)
+	record, stateTime, err := earlier.Ownership.DateCopy(a.order.Key, earlier.Step.From.Cell)
 	if err != nil {
 		return err
 	}
-	state, _ := a.leader.Ownership()
+	state, _ := a.Leader.Ownership()
 	current := state.FindOwned(a.order.Key)
 	if current == nil {
-		return cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL, "%v no longer owns the bucket", a.cell)
+		return cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL, "%v no longer owns the bucket", a.Cell)
 	}
 	if !a.isUnfinished {
-		current = new(current.AddPassedResumption(a.leader.GetReleasedTime()))
+		current = new(current.AddPassedResumption(a.Leader.GetReleasedTime()))
 	}
 	return a.checkAccepted(locationcheck.CheckEarlierCopy(record, stateTime, *current))
 }
 
 func (a restoreAttempt) checkAccepted(verdict locationcheck.Verdict) error {
 	if err := verdict.CheckAccepted(a.request); err != nil {
-		return fmt.Errorf("%s is %w: %w", formatTime(a.order.TargetTime), ErrNotRestorable, err)
+		return fmt.Errorf("%s is %w: %w", backup.FormatTime(a.order.TargetTime), backup.ErrNotRestorable, err)
 	}
 	return nil
 }
 
 // applyRestore starts restore if startTime is zero, and else resumes it.
 func (a restoreAttempt) applyRestore(
-	ctx context.Context, region *Region, restore *index.BucketRestore, startTime time.Time,
+	ctx context.Context, region *backup.Region, restore *index.BucketRestore, startTime time.Time,
 ) (*cellindexv1.BucketRestorePlan, error) {
-	defer func() { _ = a.releaseHolds(ctx, region.openCell(a.cell)) }() // The next expiry repeats it.
+	defer func() { _ = a.ReleaseHolds(ctx, region.OpenCell(a.Cell)) }() // The next expiry repeats it.
 	if startTime.IsZero() {
-		return a.leader.Restorer.StartRestore(ctx, restore)
+		return a.Leader.Restorer.StartRestore(ctx, restore)
 	}
 	return a.resumeRestore(ctx, region, restore, startTime)
 }
 
 // resumeRestore reads from the backup the state with which an earlier attempt compared the bucket.
 func (a restoreAttempt) resumeRestore(
-	ctx context.Context, region *Region, restore *index.BucketRestore, startTime time.Time,
+	ctx context.Context, region *backup.Region, restore *index.BucketRestore, startTime time.Time,
 ) (*cellindexv1.BucketRestorePlan, error) {
 	initial, err := a.readBucket(ctx, region, a.order.Key, startTime)
-	if errors.Is(err, ErrNotRestorable) {
+	if errors.Is(err, backup.ErrNotRestorable) {
 		return nil, fmt.Errorf("repeat the command, because the start of the restore at %w", err)
 	} else if err != nil {
 		return nil, err
@@ -232,9 +248,9 @@ func (a restoreAttempt) resumeRestore(
 	}
 	if progress.StartTime.IsZero() {
 		return nil, fmt.Errorf("the start of the restore, at %s, is %w: an earlier entry has a later time",
-			formatTime(startTime), ErrNotRestorable)
+			backup.FormatTime(startTime), backup.ErrNotRestorable)
 	}
-	return a.leader.Restorer.ContinueRestore(ctx, restore, initial)
+	return a.Leader.Restorer.ContinueRestore(ctx, restore, initial)
 }
 
 // checkRestoreTime refuses a state whose locations may have been delivered as garbage.
@@ -247,13 +263,13 @@ func checkRestoreTime(settings *cellindexv1.RetentionSettings, instant, now time
 	case isUnfinished && !instant.Before(settings.BackupEnableTime.AsTime()):
 		return nil
 	case instant.After(now):
-		reason = "it is after the cell's current time, " + formatTime(now)
+		reason = "it is after the cell's current time, " + backup.FormatTime(now)
 	case instant.Before(now.Add(-window)):
 		reason = fmt.Sprintf("it is before the restore window of %v", window)
 	case instant.Before(settings.EarliestRestoreTime.AsTime()):
-		reason = "the restore window starts at " + formatTime(settings.EarliestRestoreTime.AsTime())
+		reason = "the restore window starts at " + backup.FormatTime(settings.EarliestRestoreTime.AsTime())
 	default:
 		return nil
 	}
-	return fmt.Errorf("%s is %w: %s", formatTime(instant), ErrNotRestorable, reason)
+	return fmt.Errorf("%s is %w: %s", backup.FormatTime(instant), backup.ErrNotRestorable, reason)
 }

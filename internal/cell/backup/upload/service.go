@@ -1,4 +1,4 @@
-package backup
+package upload
 
 import (
 	"context"
@@ -18,6 +18,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/storage"
@@ -30,8 +31,7 @@ const (
 
 // Config holds the parts of a node that a Service uses.
 type Config struct {
-	// The Directory of Reader is on the file system of the replicas. NewService empties it.
-	Reader      Reader
+	Reader      backup.Reader
 	GetRegionID func() string
 	// GetMapVersion returns the version of the node's routing map, or zero.
 	GetMapVersion func() routing.Version
@@ -42,52 +42,50 @@ type Config struct {
 	Logger    *slog.Logger
 }
 
-// Service writes the backups of the cells that a node leads, and reads backups for it.
-// It is safe for concurrent use.
+// Service writes the backups of the cells that a node leads. It is safe for concurrent use.
 type Service struct {
 	peerpb.UnimplementedCellBackupServiceServer
-	Reader
+	backup.Reader
 
-	config    Config
+	Config    Config
 	startTime time.Time
 	// snapshotSlot limits a node to one checkpoint upload or merge at a time.
 	snapshotSlot                  *semaphore.Weighted
 	snapshotLimiter, scrubLimiter *rate.Limiter
-	// stagingSlot limits a node to staging one store at a time, which saturates its disk's bandwidth.
-	stagingSlot *semaphore.Weighted
 
 	mutex   sync.Mutex
-	terms   map[routing.CellID]*term
+	terms   map[routing.CellID]*Term
 	members map[routing.CellID]*member
 }
 
-// term is one leadership of a cell.
-type term struct {
-	ctx    context.Context
-	cell   routing.CellID
-	leader *cell.Leader
-	store  *storage.Store
+// Term is one leadership of a cell.
+type Term struct {
+	// Context ends with the term.
+	Context context.Context
+	Cell    routing.CellID
+	Leader  *cell.Leader
+	Store   *storage.Store
 	// calls counts the RPCs and tasks that use leader.
 	calls sync.WaitGroup
-	// restoreSlot admits one bucket restore at a time.
-	restoreSlot *semaphore.Weighted
+	// RestoreSlot admits one bucket restore at a time.
+	RestoreSlot *semaphore.Weighted
 
 	start     replica.TermStart
-	startTime wallTime
-	// nonce is that of the term's writerID, and not 0.
+	startTime backup.WallTime
+	// nonce is that of the term's WriterID, and not 0.
 	nonce uint64
-	// writers is nil until the first shipper has loaded it.
-	writers atomic.Pointer[writerHistory]
+	// Writers is nil until the first shipper has loaded it.
+	Writers atomic.Pointer[WriterHistory]
 	// firstRetainedIndex is the first entry for whose upload the replacement of a member waits, or 0.
 	firstRetainedIndex atomic.Uint64
 	// A request ends the current upload interval, check interval, or restoreReportInterval.
-	uploadRequests, checkRequests, reportRequests requests
+	UploadRequests, checkRequests, ReportRequests requests
 }
 
 // requests holds at most one pending request.
 type requests chan struct{}
 
-func (r requests) addRequest() {
+func (r requests) AddRequest() {
 	select {
 	case r <- struct{}{}:
 	default:
@@ -95,60 +93,60 @@ func (r requests) addRequest() {
 }
 
 // NewService returns a Service that leads no cell.
-func NewService(config Config) (*Service, error) {
+func NewService(config Config) *Service {
 	return &Service{
 		Reader:          config.Reader,
-		config:          config,
+		Config:          config,
 		snapshotSlot:    semaphore.NewWeighted(1),
 		snapshotLimiter: rate.NewLimiter(snapshotBytesPerSecond, snapshotBurstSize),
-		scrubLimiter:    rate.NewLimiter(scrubBytesPerSecond, scrubBurstSize),
+		scrubLimiter:    rate.NewLimiter(scrubBytesPerSecond, backup.ScrubBurstSize),
 		startTime:       time.Now(),
 		members:         map[routing.CellID]*member{},
-		stagingSlot:     semaphore.NewWeighted(1),
-		terms:           map[routing.CellID]*term{},
-	}, config.Reader.FS.RemoveAll(config.Reader.Directory)
+		terms:           map[routing.CellID]*Term{},
+	}
 }
 
 // Lead writes the backup of a cell whenever its settings enable that, until ctx ends with the term.
-func (s *Service) Lead(ctx context.Context, leader *cell.Leader, store *storage.Store) {
-	startTime := newWallTime(s.config.WallClock())
+// It runs task meanwhile, and waits for it.
+func (s *Service) Lead(ctx context.Context, leader *cell.Leader, store *storage.Store, task func(*Term)) {
+	startTime := backup.NewWallTime(s.Config.WallClock())
 	start, err := leader.Replica().WaitForTermStart(ctx)
 	if err != nil {
 		return // The term has ended.
 	}
 	state, _ := leader.Ownership()
-	t := &term{
-		ctx:            ctx,
-		cell:           state.Cell,
-		leader:         leader,
-		store:          store,
-		restoreSlot:    semaphore.NewWeighted(1),
+	t := &Term{
+		Context:        ctx,
+		Cell:           state.Cell,
+		Leader:         leader,
+		Store:          store,
+		RestoreSlot:    semaphore.NewWeighted(1),
 		start:          start,
 		startTime:      startTime,
 		nonce:          rand.Uint64() | 1,
-		uploadRequests: make(requests, 1),
+		UploadRequests: make(requests, 1),
 		checkRequests:  make(requests, 1),
-		reportRequests: make(requests, 1),
+		ReportRequests: make(requests, 1),
 	}
-	s.setTerm(t.cell, t)
+	s.setTerm(t.Cell, t)
 	defer t.calls.Wait()
-	defer s.setTerm(t.cell, nil)
-	leader.Go(&t.calls, func() { s.runRestoreReports(t) })
+	defer s.setTerm(t.Cell, nil)
+	leader.Go(&t.calls, func() { task(t) })
 	s.runShippers(t)
 }
 
-func (s *Service) setTerm(id routing.CellID, t *term) {
+func (s *Service) setTerm(id routing.CellID, t *Term) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.terms[id] = t
 }
 
-// acquireTerm returns a term whose calls the caller must mark as done.
-func (s *Service) acquireTerm(regionID string, cellID uint32) (*term, error) {
+// AcquireTerm returns a term that the caller must release.
+func (s *Service) AcquireTerm(regionID string, cellID uint32) (*Term, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	t := s.terms[routing.CellID(cellID)]
-	if t == nil || regionID != s.config.GetRegionID() {
+	if t == nil || regionID != s.Config.GetRegionID() {
 		return nil, cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER,
 			"the node does not lead %v of region %s", routing.CellID(cellID), regionID)
 	}
@@ -156,19 +154,22 @@ func (s *Service) acquireTerm(regionID string, cellID uint32) (*term, error) {
 	return t, nil
 }
 
+// Release ends the use of a result of AcquireTerm.
+func (t *Term) Release() { t.calls.Done() }
+
 // GrantReleaseLimits implements peerpb.CellBackupServiceServer.
 func (s *Service) GrantReleaseLimits(
 	_ context.Context, request *peerpb.GrantReleaseLimitsRequest,
 ) (*peerpb.GrantReleaseLimitsResponse, error) {
 	for _, grant := range request.Grants {
-		t, err := s.acquireTerm(request.RegionId, grant.CellId)
+		t, err := s.AcquireTerm(request.RegionId, grant.CellId)
 		if err != nil {
 			continue // The next leader requests its own limit.
 		}
-		if t.leader.Replica().Descriptor().Incarnation == grant.Incarnation && t.start.Term == grant.Term {
-			t.leader.Limiter.Grant(grant.Limit)
+		if t.Leader.Replica().Descriptor().Incarnation == grant.Incarnation && t.start.Term == grant.Term {
+			t.Leader.Limiter.Grant(grant.Limit)
 		}
-		t.calls.Done()
+		t.Release()
 	}
 	return &peerpb.GrantReleaseLimitsResponse{}, nil
 }
@@ -177,17 +178,17 @@ func (s *Service) GrantReleaseLimits(
 func (s *Service) SetRetention(
 	_ context.Context, request *peerpb.SetRetentionRequest,
 ) (*peerpb.SetRetentionResponse, error) {
-	t, err := s.acquireTerm(request.RegionId, request.CellId)
+	t, err := s.AcquireTerm(request.RegionId, request.CellId)
 	if err != nil {
 		return nil, err
 	}
-	defer t.calls.Done()
-	err = t.leader.Retention.UpdateSettings(t.ctx, request.Settings, request.BaseRevision)
+	defer t.Release()
+	err = t.Leader.Retention.UpdateSettings(t.Context, request.Settings, request.BaseRevision)
 	if errors.Is(err, cell.ErrRetentionChanged) {
 		return nil, status.Error(codes.Aborted, err.Error())
 	}
 	if err != nil {
 		return nil, status.Error(codes.Unavailable, err.Error())
 	}
-	return &peerpb.SetRetentionResponse{Settings: t.leader.Retention.Settings()}, nil
+	return &peerpb.SetRetentionResponse{Settings: t.Leader.Retention.Settings()}, nil
 }

@@ -1,4 +1,4 @@
-package backup
+package upload
 
 import (
 	"cmp"
@@ -7,24 +7,20 @@ import (
 	"fmt"
 	"time"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell"
+	"github.com/vokara/cellindex/internal/cell/backup"
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/blob"
 )
 
 const (
-	// A snapshot is due after maxSnapshotAge, or once the log since the last one reaches both
+	// A snapshot is due after MaxSnapshotAge, or once the log since the last one reaches both
 	// minSnapshotLogSize and the store's size divided by snapshotLogDivisor. That bounds the
 	// replay of a restore, and the uploaded bytes per logged byte.
-	maxSnapshotAge     = time.Hour
 	minSnapshotLogSize = 256 << 20
 	snapshotLogDivisor = 8
-	// A snapshot is also due once the clock has gone back by maxClockSkew, because a restore
-	// replays the log only up to the first entry with a later time.
-	maxClockSkew = 10 * time.Second
 
 	// snapshotTimeout bounds how long a checkpoint keeps deleted files on the disk. The next
 	// attempt reuses the files that were uploaded.
@@ -50,7 +46,7 @@ func (s *shipper) runSnapshots(ctx context.Context) {
 		}
 		s.progress.updateState(func(state *progressState) { state.snapshotFailure = err })
 		if err != nil {
-			s.service.config.Logger.Warn("backup snapshot failed", "cell", s.cell, "error", err)
+			s.service.Config.Logger.Warn("backup snapshot failed", "cell", s.Cell, "error", err)
 			concurrent.Sleep(ctx, snapshotRetryDelay)
 		}
 	}
@@ -59,18 +55,18 @@ func (s *shipper) runSnapshots(ctx context.Context) {
 // expireStalledBackup follows a failed upload, so that a shorter window makes room in a full store. It does
 // nothing unless a snapshot expires, because the next upload reuses the files of the failed one.
 func (s *shipper) expireStalledBackup(ctx context.Context) {
-	snapshots, err := s.target.listSnapshots(ctx)
+	snapshots, err := s.target.ListSnapshots(ctx)
 	if err != nil || len(snapshots) == 0 {
 		return
 	}
 	// A deposed leader can have missed a longer window.
-	if _, err := s.leader.Confirm(ctx); err != nil {
+	if _, err := s.Leader.Confirm(ctx); err != nil {
 		return
 	}
-	if newest := snapshots[len(snapshots)-1]; newest != s.stalledSnapshot.name {
-		s.stalledSnapshot = snapshotAge{newest, time.Now()}
+	if newest := snapshots[len(snapshots)-1]; newest != s.stalledSnapshot.Name {
+		s.stalledSnapshot = backup.SnapshotAge{Name: newest, ListTime: time.Now()}
 	}
-	kept, err := s.target.omitExpired(ctx, snapshots, s.leader.Retention.Settings(), s.stalledSnapshot)
+	kept, err := s.target.OmitExpired(ctx, snapshots, s.Leader.Retention.Settings(), s.stalledSnapshot)
 	if err == nil && (s.isExpiryIncomplete || len(kept) < len(snapshots)) {
 		s.isExpiryIncomplete = s.expireBackup(ctx) != nil
 	}
@@ -78,23 +74,19 @@ func (s *shipper) expireStalledBackup(ctx context.Context) {
 
 // expireBackup must not overlap the upload of a snapshot.
 func (s *shipper) expireBackup(ctx context.Context) error {
-	if s.restoreSlot.TryAcquire(1) {
+	if s.RestoreSlot.TryAcquire(1) {
 		// After a failure, a hold stays until the next expiry.
-		_ = s.releaseHolds(ctx, s.target)
-		s.restoreSlot.Release(1)
+		_ = s.ReleaseHolds(ctx, s.target)
+		s.RestoreSlot.Release(1)
 	}
 	if err := s.storePendingHolds(ctx, s.target); err != nil {
 		return err
 	}
-	return s.target.deleteExpired(ctx, s.leader.Retention.Settings(), s.leadership, s.stalledSnapshot)
+	return s.target.DeleteExpired(ctx, s.Leader.Retention.Settings(), s.leadership, s.stalledSnapshot)
 }
 
-func (s progressState) hasClockGoneBack(now wallTime) bool {
-	return time.Duration(s.maxTime-now) >= maxClockSkew
-}
-
-func getMaxSnapshotAge(settings *cellindexv1.RetentionSettings) time.Duration {
-	return min(maxSnapshotAge, settings.RestoreWindow.AsDuration())
+func (s progressState) hasClockGoneBack(now backup.WallTime) bool {
+	return time.Duration(s.maxTime-now) >= backup.MaxClockSkew
 }
 
 func (s *shipper) isSnapshotDue() bool {
@@ -102,9 +94,10 @@ func (s *shipper) isSnapshotDue() bool {
 	if state.snapshot == nil {
 		return true
 	}
-	return state.lastTime.Wall.Sub(state.snapshot.time.toTime()) >= getMaxSnapshotAge(s.leader.Retention.Settings()) ||
-		state.hasClockGoneBack(newWallTime(state.lastTime.Wall)) ||
-		(state.logSize >= minSnapshotLogSize && uint64(state.logSize) >= s.store.DiskUsage()/snapshotLogDivisor)
+	maxAge := backup.GetMaxSnapshotAge(s.Leader.Retention.Settings())
+	return state.lastTime.Wall.Sub(state.snapshot.Time.ToTime()) >= maxAge ||
+		state.hasClockGoneBack(backup.NewWallTime(state.lastTime.Wall)) ||
+		(state.logSize >= minSnapshotLogSize && uint64(state.logSize) >= s.Store.DiskUsage()/snapshotLogDivisor)
 }
 
 func (s *shipper) writeSnapshotIfDue(ctx context.Context) error {
@@ -122,44 +115,44 @@ func (s *shipper) writeSnapshotIfDue(ctx context.Context) error {
 		return err
 	}
 	// A snapshot is valid only together with the log up to its time.
-	appliedIndex, _ := s.store.Applied()
-	s.uploadRequests.addRequest()
+	appliedIndex, _ := s.Store.Applied()
+	s.UploadRequests.AddRequest()
 	for s.progress.getState().lastIndex < appliedIndex {
 		if !concurrent.Sleep(ctx, logPollInterval) {
 			return ctx.Err()
 		}
 	}
 	// A later leader may have expired the files.
-	if _, err := s.leader.Confirm(ctx); err != nil {
+	if _, err := s.Leader.Confirm(ctx); err != nil {
 		return err
 	}
-	name.continuousSince = cmp.Or(before.continuousSince, name.time)
-	if before.hasClockGoneBack(name.time) {
-		name.continuousSince = name.time
+	name.ContinuousSince = cmp.Or(before.continuousSince, name.Time)
+	if before.hasClockGoneBack(name.Time) {
+		name.ContinuousSince = name.Time
 	}
-	if before.volume.writer != layout1Writer {
-		name.volume = before.volume
+	if before.volume.Writer != backup.Layout1Writer {
+		name.Volume = before.volume
 	}
-	if err := s.target.snapshots.writeMessage(ctx, name.String(), snapshot); err != nil {
+	if err := s.target.Snapshots.WriteMessage(ctx, name.String(), snapshot); err != nil {
 		return err
 	}
 	s.progress.updateState(func(state *progressState) {
-		state.snapshot, state.continuousSince = &name, name.continuousSince
-		state.intactSince = min(state.intactSince, name.time)
+		state.snapshot, state.continuousSince = &name, name.ContinuousSince
+		state.intactSince = min(state.intactSince, name.Time)
 		state.logSize -= before.logSize
 		if state.maxTime == before.maxTime {
-			state.maxTime = name.time
+			state.maxTime = name.Time
 		}
-		state.maxTime = max(state.maxTime, name.time)
+		state.maxTime = max(state.maxTime, name.Time)
 	})
 	if before.snapshot == nil {
-		s.checkRequests.addRequest()
+		s.checkRequests.AddRequest()
 	}
 	return nil
 }
 
 // uploadCheckpoint writes the files of a new checkpoint that the store lacks.
-func (s *shipper) uploadCheckpoint(ctx context.Context) (name snapshotName, _ *peerpb.BackupSnapshot, _ error) {
+func (s *shipper) uploadCheckpoint(ctx context.Context) (name backup.SnapshotName, _ *peerpb.BackupSnapshot, _ error) {
 	if err := s.service.snapshotSlot.Acquire(ctx, 1); err != nil {
 		return name, nil, err
 	}
@@ -170,7 +163,7 @@ func (s *shipper) uploadCheckpoint(ctx context.Context) (name snapshotName, _ *p
 	if err != nil {
 		return name, nil, err
 	}
-	checkpoint, err := s.store.NewCheckpoint()
+	checkpoint, err := s.Store.NewCheckpoint()
 	if err != nil {
 		return name, nil, err
 	}
@@ -180,7 +173,7 @@ func (s *shipper) uploadCheckpoint(ctx context.Context) (name snapshotName, _ *p
 		return name, nil, err
 	}
 
-	snapshot := &peerpb.BackupSnapshot{ProtocolVersion: s.leader.Replica().Descriptor().GetProtocolVersion()}
+	snapshot := &peerpb.BackupSnapshot{ProtocolVersion: s.Leader.Replica().Descriptor().GetProtocolVersion()}
 	for _, fileName := range checkpoint.FileNames() {
 		file, err := s.uploadFile(ctx, checkpoint, fileName, reusable)
 		if err != nil {
@@ -189,18 +182,19 @@ func (s *shipper) uploadCheckpoint(ctx context.Context) (name snapshotName, _ *p
 		snapshot.Files = append(snapshot.Files, file)
 	}
 	index, _ := checkpoint.Applied()
-	return snapshotName{position: position{s.leadership.incarnation, index}, time: instant}, snapshot, nil
+	position := backup.Position{Incarnation: s.leadership.Incarnation, Index: index}
+	return backup.SnapshotName{Position: position, Time: instant}, snapshot, nil
 }
 
 // commitEntry returns the time of an applied entry that began after the call.
-func (s *shipper) commitEntry(ctx context.Context) (wallTime, error) {
-	if err := s.leader.LogTime(ctx); err != nil {
+func (s *shipper) commitEntry(ctx context.Context) (backup.WallTime, error) {
+	if err := s.Leader.LogTime(ctx); err != nil {
 		return 0, err
 	}
-	view := s.store.NewView()
+	view := s.Store.NewView()
 	defer view.Close()
 	logged, err := cell.ReadEntryTime(view)
-	return newWallTime(logged.Wall), err
+	return backup.NewWallTime(logged.Wall), err
 }
 
 // reusableFiles are the blobs that no earlier leader would expire: those of this term and
@@ -208,17 +202,17 @@ func (s *shipper) commitEntry(ctx context.Context) (wallTime, error) {
 type reusableFiles struct {
 	// blobByContent has the part of each name after the term as its key.
 	blobByContent map[string]string
-	stored        listing
+	stored        backup.Listing
 }
 
 func (s *shipper) listReusableFiles(ctx context.Context) (reusableFiles, error) {
-	stored, err := s.target.takeInventory(ctx)
-	reusable := reusableFiles{map[string]string{}, stored.files}
-	if err != nil || len(stored.snapshots) == 0 {
+	stored, err := s.target.TakeInventory(ctx)
+	reusable := reusableFiles{map[string]string{}, stored.Files}
+	if err != nil || len(stored.Snapshots) == 0 {
 		return reusable, err
 	}
 	// A damaged snapshot must not prevent its replacement.
-	files, _ := s.target.readFileList(ctx, stored.snapshots[len(stored.snapshots)-1])
+	files, _ := s.target.ReadFileList(ctx, stored.Snapshots[len(stored.Snapshots)-1])
 	for _, file := range files {
 		reusable.blobByContent[file.Blob[len(s.leadership.String()):]] = file.Blob
 	}
@@ -243,7 +237,7 @@ func (s *shipper) uploadFile(
 		Blob:     cmp.Or(reusable.blobByContent[content], s.leadership.String()+content),
 	}
 	// Writing a damaged blob again repairs the earlier snapshots that share it.
-	if s.target.checkFile(stored, reusable.stored) == nil {
+	if s.target.CheckFile(stored, reusable.stored) == nil {
 		return stored, nil
 	}
 	file, err := checkpoint.OpenFile(name)
@@ -252,5 +246,19 @@ func (s *shipper) uploadFile(
 	}
 	defer file.Close()
 	limited := blob.Content{Source: file, Size: stored.Size, Limiter: s.service.snapshotLimiter}
-	return stored, s.target.files.writeBlob(ctx, stored.Blob, limited)
+	return stored, s.target.Files.WriteBlob(ctx, stored.Blob, limited)
+}
+
+// runMerges leaves readers as much time to finish with the parts as the expiry does.
+func (s *shipper) runMerges(ctx context.Context) {
+	for concurrent.Sleep(ctx, backup.GetExpiryDelay(s.Leader.Retention.Settings())) {
+		state := s.progress.getState()
+		if state.snapshot == nil || state.logFailure != nil {
+			continue
+		}
+		err := s.target.MergeSegments(ctx, *state.snapshot, s.service.snapshotSlot)
+		if err != nil && ctx.Err() == nil {
+			s.service.Config.Logger.Warn("merge of backup segments failed", "cell", s.Cell, "error", err)
+		}
+	}
 }

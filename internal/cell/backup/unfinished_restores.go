@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"bytes"
+	"context"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
+)
+
+// DescribeRestore returns the request that repeats restore.
+func DescribeRestore(restore index.UnfinishedRestore) *cellindexv1.RestoreBucketRequest {
+	return &cellindexv1.RestoreBucketRequest{
+		Account: restore.Account, Bucket: restore.Bucket, Time: timestamppb.New(restore.TargetTime),
+	}
+}
+
+// A region can be restored from a backup that ends within a bucket restore. It inherits that restore, and finishes
+// it from the same backup, to which it writes nothing. So does a copy of that region.
+
+// FindRestoreSource returns the ID of the region in which a restore began, or "" if settings have not inherited it.
+func FindRestoreSource(settings *cellindexv1.RetentionSettings, key routing.Key, targetTime time.Time) string {
+	for _, inherited := range settings.GetInheritedRestores() {
+		if bytes.Equal(inherited.RoutingKey, key[:]) && inherited.Time.AsTime().Equal(targetTime) {
+			return inherited.SourceRegionId
+		}
+	}
+	return ""
+}
+
+// listOwnAndInheritedRestores returns the unfinished restores of a cell with settings.
+func listOwnAndInheritedRestores(
+	ctx context.Context, reader kv.Reader, settings *cellindexv1.RetentionSettings,
+) ([]index.UnfinishedRestore, error) {
+	restores, err := index.ListUnfinishedRestores(ctx, reader, time.Time{})
+	return slices.DeleteFunc(restores, func(restore index.UnfinishedRestore) bool {
+		return IsRestoreObsolete(restore, settings)
+	}), err
+}
+
+// IsRestoreObsolete reports whether restore has left no mix, and withholds no garbage in a cell with settings.
+func IsRestoreObsolete(restore index.UnfinishedRestore, settings *cellindexv1.RetentionSettings) bool {
+	return restore.IsBucketDeleted &&
+		(settings.GetBackupUrl() == "" || restore.TargetTime.Before(settings.GetBackupEnableTime().AsTime()))
+}
