@@ -19,7 +19,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/control/recovery"
-	"github.com/vokara/cellindex/internal/node/replicahost"
+	"github.com/vokara/cellindex/internal/node/replicadir"
 )
 
 func newCellExportArchiveCommand(env *environment) *cobra.Command {
@@ -47,7 +47,7 @@ If any remain, it lists their keys, and requires --keep-uncommitted or
 				return err
 			}
 			export := &bulkCommand{dataAddress: address, path: arguments[2], env: env, progressTime: time.Now()}
-			return replicahost.OpenArchive(vfs.Default, directory, func(archive replicahost.Archive) error {
+			return replicadir.OpenArchive(vfs.Default, directory, func(archive replicadir.Archive) error {
 				termStarts, err := export.chooseTermStarts(command.Context(), archive, getUncommittedAction())
 				if err != nil {
 					return err
@@ -66,7 +66,7 @@ If any remain, it lists their keys, and requires --keep-uncommitted or
 
 // chooseTermStarts returns those that end the log of archive where action and the records of its region say.
 func (c *bulkCommand) chooseTermStarts(
-	ctx context.Context, archive replicahost.Archive, action cellindexv1.UncommittedWrites_Action,
+	ctx context.Context, archive replicadir.Archive, action cellindexv1.UncommittedWrites_Action,
 ) ([]*peerpb.TermStart, error) {
 	inspection, err := archive.Inspect(cell.InspectReplica, nil)
 	if err != nil || c.selectBucketWrites(inspection.UncommittedWrites) == nil {

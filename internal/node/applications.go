@@ -35,7 +35,7 @@ func (n *Node) leadCell(ctx context.Context, leader *cell.Leader, store *storage
 	defer tasks.Wait()
 	leader.Go(&tasks, func() { n.backups.Lead(ctx, leader, store) })
 	leader.Go(&tasks, func() { n.moves.Lead(ctx, leader) })
-	leader.Go(&tasks, func() { n.host.PublishTermStart(ctx, leader.Replica()) })
+	leader.Go(&tasks, func() { n.termStarts.PublishTermStart(ctx, leader.Replica()) })
 }
 
 // controlCell has no exports.

@@ -28,7 +28,7 @@ func (n *Node) openBackups() (err error) {
 	}
 	reader := backup.Reader{
 		FS: n.config.FS, Engine: n.engine, Directory: stagingPath,
-		GetDiskReport: n.host.DiskReport, WrapStore: n.config.WrapBackupStore,
+		GetDiskReport: n.disk.GetReport, WrapStore: n.config.WrapBackupStore,
 	}
 	uploads := upload.NewService(upload.Config{
 		Reader:        reader,

@@ -118,11 +118,11 @@ func TestDiskProbeFailsOnlyWhileWritesDo(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		expected := r.b.listDirectory(path.Dir(testReplicaPath))
 		r.b.disk.fault.Store(&writeFault{"probe", func() error { return syscall.EIO }})
-		_, err := r.b.node.host.ProbeDisk(t.Context(), &peerpb.ProbeDiskRequest{})
+		_, err := r.b.node.disk.ProbeDisk(t.Context(), &peerpb.ProbeDiskRequest{})
 		require.ErrorIs(t, err, syscall.EIO)
 
 		r.b.disk.fault.Store(nil)
-		_, err = r.b.node.host.ProbeDisk(t.Context(), &peerpb.ProbeDiskRequest{})
+		_, err = r.b.node.disk.ProbeDisk(t.Context(), &peerpb.ProbeDiskRequest{})
 		require.NoError(t, err)
 		require.ElementsMatch(t, expected, r.b.listDirectory(path.Dir(testReplicaPath)))
 	})

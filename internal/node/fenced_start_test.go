@@ -13,7 +13,7 @@ func TestNodeStartsNoReplicaOfAFencedIncarnation(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		const expected = "incarnation 2 of cell-001 is below its fence 3"
 		r.a.node.fences.Merge(t.Context(), &peerpb.Fence{CellId: uint32(testCell), Incarnation: 3})
-		host, target := r.a.node.host, &peerpb.HostTarget{RegionId: r.id, Node: "a", CellId: uint32(testCell)}
+		host, target := r.a.node.hostService, &peerpb.HostTarget{RegionId: r.id, Node: "a", CellId: uint32(testCell)}
 		descriptor := replica.NewDescriptor(testCell, &peerpb.Member{Node: "a", Address: r.a.address})
 		descriptor.Incarnation, descriptor.ProtocolVersion = 2, peerpb.CurrentProtocol
 
@@ -33,7 +33,7 @@ func TestNodeStartsNoReplicaOfAFencedIncarnation(t *testing.T) {
 func TestNodeStartsNoIncarnationThatAnEarlierReleaseOrders(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		const expected = "expected protocol version 5"
-		host, target := r.a.node.host, &peerpb.HostTarget{RegionId: r.id, Node: "a", CellId: uint32(testCell)}
+		host, target := r.a.node.hostService, &peerpb.HostTarget{RegionId: r.id, Node: "a", CellId: uint32(testCell)}
 		descriptor := replica.NewDescriptor(testCell, &peerpb.Member{Node: "a", Address: r.a.address})
 		// An earlier release copies the version of the cell in a recovery, and else sets its own.
 		descriptor.Incarnation, descriptor.ProtocolVersion = 2, peerpb.ProtocolV5

@@ -13,7 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
-	"github.com/vokara/cellindex/internal/node/replicahost"
+	"github.com/vokara/cellindex/internal/node/replicadir"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
 
@@ -100,7 +100,7 @@ func TestSourceThatLostItsHandoffDoesNotServeTheBucket(t *testing.T) {
 
 		disk := r.c.disk.copySyncedData()
 		const path = "/data/archive/cell-001.1"
-		require.NoError(t, replicahost.OpenArchive(disk, path, func(archive replicahost.Archive) error {
+		require.NoError(t, replicadir.OpenArchive(disk, path, func(archive replicadir.Archive) error {
 			inspection, err := archive.Inspect(cell.InspectReplica, nil)
 			require.EqualValues(t, 1, inspection.Content.GetBucketCount(), "the relinquished copy must be archived")
 			return err

@@ -26,10 +26,11 @@ import (
 	"github.com/vokara/cellindex/internal/node/callserver"
 	"github.com/vokara/cellindex/internal/node/callstats"
 	"github.com/vokara/cellindex/internal/node/datadir"
+	"github.com/vokara/cellindex/internal/node/diskspace"
 	"github.com/vokara/cellindex/internal/node/gossip"
 	"github.com/vokara/cellindex/internal/node/replicahost"
 	"github.com/vokara/cellindex/internal/node/resources"
-	"github.com/vokara/cellindex/internal/node/witness"
+	"github.com/vokara/cellindex/internal/node/termstart"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/fence"
 	"github.com/vokara/cellindex/internal/rpc/indexservice"
@@ -75,6 +76,10 @@ type Node struct {
 	moves     *move.Service
 	backups   backupServices
 	mapBackup controlbackup.MapBackup
+
+	disk        *diskspace.Monitor
+	termStarts  *termstart.Store
+	hostService hostService
 	// cells holds the data cells whose replicas may answer.
 	cells concurrent.Map[routing.CellID, *cell.Cell]
 
@@ -110,6 +115,7 @@ func Start(config Config) (*Node, error) {
 		}
 	}
 	n.host.Start()
+	n.runInBackground(n.disk.Run)
 	n.server.Serve()
 	n.runInBackground(n.gossip.Run)
 	n.runInBackground(n.bindOnFirstMap)
@@ -275,6 +281,7 @@ func (n *Node) openHost() (err error) {
 		budget := resources.MemoryBudget{HeapBytes: n.config.HeapBytes}
 		n.runInBackground(func(ctx context.Context) { budget.BalanceHeapAndCaches(ctx, n.engine.ShrinkBlockCache) })
 	}
+	n.disk = diskspace.NewMonitor(n.directory, n.config.DiskReserveBytes, n.config.Logger)
 	peers := gossip.NewPeerTable()
 	processDelay := &n.delay
 	n.runInBackground(processDelay.Run)
@@ -301,9 +308,6 @@ func (n *Node) openHost() (err error) {
 		GetQueueDelay:      func(id routing.CellID) time.Duration { return n.calls.GetQueueDelay(id) },
 	}
 	shared.Ticker.BeforeTick = n.config.BeforeTick
-	witnessedMarks := witness.OpenMarkStore(n.config.FS, n.directory.Path(), n.config.Logger)
-	n.closeOnExit(witnessedMarks)
-	n.runInBackground(witnessedMarks.Run)
 	n.host, err = replicahost.Open(replicahost.Config{
 		Replicas:            shared,
 		Self:                n.self,
@@ -311,16 +315,14 @@ func (n *Node) openHost() (err error) {
 		Engine:              n.engine,
 		Maps:                n.maps,
 		Fences:              n.fences,
-		WitnessedMarks:      witnessedMarks,
+		Disk:                n.disk,
 		Peers:               peers,
 		Dialer:              n.dialer,
 		Pool:                n.pool,
 		CheckPeerVersion:    n.versions.CheckAddress,
 		Shipping:            n.shipping,
 		NewApplication:      n.newApplication,
-		InspectReplica:      cell.InspectReplica,
 		Logger:              n.config.Logger,
-		DiskReserveBytes:    n.config.DiskReserveBytes,
 		ScrubBytesPerSecond: n.config.ScrubBytesPerSecond,
 		ScrubInterval:       n.config.ScrubInterval,
 
@@ -330,6 +332,7 @@ func (n *Node) openHost() (err error) {
 		return err
 	}
 	n.runOnExit(n.host.Close)
+	n.openHostService(peers)
 	n.gossip, err = gossip.Open(gossip.Config{
 		Self:          n.self,
 		Directory:     n.directory,

@@ -31,7 +31,7 @@ func (n *Node) Report() *peerpb.NodeReport {
 		RegionId:          n.directory.RegionID(),
 		ControlOnly:       n.config.ControlOnly,
 		RoutingMapVersion: n.getMapVersion(),
-		Disk:              n.host.DiskReport(),
+		Disk:              n.disk.GetReport(),
 		DiskFailure:       n.gossip.DescribeDiskFailure(),
 		Replicas:          n.host.ReportReplicas(),
 		ProtocolVersion:   peerpb.CurrentProtocol,

@@ -68,7 +68,7 @@ func (n *Node) registerServices() error {
 	cellindexv1.RegisterMoveServiceServer(server, control.MoveService{Controller: n.control})
 	peerpb.RegisterControlServiceServer(server, n.control)
 	peerpb.RegisterNodeServiceServer(server, &nodeService{node: n})
-	peerpb.RegisterHostServiceServer(server, n.host)
+	peerpb.RegisterHostServiceServer(server, n.hostService)
 	peerpb.RegisterGossipServiceServer(server, n.gossip)
 	peerpb.RegisterShippingServiceServer(server, n.shipping)
 	peerpb.RegisterTransferServiceServer(server, n.moves)

@@ -46,7 +46,7 @@ func (r *testRegion) requireRefutedByMark(reverted *testMachine) {
 func (r *testRegion) exchangeMarks(marks ...*peerpb.LogMark) []*peerpb.LogMark {
 	target := &peerpb.HostTarget{RegionId: r.id, Node: r.w.name, CellId: uint32(testCell)}
 	request := &peerpb.ExchangeMarksRequest{Target: target, Marks: marks}
-	response, err := r.w.node.host.ExchangeMarks(r.t.Context(), request)
+	response, err := r.w.node.hostService.ExchangeMarks(r.t.Context(), request)
 	require.NoError(r.t, err)
 	return response.Marks
 }

@@ -8,8 +8,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/replica/membership"
-	"github.com/vokara/cellindex/internal/storage/fileid"
-	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
 
 // A copy of a replica's files can be too recent for any witness or log mark. It differs from a
@@ -28,23 +26,9 @@ const (
 	copiedStorageID
 )
 
-// hasComputedStorageID reports whether the StorageId of manifest is a result of computeStorageID.
+// hasComputedStorageID reports whether the StorageId of manifest is a result of ComputeStorageID.
 func hasComputedStorageID(manifest *peerpb.ReplicaManifest) bool {
 	return manifest.StorageId != nil && *manifest.StorageId < copiedStorageID
-}
-
-func (h *Host) getMarkerPath(replicaPath string) string {
-	return h.config.Directory.FS().PathJoin(replicaPath, logName, raftlog.MarkerName)
-}
-
-func (h *Host) computeStorageID(replicaPath string) uint64 {
-	return fileid.ComputeID(h.config.Directory.FS(), h.getMarkerPath(replicaPath))
-}
-
-// createStorageID is computeStorageID for a manifest. A later overwrite of the files changes the ID too.
-func (h *Host) createStorageID(replicaPath string) (uint64, error) {
-	err := fileid.ReserveBlocks(h.config.Directory.FS(), h.getMarkerPath(replicaPath))
-	return h.computeStorageID(replicaPath), err
 }
 
 // clearStorageIDIfUnpublished treats a replica like a copy if the stored routing map lacks its cell. The
@@ -60,13 +44,12 @@ func (r *hostedReplica) clearStorageIDIfUnpublished() {
 // compareStorageID sets isUnverifiedCopy if the manifest identifies other files than the present ones.
 // A manifest of protocol version 3 or earlier has no StorageId. Only the file times can then reveal a copy.
 func (r *hostedReplica) compareStorageID() {
-	fs, path := r.host.config.Directory.FS(), r.host.config.Directory.ReplicaPath(r.name)
 	isUpgraded := r.getManifest().StorageId == nil && !r.isSuspect()
-	if isUpgraded && fileid.IsModifiedBeforeCreation(fs, r.host.getMarkerPath(path)) {
+	if isUpgraded && r.getDirectory().IsModifiedBeforeCreation() {
 		r.writeStorageID(copiedStorageID)
 	}
 	expected := r.getManifest().StorageId
-	r.isUnverifiedCopy.Store(expected != nil && *expected != r.host.computeStorageID(path))
+	r.isUnverifiedCopy.Store(expected != nil && *expected != r.getDirectory().ComputeStorageID())
 }
 
 // HasCopiedReplicas implements gossip.Host.
@@ -139,7 +122,7 @@ func (i *instance) verifyCopy() {
 }
 
 func (r *hostedReplica) recordStorageID() {
-	storageID, err := r.host.createStorageID(r.host.config.Directory.ReplicaPath(r.name))
+	storageID, err := r.getDirectory().CreateStorageID()
 	if err != nil {
 		r.logger.Error("failed to sync the blocks that the replica's storage ID covers", "error", err)
 	}

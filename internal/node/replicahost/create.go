@@ -13,6 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
+	"github.com/vokara/cellindex/internal/node/replicadir"
 	"github.com/vokara/cellindex/internal/replica"
 )
 
@@ -20,8 +21,8 @@ import (
 // incarnation of one. It does nothing if the node has a replica that descends
 // from descriptor, and fails if it has any other of that incarnation or a later one.
 func (h *Host) BootstrapReplica(ctx context.Context, descriptor *peerpb.CellDescriptor, initialEffects kv.Batch) error {
-	return h.createVoter(ctx, descriptor, "", func(files *replicaFiles) error {
-		return replica.Bootstrap(files.log, files.store, descriptor, initialEffects)
+	return h.createVoter(ctx, descriptor, "", func(files *replicadir.Files) error {
+		return replica.Bootstrap(files.Log, files.Store, descriptor, initialEffects)
 	})
 }
 
@@ -30,13 +31,14 @@ func (h *Host) BootstrapReplica(ctx context.Context, descriptor *peerpb.CellDesc
 func (h *Host) RestoreReplica(
 	ctx context.Context, descriptor *peerpb.CellDescriptor, storePath string, effects kv.Batch,
 ) error {
-	return h.createVoter(ctx, descriptor, storePath, func(files *replicaFiles) error {
-		return replica.Recover(files.log, files.store, descriptor, effects)
+	return h.createVoter(ctx, descriptor, storePath, func(files *replicadir.Files) error {
+		return replica.Recover(files.Log, files.Store, descriptor, effects)
 	})
 }
 
 func (h *Host) createVoter(
-	ctx context.Context, descriptor *peerpb.CellDescriptor, storePath string, initialize func(*replicaFiles) error,
+	ctx context.Context, descriptor *peerpb.CellDescriptor, storePath string,
+	initialize func(*replicadir.Files) error,
 ) error {
 	self := peerpb.FindMemberOn(descriptor.GetMembers(), h.config.Self.Name)
 	if self == nil {
@@ -49,7 +51,7 @@ func (h *Host) createVoter(
 	}
 	isRestart := storePath != "" || descriptor.Incarnation > 1
 	if isRestart && routing.CellID(descriptor.CellId) != routing.ControlCell {
-		if err := checkRestartOrder(descriptor.ProtocolVersion); err != nil {
+		if err := CheckRestartOrder(descriptor.ProtocolVersion); err != nil {
 			return err
 		}
 	}
@@ -70,6 +72,16 @@ func (h *Host) createVoter(
 	return nil
 }
 
+// CheckRestartOrder refuses a new incarnation of a data cell that a release before ProtocolV5 has planned.
+// Its plan lacks the confirmations, the check of the locations and the history IDs of this one.
+func CheckRestartOrder(protocolVersion uint32) error {
+	if protocolVersion >= peerpb.ProtocolV5 {
+		return nil
+	}
+	return status.Errorf(codes.FailedPrecondition, "the node that runs the command has an earlier release, "+
+		"expected protocol version %d: restart it with this release, and repeat the command", peerpb.ProtocolV5)
+}
+
 // canDescendFrom reports whether membership changes can lead from initial to existing.
 func canDescendFrom(existing, initial *peerpb.CellDescriptor) bool {
 	contradictsInitial := func(member *peerpb.Member) bool {
@@ -85,7 +97,7 @@ func (h *Host) CreateLearner(
 	ctx context.Context,
 	request *peerpb.CreateLearnerRequest,
 ) (*peerpb.CreateLearnerResponse, error) {
-	cell, err := h.checkTarget(request.Target)
+	cell, err := h.config.Directory.CheckTarget(request.Target)
 	if err != nil {
 		return nil, err
 	}
@@ -114,7 +126,7 @@ func (h *Host) CreateLearner(
 	incarnation := current.GetCell().GetIncarnation()
 	if incarnation < request.Cell.Incarnation ||
 		(incarnation == request.Cell.Incarnation && current.GetReplicaId() < request.ReplicaId) {
-		err = h.createReplica(request.Cell, request.ReplicaId, "", func(*replicaFiles) error { return nil })
+		err = h.createReplica(request.Cell, request.ReplicaId, "", func(*replicadir.Files) error { return nil })
 	}
 	return &peerpb.CreateLearnerResponse{}, err
 }
@@ -130,7 +142,7 @@ func (h *Host) getCurrentManifest(cell routing.CellID) *peerpb.ReplicaManifest {
 // createReplica creates and starts a replica, with the store at storePath unless that is
 // empty. The caller holds directorySlot.
 func (h *Host) createReplica(
-	descriptor *peerpb.CellDescriptor, replicaID uint64, storePath string, initialize func(*replicaFiles) error,
+	descriptor *peerpb.CellDescriptor, replicaID uint64, storePath string, initialize func(*replicadir.Files) error,
 ) error {
 	if err := h.checkFence(descriptor); err != nil {
 		return err
@@ -141,19 +153,20 @@ func (h *Host) createReplica(
 		name.Sequence = current.name.Sequence + 1
 	}
 	manifest := &peerpb.ReplicaManifest{
-		Owner:     newTarget(directory, h.config.Self.Name, name.Cell),
+		Owner:     directory.NewTarget(h.config.Self.Name, name.Cell),
 		ReplicaId: replicaID,
 		Cell:      descriptor,
 	}
 	err := directory.CreateReplica(name, func(path string) error {
-		files, err := h.createFiles(path, storePath)
+		created := replicadir.Directory{FS: directory.FS(), Path: path}
+		files, err := created.Create(h.config.Engine, storePath)
 		if err != nil {
 			return err
 		}
-		if err := errors.Join(initialize(files), files.close()); err != nil {
+		if err := errors.Join(initialize(files), files.Close()); err != nil {
 			return err
 		}
-		return h.registerReplica(path, manifest)
+		return h.registerReplica(created, manifest)
 	})
 	if err != nil {
 		return fmt.Errorf("create replica %d of %s: %w", replicaID, name.Cell, err)

@@ -29,7 +29,9 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
+	"github.com/vokara/cellindex/internal/node/diskspace"
 	"github.com/vokara/cellindex/internal/node/gossip"
+	"github.com/vokara/cellindex/internal/node/replicadir"
 	"github.com/vokara/cellindex/internal/node/witness"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/rpc/fence"
@@ -68,15 +70,15 @@ type Environment struct {
 
 // Config configures a Host.
 type Config struct {
-	Self           routing.Node
-	Directory      *datadir.Directory
-	Engine         *storage.Engine
-	Maps           *mapstore.Store
-	Fences         *fence.Store
-	WitnessedMarks *witness.MarkStore
-	Peers          *gossip.PeerTable
-	Dialer         transport.Dialer
-	Pool           *transport.Pool
+	Self      routing.Node
+	Directory *datadir.Directory
+	Engine    *storage.Engine
+	Maps      *mapstore.Store
+	Fences    *fence.Store
+	Disk      *diskspace.Monitor
+	Peers     *gossip.PeerTable
+	Dialer    transport.Dialer
+	Pool      *transport.Pool
 	// CheckPeerVersion must accept a peer before V4RaftProtocol is dialed.
 	CheckPeerVersion transport.PeerCheck
 	Shipping         *shipping.Service
@@ -85,26 +87,20 @@ type Config struct {
 	Replicas         replica.NodeConfig
 	// IsBusyWithHandshakes is that of the node's transport.Server.
 	IsBusyWithHandshakes func() bool
-	InspectReplica       InspectFunc
 
 	// Zero selects a default for each of the following.
-	DiskReserveBytes    int64
 	ScrubBytesPerSecond int64
 	ScrubInterval       time.Duration
 }
 
 // Host is safe for concurrent use.
 type Host struct {
-	peerpb.UnimplementedHostServiceServer
-
-	config     Config
-	bootID     uint64
-	network    *network
-	disk       *diskMonitor
-	snapshots  *snapshotLimits
-	scrubs     *scrubLimits
-	ledger     *witness.Ledger
-	termStarts *termStartStore
+	config    Config
+	bootID    uint64
+	network   *network
+	snapshots *snapshotLimits
+	scrubs    *scrubLimits
+	ledger    *witness.Ledger
 	// startMap is the routing map that Open found, or nil.
 	startMap *routing.Map
 
@@ -139,10 +135,8 @@ func Open(config Config) (*Host, error) {
 		config:        config,
 		bootID:        rand.Uint64(),
 		network:       newNetwork(config),
-		disk:          newDiskMonitor(config),
 		snapshots:     newSnapshotLimits(config),
 		scrubs:        newScrubLimits(config),
-		termStarts:    openTermStartStore(config),
 		startMap:      config.Maps.Current(),
 		recovered:     make(chan struct{}),
 		voted:         make(chan struct{}, 1),
@@ -152,7 +146,7 @@ func Open(config Config) (*Host, error) {
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.admitted, h.admitAll = context.WithCancel(context.Background())
 	for _, name := range names {
-		manifest, err := readManifest(config.Directory, name, config.Directory.ReplicaPath(name))
+		manifest, err := replicadir.ReadManifest(config.Directory, name, config.Directory.ReplicaPath(name))
 		if err != nil {
 			h.Close()
 			return nil, err
@@ -170,7 +164,6 @@ func Open(config Config) (*Host, error) {
 func (h *Host) Start() {
 	h.StopFencedReplicas()
 	stored := h.listReplicas()
-	h.goroutines.Go(func() { h.disk.run(h.ctx) })
 	h.goroutines.Go(func() { h.config.Engine.MaintainBlockReserve(h.ctx) })
 	h.goroutines.Go(func() { h.recoverStoredReplicas(stored) })
 }
@@ -182,7 +175,7 @@ func (h *Host) ListPeers() []routing.Node {
 	for _, r := range h.listReplicas() {
 		peers = append(peers, r.listPeers()...)
 	}
-	return sortAndCompactNodes(peers)
+	return routing.SortAndCompactNodes(peers)
 }
 
 // TransferLeaderships hands every leadership to another node, and keeps the

@@ -19,6 +19,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
+	"github.com/vokara/cellindex/internal/node/markwitness"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -69,7 +70,7 @@ type hostedReplica struct {
 	admitted      context.Context
 	admit         context.CancelFunc
 	gate          restartGate
-	markWitnesses atomic.Pointer[markWitnesses]
+	markWitnesses *markwitness.Client
 	// isUnverifiedCopy is true until a replica on copied files has caught up. See copied_files.go.
 	isUnverifiedCopy atomic.Bool
 	// fullDiskStatus is the latest status if a voter had a full disk then, and otherwise nil.
@@ -120,6 +121,7 @@ func (h *Host) newHostedReplica(name datadir.ReplicaName, manifest *peerpb.Repli
 		inspectionDue: make(chan struct{}, 1),
 		manifestSlot:  semaphore.NewWeighted(1),
 		manifest:      manifest,
+		markWitnesses: h.newMarkClient(name.Cell),
 	}
 	r.markReleased = sync.OnceFunc(func() { close(r.released) })
 	r.exportContext, r.stopRunning = context.WithCancel(h.ctx)
@@ -171,7 +173,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 	if err != nil {
 		return err
 	}
-	defer files.closeOrLog(r.logger)
+	defer files.CloseOrLog(r.logger)
 
 	r.gate.isClosed.Store(r.isStored)
 	manifest := r.getManifest()
@@ -179,7 +181,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 	defer cancelExports()
 	application := r.host.config.NewApplication(Environment{
 		Cell:          r.name.Cell,
-		Store:         files.store,
+		Store:         files.Store,
 		ArchiveStore:  r.archiveStore,
 		ExportsEnded:  exportContext.Done(),
 		IsDiskFull:    r.isCellFull,
@@ -190,8 +192,8 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 	config := replica.Config{
 		ReplicaID:    manifest.ReplicaId,
 		Descriptor:   manifest.Cell,
-		Log:          files.log,
-		Store:        files.store,
+		Log:          files.Log,
+		Store:        files.Store,
 		StateMachine: application,
 		Network:      replicaNetwork{r},
 		ScrubLimiter: r.host.scrubs.readLimiter,
@@ -216,7 +218,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 	if err := r.checkLogMark(started.Status()); err != nil {
 		return err
 	}
-	defer files.store.AfterFailure(started.Fail)()
+	defer files.Store.AfterFailure(started.Fail)()
 	started.ReportAddress(manifest.ReplicaId, r.host.config.Self.Address)
 	finishReplay()
 	r.yieldToReplays(storeOpenDuration)
@@ -231,7 +233,7 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 			}
 			application.WaitForExports()
 		}()
-		r.serveInstance(application, started, files.store, damage)
+		r.serveInstance(application, started, files.Store, damage)
 	}
 	return started.Err()
 }

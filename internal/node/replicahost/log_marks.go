@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/node/markwitness"
 	"github.com/vokara/cellindex/internal/node/witness"
 	"github.com/vokara/cellindex/internal/replica"
 )
@@ -64,4 +66,15 @@ func (r *hostedReplica) checkLogMark(status *peerpb.ReplicaStatus) error {
 			replica.ErrLogBehind, actual.ReplicaID)
 	}
 	return nil
+}
+
+func (h *Host) newMarkClient(cell routing.CellID) *markwitness.Client {
+	return &markwitness.Client{
+		Cell: cell, Directory: h.config.Directory, Maps: h.config.Maps, Pool: h.config.Pool, StartMap: h.startMap,
+	}
+}
+
+// reportMarks sends marks to the cell's witnesses in the background.
+func (r *hostedReplica) reportMarks(marks []*peerpb.LogMark) {
+	r.host.goroutines.Go(func() { r.markWitnesses.ReportMarks(r.host.ctx, marks) })
 }

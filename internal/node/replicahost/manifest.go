@@ -1,76 +1,24 @@
 package replicahost
 
 import (
-	"errors"
 	"fmt"
-	"os"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
-	"github.com/vokara/cellindex/internal/base/atomicfile"
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/node/datadir"
+	"github.com/vokara/cellindex/internal/node/replicadir"
 )
 
-const manifestName = "manifest"
-
-// readManifest returns a suspect manifest without a replica ID if the file is
-// missing or corrupt.
-func readManifest(
-	directory *datadir.Directory, name datadir.ReplicaName, replicaPath string,
-) (*peerpb.ReplicaManifest, error) {
-	fs, manifest := directory.FS(), &peerpb.ReplicaManifest{}
-	content, err := atomicfile.ReadChecksummed(fs, fs.PathJoin(replicaPath, manifestName))
-	if err != nil && !errors.Is(err, os.ErrNotExist) && !errors.Is(err, kv.ErrCorruption) {
-		return nil, err
-	}
-	if err == nil {
-		err = manifest.UnmarshalVT(content)
-	}
-	if err == nil {
-		err = checkManifestOwner(manifest, directory, name)
-	}
-	if err != nil {
-		return &peerpb.ReplicaManifest{Suspicion: &peerpb.Suspicion{Reason: err.Error(), Corrupt: true}}, nil
-	}
-	return manifest, nil
-}
-
-// checkManifestOwner rejects a replica directory that was copied from another
-// cell, node or region.
-func checkManifestOwner(
-	manifest *peerpb.ReplicaManifest,
-	directory *datadir.Directory,
-	name datadir.ReplicaName,
-) error {
-	actual, expected := manifest.Owner, newTarget(directory, directory.NodeName(), name.Cell)
-	if !actual.EqualVT(expected) {
-		return fmt.Errorf("manifest of %s is for %s, expected %s", name, formatTarget(actual), formatTarget(expected))
-	}
-	return nil
-}
-
-func writeManifest(fs vfs.FS, replicaPath string, manifest *peerpb.ReplicaManifest) error {
-	content, err := manifest.MarshalVT()
-	if err != nil {
-		return err
-	}
-	return atomicfile.WriteChecksummed(fs, fs.PathJoin(replicaPath, manifestName), content)
-}
-
-// registerReplica lets the complete files at replicaPath run as the replica of manifest, whose StorageId it sets.
-func (h *Host) registerReplica(replicaPath string, manifest *peerpb.ReplicaManifest) error {
+// registerReplica lets the complete files in directory run as the replica of manifest, whose StorageId it sets.
+func (h *Host) registerReplica(directory replicadir.Directory, manifest *peerpb.ReplicaManifest) error {
 	if err := h.config.Directory.RaiseFormatVersion(h.ctx, manifest.Cell.ProtocolVersion); err != nil {
 		return err
 	}
-	storageID, err := h.createStorageID(replicaPath)
+	storageID, err := directory.CreateStorageID()
 	if err != nil {
 		return err
 	}
 	manifest.StorageId = &storageID
-	if err := writeManifest(h.config.Directory.FS(), replicaPath, manifest); err != nil {
+	if err := directory.WriteManifest(manifest); err != nil {
 		return err
 	}
 	return h.ledger.AddLogMark(newLogMark(manifest.Cell, manifest.ReplicaId, 0))
@@ -98,8 +46,7 @@ func (r *hostedReplica) updateManifest(change func(*peerpb.ReplicaManifest)) err
 	if !r.isListed() {
 		return nil
 	}
-	directory := r.host.config.Directory
-	if err := writeManifest(directory.FS(), directory.ReplicaPath(r.name), r.getManifest()); err != nil {
+	if err := r.getDirectory().WriteManifest(r.getManifest()); err != nil {
 		return fmt.Errorf("write manifest of %s: %w", r.name, err)
 	}
 	return nil

@@ -1,19 +1,13 @@
 package replicahost
 
 import (
-	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"time"
 
-	"google.golang.org/grpc/codes"
-	"google.golang.org/grpc/status"
-
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/node/datadir"
 )
 
 const probeTimeout = time.Second
@@ -33,7 +27,7 @@ func (h *Host) GetBootID() uint64 { return h.bootID }
 
 // ProbeReplica implements peerpb.HostServiceServer.
 func (h *Host) ProbeReplica(_ context.Context, target *peerpb.HostTarget) (*peerpb.ProbeReplicaResponse, error) {
-	cell, err := h.checkTarget(target)
+	cell, err := h.config.Directory.CheckTarget(target)
 	if err != nil {
 		return nil, err
 	}
@@ -100,46 +94,10 @@ func listStoredPeers(cell routing.CellID, members []*peerpb.Member, routingMap *
 }
 
 func removeDuplicatesAndSelf(nodes []routing.Node, self string) []routing.Node {
-	return slices.DeleteFunc(sortAndCompactNodes(nodes), func(node routing.Node) bool { return node.Name == self })
-}
-
-func sortAndCompactNodes(nodes []routing.Node) []routing.Node {
-	slices.SortFunc(nodes, func(a, b routing.Node) int {
-		return cmp.Or(cmp.Compare(a.Name, b.Name), cmp.Compare(a.Address, b.Address))
-	})
-	return slices.Compact(nodes)
+	nodes = routing.SortAndCompactNodes(nodes)
+	return slices.DeleteFunc(nodes, func(node routing.Node) bool { return node.Name == self })
 }
 
 func (r *hostedReplica) newTarget(node string) *peerpb.HostTarget {
-	return newTarget(r.host.config.Directory, node, r.name.Cell)
-}
-
-func newTarget(directory *datadir.Directory, node string, cell routing.CellID) *peerpb.HostTarget {
-	return &peerpb.HostTarget{RegionId: directory.RegionID(), Node: node, CellId: uint32(cell)}
-}
-
-// checkTarget refuses a call that was meant for another node or region, which
-// may once have had this address.
-func (h *Host) checkTarget(target *peerpb.HostTarget) (routing.CellID, error) {
-	cell := routing.CellID(target.GetCellId())
-	expected := newTarget(h.config.Directory, h.config.Self.Name, cell)
-	expected.ContentSpan, expected.TermStarts = target.GetContentSpan(), target.GetTermStarts()
-	if expected.RegionId == "" || !target.EqualVT(expected) {
-		return 0, status.Errorf(
-			codes.FailedPrecondition,
-			"call is for %s, expected %s",
-			formatTarget(target),
-			formatTarget(expected),
-		)
-	}
-	return cell, nil
-}
-
-func formatTarget(target *peerpb.HostTarget) string {
-	return fmt.Sprintf(
-		"%s on node %q of region %q",
-		routing.CellID(target.GetCellId()),
-		target.GetNode(),
-		target.GetRegionId(),
-	)
+	return r.host.config.Directory.NewTarget(node, r.name.Cell)
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/datadir"
+	"github.com/vokara/cellindex/internal/node/replicadir"
 )
 
 // getProtocolVersion returns the protocol version of this node, or of a node with which it shares a cell.
@@ -77,7 +78,7 @@ func (i *instance) prepareMembers(descriptor *peerpb.CellDescriptor, version uin
 func (h *Host) PrepareProtocol(
 	ctx context.Context, request *peerpb.PrepareProtocolRequest,
 ) (*peerpb.PrepareProtocolResponse, error) {
-	if _, err := h.checkTarget(request.Target); err != nil {
+	if _, err := h.config.Directory.CheckTarget(request.Target); err != nil {
 		return nil, err
 	}
 	if request.ProtocolVersion > peerpb.CurrentProtocol {
@@ -104,7 +105,7 @@ func ListMembersOfOlderCells(directory *datadir.Directory, routingMap *routing.M
 	}
 	var nodes []routing.Node
 	for _, name := range names {
-		manifest, err := readManifest(directory, name, directory.ReplicaPath(name))
+		manifest, err := replicadir.ReadManifest(directory, name, directory.ReplicaPath(name))
 		if err != nil {
 			return nil, err
 		}

@@ -169,7 +169,7 @@ func (i *instance) openGate() bool {
 		i.recordStorageID()
 	}
 	peers := i.waitForPeers()
-	if err := i.checkWitnessedMarks(len(peers)); err != nil {
+	if err := i.markWitnesses.CheckMarks(i.ctx, i.replica.Status(), len(peers)); err != nil {
 		i.replica.Fail(err)
 		return false
 	}

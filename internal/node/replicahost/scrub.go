@@ -156,7 +156,7 @@ func (h *Host) ReportDivergence(
 	_ context.Context,
 	request *peerpb.ReportDivergenceRequest,
 ) (*peerpb.ReportDivergenceResponse, error) {
-	cell, err := h.checkTarget(request.Target)
+	cell, err := h.config.Directory.CheckTarget(request.Target)
 	if err != nil {
 		return nil, err
 	}

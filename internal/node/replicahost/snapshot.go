@@ -121,7 +121,7 @@ func (h *Host) SendSnapshot(stream peerpb.HostService_SendSnapshotServer) error 
 	if err != nil {
 		return err
 	}
-	cell, err := h.checkTarget(offer.Target)
+	cell, err := h.config.Directory.CheckTarget(offer.Target)
 	if err != nil {
 		return err
 	}

@@ -56,7 +56,7 @@ func (i *instance) delegateSnapshot(
 func (h *Host) DelegateSnapshot(
 	request *peerpb.DelegateSnapshotRequest, stream peerpb.HostService_DelegateSnapshotServer,
 ) error {
-	cell, err := h.checkTarget(request.Target)
+	cell, err := h.config.Directory.CheckTarget(request.Target)
 	if err != nil {
 		return err
 	}

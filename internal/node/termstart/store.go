@@ -1,8 +1,13 @@
-package replicahost
+// Package termstart stores the starts of Raft terms on nodes outside their cell.
+//
+// A member that misses an election can keep entries that the new leader has discarded, and its own files do
+// not show that. The leader therefore stores the start of its term on other nodes, where a recovery finds it.
+package termstart
 
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"math/rand/v2"
 	"os"
 	"slices"
@@ -18,12 +23,12 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/replica"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/peer"
+	"github.com/vokara/cellindex/internal/rpc/transport"
 )
-
-// A member that misses an election can keep entries that the new leader has discarded, and its own files do
-// not show that. The leader therefore stores the start of its term on other nodes, where a recovery finds it.
 
 const (
 	// maxTermStartCount bounds the file of a node at about 100 KiB. The oldest start is deleted first.
@@ -34,18 +39,30 @@ const (
 	termStartDelay = 100 * time.Millisecond
 	// maxTermStartRetryDelay bounds the backoff while a rack does not answer.
 	maxTermStartRetryDelay = time.Minute
+	callTimeout            = time.Second
 )
 
-// termStartStore is safe for concurrent use.
-type termStartStore struct {
+// Config configures a Store.
+type Config struct {
+	Directory *datadir.Directory
+	Maps      *mapstore.Store
+	Pool      *transport.Pool
+	Logger    *slog.Logger
+}
+
+// Store is safe for concurrent use.
+type Store struct {
+	config    Config
 	file      atomicfile.ChecksummedFile
 	writeSlot *semaphore.Weighted
 	// stored is immutable.
 	stored atomic.Pointer[peerpb.TermStartTable]
 }
 
-func openTermStartStore(config Config) *termStartStore {
-	s := &termStartStore{
+// Open reads the term starts that other nodes have stored on this one.
+func Open(config Config) *Store {
+	s := &Store{
+		config:    config,
 		file:      atomicfile.ChecksummedFile{FS: config.Directory.FS(), Path: config.Directory.Path("term-starts")},
 		writeSlot: semaphore.NewWeighted(1),
 	}
@@ -61,13 +78,14 @@ func openTermStartStore(config Config) *termStartStore {
 	return s
 }
 
-func (s *termStartStore) listTermStarts(cell routing.CellID) []*peerpb.TermStart {
+// ListTermStarts returns the stored starts of every incarnation of cell.
+func (s *Store) ListTermStarts(cell routing.CellID) []*peerpb.TermStart {
 	return slices.DeleteFunc(slices.Clone(s.stored.Load().TermStarts), func(start *peerpb.TermStart) bool {
 		return start.CellId != uint32(cell)
 	})
 }
 
-func (s *termStartStore) addTermStart(ctx context.Context, start *peerpb.TermStart) error {
+func (s *Store) addTermStart(ctx context.Context, start *peerpb.TermStart) error {
 	if err := s.writeSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}
@@ -89,28 +107,21 @@ func (s *termStartStore) addTermStart(ctx context.Context, start *peerpb.TermSta
 }
 
 // StoreTermStart implements peerpb.HostServiceServer.
-func (h *Host) StoreTermStart(
+func (s *Store) StoreTermStart(
 	ctx context.Context, request *peerpb.StoreTermStartRequest,
 ) (*peerpb.StoreTermStartResponse, error) {
-	if _, err := h.checkTarget(request.Target); err != nil {
+	if _, err := s.config.Directory.CheckTarget(request.Target); err != nil {
 		return nil, err
 	}
 	if request.TermStart == nil {
 		return nil, status.Error(codes.InvalidArgument, "term_start is absent")
 	}
-	return &peerpb.StoreTermStartResponse{}, h.termStarts.addTermStart(ctx, request.TermStart)
-}
-
-// selectTermStarts returns those that belong to the incarnation of manifest.
-func selectTermStarts(termStarts []*peerpb.TermStart, manifest *peerpb.ReplicaManifest) []*peerpb.TermStart {
-	return slices.DeleteFunc(slices.Clone(termStarts), func(start *peerpb.TermStart) bool {
-		return start.Incarnation != manifest.GetCell().GetIncarnation()
-	})
+	return &peerpb.StoreTermStartResponse{}, s.addTermStart(ctx, request.TermStart)
 }
 
 // PublishTermStart stores the start of the term of leader on one node per rack, unless every member
 // has stored it. term ends with the leadership.
-func (h *Host) PublishTermStart(term context.Context, leader *replica.Replica) {
+func (s *Store) PublishTermStart(term context.Context, leader *replica.Replica) {
 	first, err := leader.WaitForTermStart(term)
 	if err != nil || !concurrent.Sleep(term, termStartDelay) {
 		return
@@ -122,10 +133,10 @@ func (h *Host) PublishTermStart(term context.Context, leader *replica.Replica) {
 	}
 	var holders []routing.Node
 	for delay := termStartDelay; leader.MayHaveDiscardedEntries(); delay = min(2*delay, maxTermStartRetryDelay) {
-		recipients := h.chooseTermStartRecipients(descriptor, holders)
-		for _, node := range peer.CallAll(term, h.config.Pool, recipients, probeTimeout,
+		recipients := s.chooseRecipients(descriptor, holders)
+		for _, node := range peer.CallAll(term, s.config.Pool, recipients, callTimeout,
 			func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (routing.Node, error) {
-				target := newTarget(h.config.Directory, node.Name, routing.CellID(start.CellId))
+				target := s.config.Directory.NewTarget(node.Name, routing.CellID(start.CellId))
 				request := &peerpb.StoreTermStartRequest{Target: target, TermStart: start}
 				_, err := peerpb.NewHostServiceClient(connection).StoreTermStart(ctx, request)
 				return node, err
@@ -138,9 +149,9 @@ func (h *Host) PublishTermStart(term context.Context, leader *replica.Replica) {
 	}
 }
 
-// chooseTermStartRecipients returns random nodes without a member, in the racks and zones that holders leave out.
-func (h *Host) chooseTermStartRecipients(descriptor *peerpb.CellDescriptor, holders []routing.Node) []routing.Node {
-	routingMap := h.config.Maps.Current()
+// chooseRecipients returns random nodes without a member, in the racks and zones that holders leave out.
+func (s *Store) chooseRecipients(descriptor *peerpb.CellDescriptor, holders []routing.Node) []routing.Node {
+	routingMap := s.config.Maps.Current()
 	if routingMap == nil {
 		return nil
 	}
