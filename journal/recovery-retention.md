@@ -13,4 +13,5 @@ cell, and adds them to the incarnation's first effects. The cell's own copies co
 
 **Limit.** If only the destroyed replicas had stored a command, no evidence of it exists. It is lost like their other writes.
 
-**Cost.** None on the request path. **Test:** `TestRecoveredCellKeepsAPauseThatItsSurvivorMissed`.
+**Cost.** None on the request path. **Tests:** `TestRecoveryKeepsAPauseThatItsSurvivorMissed`, `TestRecoveryKeepsAPauseThatItsArchiveMissed`,
+`TestRecoveryKeepsTheRestoreWindowOfABackupThatItsSurvivorMissed`.

@@ -34,23 +34,6 @@ func (f fixture) loseMajority(survivor *devcluster.Process, lostVoters []string)
 	}
 }
 
-func TestRecoveredCellKeepsAPauseThatItsSurvivorMissed(t *testing.T) {
-	t.Parallel()
-	f := startSeparateCells(t)
-	bucket := f.createBucketIn(lostCell, "photos")
-	survivor, lostVoters := f.killFollower()
-	f.RequireCLI("garbage", "pause")
-	command := f.loseMajority(survivor, lostVoters)
-	devcluster.KillAll(f.Nodes[6:]...) // The control cell would repeat the pause.
-	f.RequireCLI(append(command, "--accept-freed-locations")...)
-	f.WaitForCell(lostCell)
-
-	for _, location := range []string{"first", "second", "third"} {
-		f.putObject(bucket, "key", location)
-	}
-	require.Empty(t, f.fetchGarbage())
-}
-
 func TestBackupReplacesASurvivorThatReferencesFreedLocations(t *testing.T) {
 	t.Parallel()
 	store, f := newDirectoryStore(t), startSeparateCells(t)

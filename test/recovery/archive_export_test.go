@@ -2,6 +2,7 @@ package recovery_test
 
 import (
 	"context"
+	"crypto/rand"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,6 +14,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/protojson"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
@@ -105,4 +107,49 @@ func TestExportOfAnArchiveOmitsTheWriteThatASuccessorDiscarded(t *testing.T) {
 	region.Nodes[len(region.Nodes)-1].Kill()
 	require.Contains(t, region.RequireCLI(append(export, "--keep-uncommitted")...), "discarded")
 	requireDiscardedWriteOmitted("--discard-uncommitted")
+}
+
+func TestExportOfAnArchiveRefusesTheUnfinishedCopyOfAMove(t *testing.T) {
+	t.Parallel()
+	region := devtest.Start(t, devcluster.Config{Layout: devcluster.Layout{GarbageGracePeriod: time.Hour}})
+	region.RequireCLI("bucket", "create", "acme/photos")
+	regionClient := region.NewClient()
+	var writes sync.WaitGroup
+	for index := range 4000 {
+		writes.Go(func() {
+			location := make([]byte, 1000)
+			rand.Read(location)
+			_, err := regionClient.PutObject(t.Context(), &cellindexv1.PutObjectRequest{
+				Account: "acme", Bucket: "photos", Key: strconv.Itoa(index), Location: location,
+			})
+			assert.NoError(t, err)
+		})
+	}
+	writes.Wait()
+	destination := (3 - regionClient.Locate("acme", "photos")).String()
+	region.RequireCLI("bucket", "move", "acme/photos", "--rate-limit", "128KiB", "--no-wait")
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool {
+		var listed cellindexv1.ListMovesResponse
+		require.NoError(t, protojson.Unmarshal([]byte(region.RequireCLI("move", "list", "--output", "json")), &listed))
+		return listed.Moves[0].CopiedRecordCount > 100
+	})
+
+	discarded := region.Nodes[1:3]
+	devcluster.KillAll(discarded...)
+	// The source is down too, so it cannot show that the move is unfinished.
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool {
+		return region.RunCLI("cell", "recover", destination, "--discard", "node-2,node-3",
+			"--confirm-stopped", "node-2,node-3", "--keep-uncommitted", "--accept-unverified-locations").ExitCode == 0
+	})
+	require.NoError(t, devcluster.StartAll(discarded...))
+	archive := filepath.Join(discarded[0].DataDirectory, "archive", destination+".1")
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool {
+		_, err := os.Stat(archive)
+		return err == nil
+	})
+
+	refusal := region.RunCLI("cell", "export-archive", archive, "acme/photos", "-", "--keep-uncommitted")
+	require.NotZero(t, refusal.ExitCode)
+	require.Empty(t, refusal.Stdout)
+	require.Contains(t, refusal.Stderr, "has only the unfinished copy of a move")
 }

@@ -60,3 +60,39 @@ func (r *Region) waitForControlEpoch(machine *Machine, epoch uint64) {
 			!slices.ContainsFunc(report.Replicas, isOutdated)
 	})
 }
+
+// The old control cell keeps its leader, whose state lacks the added cells.
+func TestReplacedControlCellDeletesNoCellThatItsSuccessorAdds(t *testing.T) {
+	t.Parallel()
+	Run(t, Config{NodeCount: 6}, func(t *testing.T, region *Region) {
+		const addedCellCount, replicaCount = 2, 3
+		writer := newKeyWriter(region, 8)
+		writer.putKey("before-recovery")
+		heal := region.Partition(ListHosts(region.ControlMachines()...), ListHosts(region.DataMachines()...))
+		time.Sleep(10 * time.Second)
+		recovery, err := region.recoverControlOn(region.Machines[0])
+		require.NoError(t, err)
+		request := &cellindexv1.StartOperationRequest{
+			Id: "addition", Kind: cellindexv1.Operation_ADD_CELLS, CellCount: addedCellCount,
+		}
+		region.WaitUntil("a new voter accepts the operation", func(*cellindexv1.RegionStatus) bool {
+			return slices.ContainsFunc(recovery.Voters, func(name string) bool {
+				adminService := cellindexv1.NewAdminServiceClient(region.Connect(region.FindMachine(name)))
+				_, err := adminService.StartOperation(t.Context(), request)
+				return err == nil
+			})
+		})
+		region.WaitUntil("cell-002 has its replicas", func(*cellindexv1.RegionStatus) bool {
+			return region.countReplicasOf(2) == replicaCount
+		})
+		heal()
+
+		for range 200 {
+			time.Sleep(100 * time.Millisecond)
+			require.GreaterOrEqual(t, region.countReplicasOf(2), replicaCount)
+		}
+		region.WaitForCell(1 + addedCellCount)
+		region.WaitUntilHealthy()
+		writer.requireEveryKey()
+	})
+}

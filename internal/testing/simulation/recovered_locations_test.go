@@ -47,6 +47,18 @@ func (p restoreProbe) destroyAndRestart(destroyed []*Machine) {
 	time.Sleep(10 * time.Second)
 }
 
+// archiveMajority recovers the cell from a follower. The other voters return, archive their replicas and get new ones.
+func (p restoreProbe) archiveMajority() {
+	survivor, discarded := p.stopFollower()
+	PowerOff(discarded...)
+	survivor.Start()
+	time.Sleep(10 * time.Second)
+	p.recoverCell(p.source)
+	p.StartAll()
+	time.Sleep(20 * time.Second)
+	p.WaitUntilHealthy()
+}
+
 // planRecovery returns the plan, and the request that confirms all of it but its locations.
 func (p restoreProbe) planRecovery(archive string) (*cellindexv1.CellRecoveryPlan, *cellindexv1.RecoverCellRequest) {
 	request := &cellindexv1.RecoverCellRequest{
@@ -137,13 +149,7 @@ func TestRecoveryWithoutTheControlCellIsUnverified(t *testing.T) {
 
 func TestArchiveNeedsAFlagOnceItsSuccessorHasReleasedGarbage(t *testing.T) {
 	runWithShortGracePeriod(t, func(p restoreProbe) {
-		survivor, discarded := p.stopFollower()
-		PowerOff(discarded...)
-		survivor.Start()
-		time.Sleep(10 * time.Second)
-		p.recoverCell(p.source)
-		p.StartAll()
-		p.WaitUntilHealthy()
+		p.archiveMajority()
 		p.putETag("second")
 		time.Sleep(2 * shortGracePeriod)
 		require.Equal(p.t, 1, p.countGarbage())

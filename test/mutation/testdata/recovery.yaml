@@ -187,3 +187,10 @@ RecoveryStartsBeforeItsLimitIsClosed:
   original: p.checkLocations(ctx, p.Summary.Incarnation)
   replacement: p.checkLocations(ctx, 0)
   tests: TestRecoveryFailsIfGarbageIsReleasedBeforeItClosesTheLimit
+
+RecoveryKeepsOutdatedRetention:
+  package: internal/control/recovery
+  original: 'Retention: p.findNewestRetention(),'
+  replacement: ''
+  tests: TestRecoveryKeepsAPauseThatItsArchiveMissed
+  test_package: internal/testing/simulation
