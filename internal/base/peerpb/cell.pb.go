@@ -400,13 +400,13 @@ type SpanRecord struct {
 	SkippedTime int64                  `protobuf:"varint,5,opt,name=skipped_time,json=skippedTime,proto3" json:"skipped_time,omitempty"`
 	ResumeTime  int64                  `protobuf:"varint,6,opt,name=resume_time,json=resumeTime,proto3" json:"resume_time,omitempty"`
 	// 0 before protocol version 5.
-	HistoryId         uint64 `protobuf:"fixed64,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	Lineage           int64  `protobuf:"varint,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
-	LineageResumeTime int64  `protobuf:"varint,11,opt,name=lineage_resume_time,json=lineageResumeTime,proto3" json:"lineage_resume_time,omitempty"`
-	LostReleaseTime   int64  `protobuf:"varint,12,opt,name=lost_release_time,json=lostReleaseTime,proto3" json:"lost_release_time,omitempty"`
-	PassedResumeTime  int64  `protobuf:"varint,13,opt,name=passed_resume_time,json=passedResumeTime,proto3" json:"passed_resume_time,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	HistoryId              uint64 `protobuf:"fixed64,9,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	Lineage                int64  `protobuf:"varint,10,opt,name=lineage,proto3" json:"lineage,omitempty"`
+	LineageResumeTime      int64  `protobuf:"varint,11,opt,name=lineage_resume_time,json=lineageResumeTime,proto3" json:"lineage_resume_time,omitempty"`
+	LostReleaseTime        int64  `protobuf:"varint,12,opt,name=lost_release_time,json=lostReleaseTime,proto3" json:"lost_release_time,omitempty"`
+	LostReleaseElapsedTime int64  `protobuf:"varint,13,opt,name=lost_release_elapsed_time,json=lostReleaseElapsedTime,proto3" json:"lost_release_elapsed_time,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
 }
 
 func (x *SpanRecord) Reset() {
@@ -509,9 +509,9 @@ func (x *SpanRecord) GetLostReleaseTime() int64 {
 	return 0
 }
 
-func (x *SpanRecord) GetPassedResumeTime() int64 {
+func (x *SpanRecord) GetLostReleaseElapsedTime() int64 {
 	if x != nil {
-		return x.PassedResumeTime
+		return x.LostReleaseElapsedTime
 	}
 	return 0
 }
@@ -1628,7 +1628,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x05owner\x18\x01 \x01(\rR\x05owner\x12\x14\n" +
 	"\x05epoch\x18\x02 \x01(\x04R\x05epoch\x12 \n" +
 	"\vincarnation\x18\x03 \x01(\x04R\vincarnation\x12\x1a\n" +
-	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x92\x03\n" +
+	"\bsequence\x18\x04 \x01(\x04R\bsequence\"\x9f\x03\n" +
 	"\n" +
 	"SpanRecord\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x12\n" +
@@ -1644,8 +1644,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\alineage\x18\n" +
 	" \x01(\x03R\alineage\x12.\n" +
 	"\x13lineage_resume_time\x18\v \x01(\x03R\x11lineageResumeTime\x12*\n" +
-	"\x11lost_release_time\x18\f \x01(\x03R\x0flostReleaseTime\x12,\n" +
-	"\x12passed_resume_time\x18\r \x01(\x03R\x10passedResumeTimeJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xd0\x01\n" +
+	"\x11lost_release_time\x18\f \x01(\x03R\x0flostReleaseTime\x129\n" +
+	"\x19lost_release_elapsed_time\x18\r \x01(\x03R\x16lostReleaseElapsedTimeJ\x04\b\a\x10\bJ\x04\b\b\x10\t\"\xd0\x01\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12&\n" +
 	"\x04span\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x16\n" +

@@ -157,7 +157,7 @@ func (m *SpanRecord) CloneVT() *SpanRecord {
 	r.Lineage = m.Lineage
 	r.LineageResumeTime = m.LineageResumeTime
 	r.LostReleaseTime = m.LostReleaseTime
-	r.PassedResumeTime = m.PassedResumeTime
+	r.LostReleaseElapsedTime = m.LostReleaseElapsedTime
 	if rhs := m.Span; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Span }); ok {
 			r.Span = vtpb.CloneVT()
@@ -824,7 +824,7 @@ func (this *SpanRecord) EqualVT(that *SpanRecord) bool {
 	if this.LostReleaseTime != that.LostReleaseTime {
 		return false
 	}
-	if this.PassedResumeTime != that.PassedResumeTime {
+	if this.LostReleaseElapsedTime != that.LostReleaseElapsedTime {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1814,8 +1814,8 @@ func (m *SpanRecord) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
-	if m.PassedResumeTime != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PassedResumeTime))
+	if m.LostReleaseElapsedTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LostReleaseElapsedTime))
 		i--
 		dAtA[i] = 0x68
 	}
@@ -3140,8 +3140,8 @@ func (m *SpanRecord) SizeVT() (n int) {
 	if m.LostReleaseTime != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostReleaseTime))
 	}
-	if m.PassedResumeTime != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.PassedResumeTime))
+	if m.LostReleaseElapsedTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LostReleaseElapsedTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4573,9 +4573,9 @@ func (m *SpanRecord) UnmarshalVT(dAtA []byte) error {
 			}
 		case 13:
 			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field PassedResumeTime", wireType)
+				return fmt.Errorf("proto: wrong wireType = %d for field LostReleaseElapsedTime", wireType)
 			}
-			m.PassedResumeTime = 0
+			m.LostReleaseElapsedTime = 0
 			for shift := uint(0); ; shift += 7 {
 				if shift >= 64 {
 					return protohelpers.ErrIntOverflow
@@ -4585,7 +4585,7 @@ func (m *SpanRecord) UnmarshalVT(dAtA []byte) error {
 				}
 				b := dAtA[iNdEx]
 				iNdEx++
-				m.PassedResumeTime |= int64(b&0x7F) << shift
+				m.LostReleaseElapsedTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -104,17 +104,18 @@ func findMissingEvidence(state State, committed cell.ReleaseState, record *peerp
 }
 
 // CheckEarlierCopy is Check for a bucket restore, whose evidence the recoveries since then have left in current.
-// earlier and stateTime are the results of ownership.State.DateCopy. The bucket itself records the other deliveries.
-func CheckEarlierCopy(earlier ownership.Record, stateTime time.Duration, current ownership.Record) Verdict {
-	if earlier.ResumeTime < current.PassedResumeTime {
-		return NewFreed(errors.New("the state precedes a recovery whose lost writes can have been freed"))
+// earlier and spanTime are the results of ownership.State.DateCopy. The bucket itself records the other deliveries.
+func CheckEarlierCopy(earlier ownership.Record, spanTime time.Duration, current ownership.Record) Verdict {
+	if earlier.ResumeTime == current.ResumeTime {
+		return Verdict{Level: Safe}
 	}
 	var missingEvidence error
 	if earlier.GetLineage() != current.GetLineage() {
 		missingEvidence = errors.New("a later recovery of the bucket has no record of the garbage that its " +
 			"lost states have released")
 	}
-	return compareWithLimit(stateTime, &current.ReleasedTime, missingEvidence)
+	limit := max(current.ReleasedTime, current.ReleasedElapsedTime+earlier.SkippedTime)
+	return compareWithLimit(spanTime, &limit, missingEvidence)
 }
 
 // compareWithLimit takes the highest known limit of the lost states, or nil.

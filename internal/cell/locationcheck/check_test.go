@@ -158,6 +158,10 @@ func TestEarlierCopyNeedsAProofOfEachLaterRecovery(t *testing.T) {
 	require.Equal(t, Freed, checkCopy(initial, resumeTime+time.Minute, passed))
 	require.Equal(t, Safe, checkCopy(resumed, resumeTime+time.Minute, passed))
 
+	// The elapsed time of a survivor passes the limit of its lost states again.
+	beyondLimit := recoverState(initial, new(now+10*time.Hour), false)
+	require.Equal(t, Safe, checkCopy(beyondLimit, now, beyondLimit))
+
 	disputed := last.ResumeSpans(ownership.NewState(1), now+time.Hour, ownership.MinResumeTime, history+1)
 	require.Equal(t, Unverified, checkCopy(last, now, disputed))
 

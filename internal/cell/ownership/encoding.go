@@ -166,10 +166,10 @@ func encodeRecord(record Record) *peerpb.SpanRecord {
 		ResumeTime:  int64(record.ResumeTime),
 		HistoryId:   uint64(record.HistoryID),
 
-		Lineage:           int64(record.Lineage),
-		LineageResumeTime: int64(record.LineageResumeTime),
-		LostReleaseTime:   int64(record.ReleasedTime),
-		PassedResumeTime:  int64(record.PassedResumeTime),
+		Lineage:                int64(record.Lineage),
+		LineageResumeTime:      int64(record.LineageResumeTime),
+		LostReleaseTime:        int64(record.ReleasedTime),
+		LostReleaseElapsedTime: int64(record.ReleasedElapsedTime),
 	}
 }
 
@@ -184,10 +184,10 @@ func parseRecord(message *peerpb.SpanRecord) (Record, error) {
 		ResumeTime:  time.Duration(message.ResumeTime),
 		HistoryID:   HistoryID(message.HistoryId),
 		LostReleases: LostReleases{
-			Lineage:           time.Duration(message.Lineage),
-			LineageResumeTime: time.Duration(message.LineageResumeTime),
-			ReleasedTime:      time.Duration(message.LostReleaseTime),
-			PassedResumeTime:  time.Duration(message.PassedResumeTime),
+			Lineage:             time.Duration(message.Lineage),
+			LineageResumeTime:   time.Duration(message.LineageResumeTime),
+			ReleasedTime:        time.Duration(message.LostReleaseTime),
+			ReleasedElapsedTime: time.Duration(message.LostReleaseElapsedTime),
 		},
 	}, err
 }

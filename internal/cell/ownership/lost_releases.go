@@ -15,11 +15,11 @@ import (
 type LostReleases struct {
 	// Lineage is the result of Record.GetLineage while Record.ResumeTime equals LineageResumeTime.
 	Lineage, LineageResumeTime time.Duration
-	// ReleasedTime is the highest time that a known limit of a lost state has reached, or 0. Like the time of
-	// a garbage record, it omits Record.SkippedTime.
+	// ReleasedTime is the highest span time that a known limit of a lost state has reached, or 0.
 	ReleasedTime time.Duration
-	// PassedResumeTime is the latest Record.ResumeTime that such a limit has reached, or 0.
-	PassedResumeTime time.Duration
+	// ReleasedElapsedTime takes its place for a limit before the last resumption, whose span time the jump has hidden.
+	// Like the time of a garbage record, it omits Record.SkippedTime.
+	ReleasedElapsedTime time.Duration
 }
 
 // GetLineage returns a value that two states of a span share only if ReleasedTime covers every recovery between
@@ -31,13 +31,15 @@ func (r Record) GetLineage() time.Duration {
 	return r.ResumeTime
 }
 
-// AddPassedResumption returns r after its cell can have released locations up to cellTime. Beyond ResumeTime that
-// includes those of the writes which the resumption has lost, and of which no garbage record exists.
-func (r Record) AddPassedResumption(cellTime time.Duration) Record {
-	if cellTime+r.TimeOffset >= r.ResumeTime {
-		r.PassedResumeTime = max(r.PassedResumeTime, r.ResumeTime)
+// AddRelease returns the LostReleases of r after its cell can have released locations up to cellTime. From ResumeTime
+// on, that includes the locations of all writes which the resumption has lost.
+func (r Record) AddRelease(cellTime time.Duration) LostReleases {
+	if spanTime := cellTime + r.TimeOffset; spanTime >= r.ResumeTime {
+		r.ReleasedTime = max(r.ReleasedTime, spanTime)
+	} else {
+		r.ReleasedElapsedTime = max(r.ReleasedElapsedTime, spanTime-r.SkippedTime)
 	}
-	return r
+	return r.LostReleases
 }
 
 // ApplyRecoveryProof updates the LostReleases of s, which ResumeSpans has made of previous.
@@ -55,9 +57,7 @@ func (s *State) ApplyRecoveryProof(previous *State, proof *peerpb.RecoveryProof)
 			continue
 		}
 		if proof.LostCellTime != nil {
-			limit := time.Duration(*proof.LostCellTime)
-			resumed.ReleasedTime = max(resumed.ReleasedTime, limit+earlier.GetElapsedTimeOffset())
-			resumed.PassedResumeTime = earlier.AddPassedResumption(limit).PassedResumeTime
+			resumed.LostReleases = earlier.AddRelease(time.Duration(*proof.LostCellTime))
 		}
 		if proof.IsVerified {
 			resumed.Lineage, resumed.LineageResumeTime = earlier.GetLineage(), resumed.ResumeTime
@@ -66,11 +66,11 @@ func (s *State) ApplyRecoveryProof(previous *State, proof *peerpb.RecoveryProof)
 	return next, nil
 }
 
-// DateCopy returns the record of the data that s has of key, and the time up to which that data is complete,
-// without Record.SkippedTime. now is the cell time of s. It refuses a key that s neither owns nor has handed off.
+// DateCopy returns the record of the data that s has of key, and the span time up to which that data is complete.
+// now is the cell time of s. It refuses a key that s neither owns nor has handed off.
 func (s *State) DateCopy(key routing.Key, now time.Duration) (Record, time.Duration, error) {
 	if record := s.FindOwned(key); record != nil {
-		return *record, now + record.GetElapsedTimeOffset(), nil
+		return *record, now + record.TimeOffset, nil
 	}
 	for _, outgoing := range s.Outgoing {
 		if outgoing.Phase != HandedOff || !outgoing.Span.Contains(key) {
@@ -82,7 +82,7 @@ func (s *State) DateCopy(key routing.Key, now time.Duration) (Record, time.Durat
 		}
 		for _, record := range verified.records {
 			if record.Span.Contains(key) {
-				return record, verified.sourceTime + record.GetElapsedTimeOffset(), nil
+				return record, verified.sourceTime + record.TimeOffset, nil
 			}
 		}
 	}

@@ -62,3 +62,33 @@ func TestBucketRestoreNeedsNoFlagAcrossTheRecoveriesOfTwoOwners(t *testing.T) {
 		p.requireETag("restored")
 	})
 }
+
+// The survivor is after the limit, and lacks the delivery. The window is then too long to refuse the time.
+func TestBucketRestoreRefusesATimeWhoseGarbageALostStateHasDelivered(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		const window = time.Minute
+		p := startRestoreProbe(region, window)
+		p.removeGracePeriod()
+		instant := p.putETag("freed")
+		p.putETag("current")
+		time.Sleep(window / 2)
+		safeInstant := time.Now()
+		time.Sleep(window/2 - 5*time.Second)
+		p.recoverFromFollower(func() {
+			p.WaitUntil("a record is delivered", func(*cellindexv1.RegionStatus) bool { return p.countGarbage() == 1 })
+			for _, machine := range p.Machines {
+				machine.StepClock(-window)
+			}
+			p.setWindow(time.Hour)
+			for _, machine := range p.Machines {
+				machine.StepClock(0)
+			}
+		})
+		require.ErrorContains(t, p.restoreBucket(instant), freedFlag)
+		p.startMove()
+		p.waitForOperations()
+		require.ErrorContains(t, p.restoreBucket(instant), freedFlag)
+		require.NoError(t, p.restoreBucket(safeInstant))
+		p.requireETag("current")
+	})
+}

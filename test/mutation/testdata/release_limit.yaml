@@ -109,8 +109,15 @@ SuccessorCountsAsALostHistory:
   tests: TestWriteOfALostHistoryIsResolvedAfterTheGracePeriod
 
 WallClockDecidesWhetherLostWritesAreFreed:
-  package: internal/cell/locationcheck
-  original: earlier.ResumeTime < current.PassedResumeTime
-  replacement: current.PassedResumeTime < 0
+  package: internal/cell/backup/bucketrestore
+  original: if !a.isUnfinished {
+  replacement: if false {
   tests: TestNoClockRestoresALostWriteWhoseLocationIsUnreferenced
+  test_package: internal/testing/simulation
+
+BucketRestoreIgnoresTheLimitOfALostState:
+  package: internal/cell/locationcheck
+  original: verdict.lostLimit = limit
+  replacement: verdict.lostLimit = nil
+  tests: TestBucketRestoreRefusesATimeWhoseGarbageALostStateHasDelivered
   test_package: internal/testing/simulation

@@ -198,7 +198,7 @@ func (a restoreAttempt) checkLocations(earlier *backup.PastState) error {
 	if a.readsSource {
 		return nil // finishInheritedRestore has checked the sources.
 	}
-	record, stateTime, err := earlier.Ownership.DateCopy(a.order.Key, earlier.Step.From.Cell)
+	record, spanTime, err := earlier.Ownership.DateCopy(a.order.Key, earlier.Step.From.Cell)
 	if err != nil {
 		return err
 	}
@@ -207,10 +207,11 @@ func (a restoreAttempt) checkLocations(earlier *backup.PastState) error {
 	if current == nil {
 		return cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL, "%v no longer owns the bucket", a.Cell)
 	}
+	latest := *current
 	if !a.isUnfinished {
-		current = new(current.AddPassedResumption(a.Leader.GetReleasedTime()))
+		latest.LostReleases = current.AddRelease(a.Leader.GetReleasedTime())
 	}
-	return a.checkAccepted(locationcheck.CheckEarlierCopy(record, stateTime, *current))
+	return a.checkAccepted(locationcheck.CheckEarlierCopy(record, spanTime, latest))
 }
 
 func (a restoreAttempt) checkAccepted(verdict locationcheck.Verdict) error {
