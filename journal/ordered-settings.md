@@ -52,3 +52,25 @@ clock is behind that pause.
 
 **Tests.** `ordered_settings_test.go` in the simulation, `settings_test.go` in `internal/cell/backup`, and `TestSettingsPassBetweenTheReleases`
 with the program of 6d4c551 on either side.
+
+## The split by job
+
+| Package | Job | Boundary that `test/structure` checks |
+|---|---|---|
+| `cell/backup` | Layout, readers, checks, expiry, staging | Names no `cell.Leader`, replica or RPC. It imports `cell` for the encodings of a state |
+| `cell/backup/upload` | A leader's snapshots and log | |
+| `cell/backup/bucketrestore` | Bucket restores, above `upload`, whose term and writer history it needs | |
+| `control/backup` | Settings, status, the copies of the map | Imports neither `control` nor `upload`. It reads an `Observation`, and has four methods of the leader |
+
+`cell restore` stays in `control`, because it is a restart of a cell. The move exported about 150 names, mostly the fields of blob names, which the
+shipper builds. A narrower interface would have meant a rewrite of the shipper.
+
+| Lines without tests and generated code | 6d4c551 | Now |
+|---|---|---|
+| `cell/backup` and below | 7,868 | 7,185 |
+| `control/recovery` | 1,775 | 1,392 |
+| Settings, status and map backup in `control` | 1,131 | 1,184 |
+| Every file of backup, restore, recovery, retention and the release limit | 16,723 | 15,694 |
+
+The aim was a fifth fewer, and the result is 6%. The order of the settings removed 816 lines and added 467. The totals also include the release
+limit, the new refusals of a recovery, and the imports of the split files. What remains is mostly the chain, its checks and its repair.

@@ -235,26 +235,60 @@ func TestRecoveredControlCellSpreadsAndSupersedesAChangeOfAFastClock(t *testing.
 	})
 }
 
+// resumeBehindPartition cuts the voters of the source off, and resumes garbage on the other side. It returns one of
+// those voters, whose clock is slow.
+func (p restoreProbe) resumeBehindPartition(pausesAgain bool) (isolated *Machine, heal func()) {
+	voters := p.WaitForVoters(p.source)
+	isVoter := func(machine *Machine) bool { return slices.Contains(voters, machine) }
+	require.NoError(p.t, p.updateRetention(newPauseRequest(true)))
+	heal = p.Partition(ListHosts(voters...), ListHosts(slices.DeleteFunc(slices.Clone(p.Machines), isVoter)...))
+	time.Sleep(5 * time.Second)
+	if pausesAgain {
+		require.NoError(p.t, p.updateRetention(newPauseRequest(true)))
+	}
+	require.NoError(p.t, p.updateRetention(newPauseRequest(false)))
+	require.NoError(p.t, p.updateRetention(newEnableRequest(p.store)))
+	voters[0].StepClock(-time.Hour)
+	return voters[0], heal
+}
+
+func (p restoreProbe) requirePausedCellsWithBackup() {
+	time.Sleep(15 * time.Second)
+	for _, p.source = range []routing.CellID{p.source, p.destination} {
+		settings, _ := p.fetchCellSettings(p.WaitForVoters(p.source))
+		require.True(p.t, settings.GarbagePaused)
+		require.Equal(p.t, p.store.getURL(), settings.BackupUrl)
+	}
+}
+
 func TestResumeKeepsAPauseThatItHasNotSeen(t *testing.T) {
 	Run(t, separateCells, func(t *testing.T, region *Region) {
 		p := newRestoreProbe(newBackupRun(region))
-		voters := p.WaitForVoters(p.source)
-		isVoter := func(machine *Machine) bool { return slices.Contains(voters, machine) }
-		others := slices.DeleteFunc(slices.Clone(p.Machines), isVoter)
-		require.NoError(t, p.updateRetention(newPauseRequest(true)))
-		heal := p.Partition(ListHosts(voters...), ListHosts(others...))
-		time.Sleep(5 * time.Second)
-		require.NoError(t, p.updateRetention(newPauseRequest(false)))
-		require.NoError(t, p.updateRetention(newEnableRequest(p.store)))
-		voters[0].StepClock(-time.Hour)
-		require.NoError(t, p.updateRetentionOn(voters[0], newPauseRequest(true)))
+		isolated, heal := p.resumeBehindPartition(false)
+		require.NoError(t, p.updateRetentionOn(isolated, newPauseRequest(true)))
 		heal()
-		time.Sleep(15 * time.Second)
-		for _, p.source = range []routing.CellID{p.source, p.destination} {
-			settings, _ := p.fetchCellSettings(p.WaitForVoters(p.source))
-			require.True(t, settings.GarbagePaused)
-			require.Equal(t, p.store.getURL(), settings.BackupUrl)
-		}
+		p.requirePausedCellsWithBackup()
+	})
+}
+
+func TestPauseThatEveryCellConfirmsPrevailsOverTheResumeOfAFasterClock(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := newRestoreProbe(newBackupRun(region))
+		isolated, heal := p.resumeBehindPartition(true)
+		resumed := p.fetchBackupStatusOn(p.ControlMachines()[0]).Settings
+		result := make(chan *cellindexv1.UpdateRetentionResponse, 1)
+		go func() {
+			response, _ := cellindexv1.NewBackupServiceClient(p.Connect(isolated)).UpdateRetention(t.Context(),
+				newPauseRequest(true))
+			result <- response
+		}()
+		// The partition ends after the command has collected its reports, and while it calls the cells.
+		time.Sleep(3 * time.Second)
+		heal()
+		response := <-result
+		require.Greater(t, cell.GetPauseRevision(response.GetSettings()), cell.GetPauseRevision(resumed))
+		require.Empty(t, response.PendingCells)
+		p.requirePausedCellsWithBackup()
 	})
 }
 

@@ -70,3 +70,10 @@ UnretiredBackupReleasesGarbage:
   replacement: ''
   test_package: internal/testing/simulation
   tests: TestUnretiredBackupOfProtocolV4WithholdsGarbageUntilItIsRetiredOrAbandoned
+
+PauseIgnoresALaterResumeOfACell:
+  package: internal/control/backup
+  original: known.GarbagePaused || !request.GetGarbagePaused()
+  replacement: 'true'
+  test_package: internal/testing/simulation
+  tests: TestPauseThatEveryCellConfirmsPrevailsOverTheResumeOfAFasterClock
