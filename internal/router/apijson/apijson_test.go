@@ -80,6 +80,10 @@ func TestAppendMatchesProtoJSONForEveryResponse(t *testing.T) {
 			actual, err := Append([]byte("["), message)
 			require.NoError(t, err)
 			require.JSONEq(t, "["+string(expected)+"]", string(actual)+"]")
+			// The reference shares ExposeZeroEnums with Append, so only decoding shows a field that it omits.
+			decoded := message.ProtoReflect().New().Interface()
+			require.NoError(t, protojson.Unmarshal(actual[1:], decoded))
+			require.True(t, proto.Equal(message, decoded), "%s", actual[1:])
 		}
 	})
 }
