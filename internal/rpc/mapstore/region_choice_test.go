@@ -192,6 +192,21 @@ func TestRegionSearchRefusesAllButThePinnedRegion(t *testing.T) {
 	})
 }
 
+// The search cannot tell these nodes from the survivors of the intended region.
+func TestOnlyRegionThatAnswersIsChosenUnlessAnotherIsPinned(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := transporttest.NewNetwork()
+		twoRegions("OO~~~").startNodes(t, network)
+		choice, err := runSearch(t, network, RegionSearch{Endpoints: listAddresses(5)})
+		require.NoError(t, err)
+		require.Equal(t, "old", choice.Map.RegionID())
+		require.False(t, choice.IsFinal)
+
+		_, err = runSearch(t, network, RegionSearch{Endpoints: listAddresses(5), RegionID: "new"})
+		require.ErrorIs(t, err, ErrOtherRegion)
+	})
+}
+
 func TestRegionSearchWaitsForAnEndpointThatDecides(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := transporttest.NewNetwork()
