@@ -1,7 +1,7 @@
 TOOLS := $(CURDIR)/.tools
 export PATH := $(TOOLS):$(PATH)
 
-MODULES := . examples/s3gateway benchmarks/etcd
+MODULES := . examples/s3gateway benchmarks/etcd benchmarks/postgresql
 
 CORE_COUNT := $(shell nproc 2>/dev/null || echo 1)
 
@@ -24,7 +24,8 @@ TEST_BINARY := $(CURDIR)/bin/test/cellindex
 # install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
-.PHONY: bench-etcd build build-test-binary check-alerts check-unit dist dist-files generate install-s3-server lint tidy
+.PHONY: bench-cpu-per-call bench-etcd bench-postgresql
+.PHONY: build build-test-binary check-alerts check-unit dist dist-files generate install-s3-server lint tidy
 .PHONY: test test-long test-mutation test-processes test-s3gateway test-simulation test-synctest test-unit
 
 build:
@@ -115,7 +116,11 @@ dist: dist-files
 	tar -C $(DIST) -czf $(DIST)/$(RELEASE).tar.gz $(RELEASE)
 	cd $(DIST) && sha256sum $(RELEASE).tar.gz > $(RELEASE).tar.gz.sha256
 
-# ARGS takes the flags that "bin/bench-etcd -help" lists.
-bench-etcd: build
-	go -C benchmarks/etcd build -o ../../bin/bench-etcd .
-	@bin/bench-etcd $(ARGS)
+# In each benchmark, ARGS takes the flags that ARGS=-help lists.
+bench-etcd bench-postgresql: bench-%: build
+	go -C benchmarks/$* build -o ../../bin/$@ .
+	@bin/$@ $(ARGS)
+
+bench-cpu-per-call: build
+	go build -o bin/$@ ./benchmarks/cpu-per-call
+	@bin/$@ $(ARGS)

@@ -8,6 +8,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/harness"
 )
 
 // maxBatchSize is etcd's default limit of operations in a transaction.
@@ -86,24 +87,11 @@ func (q operationQueue) sendBatches(ctx context.Context, client etcdserverpb.KVC
 		case first := <-q:
 			for waiting := []*queuedOperation{first}; len(waiting) > 0; {
 				var batch []*queuedOperation
-				batch, waiting = splitConflicts(q.appendQueued(waiting))
+				batch, waiting = splitConflicts(harness.AppendQueued(waiting, q, maxBatchSize))
 				sendBatch(ctx, client, batch)
 			}
 		}
 	}
-}
-
-// appendQueued extends operations up to maxBatchSize without blocking.
-func (q operationQueue) appendQueued(operations []*queuedOperation) []*queuedOperation {
-	for len(operations) < maxBatchSize {
-		select {
-		case operation := <-q:
-			operations = append(operations, operation)
-		default:
-			return operations
-		}
-	}
-	return operations
 }
 
 // splitConflicts defers each further write of a key, because a transaction may write a key only once.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
-	"net"
 	"net/url"
 	"os"
 	"path/filepath"
@@ -19,13 +18,14 @@ import (
 	grpccredentials "google.golang.org/grpc/credentials"
 
 	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/harness"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
 const (
 	// memberSubcommand makes this program an etcd member. A memberConfig in JSON follows it.
 	memberSubcommand     = "etcd-member"
-	loopbackHost         = "127.0.0.1"
 	connectionsPerMember = 2
 	backendQuota         = 16 << 30
 )
@@ -33,7 +33,7 @@ const (
 type memberConfig struct {
 	Index     int
 	Directory string
-	Addresses [memberCount]memberAddresses
+	Addresses [harness.MemberCount]memberAddresses
 }
 
 // memberAddresses has a separate HTTP address, because etcd otherwise serves
@@ -44,11 +44,11 @@ func formatMemberName(index int) string { return fmt.Sprintf("etcd-%d", index+1)
 
 func (c memberConfig) certsDirectory() string { return filepath.Join(c.Directory, "etcd-certs") }
 
-// etcdCluster is one cluster, with two ways to call it.
-type etcdCluster struct{ batched, unbatched *system }
+// etcdCluster is one preloaded cluster, with two ways to call it.
+type etcdCluster struct{ batched, unbatched *harness.System }
 
-func (e *experiment) startEtcd(ctx context.Context) (*etcdCluster, error) {
-	config := memberConfig{Directory: e.directory}
+func startEtcd(ctx context.Context, e *harness.Experiment) (*etcdCluster, error) {
+	config := memberConfig{Directory: e.Directory}
 	if err := config.chooseAddresses(); err != nil {
 		return nil, err
 	}
@@ -62,38 +62,39 @@ func (e *experiment) startEtcd(ctx context.Context) (*etcdCluster, error) {
 		if err != nil {
 			return nil, err
 		}
-		e.addCleanup(func() { connection.Close() })
+		e.AddCleanup(func() { connection.Close() })
 		unbatched.clients = append(unbatched.clients, etcdserverpb.NewKVClient(connection))
 	}
 	var members []*devcluster.Process
-	for config.Index = range memberCount {
+	for config.Index = range harness.MemberCount {
 		member, err := config.startProcess()
 		if err != nil {
 			return nil, err
 		}
-		e.addCleanup(member.Kill)
+		e.AddCleanup(member.Kill)
 		members = append(members, member)
 	}
 	unbatchedTarget := newEtcdTarget(unbatched)
 	batchedTarget := unbatchedTarget
 	batchedTarget.store = startBatchedStore(ctx, unbatched.clients)
-	newSystem := func(name string, target etcdTarget) *system {
-		return &system{name: name, members: members, target: target, waitUntilServing: unbatched.waitUntilServing}
+	cluster := harness.Cluster{Name: "etcd", Members: members, WaitUntilServing: unbatched.waitUntilServing}
+	newSystem := func(name string, target etcdTarget) *harness.System {
+		connect := func(context.Context) (bench.Target, func(), error) { return target, func() {}, nil }
+		return &harness.System{Name: name, Load: e.PeakLoad, Connect: connect, SumCPUSeconds: cluster.SumCPUSeconds}
 	}
-	return &etcdCluster{newSystem("batched etcd", batchedTarget), newSystem("unbatched etcd", unbatchedTarget)}, nil
+	started := &etcdCluster{newSystem("batched etcd", batchedTarget), newSystem("unbatched etcd", unbatchedTarget)}
+	return started, e.PreloadAndPin(ctx, cluster, unbatchedTarget)
 }
 
 func (c *memberConfig) chooseAddresses() error {
+	const addressesPerMember = 3
+	addresses, err := harness.ChooseAddresses(addressesPerMember * len(c.Addresses))
+	if err != nil {
+		return err
+	}
 	for i := range c.Addresses {
-		member := &c.Addresses[i]
-		for _, address := range []*string{&member.Peer, &member.GRPC, &member.HTTP} {
-			listener, err := net.Listen("tcp", loopbackHost+":0")
-			if err != nil {
-				return err
-			}
-			defer listener.Close()
-			*address = listener.Addr().String()
-		}
+		own := addresses[addressesPerMember*i:]
+		c.Addresses[i] = memberAddresses{Peer: own[0], GRPC: own[1], HTTP: own[2]}
 	}
 	return nil
 }
@@ -107,7 +108,7 @@ func issueCredentials(directory string) (*security.Credentials, error) {
 	}
 	request := security.CertificateRequest{
 		Identity: security.Identity{Name: "etcd", Role: security.RoleNode},
-		Hosts:    []string{loopbackHost},
+		Hosts:    []string{harness.LoopbackHost},
 		Validity: validity,
 	}
 	if err := security.IssueToDirectory(directory, authority, request); err != nil {
@@ -130,7 +131,7 @@ func (c memberConfig) startProcess() (*devcluster.Process, error) {
 		Name:    name,
 		LogFile: filepath.Join(c.Directory, name+".log"),
 		Command: []string{
-			"env", fmt.Sprintf("GOGC=%d", raisedGCPercent), executable, memberSubcommand, string(encoded),
+			"env", fmt.Sprintf("GOGC=%d", harness.GCPercent), executable, memberSubcommand, string(encoded),
 		},
 	}
 	return process, process.Start()

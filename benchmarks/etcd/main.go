@@ -1,105 +1,76 @@
-// Command etcd compares one cell with a three-member etcd cluster. Both get the
-// same generator, data, cores, sync and mutual TLS, and run alternately. etcd is
-// measured with calls coalesced into transactions, and with one RPC per call. The
-// last line of the output is the comparison as JSON. It requires Linux and taskset.
+// Command etcd compares one cell with a three-member etcd cluster, both with sync and mutual TLS.
+// etcd is measured with calls coalesced into transactions, and with one RPC per call. The last line
+// of the output is the comparison as JSON.
 //
 // It is a separate module, so that cellindex does not depend on etcd's server.
 package main
 
 import (
 	"context"
-	"encoding/json"
 	"flag"
 	"fmt"
 	"os"
-	"os/signal"
-	"runtime/debug"
-	"syscall"
-	"time"
 
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/harness"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
-	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
-const (
-	memberCount = 3
-	// raisedGCPercent is the GOGC of the generator and of etcd.
-	raisedGCPercent = 800
-	startTimeout    = 2 * time.Minute
-)
+// comparison holds ratios of medians, each above 1 when cellindex is better.
+type comparison struct {
+	Workload  string         `json:"workload"`
+	Cellindex harness.Series `json:"cellindex"`
+	// The main comparison is with batched calls, because the cellindex client batches too.
+	Etcd                 harness.Series `json:"etcd,omitzero"`
+	ThroughputRatio      float64        `json:"throughput_ratio,omitzero"`
+	CPUPerOperationRatio float64        `json:"cpu_per_operation_ratio,omitzero"`
 
-type options struct {
-	binary, workload, dataDirectory string
-	objectCount, coresPerMember     int
-	roundCount, concurrency         int
-	warmup, duration, p99Limit      time.Duration
-	rate                            float64
-	skipEtcd, followerReads         bool
+	UnbatchedEtcd                 harness.Series `json:"unbatched_etcd,omitzero"`
+	UnbatchedThroughputRatio      float64        `json:"unbatched_throughput_ratio,omitzero"`
+	UnbatchedCPUPerOperationRatio float64        `json:"unbatched_cpu_per_operation_ratio,omitzero"`
 }
 
-func parseOptions() (o options) {
-	flag.StringVar(&o.binary, "binary", "bin/cellindex", "Path of the cellindex executable")
-	flag.StringVar(&o.workload, "workload", workload.StandardName, "\"standard\" or a workload file")
-	flag.StringVar(&o.dataDirectory, "data-dir", os.TempDir(), "Parent of the temporary data directory")
-	flag.IntVar(&o.objectCount, "objects", 500_000, "Preloaded objects")
-	flag.IntVar(&o.coresPerMember, "cores", 2, "Cores of each of the three servers")
-	flag.IntVar(&o.roundCount, "rounds", 3, "Measurements of each system")
-	flag.IntVar(&o.concurrency, "concurrency", 1024, "Calls in flight at the maximum rate")
-	flag.DurationVar(&o.warmup, "warmup", 2*time.Second, "Unmeasured load before each run")
-	flag.DurationVar(&o.duration, "duration", 10*time.Second, "Measured time of each run")
-	flag.Float64Var(&o.rate, "rate", 0, "Offer this many calls per second, instead of the maximum rate")
-	flag.DurationVar(&o.p99Limit, "p99-limit", 0,
-		"Find the highest open-loop rate with this p99, instead of the maximum rate")
-	flag.BoolVar(&o.skipEtcd, "skip-etcd", false, "Measure only cellindex, to compare two of its versions")
-	flag.BoolVar(&o.followerReads, "follower-reads", false,
-		"Spread reads over the cell's replicas, as they always are for etcd")
-	flag.Parse()
-	return o
-}
+var skipsEtcd = flag.Bool("skip-etcd", false, "Measure only cellindex, to compare two of its versions")
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	var err error
-	if len(os.Args) == 3 && os.Args[1] == memberSubcommand {
-		err = runEtcdMember(ctx, os.Args[2])
-	} else {
-		err = compareSystems(ctx, parseOptions())
-	}
-	stop()
-	if err != nil {
-		fmt.Fprintln(os.Stderr, "Error:", err)
-		os.Exit(1)
-	}
+	bench.RunMain(func(ctx context.Context) error {
+		if len(os.Args) == 3 && os.Args[1] == memberSubcommand {
+			return runEtcdMember(ctx, os.Args[2])
+		}
+		options := harness.Options{Workload: workload.StandardName, ObjectCount: 500_000, CoresPerMember: 2, TLS: true}
+		options.AddFlags()
+		flag.Float64Var(&options.PeakLoad.Rate, "rate", 0,
+			"Offer this many calls per second, instead of the maximum rate")
+		flag.Parse()
+		return harness.Run(ctx, options, compareSystems)
+	})
 }
 
-func compareSystems(ctx context.Context, o options) error {
-	if o.roundCount < 1 || o.coresPerMember < 1 {
-		return fmt.Errorf("-rounds is %d and -cores is %d, expected at least 1", o.roundCount, o.coresPerMember)
-	}
-	debug.SetGCPercent(raisedGCPercent)
-	spec, err := workload.LoadSpec(o.workload)
+func compareSystems(ctx context.Context, e *harness.Experiment) (*comparison, error) {
+	started, err := e.StartCell(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	e := &experiment{options: o}
-	e.dataset, err = workload.NewDataset(spec, o.objectCount)
+	cell := started.NewBatchingSystem(1, e.PeakLoad)
+	if *skipsEtcd {
+		err := e.MeasureAlternately(ctx, cell)
+		return &comparison{Workload: e.Workload, Cellindex: cell.Results}, err
+	}
+	etcd, err := startEtcd(ctx, e)
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("prepare etcd: %w", err)
 	}
-	e.cores, err = devcluster.AssignCores(memberCount, o.coresPerMember)
-	if err != nil {
-		return err
+	if err := e.MeasureAlternately(ctx, cell, etcd.batched, etcd.unbatched); err != nil {
+		return nil, err
 	}
-	e.directory, err = os.MkdirTemp(o.dataDirectory, "bench-etcd-")
-	if err != nil {
-		return err
+	result := &comparison{
+		Workload:      e.Workload,
+		Cellindex:     cell.Results,
+		Etcd:          etcd.batched.Results,
+		UnbatchedEtcd: etcd.unbatched.Results,
 	}
-	defer os.RemoveAll(e.directory)
-	defer e.runCleanups()
-
-	result, err := e.run(ctx)
-	if err != nil {
-		return err
-	}
-	return json.NewEncoder(os.Stdout).Encode(result)
+	result.ThroughputRatio, result.CPUPerOperationRatio = cell.Results.ComputeRatios(result.Etcd)
+	result.UnbatchedThroughputRatio, result.UnbatchedCPUPerOperationRatio =
+		cell.Results.ComputeRatios(result.UnbatchedEtcd)
+	return result, nil
 }

@@ -53,13 +53,6 @@ func reportSummary(b *testing.B, summary bench.Summary) {
 	}
 }
 
-// BenchmarkUnbatchedCalls has the region's rate per node, from so many clients that calls share no packet.
-func BenchmarkUnbatchedCalls(b *testing.B) {
-	load := newOpenLoop(3 * 6250)
-	load.ClientCount = 384
-	reportSummary(b, startRegion(b, 8, 4).StartLoad(load).WaitForResult().Summarize(0))
-}
-
 func BenchmarkSaturation(b *testing.B) {
 	reportSummary(b, startRegion(b, 8, 4).StartLoad(newClosedLoop(512)).WaitForResult().Summarize(0))
 }

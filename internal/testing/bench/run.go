@@ -41,6 +41,8 @@ type RunConfig struct {
 	GarbageCollector *GarbageCollector
 	// MeasureUsage, if set, runs during the measured interval.
 	MeasureUsage func(ctx context.Context, start, end time.Time) *ServerUsage
+	// Sleep, if set, replaces time.Sleep in the wait for an arrival.
+	Sleep func(time.Duration)
 }
 
 // Validate returns an error that names the first invalid setting.
@@ -119,6 +121,9 @@ func Prepare(ctx context.Context, target Target, config RunConfig) (*PreparedRun
 	err := config.Validate()
 	if err != nil {
 		return nil, err
+	}
+	if config.Sleep == nil {
+		config.Sleep = time.Sleep
 	}
 	prepared := &PreparedRun{target: target, config: &config, recorder: newRecorder(target, &config)}
 	if config.ProbeCells {

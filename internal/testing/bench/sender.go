@@ -72,7 +72,7 @@ func (s *sender) runOpenLoop(ctx context.Context, start, end time.Time) {
 	done := pending.Done
 	scheduledAt := s.drawArrival(start, time.Now())
 	for ; scheduledAt.Before(end) && ctx.Err() == nil; scheduledAt = s.drawArrival(start, scheduledAt) {
-		time.Sleep(time.Until(scheduledAt))
+		s.config.Sleep(time.Until(scheduledAt))
 		if lag := time.Since(scheduledAt); lag > s.config.Timeout/2 {
 			dropped = append(dropped, backlog{scheduledAt, scheduledAt.Add(lag)})
 			scheduledAt = scheduledAt.Add(lag)

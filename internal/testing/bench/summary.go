@@ -140,6 +140,16 @@ func (r *Result) Summarize(windowSeconds int) Summary {
 	return summary
 }
 
+// FindPercentiles returns the region's percentiles of operation, which are zero if it did not run.
+func (s *Summary) FindPercentiles(operation workload.Operation) Percentiles {
+	for _, row := range s.Operations {
+		if row.Operation == operation.String() {
+			return row.Region
+		}
+	}
+	return Percentiles{}
+}
+
 // AddFloor sets the floor of each operation from a run of the null service, unless it
 // has one with a lower p99. The null service's PUT is the floor of DELETE too.
 func (s *Summary) AddFloor(floor Summary) {

@@ -19,6 +19,9 @@ const (
 	healthTimeout = 5 * time.Second
 )
 
+// Binary returns the path of the cellindex executable that the region was started with.
+func (r *Region) Binary() string { return r.config.Binary }
+
 // Endpoints returns the address of every node.
 func (r *Region) Endpoints() []string { return ListAddresses(r.Nodes...) }
 

@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"os"
 	"os/exec"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -47,12 +48,23 @@ func AssignCores(serverCount, coresPerServer int) (assignment CoreAssignment, _ 
 	return assignment, nil
 }
 
+// ShareServerCores returns an assignment in which each server has the cores of all servers.
+func (a CoreAssignment) ShareServerCores() CoreAssignment {
+	a.serverCores = slices.Repeat([][]string{slices.Concat(a.serverCores...)}, len(a.serverCores))
+	return a
+}
+
+// PinServer confines the later starts of server to the cores of serverIndex.
+func (a CoreAssignment) PinServer(serverIndex int, server *Process) {
+	prefix := []string{"taskset", "--cpu-list", strings.Join(a.serverCores[serverIndex], ",")}
+	server.Command = append(prefix, server.Command...)
+}
+
 // RestartPinned restarts each server on its cores. Later starts use them too.
 func (a CoreAssignment) RestartPinned(servers []*Process) error {
 	KillAll(servers...)
 	for i, server := range servers {
-		prefix := []string{"taskset", "--cpu-list", strings.Join(a.serverCores[i], ",")}
-		server.Command = append(prefix, server.Command...)
+		a.PinServer(i, server)
 	}
 	return StartAll(servers...)
 }

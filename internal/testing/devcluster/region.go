@@ -42,7 +42,9 @@ type Config struct {
 	BackupURL string
 	// NodeArguments are appended to every "node start" command, and InitArguments to "init".
 	NodeArguments, InitArguments []string
-	Logger                       *slog.Logger
+	// PrepareNode, if set, may change the Command of each node before its first start.
+	PrepareNode func(*Process) error
+	Logger      *slog.Logger
 }
 
 // Region is a running region. AddNode must not run concurrently with other uses.
@@ -217,6 +219,11 @@ func (r *Region) startProcess(process *Process, role security.Role, httpPort int
 	}
 	process.HTTPURL, process.Command = scheme+formatAddress(httpPort), append([]string{r.config.Binary}, arguments...)
 	process.LogFile, process.logger = r.getPath("logs", process.Name+".log"), r.config.Logger
+	if role == security.RoleNode && r.config.PrepareNode != nil {
+		if err := r.config.PrepareNode(process); err != nil {
+			return err
+		}
+	}
 	return process.Start()
 }
 

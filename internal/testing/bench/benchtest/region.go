@@ -5,13 +5,11 @@ package benchtest
 
 import (
 	"cmp"
-	"strconv"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/testing/bench/workload"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
@@ -49,33 +47,20 @@ func (r *Region) RequireCLIWithoutTimeout(arguments ...string) {
 	require.NoError(r.t, err, "%s", output[max(0, len(output)-outputTailSize):])
 }
 
-// Dataset selects a data set and its workload.
-type Dataset struct {
-	// WorkloadFile is empty for the standard workload.
-	WorkloadFile string
-	ObjectCount  int
-}
-
 // SingleBucket is the only bucket of a data set from NewSingleBucketDataset.
 const SingleBucket = "single-0/bucket-0"
 
 // NewSingleBucketDataset returns the standard mix on SingleBucket, for a package directly under test/.
 func NewSingleBucketDataset(objectCount int) Dataset {
-	return Dataset{"../../examples/workloads/single-bucket.yaml", objectCount}
-}
-
-func (d Dataset) formatFlags() []string {
-	return []string{
-		"--workload", cmp.Or(d.WorkloadFile, workload.StandardName), "--objects", strconv.Itoa(d.ObjectCount),
-	}
+	return Dataset{WorkloadFile: "../../examples/workloads/single-bucket.yaml", ObjectCount: objectCount}
 }
 
 // Preload creates the buckets and objects of dataset.
 func (r *Region) Preload(dataset Dataset) {
-	r.RequireCLIWithoutTimeout(append([]string{"bench", "preload"}, dataset.formatFlags()...)...)
+	r.RequireCLIWithoutTimeout(append([]string{"bench", "preload"}, dataset.FormatFlags()...)...)
 }
 
 // Audit requires that every object of dataset is present and correct.
 func (r *Region) Audit(dataset Dataset) {
-	r.RequireCLIWithoutTimeout(append([]string{"bench", "audit"}, dataset.formatFlags()...)...)
+	r.RequireCLIWithoutTimeout(append([]string{"bench", "audit"}, dataset.FormatFlags()...)...)
 }

@@ -1,0 +1,192 @@
+// Command cpu-per-call measures a cellindex executable under many independent clients, whose calls share no
+// packet. The executable provides both the nodes and the generators. Each data node has cores of its own.
+// The last line of the output is the result as JSON. It requires Linux and taskset.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"log/slog"
+	"math"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/generators"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+)
+
+const (
+	replicasPerCell = 3
+	// ratePerGenerator is a sixth of the rate at which a generator with many clients falls behind.
+	ratePerGenerator = 4000
+	// peakGeneratorCount is the default for a closed loop.
+	peakGeneratorCount = 8
+	startTimeout       = 2 * time.Minute
+)
+
+type options struct {
+	binary, dataDirectory, profileDirectory  string
+	nodeFlags, generatorFlags                string
+	nodeCount, coresPerNode, replicasPerNode int
+	basePort                                 int
+	ratePerNode                              float64
+	roundTrip, connectTime                   time.Duration
+	tls                                      bool
+	load                                     generators.Load
+}
+
+func parseOptions() (o options, _ error) {
+	flag.StringVar(&o.binary, "binary", "bin/cellindex", "Path of the cellindex executable")
+	flag.IntVar(&o.nodeCount, "nodes", 6, "Data nodes")
+	flag.IntVar(&o.coresPerNode, "cores", 2, "Cores of each data node; the generators get the remaining ones")
+	flag.IntVar(&o.replicasPerNode, "replicas-per-node", 8, "Replicas of data cells on each node")
+	flag.Float64Var(&o.ratePerNode, "rate-per-node", 4000,
+		"Calls per second and data node; 0 finds the peak, with -concurrency calls in flight")
+	flag.DurationVar(&o.roundTrip, "round-trip", 0, "Round trip to add to every connection of clients and nodes")
+	flag.BoolVar(&o.tls, "tls", true, "Use mutual TLS")
+	flag.IntVar(&o.load.ClientCount, "clients", 384, "Clients, each with its own connections")
+	concurrency := flag.Int("concurrency", 1024, "Calls in flight of all clients together, with -rate-per-node 0")
+	flag.IntVar(&o.load.GeneratorCount, "generators", 0,
+		fmt.Sprintf("Generator processes (default: one per %d calls/s, or %d for the peak)",
+			ratePerGenerator, peakGeneratorCount))
+	flag.StringVar(&o.load.Dataset.WorkloadFile, "workload", "", "Workload file (default: the standard workload)")
+	flag.IntVar(&o.load.Dataset.ObjectCount, "objects", 2_000_000, "Preloaded objects")
+	flag.DurationVar(&o.connectTime, "connect-time", 8*time.Second,
+		"Time for all clients to connect; any excess shortens the warm-up")
+	flag.DurationVar(&o.load.Warmup, "warmup", 5*time.Second, "Unmeasured load before the run")
+	flag.DurationVar(&o.load.Duration, "duration", 20*time.Second, "Measured time")
+	flag.StringVar(&o.dataDirectory, "data-dir", devcluster.DefaultScratchParent,
+		"Parent of the temporary data directory")
+	flag.IntVar(&o.basePort, "base-port", 0, "First port of the region (default: free ports)")
+	flag.StringVar(&o.profileDirectory, "profile-dir", "",
+		"Save a CPU and an allocation profile of each data node in this directory, which adds to the CPU time")
+	flag.StringVar(&o.nodeFlags, "node-flags", "", "More flags for \"cellindex node start\"")
+	flag.StringVar(&o.generatorFlags, "generator-flags", "", "More flags for \"cellindex bench\"")
+	flag.Parse()
+
+	switch {
+	case flag.NArg() > 0:
+		return o, fmt.Errorf("unexpected argument %q; -binary selects the executable", flag.Arg(0))
+	case min(o.nodeCount, o.coresPerNode, o.replicasPerNode, o.load.ClientCount, *concurrency) < 1:
+		return o, errors.New("-nodes, -cores, -replicas-per-node, -clients and -concurrency must be at least 1")
+	case o.ratePerNode < 0 || o.roundTrip < 0 || o.load.GeneratorCount < 0:
+		return o, errors.New("-rate-per-node, -round-trip and -generators must not be negative")
+	case o.nodeCount*o.replicasPerNode%replicasPerCell != 0:
+		return o, fmt.Errorf("-nodes times -replicas-per-node is %d, expected a multiple of %d",
+			o.nodeCount*o.replicasPerNode, replicasPerCell)
+	}
+	load := &o.load
+	load.Rate, load.ExtraFlags = o.ratePerNode*float64(o.nodeCount), strings.Fields(o.generatorFlags)
+	if load.GeneratorCount == 0 {
+		load.GeneratorCount = peakGeneratorCount
+		if load.Rate > 0 {
+			load.GeneratorCount = int(math.Ceil(load.Rate / ratePerGenerator))
+		}
+		load.GeneratorCount = min(load.GeneratorCount, load.ClientCount)
+	}
+	load.Concurrency = max(1, *concurrency/load.GeneratorCount)
+	return o, nil
+}
+
+func main() {
+	bench.RunMain(func(ctx context.Context) error {
+		if len(os.Args) == 4 && os.Args[1] == relaySubcommand {
+			return runRelay(os.Args[2], os.Args[3])
+		}
+		o, err := parseOptions()
+		if err != nil {
+			return err
+		}
+		return o.runBenchmark(ctx)
+	})
+}
+
+func (o options) runBenchmark(ctx context.Context) error {
+	directory, err := devcluster.CreateScratchDirectory(o.dataDirectory)
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(directory)
+	relays := &relayGroup{}
+	defer relays.killProcesses()
+	region, err := o.startRegion(ctx, filepath.Join(directory, "region"), relays)
+	if err != nil {
+		return err
+	}
+	defer region.Stop()
+	// The data is discarded, so the nodes need not transfer their leaderships.
+	defer devcluster.KillAll(region.Processes()...)
+	preloadArguments := append([]string{"bench", "preload"}, o.load.Dataset.FormatFlags()...)
+	if _, err := region.RunCommand(ctx, preloadArguments...); err != nil {
+		return err
+	}
+
+	o.load.StartTime = time.Now().Add(o.connectTime + o.load.Warmup).Truncate(time.Second)
+	run := generators.Start(region, o.load, directory)
+	defer run.Stop()
+	concurrent.SleepUntil(ctx, o.load.StartTime)
+	if err := relays.startMeasurement(); err != nil {
+		return err
+	}
+	usage, err := measureNodes(ctx, region, o.load, o.profileDirectory)
+	if err != nil {
+		return err
+	}
+	merged, err := run.MergeResults()
+	if err != nil {
+		return err
+	}
+	relayDelays, err := relays.finishMeasurement()
+	if err != nil {
+		return err
+	}
+	summary := merged.Summarize(0)
+	if err := summary.CheckCalls(); err != nil {
+		return fmt.Errorf("%w: %q", err, summary.ErrorSamples)
+	}
+	return errors.Join(o.newReport(summary, usage, relayDelays).writeTo(os.Stdout), summary.CheckSendLag())
+}
+
+// startRegion leaves the control nodes, the generators and the relays on the cores that no data node has.
+func (o options) startRegion(ctx context.Context, directory string, relays *relayGroup) (*devcluster.Region, error) {
+	cores, err := devcluster.AssignCores(o.nodeCount, o.coresPerNode)
+	if err != nil {
+		return nil, err
+	}
+	if err := cores.PinGenerators(); err != nil {
+		return nil, err
+	}
+	pinnedCount := 0
+	prepareNode := func(node *devcluster.Process) error {
+		if !node.ControlOnly {
+			cores.PinServer(pinnedCount, node)
+			pinnedCount++
+		}
+		if o.roundTrip == 0 {
+			return nil
+		}
+		address, err := relays.addRelay(node.Address, o.roundTrip/2)
+		node.Command = append(node.Command, "--advertise", address)
+		return err
+	}
+	layout := devcluster.DefaultLayout
+	layout.NodeCount, layout.RackCount, layout.BasePort = o.nodeCount, o.nodeCount, o.basePort
+	layout.CellCount = o.nodeCount * o.replicasPerNode / replicasPerCell
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	return devcluster.Start(ctx, devcluster.Config{
+		Layout:        layout,
+		Binary:        o.binary,
+		DataDirectory: directory,
+		TLS:           o.tls,
+		NodeArguments: strings.Fields(o.nodeFlags),
+		PrepareNode:   prepareNode,
+		Logger:        slog.Default(),
+	})
+}

@@ -1,0 +1,99 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/testing/bench/generators"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+)
+
+// nodeUsage is the sum over all data nodes.
+type nodeUsage struct {
+	cpuSeconds, systemSeconds float64
+	// writtenBytes counts direct writes and dirtied pages, but not the file system's journal.
+	writtenBytes float64
+}
+
+// addCounters adds the nodes' counters to u, multiplied by sign.
+func (u *nodeUsage) addCounters(nodes []*devcluster.Process, sign float64) error {
+	for _, node := range nodes {
+		process, err := procfs.NewProc(node.PID())
+		if err != nil {
+			return fmt.Errorf("%w; the log of %s ends with:\n%s", err, node.Name, node.ReadLogTail())
+		}
+		stat, err := process.Stat()
+		if err != nil {
+			return err
+		}
+		counters, err := process.IO()
+		if err != nil {
+			return err
+		}
+		u.cpuSeconds += sign * stat.CPUTime()
+		u.systemSeconds += sign * procfs.ProcStat{STime: stat.STime}.CPUTime()
+		u.writtenBytes += sign * (float64(counters.WriteBytes) - float64(counters.CancelledWriteBytes))
+	}
+	return nil
+}
+
+// measureNodes returns the usage from now until the end of load. It saves profiles unless profileDirectory is empty.
+func measureNodes(
+	ctx context.Context, region *devcluster.Region, load generators.Load, profileDirectory string,
+) (usage nodeUsage, _ error) {
+	nodes := region.ListDataNodes()
+	if err := usage.addCounters(nodes, -1); err != nil {
+		return usage, err
+	}
+	var downloads errgroup.Group
+	if profileDirectory != "" {
+		httpClient := &http.Client{Transport: &http.Transport{TLSClientConfig: region.Credentials.ClientConfig()}}
+		for _, node := range nodes {
+			for _, kind := range []string{"profile", "allocs"} {
+				url := fmt.Sprintf("%s/debug/pprof/%s?seconds=%d", node.HTTPURL, kind, load.Duration/time.Second)
+				path := filepath.Join(profileDirectory, node.Name+"."+kind)
+				downloads.Go(func() error { return downloadFile(ctx, httpClient, url, path) })
+			}
+		}
+	}
+	concurrent.SleepUntil(ctx, load.StartTime.Add(load.Duration))
+	if err := usage.addCounters(nodes, 1); err != nil {
+		return usage, err
+	}
+	if err := downloads.Wait(); err != nil {
+		return usage, err
+	}
+	return usage, ctx.Err()
+}
+
+func downloadFile(ctx context.Context, httpClient *http.Client, url, path string) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return err
+	}
+	response, err := httpClient.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	content, err := io.ReadAll(response.Body)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusOK {
+		return fmt.Errorf("GET %s: %s: %s", url, response.Status, content)
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o755); err != nil {
+		return err
+	}
+	return os.WriteFile(path, content, 0o644)
+}

@@ -1,0 +1,68 @@
+# A CPU budget per stage, and the benchmarks that check it
+
+## The problem
+
+At 6d4c551 a call that shares no packet costs the nodes three times its roofline, and the target is half of today's cost.
+The profile is flat: the largest stage is 22%, and the best unsafe spikes together saved 20 to 29%. No single change
+reaches the target, so each stage needs a limit of its own, and a benchmark that takes less than a minute.
+
+## The budget
+
+The measured columns are profiles of 6d4c551 on a busy 8-core EPYC VM, where CPU times were about 1.5 times those of an
+idle one. **Compare shares and ratios, not microseconds.** *Unbatched* is 3 nodes of 2 cores with 8 cells, 2 million
+objects, TLS, 384 clients and 10,000 calls/s. *Saturated* is 3 nodes of 1 core and one client with 1,024 calls in flight.
+The budgets are an allocation of the targets, and no measurement.
+
+| Node CPU per call, µs | Unbatched | Budget | Saturated | Budget | What has to change |
+|---|---|---|---|---|---|
+| Kernel network | 57.6 | 35 | 2.2 | 1.5 | 3.2 segments sent become 2.2 exchanges, which cost a C program 32 |
+| Log syncs | 32.8 | 11 | 2.8 | 1.5 | 0.55 syncs become 0.3, by one group commit per node. Those cost a C program 10 to 13 |
+| Pebble reads | 31.6 | 15 | 19.2 | 8 | A point read without a merging iterator, and a cheaper LIST |
+| Pebble apply | 25.9 | 12 | 12.8 | 5.5 | Fewer keys and bytes than 505 per write |
+| Flush and compaction | 0 | 2 | 3.4 | 1 | Other unbatched windows had 5.7 and 17. Two settings gave 9x in a harness |
+| Scheduler, epoll and event loop | 23.4 | 11 | 1.8 | 1 | Fewer wake-ups than 0.9 to 1.2 context switches |
+| Call server, admission, codec and cell logic | 22.4 | 14 | 10.6 | 5 | Fewer passes through the queue than a GET's seven |
+| Raft | 20.9 | 9 | 3.2 | 1.5 | Fewer than 2 messages: no round for a read, and shared heartbeats |
+| Transport | 15.0 | 7 | 0.7 | 0.5 | Frames that cells share |
+| Allocation and GC | 14.0 | 5 | 4.6 | 1.5 | 73 allocations become 25, and 25 become 8 |
+| TLS | 13.2 | 7 | 1.0 | 0 | Fewer records. The comparison with PostgreSQL has no TLS |
+| Background and page faults | 2.3 | 2 | 1.2 | 1 | |
+| **Total** | **259** | **130** | **63.5** | **28** | |
+
+- The unbatched total is half of today's. The roofline is 85: 32 for exchanges, 10 for syncs, 2 for AES-GCM, and 41 for
+  storage and cell logic at their saturated cost.
+- The saturated total is twice the peak of PostgreSQL, which is 1.1 to 1.3 times that of 6d4c551: 63.5 / 2.2 = 29, and
+  63.5 / 2.6 = 24 at the worse end. Storage is 35.4 of today's 63.5, so no change to the network or the log can reach it.
+- At 1,300 calls/s per node, [a call cost 479 µs](where-time-goes.md) against 184 at 6,400, with as many syncs per second.
+  That load has no profile by stage yet, and so no budget but its total: half.
+
+| Client CPU per call, unbatched, µs | Today | Budget | What has to change |
+|---|---|---|---|
+| Library | 37 | 16 | 12 are the monitor's timer of 10 ms |
+| Kernel network | 23 | 27 | Asking a majority added 15% to the client's total in a spike |
+| Scheduler and epoll | 17 | 12 | |
+| Transport | 13 | 8 | |
+| TLS | 8 | 8 | |
+| Codec, allocation and page faults | 15.5 | 9 | |
+| Generator | 3 | 3 | |
+| **Total**; today's includes 1.5 that no stage has | **118** | **83** | 0.7 times today's |
+
+## The benchmarks
+
+[The manual](../docs/scenarios.md#independent-clients) has the commands. They were checked only for function, on a machine
+with a load average of 600 to 2,000, so this entry has no result of theirs.
+
+| Question | Options | Choice |
+|---|---|---|
+| How to add a round trip without netem | Delay each socket write in the node, as a spike did. That needs a patched binary, and charges the timers to the node | A TCP relay at each node's `--advertise` address, which works with any release. The relay acknowledges segments itself, so TCP sees no delay, and a connect is not delayed |
+| How many relays | One in the benchmark's process was built first. 384 clients and 8 cells opened 3,700 connections, at two descriptors each, so 50 cells would exceed a limit of 20,000 | One process per node |
+| How to wait 1.5 ms | `time.Sleep` waits in whole milliseconds in an idle process. `nanosleep` occupies a thread per waiting segment | A `timerfd` in the runtime's poller. The comparisons with peers use it for arrivals too, because 1 ms is half of PostgreSQL's p99 |
+| The send lag of 12 to 30 ms from 24,000 calls/s | More senders in `cellindex bench`, which has one per 50,000 calls/s. That this is the cause is a guess. Two releases would then have different generators | One process per 4,000 calls/s, and an unchanged `cellindex bench`. Its timers add about 0.5 ms to a p50, in both releases |
+| Which PostgreSQL | Debian 12 has version 15, which needs a second index lookup to record a write's garbage | Version 18 or later, with `RETURNING old` |
+| How to find the CPU time of PostgreSQL's processes | A scan of `/proc` was built first. On one generator core, it raised the send lag's p99 to 12 to 18 ms in PostgreSQL's rounds, against 2 to 5 in the cell's | The PIDs of `pg_stat_activity` |
+| Cold caches | PostgreSQL is prewarmed, and the cell is restarted on its cores | Every object of the cell is read once after the restart. So is every object of etcd |
+| Background work in the other system's round | In an earlier comparison, idle regions took 0.19 of PostgreSQL's 3 cores | Clients connect for each round, and the next round waits until the servers are idle |
+
+The earlier comparison with PostgreSQL drew keys by Zipf 0.99 over all buckets, so its hottest key had 6% of the calls.
+`standard` draws a bucket first, and its hottest key has under 1%. PostgreSQL then waits less for row locks, so the ratios
+of 6d4c551 must be measured again with `-binary`.
