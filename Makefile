@@ -104,11 +104,14 @@ DIST := dist
 # The API's definition, the manual, and every file to which the manual links.
 RELEASE_FILES = README.md CHANGELOG.md $(wildcard api/cellindex/v1/*.proto) client/example_test.go deploy docs \
 	examples internal/testing/bench/workload/standard.yaml journal scenarios
+# The source of the Go client, against which the gateway in examples/ is built.
+CLIENT_PACKAGES = $(shell go list -deps -f '{{with .Module}}{{if .Main}}{{$$.ImportPath}}{{end}}{{end}}' ./client/...)
+CLIENT_FILES = go.mod go.sum $(filter-out %_test.go,$(wildcard $(CLIENT_PACKAGES:github.com/vokara/cellindex/%=%/*.go)))
 
 dist-files:
 	rm -rf $(DIST)/$(RELEASE)
 	mkdir -p $(DIST)/$(RELEASE)
-	cp -r --parents $(RELEASE_FILES) $(DIST)/$(RELEASE)
+	cp -r --parents $(RELEASE_FILES) $(CLIENT_FILES) $(DIST)/$(RELEASE)
 
 dist: dist-files
 	go build -trimpath -ldflags '-X github.com/vokara/cellindex/internal/cli.releaseVersion=$(VERSION)' \

@@ -20,12 +20,23 @@ var (
 	punctuationPattern     = regexp.MustCompile(`[^\w -]`)
 )
 
-func TestReleaseHasTheAPIDefinitionAndNoDeadLink(t *testing.T) {
+// copyReleaseFiles returns a directory with all files of the tarball but the binary.
+func copyReleaseFiles(t *testing.T) string {
 	directory := t.TempDir()
 	output, err := exec.Command("make", "-C", "../..", "dist-files", "DIST="+directory, "RELEASE=test").CombinedOutput()
 	require.NoError(t, err, "%s", output)
+	return filepath.Join(directory, "test")
+}
 
-	require.FileExists(t, filepath.Join(directory, "test/api/cellindex/v1/index.proto"))
+func TestGatewayBuildsFromTheRelease(t *testing.T) {
+	gatewayDirectory := filepath.Join(copyReleaseFiles(t), "examples/s3gateway")
+	output, err := exec.Command("go", "-C", gatewayDirectory, "build", "-o", os.DevNull).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+}
+
+func TestReleaseHasTheAPIDefinitionAndNoDeadLink(t *testing.T) {
+	directory := copyReleaseFiles(t)
+	require.FileExists(t, filepath.Join(directory, "api/cellindex/v1/index.proto"))
 	require.NoError(t, filepath.WalkDir(directory, func(path string, _ fs.DirEntry, err error) error {
 		if filepath.Ext(path) == ".md" {
 			checkRelativeLinks(t, path)
