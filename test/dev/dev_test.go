@@ -121,6 +121,14 @@ func TestDevRegion(t *testing.T) {
 	})
 }
 
+func TestDevLeavesTheCacheSizeToAGivenMemoryBudget(t *testing.T) {
+	region, _ := startDev(t, t.TempDir(), "--base-port=0", "--nodes=3", "--cells=1", "--node-flag=--memory-budget=256MiB")
+	require.NotEmpty(t, region.Nodes)
+	for _, node := range region.Nodes {
+		require.NotContains(t, node.Command, "--cache-size")
+	}
+}
+
 func startProcess(t *testing.T, arguments ...string) (stop func() error) {
 	command := exec.Command(arguments[0], arguments[1:]...)
 	command.Stderr = t.Output()

@@ -174,13 +174,16 @@ func (r *Region) startNode(node *Process, port int) error {
 	for i := range maxJoinAddressCount {
 		joinAddresses = append(joinAddresses, formatAddress(r.getNodePort(r.config.NodeCount+controlNodeCount-1-i)))
 	}
-	// By default each node would size its cache for a machine of its own.
-	cacheSize := resources.GetMemoryBytes() / 3 / int64(r.config.NodeCount)
 	node.Address, node.DataDirectory = formatAddress(port), r.getPath(node.Name)
 	arguments := []string{
 		"node", "start", "--name", node.Name, "--rack", node.Rack, "--data-dir", node.DataDirectory,
 		"--listen", node.Address, "--http-listen", formatAddress(port + 1),
-		"--join", strings.Join(joinAddresses, ","), "--cache-size", fmt.Sprint(cacheSize),
+		"--join", strings.Join(joinAddresses, ","),
+	}
+	if !slices.ContainsFunc(r.config.NodeArguments, isMemoryBudgetFlag) {
+		// By default each node would size its cache for a machine of its own.
+		cacheSize := resources.GetMemoryBytes() / 3 / int64(r.config.NodeCount)
+		arguments = append(arguments, "--cache-size", fmt.Sprint(cacheSize))
 	}
 	if node.Zone = r.config.FindZone(node.Rack); node.Zone != "" {
 		arguments = append(arguments, "--zone", node.Zone)
@@ -190,6 +193,11 @@ func (r *Region) startNode(node *Process, port int) error {
 	}
 	r.Nodes = append(r.Nodes, node)
 	return r.startProcess(node, security.RoleNode, port+1, append(arguments, r.config.NodeArguments...))
+}
+
+func isMemoryBudgetFlag(argument string) bool {
+	name, _, _ := strings.Cut(argument, "=")
+	return name == "--memory-budget"
 }
 
 func (r *Region) startRouter(ctx context.Context) error {
