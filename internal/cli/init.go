@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/health/grpc_health_v1"
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -20,6 +21,9 @@ import (
 const (
 	servingPollInterval    = 100 * time.Millisecond
 	acknowledgementTimeout = 5 * time.Second
+	// firstWaitMessageDelay keeps init silent if it is started together with the nodes.
+	firstWaitMessageDelay = time.Second
+	waitMessageInterval   = 15 * time.Second
 )
 
 func newInitCommand(env *environment) *cobra.Command {
@@ -144,6 +148,29 @@ func describeInitialization(region *cellindexv1.InitializeRegionResponse) string
 	return text
 }
 
+// waitForEndpoint returns once any server answers at address, and meanwhile prints why none does.
+func waitForEndpoint(ctx context.Context, env *environment, connection *grpc.ClientConn, address string) error {
+	var failure error
+	for messageTime := time.Now().Add(firstWaitMessageDelay); ; {
+		callContext, cancel := context.WithTimeout(ctx, endpointTimeout)
+		_, err := grpc_health_v1.NewHealthClient(connection).Check(callContext, &grpc_health_v1.HealthCheckRequest{})
+		cancel()
+		if code := status.Code(err); code != codes.Unavailable && code != codes.DeadlineExceeded {
+			return nil // The next call reports any other error.
+		}
+		if failure == nil || ctx.Err() == nil {
+			failure = simplifyRPCError(err)
+		}
+		if time.Now().After(messageTime) {
+			fmt.Fprintf(env.stderr, "Waiting for a node at %s: %v\n", address, failure)
+			messageTime = time.Now().Add(waitMessageInterval)
+		}
+		if !concurrent.Sleep(ctx, servingPollInterval) {
+			return fmt.Errorf("no node answers at %s: %w", address, failure)
+		}
+	}
+}
+
 func initializeRegion(
 	ctx context.Context, env *environment, request *cellindexv1.InitializeRegionRequest,
 ) (*cellindexv1.InitializeRegionResponse, error) {
@@ -151,6 +178,9 @@ func initializeRegion(
 	defer pool.Close()
 	connection, err := pool.Get(request.Addresses[0])
 	if err != nil {
+		return nil, err
+	}
+	if err := waitForEndpoint(ctx, env, connection, request.Addresses[0]); err != nil {
 		return nil, err
 	}
 	service := cellindexv1.NewBootstrapServiceClient(connection)
