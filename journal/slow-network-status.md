@@ -7,15 +7,37 @@ An independent tester of the core delayed all round trips between nodes to 2.4 s
 
 **Cause.** A node had 2 s for its report, while a cell keeps its leader with round trips of up to 5 s.
 
-**Attempt, undone.** If a cell seems not to serve and one of its voters has not answered, the observer asked the silent nodes again, for 5 s or half of
+**First attempt, undone.** If a cell seems not to serve and one of its voters has not answered, the observer asked the silent nodes again, for 5 s or half of
 the caller's remaining time. The control leader's own rounds keep their 2 s.
 
 That fixed the case, but a real outage then took 7 s instead of 2 s to report. A second tester showed two regressions. With two voters paused, the
 scrape of the region's metrics timed out, so `CellindexCellUnavailable` fired after 34 s instead of 24 s (`region-scrape-times-out`). During a failover, `status` merged reports
 that were 7 s apart, and printed a state that never existed (`status-stale-after-failover`). Both follow an ordinary pause, which is far more common than such round trips.
 
-**Options, not built.** A longer first timeout would slow every `status` during the pause of one node. Reading the observer's own report
-locally leaves the other voters missing. The round trip that the observer's replicas measure is unknown on a spare node.
+**Options, not built.**
 
-**Tests.** `TestKnownIssueStatusCallsACellOnASlowNetworkUnavailable`, and `TestStatusReportsASilentCellWithinTheReportTimeout`, which failed with the
-attempt.
+| Option | Why not |
+|---|---|
+| A longer first timeout | It slows every `status` during the pause of one node |
+| Reading the observer's own report locally | The other voters are still missing |
+| The round trip that the observer's replicas measure | It is unknown on a spare node |
+| The duration of gossip calls | They time out after 1 s, so they measure nothing above it |
+| Waiting while the node's own calls still arrive | A one-way partition would cause the long wait |
+| Asking through another node | It does not help if all links are slow |
+| Pinging every node all the time | A million connections with 1,000 nodes, for a rare fault |
+
+**Decision.** During its first 2 s a slow link and a partition look the same, so no wait within one `status` can separate them. The evidence has to be
+older than the call. A gossip call that times out, or a report that takes 1 s, starts a probe of that node: two consecutive health checks of at most 5 s each.
+Only if both succeed and both take at least 1 s does the node get its round trip in addition to the 2 s. A silent node fails the probe, and a node that
+resumes from a pause answers the second check at once, so neither lengthens a later `status`. With one check instead of two, the `status` after a pause took 4.07 s.
+A healthy region sends no probe. A node that has not been probed gets the longest measured round trip, because the observer gossips with only some nodes.
+Scrapes wait at most 4 s for reports and then 0.75 s for the operations, within Prometheus's 5 s. The control leader's rounds are unchanged.
+
+**Wrong guess.** The probe first used `transport.MaxRoundTrip` as its timeout, taking it for the cells' 5 s. It is 3 s, and the scrape test failed at 3.9 s.
+
+**What remains.** `status` is wrong until a probe has ended, which is about 1 s and two round trips after a link has become slow. An observer that does not gossip with any slow
+node needs one earlier `status` or scrape. A node to which the observer has no connection yet stays unreachable, because none can be opened above 2 s.
+Reports of slow and fast nodes are up to one round trip apart.
+
+**Tests.** `status_timeout_test.go` in the simulation. The expected failure called `status` at the instant at which the links became slow. That contradicts
+`TestStatusReportsASilentCellWithinTheReportTimeout`, so the assertion that replaces it starts 10 s later. It failed before the fix too.

@@ -23,6 +23,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/control"
 	controlbackup "github.com/vokara/cellindex/internal/control/backup"
+	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/node/callserver"
 	"github.com/vokara/cellindex/internal/node/callstats"
 	"github.com/vokara/cellindex/internal/node/datadir"
@@ -64,6 +65,7 @@ type Node struct {
 	pool      *transport.Pool
 	versions  *versioncheck.Checker
 	caller    *peer.Caller
+	status    *status.Service
 	server    *transport.Server
 	engine    *storage.Engine
 	shipping  *shipping.Service
@@ -248,6 +250,9 @@ func (n *Node) openNetwork() error {
 	n.pool = n.versions.Pool()
 	n.runOnExit(n.pool.Close)
 	n.caller = peer.NewCaller(n.pool)
+	slowLinks := peer.NewSlowLinkMeter(n.pool)
+	n.runOnExit(slowLinks.Close)
+	n.status = &status.Service{NodeName: n.self.Name, Maps: n.maps, Pool: n.pool, SlowLinks: slowLinks}
 	n.control = control.New(control.Config{
 		Maps: n.maps, Fences: n.fences, Pool: n.pool, Logger: n.config.Logger, WallClock: n.config.WallClock,
 	})
@@ -343,6 +348,8 @@ func (n *Node) openHost() (err error) {
 		Logger:        n.config.Logger,
 		Peers:         peers,
 		SeedAddresses: n.config.JoinAddresses,
+
+		ReportSlowCall: n.status.SlowLinks.ReportSlowCall,
 	})
 	if err != nil {
 		return err

@@ -23,8 +23,7 @@ func (n *Node) handleObservability(mux *http.ServeMux) {
 	}
 	mux.Handle("GET /metrics", processmetrics.NewHandler(n.config.BuildVersion, n.config.Credentials, collector))
 
-	service := &status.Service{NodeName: n.self.Name, Maps: n.maps, Pool: n.pool}
-	snapshots := &status.SnapshotCache{TakeSnapshot: service.TakeSnapshot}
+	snapshots := &status.SnapshotCache{TakeSnapshot: n.status.TakeSnapshot}
 	for pattern, handler := range map[string]http.Handler{
 		"GET /region/metrics": snapshots.NewHandler(metrics.ServeRegion),
 		"GET /region/targets": snapshots.NewHandler(new(metrics.Discovery).ServeTargets),

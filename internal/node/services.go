@@ -14,7 +14,6 @@ import (
 	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/control"
 	"github.com/vokara/cellindex/internal/control/bootstrap"
-	"github.com/vokara/cellindex/internal/control/status"
 	"github.com/vokara/cellindex/internal/node/callserver"
 	"github.com/vokara/cellindex/internal/node/replicahost"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
@@ -61,7 +60,7 @@ func (n *Node) registerServices() error {
 	cellindexv1.RegisterIndexServiceServer(server, indexservice.New(n.calls.Do))
 	cellindexv1.RegisterBulkServiceServer(server, bulk.NewService(n.maps.Current, n.cells.Load))
 	cellindexv1.RegisterRoutingServiceServer(server, n.maps)
-	cellindexv1.RegisterStatusServiceServer(server, &status.Service{NodeName: n.self.Name, Maps: n.maps, Pool: n.pool})
+	cellindexv1.RegisterStatusServiceServer(server, n.status)
 	cellindexv1.RegisterBootstrapServiceServer(server, &bootstrap.Service{Pool: n.pool})
 	cellindexv1.RegisterRecoveryServiceServer(server, &recoveryService{node: n})
 	cellindexv1.RegisterAdminServiceServer(server, n.control)

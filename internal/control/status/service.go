@@ -20,31 +20,44 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
+// reportTimeout is all that a silent node delays a status. A node behind a slow link also gets its round trip.
 const reportTimeout = 2 * time.Second
 
 // Service implements cellindexv1.StatusServiceServer.
 type Service struct {
 	cellindexv1.UnimplementedStatusServiceServer
 
-	NodeName string
-	Maps     *mapstore.Store
-	Pool     *transport.Pool
+	NodeName  string
+	Maps      *mapstore.Store
+	Pool      *transport.Pool
+	SlowLinks *peer.SlowLinkMeter
 }
 
 // GetStatus calls every node of the region.
 func (s *Service) GetStatus(ctx context.Context, _ *cellindexv1.GetStatusRequest) (*cellindexv1.RegionStatus, error) {
-	snapshot, err := s.observeNodes(ctx)
+	snapshot, err := s.observeNodes(ctx, reportTimeout+peer.MaxSlowRoundTrip)
 	return snapshot.Status, err
 }
 
-// observeNodes returns a snapshot without operations.
-func (s *Service) observeNodes(ctx context.Context) (Snapshot, error) {
+// observeNodes returns a snapshot without operations. It waits at most maxTimeout for a node.
+func (s *Service) observeNodes(ctx context.Context, maxTimeout time.Duration) (Snapshot, error) {
 	routingMap := s.Maps.Current()
 	if routingMap == nil {
 		return Snapshot{}, grpcstatus.Errorf(codes.FailedPrecondition,
 			"node %s is not part of a region: run cellindex init, or start it with --join", s.NodeName)
 	}
-	reports := requestReports(ctx, s.Pool, routingMap, &peerpb.GetNodeReportRequest{IncludeCalls: true})
+	request, getRoundTrip := &peerpb.GetNodeReportRequest{IncludeCalls: true}, s.SlowLinks.EstimateRoundTrips()
+	reports := peer.CallAll(ctx, s.Pool, routingMap.Nodes(), maxTimeout,
+		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
+			startTime := time.Now()
+			ctx, cancel := context.WithTimeout(ctx, reportTimeout+getRoundTrip(node))
+			defer cancel()
+			report, err := requestReport(ctx, connection, node, routingMap.RegionID(), request)
+			if time.Since(startTime) >= peer.SlowRoundTrip {
+				s.SlowLinks.ReportSlowCall(node)
+			}
+			return report, err
+		})
 	region := Evaluate(routingMap, reports)
 	region.Observer = s.NodeName
 	return Snapshot{Time: time.Now(), Map: routingMap, Reports: reports, Status: region}, ctx.Err()
@@ -56,27 +69,22 @@ type Reports map[string]*peerpb.NodeReport
 // CollectReports asks every node in routingMap for its report. A process that
 // answers under another name or for another region does not count.
 func CollectReports(ctx context.Context, pool *transport.Pool, routingMap *routing.Map) Reports {
-	return requestReports(ctx, pool, routingMap, &peerpb.GetNodeReportRequest{})
-}
-
-func requestReports(
-	ctx context.Context, pool *transport.Pool, routingMap *routing.Map, request *peerpb.GetNodeReportRequest,
-) Reports {
 	return peer.CallAll(ctx, pool, routingMap.Nodes(), reportTimeout,
 		func(ctx context.Context, node routing.Node, connection *grpc.ClientConn) (*peerpb.NodeReport, error) {
-			report, err := peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, request)
-			if err == nil &&
-				(report.Name != node.Name || (report.RegionId != "" && report.RegionId != routingMap.RegionID())) {
-				err = fmt.Errorf(
-					"%s is node %q of region %q, expected node %q",
-					node.Address,
-					report.Name,
-					report.RegionId,
-					node.Name,
-				)
-			}
-			return report, err
+			return requestReport(ctx, connection, node, routingMap.RegionID(), &peerpb.GetNodeReportRequest{})
 		})
+}
+
+func requestReport(
+	ctx context.Context, connection *grpc.ClientConn, node routing.Node, regionID string,
+	request *peerpb.GetNodeReportRequest,
+) (*peerpb.NodeReport, error) {
+	report, err := peerpb.NewNodeServiceClient(connection).GetNodeReport(ctx, request)
+	if err == nil && (report.Name != node.Name || (report.RegionId != "" && report.RegionId != regionID)) {
+		err = fmt.Errorf("%s is node %q of region %q, expected node %q",
+			node.Address, report.Name, report.RegionId, node.Name)
+	}
+	return report, err
 }
 
 // CollectWithNewestMap returns a routing map that is no older than that of any reporting node at the start

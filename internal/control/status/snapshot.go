@@ -18,6 +18,12 @@ import (
 // number of viewers: each snapshot calls every node of the region.
 const SnapshotLifetime = 2 * time.Second
 
+// The sum of these timeouts is below the 5 s that deploy/prometheus.yaml gives a scrape.
+const (
+	maxSnapshotReportTimeout = 4 * time.Second
+	minOperationsTimeout     = 750 * time.Millisecond
+)
+
 // Snapshot is the state of a region as one node saw it. Its users must not modify it.
 type Snapshot struct {
 	Time    time.Time
@@ -30,14 +36,16 @@ type Snapshot struct {
 
 // TakeSnapshot asks every node, and then the control cell if it serves.
 func (s *Service) TakeSnapshot(ctx context.Context) (Snapshot, error) {
-	snapshot, err := s.observeNodes(ctx)
+	startTime := time.Now()
+	snapshot, err := s.observeNodes(ctx, maxSnapshotReportTimeout)
 	if err == nil && snapshot.Status.Control.Serving {
 		leader, _ := snapshot.Map.Node(snapshot.Status.Control.Leader)
+		timeout := min(max(maxSnapshotReportTimeout-time.Since(startTime), minOperationsTimeout), reportTimeout)
 		snapshot.Operations = peer.CallAll(
 			ctx,
 			s.Pool,
 			[]routing.Node{leader},
-			reportTimeout,
+			timeout,
 			listOperations,
 		)[leader.Name]
 	}

@@ -63,6 +63,8 @@ type Config struct {
 	Logger    *slog.Logger
 	// Peers receives what the Agent learns.
 	Peers *PeerTable
+	// ReportSlowCall, unless it is nil, receives each witness whose call in a round has timed out.
+	ReportSlowCall func(routing.Node)
 	// SeedAddresses are called while the node is not at its address in the routing map.
 	SeedAddresses []string
 }

@@ -8,6 +8,8 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -121,6 +123,8 @@ func (a *Agent) exchangeWithAll(ctx context.Context, nodes []routing.Node) ([]ro
 			}
 			if err == nil {
 				accepted[i] = node
+			} else if status.Code(err) == codes.DeadlineExceeded && a.config.ReportSlowCall != nil {
+				a.config.ReportSlowCall(node)
 			}
 			return nil
 		})

@@ -200,33 +200,3 @@ func TestCongestedFollowerFailsNoForwardedCallAfterABriefDelayOfTheLeader(t *tes
 		})
 	}
 }
-
-func TestKnownIssueStatusCallsACellOnASlowNetworkUnavailable(t *testing.T) {
-	Run(t, Config{}, func(t *testing.T, region *Region) {
-		observer, hosts := region.ControlMachines()[0], ListHosts(region.DataMachines()...)
-		require.True(t, fetchFirstCell(t, region, observer).Serving)
-		region.DegradeLinks(ListLinks(hosts, ListHosts(observer)), faultnet.Conditions{Delay: 2400 * time.Millisecond})
-		cell := fetchFirstCell(t, region, observer)
-		require.True(t, fetchFirstCell(t, region, region.DataMachines()[0]).Serving)
-		knownissue.ExpectFailure(t, "slow-network-status", !cell.Serving)
-	})
-}
-
-// A scrape of the region's metrics would otherwise time out, which delays the alert for the cell.
-func TestStatusReportsASilentCellWithinTheReportTimeout(t *testing.T) {
-	Run(t, Config{}, func(t *testing.T, region *Region) {
-		observer := region.ControlMachines()[0]
-		require.True(t, fetchFirstCell(t, region, observer).Serving)
-		region.Partition(ListHosts(region.DataMachines()...), ListHosts(observer))
-		startTime := time.Now()
-		require.False(t, fetchFirstCell(t, region, observer).Serving)
-		require.Less(t, time.Since(startTime), 2100*time.Millisecond)
-	})
-}
-
-func fetchFirstCell(t *testing.T, region *Region, observer *Machine) *cellindexv1.CellStatus {
-	service := cellindexv1.NewStatusServiceClient(region.Connect(observer))
-	status, err := service.GetStatus(t.Context(), &cellindexv1.GetStatusRequest{})
-	require.NoError(t, err)
-	return status.Cells[0]
-}

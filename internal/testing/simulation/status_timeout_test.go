@@ -1,0 +1,115 @@
+package simulation
+
+import (
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/control/status"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
+	"github.com/vokara/cellindex/internal/rpc/peer"
+	"github.com/vokara/cellindex/internal/testing/faultnet"
+)
+
+// Until the first late answer has arrived, no observer can tell the slow links from the partition of the next test.
+func TestStatusReportsThatACellOnASlowNetworkServes(t *testing.T) {
+	for name, selectObserver := range map[string]func(*Region) *Machine{
+		"control node": func(region *Region) *Machine { return region.ControlMachines()[0] },
+		"data node": func(region *Region) *Machine {
+			voters := region.WaitForVoters(faultedCell)
+			return voters[len(voters)-1]
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			Run(t, Config{}, func(t *testing.T, region *Region) {
+				observer, hosts := selectObserver(region), ListHosts(region.DataMachines()...)
+				require.True(t, fetchFirstCell(t, region, observer).Serving)
+				links := ListLinks(hosts, ListHosts(observer))
+				region.DegradeLinks(links, faultnet.Conditions{Delay: 2400 * time.Millisecond})
+				for range 3 {
+					time.Sleep(10 * time.Second)
+					cell := fetchFirstCell(t, region, observer)
+					require.True(t, cell.Serving)
+					for _, replica := range cell.Replicas {
+						require.NotEqual(t, "unreachable", replica.State, replica.Node)
+					}
+				}
+
+				// The longer timeout ends with the answers.
+				region.Isolate(observer)
+				time.Sleep(10 * time.Second)
+				requireOutageWithinReportTimeout(t, region, observer)
+			})
+		})
+	}
+}
+
+// A scrape of the region's metrics would otherwise time out, which delays the alert for the cell.
+func TestStatusReportsASilentCellWithinTheReportTimeout(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		observer := region.ControlMachines()[0]
+		require.True(t, fetchFirstCell(t, region, observer).Serving)
+		region.Partition(ListHosts(region.DataMachines()...), ListHosts(observer))
+		requireOutageWithinReportTimeout(t, region, observer)
+	})
+}
+
+func TestLateAnswersAfterAPauseDoNotDelayTheNextStatus(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		observer, hosts := region.ControlMachines()[0], ListHosts(region.DataMachines()...)
+		require.True(t, fetchFirstCell(t, region, observer).Serving)
+		heal := region.Partition(hosts, ListHosts(observer))
+		requireOutageWithinReportTimeout(t, region, observer)
+		time.Sleep(2 * time.Second)
+		heal()
+		time.Sleep(time.Second)
+		region.Partition(hosts, ListHosts(observer))
+		requireOutageWithinReportTimeout(t, region, observer)
+	})
+}
+
+// The observer of this test does not gossip, so only its own snapshots reveal the slow links.
+func TestScrapesOnASlowNetworkFindTheServingCellsAndMeetTheirTimeout(t *testing.T) {
+	const scrapeTimeout = 5 * time.Second
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		pool := region.newPool(region.newEndpoint("observer"))
+		service := status.Service{
+			Maps: mapstore.Open(mapstore.Config{}), Pool: pool, SlowLinks: peer.NewSlowLinkMeter(pool),
+		}
+		defer service.SlowLinks.Close()
+		require.NoError(t, service.Maps.RefreshFrom(t.Context(), pool, region.Machines[0].getAddress()))
+		scrapeWithDelay := func(delay time.Duration) (snapshot status.Snapshot) {
+			links := ListLinks(ListHosts(region.Machines...), []string{"observer"})
+			region.DegradeLinks(links, faultnet.Conditions{Delay: delay})
+			for range 4 {
+				ctx, cancel := context.WithTimeout(t.Context(), scrapeTimeout)
+				var err error
+				snapshot, err = service.TakeSnapshot(ctx)
+				require.NoError(t, err, "delay %s", delay)
+				<-ctx.Done()
+				cancel()
+			}
+			return snapshot
+		}
+		for _, delay := range []time.Duration{0, 2400 * time.Millisecond, 3900 * time.Millisecond} {
+			require.Equal(t, cellindexv1.Health_HEALTH_HEALTHY, scrapeWithDelay(delay).Status.Health, "delay %s", delay)
+		}
+		scrapeWithDelay(4900 * time.Millisecond)
+	})
+}
+
+func requireOutageWithinReportTimeout(t *testing.T, region *Region, observer *Machine) {
+	startTime := time.Now()
+	require.False(t, fetchFirstCell(t, region, observer).Serving)
+	require.Less(t, time.Since(startTime), 2100*time.Millisecond)
+}
+
+func fetchFirstCell(t *testing.T, region *Region, observer *Machine) *cellindexv1.CellStatus {
+	service := cellindexv1.NewStatusServiceClient(region.Connect(observer))
+	regionStatus, err := service.GetStatus(t.Context(), &cellindexv1.GetStatusRequest{})
+	require.NoError(t, err)
+	return regionStatus.Cells[0]
+}
