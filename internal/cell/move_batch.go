@@ -81,15 +81,15 @@ func (s *BatchStager) StageBatch(ctx context.Context, move ownership.Move, batch
 	return staged, err
 }
 
-// checkProtocol refuses a span with a history ID while the cell can elect a leader that would drop the ID.
+// checkProtocol refuses the span of a cell with a later protocol version. Until this cell has that version, it
+// can elect a leader that misreads the span's rows, and drops its history ID.
 func (s *BatchStager) checkProtocol(batch Batch) error {
-	descriptor := s.getReplica().Descriptor()
-	hasHistoryID := func(record ownership.Record) bool { return record.HistoryID != 0 }
-	if descriptor.SupportsProtocol(peerpb.ProtocolV5) || !slices.ContainsFunc(batch.SourceRecords, hasHistoryID) {
+	version := s.getReplica().Descriptor().GetProtocolVersion()
+	if version >= batch.SourceProtocolVersion {
 		return nil
 	}
-	return fmt.Errorf("%w: %v has protocol version %d, and a recovered span needs version %d: finish the upgrade first",
-		ownership.ErrRefused, s.config.ID, descriptor.GetProtocolVersion(), peerpb.ProtocolV5)
+	return fmt.Errorf("%w: %v has protocol version %d, and the source has version %d: finish the upgrade first",
+		ownership.ErrRefused, s.config.ID, version, batch.SourceProtocolVersion)
 }
 
 // checkTable confines a table to one range of the span, and to the keys that the

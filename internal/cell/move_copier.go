@@ -33,6 +33,8 @@ func (e *copier) flushBatch() error {
 		SourceTime:        batch.SourceTime,
 		SourceRecords:     batch.SourceRecords,
 		SourceIncarnation: batch.SourceIncarnation,
+
+		SourceProtocolVersion: batch.SourceProtocolVersion,
 	}
 	return e.send(batch)
 }

@@ -29,6 +29,8 @@ type Batch struct {
 	SourceTime time.Duration
 	// SourceIncarnation is the log to which the sequences of From and To belong.
 	SourceIncarnation ownership.Incarnation
+	// SourceProtocolVersion is at least that of the view from which the batch was read.
+	SourceProtocolVersion uint32
 	// SourceRecords are the source's records of the span.
 	SourceRecords []ownership.Record
 	Changes       kv.Batch
@@ -132,6 +134,8 @@ func (v MoveView) CopyRound(from ownership.Progress, limits CopyLimits, digest *
 		SourceTime:        latest.time,
 		SourceRecords:     state.ListMovedRecords(v.move),
 		SourceIncarnation: ownership.Incarnation(v.reader.getReplica().Descriptor().Incarnation),
+
+		SourceProtocolVersion: v.reader.getReplica().Descriptor().GetProtocolVersion(),
 	}
 	return e.copyRound()
 }

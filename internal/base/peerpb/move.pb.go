@@ -78,9 +78,11 @@ type SpanSize struct {
 	BucketCount int64                  `protobuf:"varint,1,opt,name=bucket_count,json=bucketCount,proto3" json:"bucket_count,omitempty"`
 	RecordCount int64                  `protobuf:"varint,2,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	// An estimate for one replica.
-	DiskBytes     uint64 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DiskBytes uint64 `protobuf:"varint,3,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
+	// As in CellContents.
+	UnmigratedBucketCount int64 `protobuf:"varint,4,opt,name=unmigrated_bucket_count,json=unmigratedBucketCount,proto3" json:"unmigrated_bucket_count,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *SpanSize) Reset() {
@@ -130,6 +132,13 @@ func (x *SpanSize) GetRecordCount() int64 {
 func (x *SpanSize) GetDiskBytes() uint64 {
 	if x != nil {
 		return x.DiskBytes
+	}
+	return 0
+}
+
+func (x *SpanSize) GetUnmigratedBucketCount() int64 {
+	if x != nil {
+		return x.UnmigratedBucketCount
 	}
 	return 0
 }
@@ -370,9 +379,11 @@ type TransferBatch struct {
 	SourceRecords []*SpanRecord `protobuf:"bytes,7,rep,name=source_records,json=sourceRecords,proto3" json:"source_records,omitempty"`
 	// The source's settings. The destination merges them before it applies the batch, so a
 	// span never loses a pause or a delay of its garbage, even without the control cell.
-	Retention     *v1.RetentionSettings `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retention *v1.RetentionSettings `protobuf:"bytes,8,opt,name=retention,proto3" json:"retention,omitempty"`
+	// The version of the source cell, whose encodings the batch can have. 0 means at most 4.
+	SourceProtocolVersion uint32 `protobuf:"varint,30,opt,name=source_protocol_version,json=sourceProtocolVersion,proto3" json:"source_protocol_version,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *TransferBatch) Reset() {
@@ -459,6 +470,13 @@ func (x *TransferBatch) GetRetention() *v1.RetentionSettings {
 		return x.Retention
 	}
 	return nil
+}
+
+func (x *TransferBatch) GetSourceProtocolVersion() uint32 {
+	if x != nil {
+		return x.SourceProtocolVersion
+	}
+	return 0
 }
 
 // TransferDigestRequest asks for a digest of the copy at progress: the fields
@@ -1009,12 +1027,13 @@ var File_internal_base_peerpb_move_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/move.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\"o\n" +
+	"\x1finternal/base/peerpb/move.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\"\xa7\x01\n" +
 	"\bSpanSize\x12!\n" +
 	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x03R\vrecordCount\x12\x1d\n" +
 	"\n" +
-	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\"h\n" +
+	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\x126\n" +
+	"\x17unmigrated_bucket_count\x18\x04 \x01(\x03R\x15unmigratedBucketCount\"h\n" +
 	"\x14ReconcileMoveRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x12#\n" +
 	"\rcancel_reason\x18\x02 \x01(\tR\fcancelReason\"\xae\x02\n" +
@@ -1033,7 +1052,7 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\x04move\x18\x01 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x128\n" +
 	"\x05batch\x18\x02 \x01(\v2 .cellindex.peer.v1.TransferBatchH\x00R\x05batch\x12B\n" +
 	"\x06digest\x18\x03 \x01(\v2(.cellindex.peer.v1.TransferDigestRequestH\x00R\x06digestB\x06\n" +
-	"\x04bodyJ\x04\b\x04\x10\x05\"\x85\x03\n" +
+	"\x04bodyJ\x04\b\x04\x10\x05\"\xbd\x03\n" +
 	"\rTransferBatch\x123\n" +
 	"\x04from\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\x04from\x12/\n" +
 	"\x02to\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\x02to\x12\x1f\n" +
@@ -1044,7 +1063,8 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"tableChunk\x12-\n" +
 	"\x12source_incarnation\x18\x06 \x01(\x04R\x11sourceIncarnation\x12D\n" +
 	"\x0esource_records\x18\a \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\rsourceRecords\x12=\n" +
-	"\tretention\x18\b \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\"\x9e\x01\n" +
+	"\tretention\x18\b \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x126\n" +
+	"\x17source_protocol_version\x18\x1e \x01(\rR\x15sourceProtocolVersion\"\x9e\x01\n" +
 	"\x15TransferDigestRequest\x12!\n" +
 	"\fstart_cursor\x18\x01 \x01(\fR\vstartCursor\x12;\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\bprogress\x12%\n" +

@@ -29,6 +29,7 @@ func (m *SpanSize) CloneVT() *SpanSize {
 	r.BucketCount = m.BucketCount
 	r.RecordCount = m.RecordCount
 	r.DiskBytes = m.DiskBytes
+	r.UnmigratedBucketCount = m.UnmigratedBucketCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -126,6 +127,7 @@ func (m *TransferBatch) CloneVT() *TransferBatch {
 	r.To = m.To.CloneVT()
 	r.SourceTime = m.SourceTime
 	r.SourceIncarnation = m.SourceIncarnation
+	r.SourceProtocolVersion = m.SourceProtocolVersion
 	if rhs := m.Changes; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -413,6 +415,9 @@ func (this *SpanSize) EqualVT(that *SpanSize) bool {
 	if this.DiskBytes != that.DiskBytes {
 		return false
 	}
+	if this.UnmigratedBucketCount != that.UnmigratedBucketCount {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -605,6 +610,9 @@ func (this *TransferBatch) EqualVT(that *TransferBatch) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Retention, that.Retention) {
+		return false
+	}
+	if this.SourceProtocolVersion != that.SourceProtocolVersion {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -945,6 +953,11 @@ func (m *SpanSize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnmigratedBucketCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnmigratedBucketCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.DiskBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.DiskBytes))
 		i--
@@ -1194,6 +1207,13 @@ func (m *TransferBatch) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SourceProtocolVersion != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.SourceProtocolVersion))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.Retention != nil {
 		if vtmsg, ok := interface{}(m.Retention).(interface {
@@ -1825,6 +1845,9 @@ func (m *SpanSize) SizeVT() (n int) {
 	if m.DiskBytes != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.DiskBytes))
 	}
+	if m.UnmigratedBucketCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.UnmigratedBucketCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1958,6 +1981,9 @@ func (m *TransferBatch) SizeVT() (n int) {
 			l = proto.Size(m.Retention)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SourceProtocolVersion != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.SourceProtocolVersion))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2243,6 +2269,25 @@ func (m *SpanSize) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.DiskBytes |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnmigratedBucketCount", wireType)
+			}
+			m.UnmigratedBucketCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnmigratedBucketCount |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -3014,6 +3059,25 @@ func (m *TransferBatch) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SourceProtocolVersion", wireType)
+			}
+			m.SourceProtocolVersion = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.SourceProtocolVersion |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

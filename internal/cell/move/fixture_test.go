@@ -58,7 +58,10 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 	synctest.Test(t, func(t *testing.T) { test(t, startRegion(t)) })
 }
 
-func startRegion(t *testing.T) *region {
+func startRegion(t *testing.T) *region { return startRegionAt(t, 0, 0) }
+
+// startRegionAt takes the protocol versions of cells 1 and 2, or 0 for the current one.
+func startRegionAt(t *testing.T, firstVersion, secondVersion uint32) *region {
 	nodeNames := []string{"node-1", "node-2", "node-3"}
 	r := &region{t: t, cells: map[routing.CellID]*celltest.ReplicatedCell{}, nodes: map[string]*fakeNode{}}
 	r.routingMap.Store(celltest.NewRoutingMap(t))
@@ -102,8 +105,10 @@ func startRegion(t *testing.T) *region {
 	r.lead = func(ctx context.Context, node *replicatest.Node, leader *cell.Leader) {
 		services[node.Name].Lead(ctx, leader)
 	}
-	r.cells[1] = celltest.Start(t, celltest.Options{ID: 1, Spans: []routing.Span{routing.FullSpan}, Lead: r.lead})
-	r.cells[2] = celltest.Start(t, celltest.Options{ID: 2, Lead: r.lead})
+	r.cells[1] = celltest.Start(t, celltest.Options{
+		ID: 1, Spans: []routing.Span{routing.FullSpan}, Lead: r.lead, ProtocolVersion: firstVersion,
+	})
+	r.cells[2] = celltest.Start(t, celltest.Options{ID: 2, Lead: r.lead, ProtocolVersion: secondVersion})
 	return r
 }
 

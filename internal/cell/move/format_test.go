@@ -4,6 +4,7 @@ import (
 	"context"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -57,5 +58,22 @@ func TestNextLeaderOfTheSourceChecksTheFormatAgain(t *testing.T) {
 		crashNodes(r.cells[1].WaitForLeader())()
 		require.Contains(t, r.requireOutcome(bucketMove, peerpb.TransferStatus_CANCELED), errFormatMismatch.Error())
 		r.waitUntilNoMoveRemains()
+	})
+}
+
+// The nodes of such a destination can still return to the previous release, which cannot read the span.
+func TestCellWithALowerProtocolVersionReceivesNoSpan(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := startRegionAt(t, peerpb.ProtocolV5, peerpb.ProtocolV4)
+		w := r.startWriter(bucketKey)
+		r.reconcileMove(bucketMove, "")
+		time.Sleep(10 * time.Second)
+		require.Equal(t, peerpb.TransferStatus_RUNNING, r.reconcileMove(bucketMove, "").State)
+
+		getVersion := func(string) uint32 { return peerpb.ProtocolV5 }
+		require.NoError(t, r.cells[2].WaitForLeader().Replica().RaiseProtocol(t.Context(), getVersion))
+		r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
+		w.finish(2)
 	})
 }

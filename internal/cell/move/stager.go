@@ -136,5 +136,7 @@ func (s *stager) stageBatch(ctx context.Context, batch *peerpb.TransferBatch) (*
 		SourceIncarnation: ownership.Incarnation(batch.SourceIncarnation),
 		Changes:           batch.Changes,
 		TableChunk:        batch.TableChunk,
+
+		SourceProtocolVersion: batch.SourceProtocolVersion,
 	})
 }

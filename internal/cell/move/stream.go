@@ -88,6 +88,8 @@ func (s *stream) sendBatch(batch cell.Batch, retention *cellindexv1.RetentionSet
 		TableChunk:        batch.TableChunk,
 		SourceIncarnation: uint64(batch.SourceIncarnation),
 		Retention:         retention,
+
+		SourceProtocolVersion: batch.SourceProtocolVersion,
 	}}})
 }
 

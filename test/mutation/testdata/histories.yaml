@@ -27,8 +27,8 @@ OmittedHistoryIDEndsAWrite:
 
 RecoveredSpanMovesToProtocolV4:
   package: internal/cell
-  original: return record.HistoryID != 0
-  replacement: return false
+  original: 'SourceProtocolVersion: v.reader.getReplica().Descriptor().GetProtocolVersion(),'
+  replacement: ''
   tests: TestRecoveredSpanDoesNotMoveToACellWithProtocolV4
 
 UnfinishedImportReleasesAnOrphan:
