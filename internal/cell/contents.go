@@ -73,6 +73,9 @@ func (s *ContentScanner) addSpanContents(contents *peerpb.CellContents, record o
 func addBucket(contents *peerpb.CellContents, bucket index.BucketSummary) {
 	contents.ObjectCount += bucket.ObjectCount
 	contents.RecordCount += bucket.RecordCount
+	if bucket.NeedsMigration {
+		contents.UnmigratedBucketCount++
+	}
 	if !bucket.Exists {
 		return
 	}
@@ -117,6 +120,9 @@ func (s *ContentScanner) MeasureSpan(span routing.Span) (*peerpb.SpanSize, error
 		size.RecordCount += bucket.RecordCount
 		if bucket.Exists {
 			size.BucketCount++
+		}
+		if bucket.NeedsMigration {
+			size.UnmigratedBucketCount++
 		}
 	})
 }

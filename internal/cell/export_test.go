@@ -2,6 +2,7 @@ package cell
 
 import (
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
@@ -18,4 +19,11 @@ func (l *Leader) StartRead(call Call) (finish func() Result) {
 func EncodeOwnership(state *ownership.State) (effects kv.Batch, err error) {
 	err = writeMessage(&effects, ownershipKey, state.Proto())
 	return effects, err
+}
+
+// PlanMigrationStep plans a step for span. The returned function proposes it.
+func (l *Leader) PlanMigrationStep(span routing.Span) (propose func() *Proposal, _ error) {
+	state := l.applied.Load()
+	step, err := l.migrator.planStep(state, span)
+	return func() *Proposal { return l.migrator.proposeStep(state, step) }, err
 }

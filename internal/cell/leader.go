@@ -208,11 +208,13 @@ func (l *Leader) runTasks(ctx context.Context) {
 	l.Go(&tasks, l.runTicks)
 	l.Go(&tasks, l.runWaitingCalls)
 	l.Go(&tasks, func() { l.Limiter.run(l.term) })
-	l.Go(&tasks, func() {
-		if err := l.statistics.run(l.term); err != nil {
-			l.getReplica().Fail(err)
-		}
-	})
+	for _, run := range []func(context.Context) error{l.statistics.run, l.migrator.run} {
+		l.Go(&tasks, func() {
+			if err := run(l.term); err != nil {
+				l.getReplica().Fail(err)
+			}
+		})
+	}
 	if lead := l.cell.config.Lead; lead != nil {
 		l.Go(&tasks, func() { lead(l.term, l) })
 	}

@@ -17,6 +17,7 @@ type leaderParts struct {
 	Stager      *BatchStager
 	Contents    *ContentScanner
 	statistics  *statistics
+	migrator    *migrator
 }
 
 // proposeFunc is the type of Leader.proposeEntry.
@@ -42,6 +43,10 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 			config: &l.cell.config, log: l, getReplica: l.getReplica, newDiskFullError: l.cell.newDiskFullError,
 		},
 		Contents: contents,
+		migrator: &migrator{
+			config: &l.cell.config, contents: contents, proposeEntry: l.proposeEntry, getOwnership: l.applied.Load,
+			getLoggedTime: l.getLoggedTime, getProtocolVersion: l.cell.getProtocolVersion,
+		},
 		statistics: &statistics{
 			store: store, counters: &l.cell.counters, load: &l.load, contents: contents, getOwnership: l.applied.Load,
 		},

@@ -81,6 +81,7 @@ func (r *ReleaseLimiter) commitGrant(term context.Context, granted *peerpb.Relea
 		return nil
 	}
 	next := granted.CloneVT()
+	next.IsRegionUpgraded = next.IsRegionUpgraded || current.IsRegionUpgraded
 	if current.CellTime != nil && (next.CellTime == nil || *next.CellTime < *current.CellTime) {
 		next.CellTime = current.CellTime
 	}

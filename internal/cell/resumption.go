@@ -61,6 +61,7 @@ func computeResumedIdentifier(spanTime time.Duration) uint64 {
 func (l *Leader) setWriteFields(scope *index.Scope, wallTime time.Time) {
 	descriptor := l.getReplica().Descriptor()
 	scope.WallTime, scope.ProtocolVersion = wallTime, descriptor.GetProtocolVersion()
+	scope.IsRegionUpgraded = l.Limiter.committed.Load().IsRegionUpgraded
 	if scope.Time < ownership.MinResumeTime {
 		scope.MinIdentifier = uint64(max(wallTime.UnixMicro(), scope.Time.Microseconds(), 0))
 		return

@@ -36,6 +36,13 @@ func readReleaseRecord(reader kv.Reader, id routing.CellID) (*peerpb.ReleaseReco
 
 type releaseGrant = peerpb.GrantReleaseLimitsRequest_Grant
 
+// isRegionUpgraded is false while a node is unreachable.
+func (r *region) isRegionUpgraded() bool {
+	return !slices.ContainsFunc(r.routingMap.Nodes(), func(node routing.Node) bool {
+		return r.reports[node.Name].GetProtocolVersion() < peerpb.ProtocolV5
+	})
+}
+
 // grantReleaseLimits commits the requested limits in one entry, and makes one call to the node of each leader.
 func (r *region) grantReleaseLimits(ctx context.Context) error {
 	requesting := slices.DeleteFunc(slices.Clone(r.listDataCells()), func(observed *status.CellView) bool {
@@ -47,6 +54,7 @@ func (r *region) grantReleaseLimits(ctx context.Context) error {
 	if len(requesting) == 0 || r.mapQuorumErr != nil {
 		return nil
 	}
+	isRegionUpgraded := r.isRegionUpgraded()
 	var grantsByNode map[string][]*releaseGrant
 	err := r.log.Execute(ctx, func(transaction kv.Transaction) error {
 		grantsByNode = map[string][]*releaseGrant{}
@@ -56,6 +64,7 @@ func (r *region) grantReleaseLimits(ctx context.Context) error {
 				Term: observed.Leader.Status.GetTerm(),
 				Limit: &peerpb.ReleaseLimit{
 					ControlEpoch: r.controlEpoch(), CellTime: observed.Leader.Cell.ReleaseLimit.RequestedCellTime,
+					IsRegionUpgraded: isRegionUpgraded,
 				},
 			}
 			if isRecorded, err := recordGrant(transaction, grant); err != nil {

@@ -86,3 +86,17 @@ func TestLimitsOfTheLargestRegionTakeOneEntry(t *testing.T) {
 		require.Equal(t, [2]int64{1, 20}, r.closeLimit(cellCount, 0))
 	})
 }
+
+func TestRegionIsUpgradedOnlyOnceEveryNodeHasReportedIt(t *testing.T) {
+	runInRegion(t, smallRegion, func(t *testing.T, r *testRegion) {
+		observed := r.observeRequests(1, 1, 0)
+		observed.reports = status.Reports{}
+		for _, node := range observed.routingMap.Nodes() {
+			require.False(t, observed.isRegionUpgraded())
+			observed.reports[node.Name] = &peerpb.NodeReport{ProtocolVersion: peerpb.ProtocolV4}
+			require.False(t, observed.isRegionUpgraded())
+			observed.reports[node.Name].ProtocolVersion = peerpb.ProtocolV5
+		}
+		require.True(t, observed.isRegionUpgraded())
+	})
+}

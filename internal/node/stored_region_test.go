@@ -54,8 +54,33 @@ func TestStoredRegionsOpen(t *testing.T) {
 				require.Equal(t, peerpb.CurrentProtocol, report.Status.Cell.ProtocolVersion)
 			}
 		}
+		r.requireMigratedParts()
+		r.requireTranscript(zipFile)
 		require.NoError(t, r.putObject(testCell, "after-upgrade"))
 	})
+}
+
+// requireMigratedParts waits until every cell has ordered its rows by object key, and reads the parts of fillBucket.
+func (r *testRegion) requireMigratedParts() {
+	r.waitUntil("every bucket is migrated", func() bool {
+		migratedCellCount := 0
+		for _, machine := range r.listMachines() {
+			for _, report := range machine.node.Report().Replicas {
+				if contents := report.Cell.GetContents(); contents != nil && contents.UnmigratedBucketCount == 0 {
+					migratedCellCount++
+				}
+			}
+		}
+		return migratedCellCount == 3
+	})
+	buckets := r.sendRequest(&cellindexv1.ListBucketsRequest{Account: testAccount}).GetListBuckets().Buckets
+	require.NotEmpty(r.t, buckets)
+	for _, bucket := range buckets {
+		request := &cellindexv1.GetObjectRequest{
+			Account: testAccount, Bucket: bucket.Name, Key: "multipart", PartNumber: 1,
+		}
+		require.Equal(r.t, "multipart", string(r.sendRequest(request).GetGetObject().Parts[0].Location))
+	}
 }
 
 // The cell has no leader before its recovery, so its source still has the version of the earlier build.
@@ -65,6 +90,7 @@ func TestStoredRegionsAreRecovered(t *testing.T) {
 			r.recoverFromOneReplica()
 			r.requireNewHistory()
 			r.requireTranscript(zipFile)
+			r.requireMigratedParts()
 		})
 	})
 	t.Run("from an archive", func(t *testing.T) {

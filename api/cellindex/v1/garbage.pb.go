@@ -82,7 +82,7 @@ func (ResolveLocationResponse_State) EnumDescriptor() ([]byte, []int) {
 // GarbageRecord names a location that no version, part or upload of its key references.
 type GarbageRecord struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Unique in the region. It starts with the bucket's routing key.
+	// Unique in the region, and at most 1,051 bytes long. It starts with the bucket's routing key.
 	RecordId []byte `protobuf:"bytes,1,opt,name=record_id,json=recordId,proto3" json:"record_id,omitempty"`
 	// Empty if the location was offered to a bucket that never existed.
 	BucketId string `protobuf:"bytes,2,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`

@@ -1431,6 +1431,8 @@ type CellContents struct {
 	GarbageRecordCount int64         `protobuf:"varint,5,opt,name=garbage_record_count,json=garbageRecordCount,proto3" json:"garbage_record_count,omitempty"`
 	GarbageBytes       int64         `protobuf:"varint,6,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	OldestGarbageAge   int64         `protobuf:"varint,7,opt,name=oldest_garbage_age,json=oldestGarbageAge,proto3" json:"oldest_garbage_age,omitempty"`
+	// Buckets, also deleted ones, whose rows are not yet all ordered by object key.
+	UnmigratedBucketCount int64 `protobuf:"varint,31,opt,name=unmigrated_bucket_count,json=unmigratedBucketCount,proto3" json:"unmigrated_bucket_count,omitempty"`
 	// The spans that the cell owned at the time of the scan.
 	Routes        []*v1.Route `protobuf:"bytes,30,rep,name=routes,proto3" json:"routes,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -1512,6 +1514,13 @@ func (x *CellContents) GetGarbageBytes() int64 {
 func (x *CellContents) GetOldestGarbageAge() int64 {
 	if x != nil {
 		return x.OldestGarbageAge
+	}
+	return 0
+}
+
+func (x *CellContents) GetUnmigratedBucketCount() int64 {
+	if x != nil {
+		return x.UnmigratedBucketCount
 	}
 	return 0
 }
@@ -1733,7 +1742,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
-	"read_cores\x18\x04 \x01(\x01R\treadCores\"\xf1\x02\n" +
+	"read_cores\x18\x04 \x01(\x01R\treadCores\"\xa9\x03\n" +
 	"\fCellContents\x12!\n" +
 	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x03R\vobjectCount\x12!\n" +
@@ -1741,7 +1750,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x0flargest_buckets\x18\x04 \x03(\v2\x1d.cellindex.peer.v1.BucketSizeR\x0elargestBuckets\x120\n" +
 	"\x14garbage_record_count\x18\x05 \x01(\x03R\x12garbageRecordCount\x12#\n" +
 	"\rgarbage_bytes\x18\x06 \x01(\x03R\fgarbageBytes\x12,\n" +
-	"\x12oldest_garbage_age\x18\a \x01(\x03R\x10oldestGarbageAge\x12+\n" +
+	"\x12oldest_garbage_age\x18\a \x01(\x03R\x10oldestGarbageAge\x126\n" +
+	"\x17unmigrated_bucket_count\x18\x1f \x01(\x03R\x15unmigratedBucketCount\x12+\n" +
 	"\x06routes\x18\x1e \x03(\v2\x13.cellindex.v1.RouteR\x06routes\"\xa1\x01\n" +
 	"\n" +
 	"BucketSize\x12\x1f\n" +

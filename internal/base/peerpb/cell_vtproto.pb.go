@@ -527,6 +527,7 @@ func (m *CellContents) CloneVT() *CellContents {
 	r.GarbageRecordCount = m.GarbageRecordCount
 	r.GarbageBytes = m.GarbageBytes
 	r.OldestGarbageAge = m.OldestGarbageAge
+	r.UnmigratedBucketCount = m.UnmigratedBucketCount
 	if rhs := m.LargestBuckets; rhs != nil {
 		tmpContainer := make([]*BucketSize, len(rhs))
 		for k, v := range rhs {
@@ -1424,6 +1425,9 @@ func (this *CellContents) EqualVT(that *CellContents) bool {
 				return false
 			}
 		}
+	}
+	if this.UnmigratedBucketCount != that.UnmigratedBucketCount {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2835,6 +2839,13 @@ func (m *CellContents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.UnmigratedBucketCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UnmigratedBucketCount))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.Routes) > 0 {
 		for iNdEx := len(m.Routes) - 1; iNdEx >= 0; iNdEx-- {
 			if vtmsg, ok := interface{}(m.Routes[iNdEx]).(interface {
@@ -3561,6 +3572,9 @@ func (m *CellContents) SizeVT() (n int) {
 			}
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.UnmigratedBucketCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.UnmigratedBucketCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6951,6 +6965,25 @@ func (m *CellContents) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field UnmigratedBucketCount", wireType)
+			}
+			m.UnmigratedBucketCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.UnmigratedBucketCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -31,9 +31,11 @@ type ReleaseLimit struct {
 	// The cell ignores the grants of earlier control cells. 0 before its first grant.
 	ControlEpoch uint64 `protobuf:"varint,1,opt,name=control_epoch,json=controlEpoch,proto3" json:"control_epoch,omitempty"`
 	// Absent if the cell may release nothing. It is negative in a cell that is younger than the grace period.
-	CellTime      *int64 `protobuf:"zigzag64,2,opt,name=cell_time,json=cellTime,proto3,oneof" json:"cell_time,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	CellTime *int64 `protobuf:"zigzag64,2,opt,name=cell_time,json=cellTime,proto3,oneof" json:"cell_time,omitempty"`
+	// Every node of the region has reported protocol version 5. It stays set.
+	IsRegionUpgraded bool `protobuf:"varint,3,opt,name=is_region_upgraded,json=isRegionUpgraded,proto3" json:"is_region_upgraded,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ReleaseLimit) Reset() {
@@ -78,6 +80,13 @@ func (x *ReleaseLimit) GetCellTime() int64 {
 		return *x.CellTime
 	}
 	return 0
+}
+
+func (x *ReleaseLimit) GetIsRegionUpgraded() bool {
+	if x != nil {
+		return x.IsRegionUpgraded
+	}
+	return false
 }
 
 // ReleaseLimitStatus is part of a leader's report.
@@ -502,10 +511,11 @@ var File_internal_base_peerpb_release_limit_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_release_limit_proto_rawDesc = "" +
 	"\n" +
-	"(internal/base/peerpb/release_limit.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\"c\n" +
+	"(internal/base/peerpb/release_limit.proto\x12\x11cellindex.peer.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\x91\x01\n" +
 	"\fReleaseLimit\x12#\n" +
 	"\rcontrol_epoch\x18\x01 \x01(\x04R\fcontrolEpoch\x12 \n" +
-	"\tcell_time\x18\x02 \x01(\x12H\x00R\bcellTime\x88\x01\x01B\f\n" +
+	"\tcell_time\x18\x02 \x01(\x12H\x00R\bcellTime\x88\x01\x01\x12,\n" +
+	"\x12is_region_upgraded\x18\x03 \x01(\bR\x10isRegionUpgradedB\f\n" +
 	"\n" +
 	"_cell_time\"\xc5\x01\n" +
 	"\x12ReleaseLimitStatus\x12=\n" +

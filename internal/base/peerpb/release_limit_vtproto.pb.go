@@ -26,6 +26,7 @@ func (m *ReleaseLimit) CloneVT() *ReleaseLimit {
 	}
 	r := new(ReleaseLimit)
 	r.ControlEpoch = m.ControlEpoch
+	r.IsRegionUpgraded = m.IsRegionUpgraded
 	if rhs := m.CellTime; rhs != nil {
 		tmpVal := *rhs
 		r.CellTime = &tmpVal
@@ -204,6 +205,9 @@ func (this *ReleaseLimit) EqualVT(that *ReleaseLimit) bool {
 		return false
 	}
 	if p, q := this.CellTime, that.CellTime; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if this.IsRegionUpgraded != that.IsRegionUpgraded {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -446,6 +450,16 @@ func (m *ReleaseLimit) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsRegionUpgraded {
+		i--
+		if m.IsRegionUpgraded {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
 	}
 	if m.CellTime != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64((uint64(*m.CellTime)<<1)^uint64((*m.CellTime>>63))))
@@ -841,6 +855,9 @@ func (m *ReleaseLimit) SizeVT() (n int) {
 	if m.CellTime != nil {
 		n += 1 + protohelpers.SizeOfZigzag(uint64(*m.CellTime))
 	}
+	if m.IsRegionUpgraded {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -1057,6 +1074,26 @@ func (m *ReleaseLimit) UnmarshalVT(dAtA []byte) error {
 			v = (v >> 1) ^ uint64((int64(v&1)<<63)>>63)
 			v2 := int64(v)
 			m.CellTime = &v2
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsRegionUpgraded", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsRegionUpgraded = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

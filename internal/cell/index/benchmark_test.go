@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -56,15 +57,24 @@ func (f pebbleFixture) executeBatch(requests ...*pb.Request) (err error) {
 	if !requests[0].IsMutation() {
 		return err
 	}
-	transaction := f.overlay.Begin()
-	for _, request := range requests {
-		_, err = f.evaluateWithLookahead(transaction, f.scope, request)
-	}
-	f.evaluator.Flush(transaction)
-	appliedIndex, _ := f.pebble.Applied()
-	require.NoError(f.t, f.pebble.Apply(appliedIndex+1, 1, transaction.Commit()))
-	f.overlay.ReleaseOldest()
+	f.applyEntry(func(transaction kv.Transaction) {
+		for _, request := range requests {
+			_, err = f.evaluateWithLookahead(transaction, f.scope, request)
+		}
+	})
 	return err
+}
+
+// applyEntry returns the size of the effects of evaluate.
+func (f pebbleFixture) applyEntry(evaluate func(kv.Transaction)) int {
+	transaction := f.overlay.Begin()
+	evaluate(transaction)
+	f.evaluator.Flush(transaction)
+	effects := transaction.Commit()
+	appliedIndex, _ := f.pebble.Applied()
+	require.NoError(f.t, f.pebble.Apply(appliedIndex+1, 1, effects))
+	f.overlay.ReleaseOldest()
+	return len(effects)
 }
 
 func formatBenchmarkKey(i int) string {
@@ -95,6 +105,10 @@ func BenchmarkCalls(b *testing.B) {
 			return &pb.ListObjectsRequest{StartAfter: formatBenchmarkKey(i), MaxKeys: new(int32(100))}
 		}, nil},
 		{"Overwrite", buildPut, nil},
+		// Only the first pass over the requests creates garbage for each, so use -benchtime 65536x.
+		{"ReplaceLocation", func(i int) pb.RequestBody {
+			return newPut(formatBenchmarkKey(i), computeETag(fmt.Sprint(rand.Uint64())))
+		}, nil},
 	} {
 		b.Run(call.name, func(b *testing.B) {
 			requests := make([]*pb.Request, 4096*benchmarkBatchSize)

@@ -30,6 +30,11 @@ type bucketRecord struct {
 	collectedTimeMs int64
 	// identifierOffset is added to Scope.MinIdentifier for each sequence.
 	identifierOffset uint64
+	// The remaining fields are stored only if rows is not legacyRows.
+	rows rowEncoding
+	// firstKeyedIDChunk is the first garbage chunk whose record IDs have the object key, or 0. It is set once,
+	// so the ID of a record never changes.
+	firstKeyedIDChunk sequence
 }
 
 // totals counts items and their total size.
@@ -61,13 +66,19 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 	buffer = appendInteger(buffer, r.usage.uploadCount)
 	buffer = appendInteger(buffer, r.usage.completionCount)
 	switch {
+	case r.rows != legacyRows:
+		return appendInteger(append(r.encodeProtocolV4Fields(buffer), byte(r.rows)), r.firstKeyedIDChunk)
 	case r.collectedTimeMs != 0 || r.identifierOffset != 0:
-		return appendInteger(appendInteger(r.delivered.encode(buffer), r.collectedTimeMs), r.identifierOffset)
+		return r.encodeProtocolV4Fields(buffer)
 	case r.delivered != deliveredRange{}:
 		return r.delivered.encode(buffer)
 	default:
 		return buffer
 	}
+}
+
+func (r *bucketRecord) encodeProtocolV4Fields(buffer []byte) []byte {
+	return appendInteger(appendInteger(r.delivered.encode(buffer), r.collectedTimeMs), r.identifierOffset)
 }
 
 // encodeHeader appends the fields that no mutation of an object changes.
@@ -92,6 +103,12 @@ func (r *bucketRecord) decode(encoded []byte) error {
 	}
 	if d.hasMore() {
 		r.collectedTimeMs, r.identifierOffset = d.readInteger(), d.readUnsigned()
+	}
+	if r.rows, r.firstKeyedIDChunk = legacyRows, 0; d.hasMore() {
+		r.rows, r.firstKeyedIDChunk = rowEncoding(d.readByte()), d.readSequence()
+		if r.rows != mixedRows && r.rows != orderedRows {
+			d.fail()
+		}
 	}
 	return d.finish("bucket record", encoded)
 }

@@ -14,6 +14,8 @@ type BucketSummary struct {
 	ObjectCount int64
 	// RecordCount counts versions, delete markers, uploads, parts and garbage records.
 	RecordCount int64
+	// NeedsMigration means that PlanMigration has work for the bucket, now or once its completions expire.
+	NeedsMigration bool
 }
 
 // ScanBuckets calls visit for each bucket record in span, in order. Account and
@@ -26,7 +28,7 @@ func ScanBuckets(view kv.Reader, span routing.Span, visit func(BucketSummary)) e
 		}
 		summary := BucketSummary{
 			Key: bucket.routingKey, Account: bucket.account, Name: bucket.name, Exists: bucket.exists,
-			ObjectCount: bucket.usage.current.count,
+			ObjectCount: bucket.usage.current.count, NeedsMigration: bucket.rows != orderedRows,
 		}
 		for _, kind := range recordKinds {
 			summary.RecordCount += kind.countRecords(&bucket.usage)

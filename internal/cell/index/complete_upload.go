@@ -4,21 +4,11 @@ import (
 	"bytes"
 	"cmp"
 	"crypto/md5"
-	"crypto/sha256"
 	"errors"
 	"fmt"
-	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/routing"
-)
-
-const (
-	// completionRetention is the span time for which a completion can be repeated.
-	completionRetention = 24 * time.Hour
-	// maxExpiredPerCompletion is above 1 so that expiry outpaces insertion.
-	maxExpiredPerCompletion = 8
 )
 
 func (b *bucketWriter) completeMultipartUpload(
@@ -34,7 +24,8 @@ func (b *bucketWriter) completeMultipartUpload(
 	if err := b.checkSparseCompletion(&upload, request); err != nil {
 		return nil, err
 	}
-	assembled, err := assembleParts(b.openParts(upload.sequence).scanParts, request.Parts)
+	parts := b.openParts(request.Key, upload.sequence)
+	assembled, err := assembleParts(parts.scanParts, request.Parts)
 	if err != nil {
 		return nil, err
 	}
@@ -59,9 +50,11 @@ func (b *bucketWriter) completeMultipartUpload(
 		return nil, err
 	}
 	b.closeUpload(request.Key, &upload)
-	b.writer.Set(encodePartKey(b.routingKey, upload.sequence, manifestPartNumber), assembled.manifest)
+	if err := parts.writeManifest(b.writer, assembled.manifest); err != nil {
+		return nil, err
+	}
 	for _, part := range assembled.unlisted {
-		b.writer.Delete(encodePartKey(b.routingKey, upload.sequence, part.number))
+		parts.encodeKeys(part.number).deleteRow(b.writer)
 		b.discardLocation(request.Key, part.location, part.size)
 	}
 	response := &cellindexv1.CompleteMultipartUploadResponse{
@@ -96,7 +89,7 @@ func (b *bucketReader) checkSparseCompletion(
 	}
 	_, err := assembleParts(func(_ int32, visit func(*partRecord) error) error {
 		for _, requested := range listed {
-			part, found, err := b.openParts(upload.sequence).findPart(requested.PartNumber)
+			part, found, err := b.openParts(request.Key, upload.sequence).findPart(requested.PartNumber)
 			if err != nil || !found || errors.Is(visit(&part), kv.ErrStopScan) {
 				return err
 			}
@@ -167,91 +160,4 @@ func replaceChecksum(encodedAttributes []byte, checksum string) ([]byte, error) 
 	}
 	decoded.system.Checksum = checksum
 	return decoded.encode(nil), err
-}
-
-// completionRecord lets a completion be repeated under a new request ID, as S3
-// clients do after a timeout.
-type completionRecord struct {
-	expiry        time.Duration
-	requestDigest []byte
-	response      *cellindexv1.CompleteMultipartUploadResponse
-}
-
-func (c *completionRecord) encode(buffer []byte) []byte {
-	buffer = appendField(appendInteger(buffer, c.expiry), c.requestDigest)
-	return appendInteger(appendField(appendField(buffer, c.response.VersionId), c.response.Etag), c.response.Size)
-}
-
-func decodeCompletion(encoded []byte) (completionRecord, error) {
-	d := decoder{remaining: encoded}
-	completion := completionRecord{
-		expiry:        time.Duration(d.readInteger()),
-		requestDigest: d.readField(),
-		response: &cellindexv1.CompleteMultipartUploadResponse{
-			VersionId: d.readString(),
-			Etag:      d.readString(),
-			Size:      d.readInteger(),
-		},
-	}
-	return completion, d.finish("completion", encoded)
-}
-
-func hashCompletionRequest(request *cellindexv1.CompleteMultipartUploadRequest) []byte {
-	digest := sha256.New()
-	buffer := appendField(nil, request.Key)
-	for _, part := range request.Parts {
-		buffer = appendField(appendInteger(buffer, part.PartNumber), trimQuotes(part.Etag))
-		digest.Write(buffer)
-		buffer = buffer[:0]
-	}
-	return digest.Sum(nil)
-}
-
-// recordCompletion also deletes a few expired records, which bounds their
-// number by the bucket's busiest retention period without a background task.
-func (b *bucketWriter) recordCompletion(
-	upload sequence,
-	request *cellindexv1.CompleteMultipartUploadRequest,
-	response *cellindexv1.CompleteMultipartUploadResponse,
-) error {
-	var expiredKeys [][]byte
-	visitRow := func(storageKey, value []byte) error {
-		oldest, err := decodeCompletion(value)
-		if err == nil && (oldest.expiry >= b.spanTime || len(expiredKeys) == maxExpiredPerCompletion) {
-			return kv.ErrStopScan
-		}
-		expiredKeys = append(expiredKeys, bytes.Clone(storageKey))
-		return err
-	}
-	err := kv.Scan(b.reader, encodeSpanRange(completionKeyspace, routing.SingleKeySpan(b.routingKey)), visitRow)
-	if err != nil {
-		return err
-	}
-	for _, storageKey := range expiredKeys {
-		b.writer.Delete(storageKey)
-	}
-	completion := completionRecord{b.spanTime + completionRetention, hashCompletionRequest(request), response}
-	b.set(encodeSequenceKey(completionKeyspace, b.routingKey, upload), completion.encode(b.valueBuffer))
-	b.usage.completionCount += 1 - int64(len(expiredKeys))
-	return nil
-}
-
-func (b *bucketWriter) repeatCompletion(
-	request *cellindexv1.CompleteMultipartUploadRequest,
-) (*cellindexv1.Response, error) {
-	rejection := newNoSuchUpload(request.Key, request.UploadId)
-	upload, valid := parseSequence(request.UploadId)
-	if !valid {
-		return nil, rejection
-	}
-	encoded, found, err := b.reader.Get(encodeSequenceKey(completionKeyspace, b.routingKey, upload))
-	if err != nil || !found {
-		return nil, cmp.Or(err, rejection)
-	}
-	completion, err := decodeCompletion(encoded)
-	if err != nil || completion.expiry < b.spanTime ||
-		!bytes.Equal(completion.requestDigest, hashCompletionRequest(request)) {
-		return nil, cmp.Or(err, rejection)
-	}
-	return completion.response.Envelope(), nil
 }

@@ -69,12 +69,7 @@ func (b *bucketWriter) putBucketVersioning(
 }
 
 func (d *bucketDeletion) deleteConfiguration() error {
-	storageKey := configurationLayout.encodeKey(d.routingKey)
-	_, found, err := d.reader.Get(storageKey)
-	if found {
-		d.writer.Delete(storageKey)
-	}
-	return err
+	return d.deleteIfStored(configurationLayout.encodeKey(d.routingKey))
 }
 
 func prepareConfigurationCopy(earlier *bucketReader) (recordCopy, error) {

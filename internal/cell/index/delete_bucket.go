@@ -78,17 +78,40 @@ func (d *bucketDeletion) abortUploads() error {
 	return d.clearKeyspace(uploadKeyspace, int64(len(d.abortedUploads)))
 }
 
+func (d *bucketDeletion) deleteLegacyCompletions() error {
+	if !d.rows.hasLegacyRows() {
+		return nil
+	}
+	return d.clearKeyspace(legacyCompletionKeyspace, d.usage.completionCount)
+}
+
+// deleteCompletions follows deleteLegacyCompletions, whose records are in the same count.
 func (d *bucketDeletion) deleteCompletions() error {
 	keyCount := d.usage.completionCount
 	d.usage.completionCount = 0
+	if !d.rows.hasOrderedRows() {
+		return nil
+	}
 	return d.clearKeyspace(completionKeyspace, keyCount)
+}
+
+func (d *bucketDeletion) deleteCompletionCursor() error {
+	return d.deleteIfStored(completionCursorLayout.encodeKey(d.routingKey))
+}
+
+func (b *bucketWriter) deleteIfStored(storageKey []byte) error {
+	_, found, err := b.reader.Get(storageKey)
+	if found {
+		b.writer.Delete(storageKey)
+	}
+	return err
 }
 
 // maxPointDeletionCount is the number of keys above which a range tombstone is
 // worth its cost to the store's later reads.
 const maxPointDeletionCount = 100
 
-// clearKeyspace deletes the keyCount keys that the bucket has in space.
+// clearKeyspace deletes the at most keyCount keys that the bucket has in space.
 func (b *bucketWriter) clearKeyspace(space keyspace, keyCount int64) error {
 	bounds := encodeSpanRange(space, routing.SingleKeySpan(b.routingKey))
 	if keyCount > maxPointDeletionCount {

@@ -215,10 +215,10 @@ func (c *deliveryCache) clearAcknowledgedRange(bucket *bucketWriter) error {
 func (e *Evaluator) DeliverGarbage(
 	transaction kv.Transaction, scope Scope, page *GarbagePage,
 ) (*cellindexv1.Response, error) {
-	var obsoleteIDs []recordID
+	var obsoleteIDs []acknowledgedID
 	for _, record := range page.records {
 		if record.isObsolete {
-			obsoleteIDs = append(obsoleteIDs, record.id)
+			obsoleteIDs = append(obsoleteIDs, acknowledgedID{recordID: record.id})
 		}
 	}
 	removedCount, err := e.removeRecords(transaction, obsoleteIDs)

@@ -20,10 +20,6 @@ func encodeDeliveryKey(id recordID, location []byte) []byte {
 }
 
 // hasIndexedDelivery reports whether a record of any key has delivered location.
-func (b *bucketReader) hasIndexedDelivery(location []byte) (isFound bool, _ error) {
-	err := kv.Scan(b.reader, kv.PrefixRange(encodeDeliveryPrefix(b.routingKey, location)), func(_, _ []byte) error {
-		isFound = true
-		return kv.ErrStopScan
-	})
-	return isFound, err
+func (b *bucketReader) hasIndexedDelivery(location []byte) (bool, error) {
+	return hasRows(b.reader, kv.PrefixRange(encodeDeliveryPrefix(b.routingKey, location)))
 }

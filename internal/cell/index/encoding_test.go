@@ -103,14 +103,13 @@ func FuzzDecoders(f *testing.F) {
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		_, _, shiftedKeyErr := decodeShiftedKey(nil, encoded)
 		_, _, sequenceKeyErr := decodeSequenceKey(encoded)
-		_, partKeyErr := decodePartKey(encoded)
 		_, manifestErr := manifest(encoded).findInterval(&pb.GetObjectRequest{Range: &pb.ByteRange{}})
 		decoded, attributesErr := decodeAttributes(encoded)
 		if _, owner := decodeListedAttributes(decoded.encode(nil)); attributesErr == nil {
 			require.Equal(t, decoded.system.GetOwner(), string(owner))
 		}
 		decodeListedAttributes(encoded)
-		errs := []error{shiftedKeyErr, sequenceKeyErr, partKeyErr, manifestErr, attributesErr}
+		errs := []error{shiftedKeyErr, sequenceKeyErr, manifestErr, attributesErr}
 		for name, reencode := range reencoders {
 			expected, err := reencode(encoded)
 			errs = append(errs, err)

@@ -140,12 +140,13 @@ type bucketWriter struct {
 	bucketReader
 	writer kv.Writer
 	// These are from the Scope of the mutation being evaluated.
-	spanTime        time.Duration
-	wallTimeMs      int64
-	minIdentifier   uint64
-	identifierClass IdentifierClass
-	protocolVersion uint32
-	offers          *OfferLog
+	spanTime         time.Duration
+	wallTimeMs       int64
+	minIdentifier    uint64
+	identifierClass  IdentifierClass
+	protocolVersion  uint32
+	isRegionUpgraded bool
+	offers           *OfferLog
 	// Evaluate sets lookahead, which is then not nil, and for a deletion also histories.
 	lookahead *Lookahead
 	histories historyListing
@@ -169,6 +170,7 @@ func (b *bucketWriter) setScope(scope Scope) {
 	b.spanTime = scope.Time - scope.SkippedTime
 	b.wallTimeMs, b.minIdentifier = scope.WallTime.UnixMilli(), scope.MinIdentifier
 	b.identifierClass, b.protocolVersion = scope.IdentifierClass, scope.ProtocolVersion
+	b.isRegionUpgraded, b.rows = scope.IsRegionUpgraded, b.selectRowEncoding(scope.ProtocolVersion)
 }
 
 // set writes a value that was appended to valueBuffer.

@@ -110,7 +110,7 @@ func (b *bucketReader) exportParts(source *version, exported *cellindexv1.Object
 	if source.partCount == 0 {
 		return nil
 	}
-	err := b.openParts(source.upload).scanParts(1, func(part *partRecord) error {
+	err := b.openParts(exported.Key, source.upload).scanParts(1, func(part *partRecord) error {
 		exported.Parts = append(exported.Parts, part.describe())
 		return nil
 	})

@@ -39,7 +39,7 @@ func TestExportFailsForAVersionThatLacksAPart(t *testing.T) {
 	f.executeRequest(newCompletion(uploadID, locations))
 	f.evaluator.Flush(f.store)
 	upload, _ := parseSequence(uploadID)
-	f.store.Delete(encodePartKey(f.getBucketScope().Key, upload, 2))
+	partSet{nil, f.getBucketScope().Key, "k", upload, orderedRows}.encodeKeys(2).deleteRow(f.store)
 	export, err := OpenExport(f.store, f.getBucketScope().Key, testAccount, testBucket)
 	require.NoError(t, err)
 	require.ErrorContains(t, export.ScanVersions(func(*pb.ObjectVersion) error { return nil }), "1 parts, expected 2")

@@ -52,14 +52,17 @@ func newEmptyFixture(t require.TestingT) *fixture {
 			WallTime: time.UnixMilli(1_800_000_000_000),
 			Offers:   new(OfferLog),
 
-			ProtocolVersion: peerpb.CurrentProtocol,
+			ProtocolVersion: peerpb.CurrentProtocol, IsRegionUpgraded: true,
 		},
 	}
 }
 
 // newFixture returns a fixture in which testBucket exists.
-func newFixture(t require.TestingT) *fixture {
+func newFixture(t require.TestingT) *fixture { return newFixtureAt(t, peerpb.CurrentProtocol) }
+
+func newFixtureAt(t require.TestingT, protocolVersion uint32) *fixture {
 	f := newEmptyFixture(t)
+	f.scope.ProtocolVersion = protocolVersion
 	f.bucketID = f.executeRequest(&pb.CreateBucketRequest{}).GetCreateBucket().BucketId
 	return f
 }

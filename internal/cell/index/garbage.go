@@ -3,6 +3,7 @@ package index
 import (
 	"encoding/binary"
 	"time"
+	"unicode/utf8"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -93,15 +94,36 @@ type recordID struct {
 	partNumber int32
 }
 
+// acknowledgedID is a record_id of the API. From bucketRecord.firstKeyedIDChunk on it ends with the object key,
+// which selects the partition of a bucket. One without the key names the record of any key.
+type acknowledgedID struct {
+	recordID
+	key []byte
+}
+
 const (
 	recordPositionSize = 8 + 1 + 2
 	recordIDSize       = routing.KeySize + recordPositionSize
 )
 
-func (id recordID) encode() []byte {
-	encoded := append(make([]byte, 0, recordIDSize), id.routingKey[:]...)
+func (id recordID) encode() []byte { return id.encodeWithKey("") }
+
+func (id recordID) encodeWithKey(key string) []byte {
+	encoded := append(make([]byte, 0, recordIDSize+len(key)), id.routingKey[:]...)
 	encoded = append(binary.BigEndian.AppendUint64(encoded, uint64(id.chunk)), id.ordinal)
-	return binary.BigEndian.AppendUint16(encoded, uint16(id.partNumber))
+	return append(binary.BigEndian.AppendUint16(encoded, uint16(id.partNumber)), key...)
+}
+
+// parseAcknowledgedID returns a key that aliases encoded.
+func parseAcknowledgedID(encoded []byte) (acknowledgedID, error) {
+	const field = "an entry of record_ids"
+	keyOffset := min(len(encoded), recordIDSize)
+	id, err := parseRecordID(field, encoded[:keyOffset])
+	key := encoded[keyOffset:]
+	if err == nil && (len(key) > maxKeySize || !utf8.Valid(key)) {
+		err = newInvalidArgument("%s is %.64x, expected a value that FetchGarbage returned", field, encoded)
+	}
+	return acknowledgedID{id, key}, err
 }
 
 func parseRecordID(field string, encoded []byte) (recordID, error) {
@@ -167,7 +189,7 @@ func (b *bucketWriter) discardVersion(key string, removed *version) {
 		b.discardLocation(key, removed.location, removed.size)
 		return
 	}
-	b.writer.Delete(encodePartKey(b.routingKey, removed.upload, manifestPartNumber))
+	b.openParts(key, removed.upload).encodeKeys(manifestPartNumber).deleteRow(b.writer)
 	b.discardParts(key, removed.upload, totals{removed.partCount, removed.size})
 }
 
@@ -187,9 +209,12 @@ func (b *bucketWriter) addGarbage(key string, item garbageItem) {
 	b.startCollectedTime()
 	if b.pendingGarbageCount == 0 {
 		b.pendingChunk = b.allocateSequence()
+		if b.firstKeyedIDChunk == 0 && b.isRegionUpgraded && b.rows != legacyRows {
+			b.firstKeyedIDChunk = b.pendingChunk
+		}
 	}
 	item.ordinal, item.key = byte(b.pendingGarbageCount), append(b.valueBuffer, key...)
-	b.pendingReleases = append(b.pendingReleases, newRelease(b.pendingChunk, &item))
+	b.pendingReleases = append(b.pendingReleases, newRelease(key, b.pendingChunk, &item))
 	b.pendingGarbage = item.encode(b.pendingGarbage)
 	b.usage.garbage.add(item.records)
 	b.pendingGarbageCount++

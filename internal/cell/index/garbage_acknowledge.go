@@ -20,7 +20,7 @@ func (e *Evaluator) acknowledgeGarbage(
 	if err != nil {
 		return nil, err
 	}
-	outside := slices.IndexFunc(ids, func(id recordID) bool { return !scope.Span.Contains(id.routingKey) })
+	outside := slices.IndexFunc(ids, func(id acknowledgedID) bool { return !scope.Span.Contains(id.routingKey) })
 	if outside >= 0 {
 		ids = ids[:outside]
 	}
@@ -33,7 +33,7 @@ func (e *Evaluator) acknowledgeGarbage(
 
 // removeRecords returns the number of leading IDs that it has processed. It rewrites
 // each chunk once, whatever the order of ids.
-func (e *Evaluator) removeRecords(transaction kv.Transaction, ids []recordID) (int, error) {
+func (e *Evaluator) removeRecords(transaction kv.Transaction, ids []acknowledgedID) (int, error) {
 	processedCount, rewrittenSize := len(ids), 0
 	buckets := map[*bucketWriter]bool{}
 	for _, group := range groupByChunk(ids) {
@@ -74,11 +74,11 @@ func prefetchChunks(reader kv.Reader, request *cellindexv1.AcknowledgeGarbageReq
 // chunkGroup holds a request's IDs of one chunk, and the index of the first in the request.
 type chunkGroup struct {
 	firstIndex int
-	ids        []recordID
+	ids        []acknowledgedID
 }
 
 // groupByChunk returns groups in ascending order of firstIndex.
-func groupByChunk(ids []recordID) (groups []*chunkGroup) {
+func groupByChunk(ids []acknowledgedID) (groups []*chunkGroup) {
 	groupsByChunk := map[recordID]*chunkGroup{}
 	for i, id := range ids {
 		chunk := recordID{routingKey: id.routingKey, chunk: id.chunk}
@@ -92,10 +92,10 @@ func groupByChunk(ids []recordID) (groups []*chunkGroup) {
 	return groups
 }
 
-func parseRecordIDs(encoded [][]byte) (ids []recordID, err error) {
-	ids = make([]recordID, len(encoded))
+func parseRecordIDs(encoded [][]byte) (ids []acknowledgedID, err error) {
+	ids = make([]acknowledgedID, len(encoded))
 	for i := range ids {
-		if ids[i], err = parseRecordID("an entry of record_ids", encoded[i]); err != nil {
+		if ids[i], err = parseAcknowledgedID(encoded[i]); err != nil {
 			return nil, err
 		}
 	}
@@ -104,7 +104,7 @@ func parseRecordIDs(encoded [][]byte) (ids []recordID, err error) {
 
 // removeRecords removes records of one chunk, and the chunk with its last record.
 // It returns the size of the value that it wrote, if any.
-func (b *bucketWriter) removeRecords(ids []recordID, deliveries *deliveryCache) (writtenSize int, _ error) {
+func (b *bucketWriter) removeRecords(ids []acknowledgedID, deliveries *deliveryCache) (writtenSize int, _ error) {
 	storageKey := encodeSequenceKey(garbageKeyspace, b.routingKey, ids[0].chunk)
 	encoded, found, err := b.reader.Get(storageKey)
 	if err != nil || !found {
@@ -118,10 +118,10 @@ func (b *bucketWriter) removeRecords(ids []recordID, deliveries *deliveryCache) 
 		itemIndex, found := slices.BinarySearchFunc(chunk.items, id.ordinal, func(item garbageItem, ordinal byte) int {
 			return int(item.ordinal) - int(ordinal)
 		})
-		if !found {
+		if !found || (len(id.key) > 0 && !bytes.Equal(id.key, chunk.items[itemIndex].key)) {
 			continue
 		}
-		if err := b.removeRecord(&chunk.items[itemIndex], id, deliveries); err != nil {
+		if err := b.removeRecord(&chunk.items[itemIndex], id.recordID, deliveries); err != nil {
 			return 0, err
 		}
 	}
@@ -144,17 +144,17 @@ func (b *bucketWriter) removeRecord(item *garbageItem, id recordID, deliveries *
 	}
 	removed, location := item.records, item.location
 	if item.upload != 0 {
-		parts := b.openParts(item.upload)
+		parts := b.openParts(string(item.key), item.upload)
 		part, found, err := parts.findPart(id.partNumber)
 		if err != nil || !found {
 			return err
 		}
-		b.writer.Delete(parts.encodeKey(id.partNumber))
+		parts.encodeKeys(id.partNumber).deleteRow(b.writer)
 		removed, location = totals{1, part.size}, part.location
 	}
 	item.records.subtract(removed)
 	if item.records.count == 0 && item.hasKey() {
-		b.writer.Delete(b.encodeTransientReleaseKey(newRelease(id.chunk, item)))
+		b.encodeReleaseKeys(newRelease(string(item.key), id.chunk, item)).deleteRow(b.writer)
 	}
 	if !id.position().isAfter(b.delivered.last) {
 		b.writer.Delete(encodeDeliveryKey(id, location))

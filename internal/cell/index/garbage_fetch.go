@@ -54,7 +54,8 @@ type garbageFetch struct {
 	// Chunks up to dueTime have passed their grace period.
 	dueTime         time.Duration
 	backupStartTime time.Time
-	// owner is that of the last record.
+	// bucket and owner are those of the last record.
+	bucket    bucketReader
 	owner     bucketID
 	ownerText string
 }
@@ -188,6 +189,12 @@ func (f *garbageFetch) isChunkDue(routingKey routing.Key, encoded []byte) (bool,
 
 // addChunk adds the records of chunk from first until the page ends.
 func (f *garbageFetch) addChunk(first recordID, chunk *garbageChunk) error {
+	if !f.bucket.isStored() || f.bucket.routingKey != first.routingKey {
+		if err := f.bucket.load(f.view, first.routingKey); err != nil {
+			return err
+		}
+	}
+	hasKeyedIDs := f.bucket.firstKeyedIDChunk != 0 && first.chunk >= f.bucket.firstKeyedIDChunk
 	for _, item := range chunk.items {
 		if item.ordinal < first.ordinal || f.hasEnded() {
 			continue
@@ -195,7 +202,10 @@ func (f *garbageFetch) addChunk(first recordID, chunk *garbageChunk) error {
 		if owner := (bucketID{first.routingKey, item.generation}); owner != f.owner || f.ownerText == "" {
 			f.owner, f.ownerText = owner, owner.String()
 		}
-		key := string(item.key)
+		key, keyInID := string(item.key), ""
+		if hasKeyedIDs {
+			keyInID = key
+		}
 		addRecord := func(partNumber int32, location []byte, size int64) {
 			id := recordID{first.routingKey, first.chunk, item.ordinal, partNumber}
 			if len(f.records) == f.limit {
@@ -203,7 +213,7 @@ func (f *garbageFetch) addChunk(first recordID, chunk *garbageChunk) error {
 				return
 			}
 			f.records = append(f.records, &dueRecord{id: id, key: key, message: &cellindexv1.GarbageRecord{
-				RecordId:       id.encode(),
+				RecordId:       id.encodeWithKey(keyInID),
 				BucketId:       f.ownerText,
 				Key:            key,
 				Location:       bytes.Clone(location),
@@ -219,7 +229,7 @@ func (f *garbageFetch) addChunk(first recordID, chunk *garbageChunk) error {
 		if item.ordinal == first.ordinal {
 			firstPart = max(firstPart, first.partNumber)
 		}
-		err := partSet{f.view, first.routingKey, item.upload}.scanParts(firstPart, func(part *partRecord) error {
+		err := f.bucket.openParts(key, item.upload).scanParts(firstPart, func(part *partRecord) error {
 			addRecord(part.number, part.location, part.size)
 			if f.hasEnded() {
 				return kv.ErrStopScan

@@ -32,7 +32,8 @@ func (r *Reader) getObject(
 		return nil, err
 	}
 	if request.PartNumber != 0 || request.Range != nil {
-		reply.response.Parts, err = selectParts(partSet{view, routingKey, target.upload}, target.partCount, request)
+		parts := partSet{reader: view, routingKey: routingKey, key: request.Key, upload: target.upload}
+		reply.response.Parts, err = selectParts(parts, target.partCount, request)
 		if err != nil {
 			return nil, err
 		}

@@ -60,6 +60,7 @@ func OpenImport(
 	encoder := importEncoder{
 		importRecord: next,
 		routingKey:   scope.Key,
+		rows:         bucket.selectRowEncoding(scope.ProtocolVersion),
 		output:       output,
 		wallTimeMs:   scope.WallTime.UnixMilli(),
 	}
@@ -265,7 +266,8 @@ func (e *Evaluator) CheckImport(transaction kv.Transaction, i *BucketImport) err
 	}
 	stored, err := bucket.readImport()
 	isUnprepared := i.NeedsPreparation() || (stored.id == "" && bucket.needsImportPreparation())
-	if err == nil && (isUnprepared || stored != i.stored) {
+	isMisencoded := bucket.selectRowEncoding(i.protocolVersion).hasOrderedRows() != i.encoder.rows.hasOrderedRows()
+	if err == nil && (isUnprepared || isMisencoded || stored != i.stored) {
 		return i.newChangedBucketError()
 	}
 	return err
@@ -277,6 +279,7 @@ func (e *Evaluator) CommitImport(scope Scope, i *BucketImport) error {
 	if next == i.stored {
 		return nil
 	}
+	bucket.rows = bucket.selectRowEncoding(i.protocolVersion) // The version in scope can be later than the rows'.
 	bucket.account, bucket.name = []byte(i.account), []byte(i.name)
 	bucket.setScope(scope)
 	bucket.raiseLastSequence(next.lastSequence)
@@ -320,11 +323,26 @@ func (b *bucketWriter) createImportedBucket(i *BucketImport) error {
 	return nil
 }
 
-// deleteImportedParts keeps the parts of earlier uploads, which garbage records own.
-func (b *bucketWriter) deleteImportedParts(canceled *importRecord) {
-	parts := encodeSpanRange(partKeyspace, routing.SingleKeySpan(b.routingKey))
-	parts.Start = encodeSequenceKey(partKeyspace, b.routingKey, canceled.baseSequence+1)
-	b.writer.DeleteRange(parts)
+// deleteImportedLegacyParts keeps the parts of earlier uploads, which garbage records own.
+func (b *bucketWriter) deleteImportedLegacyParts(canceled *importRecord) error {
+	if b.rows.hasLegacyRows() {
+		parts := legacyPartLayout.encodeRange(b.routingKey)
+		parts.Start = encodeSequenceKey(legacyPartKeyspace, b.routingKey, canceled.baseSequence+1)
+		b.writer.DeleteRange(parts)
+	}
+	return nil
+}
+
+// deleteImportedParts leaves the work to the migration if garbage records may own parts among the import's.
+func (b *bucketWriter) deleteImportedParts(canceled *importRecord) error {
+	switch {
+	case !b.rows.hasOrderedRows() || canceled.lastSequence == canceled.baseSequence:
+	case b.usage.garbage.count == 0:
+		b.writer.DeleteRange(partLayout.encodeRange(b.routingKey))
+	default:
+		return b.abandonUploads(sequenceRange{canceled.baseSequence + 1, canceled.lastSequence})
+	}
+	return nil
 }
 
 // CancelImport deletes an incomplete import, and reports whether there was one.
@@ -345,7 +363,9 @@ func (e *Evaluator) CancelImport(
 	bucket.deleteImportedVersions()
 	for _, kind := range recordKinds {
 		if cancel := kind.onImport.cancel; cancel != nil {
-			cancel(bucket, &stored)
+			if err := cancel(bucket, &stored); err != nil {
+				return false, err
+			}
 		}
 	}
 	bucket.exists, bucket.modified = stored.hidesBucket, true

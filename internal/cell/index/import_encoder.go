@@ -24,6 +24,7 @@ type RowWriter interface {
 type importEncoder struct {
 	importRecord
 	routingKey routing.Key
+	rows       rowEncoding
 	output     RowWriter
 	wallTimeMs int64
 
@@ -137,7 +138,8 @@ func (e *importEncoder) encodeContent(next *version, imported *cellindexv1.Objec
 	for _, part := range imported.Parts {
 		listed = listed.appendPart(&partRecord{number: part.PartNumber, size: part.Size})
 	}
-	e.output.Set(encodePartKey(e.routingKey, next.upload, manifestPartNumber), listed)
+	prefix := partSet{nil, e.routingKey, imported.Key, next.upload, e.rows}.encodePrefixes().getWrittenKey()
+	e.output.Set(appendPartNumber(prefix, manifestPartNumber), listed)
 	for _, part := range imported.Parts {
 		record := partRecord{
 			size:           part.Size,
@@ -146,7 +148,7 @@ func (e *importEncoder) encodeContent(next *version, imported *cellindexv1.Objec
 			location:       part.Location,
 			checksum:       []byte(part.Checksum),
 		}
-		e.writeRow(encodePartKey(e.routingKey, next.upload, part.PartNumber), record.encode(e.valueBuffer))
+		e.writeRow(appendPartNumber(prefix, part.PartNumber), record.encode(e.valueBuffer))
 	}
 }
 

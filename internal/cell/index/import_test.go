@@ -279,6 +279,7 @@ func TestCancelRestoresAnEmptyBucketAndKeepsItsGarbage(t *testing.T) {
 	require.Equal(t, f.bucketID, f.executeRequest(&pb.GetBucketRequest{}).GetGetBucket().Bucket.BucketId)
 	require.Equal(t, []string{"av1-2", "av1-9"}, f.listGarbageLocations())
 	f.acknowledgeGarbage(f.fetchGarbage(0)...)
+	f.finishMigration()
 	require.Equal(t, 2, f.moveToNewStore(), "only the bucket record and the configuration remain")
 }
 

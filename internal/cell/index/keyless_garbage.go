@@ -1,7 +1,6 @@
 package index
 
 import (
-	"cmp"
 	"math"
 	"sync"
 	"sync/atomic"
@@ -147,25 +146,24 @@ func (b *bucketReader) scanReferences(space keyspace, start, end string, visit l
 	}
 	rowCount := 0
 	err := kv.Scan(b.reader, bounds, func(storageKey, value []byte) (err error) {
-		rowCount++
-		if rowCount > searchStepSize {
-			key := storageKey[keyPrefixSize:]
-			if space != currentKeyspace {
-				key, _, err = decodeShiftedKey(nil, storageKey)
-			}
-			if err != nil || string(key) != start {
-				end = string(key)
-				return cmp.Or(err, kv.ErrStopScan)
+		key := storageKey[keyPrefixSize:]
+		if space != currentKeyspace {
+			if key, _, err = decodeShiftedKey(nil, storageKey); err != nil {
+				return err
 			}
 		}
+		if rowCount++; rowCount > searchStepSize && string(key) != start {
+			end = string(key)
+			return kv.ErrStopScan
+		}
 		if space == uploadKeyspace {
-			return b.visitUploadLocations(value, visit)
+			return b.visitUploadLocations(key, value, visit)
 		}
 		var scanned version
 		if err := scanned.decode(value); err != nil || scanned.isNullPointer {
 			return err
 		}
-		return b.visitLocations(scanned.location, scanned.upload, visit)
+		return b.visitLocations(key, scanned.location, scanned.upload, visit)
 	})
 	return end, err
 }

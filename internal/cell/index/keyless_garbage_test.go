@@ -18,7 +18,7 @@ type formatVersion1Store struct {
 }
 
 func (s formatVersion1Store) Set(key, value []byte) {
-	if key[0] == releaseKeyspace && len(key) == 1+routing.KeySize+releaseSuffixSize {
+	if key[0] == auxiliaryKeyspace && len(key) == 1+routing.KeySize+legacyReleaseSuffixSize {
 		return
 	}
 	if key[0] == garbageKeyspace {
@@ -39,6 +39,10 @@ func (f *fixture) setFormatVersion1(isEnabled bool) {
 	}
 	if isEnabled {
 		f.store = formatVersion1Store{f.store, f.t}
+		// No test has written parts or garbage by now.
+		bucket, err := f.evaluator.loadBucket(f.store, f.getBucketScope().Key)
+		require.NoError(f.t, err)
+		bucket.rows, bucket.modified = legacyRows, true
 	}
 }
 

@@ -17,18 +17,24 @@ import (
 //	current     object key                      version, never a delete marker
 //	history     shifted key, 0x00, ^slot        version
 //	upload      shifted key, 0x00, sequence     uploadRecord
-//	part        upload sequence, part number    partRecord; manifest at number 0
-//	completion  upload sequence                 completionRecord
+//	leg. part   upload sequence, part number    like part
+//	leg. compl. upload sequence                 like completion
 //	garbage     sequence                        garbageChunk
-//	release     see release.go                  none
-//	release     one byte                        see restore_record.go
-//	release     8 zeros, "i", two IDs           version count; see import_receipt.go
-//	release     8 0xff, "d", hash, position     none; see delivery_index.go
+//	auxiliary   key hash, release               none; a legacy release
+//	auxiliary   one byte                        see restore_record.go
+//	auxiliary   8 zeros, "i", two IDs           version count; see import_receipt.go
+//	auxiliary   8 0xff, "d", hash, position     none; see delivery_index.go
 //	import      none                            importRecord
 //	import      0x00                            importTally
 //	import      shifted key, 0x00, version ID   alias: a sequence
 //	import      0xff, offset, partition         claims; see import_claims.go
 //	config.     none                            BucketConfiguration in the protobuf wire format
+//	part        upload suffix, part number      partRecord; manifest at number 0
+//	completion  upload suffix                   completionRecord
+//	release     shifted key, 0x00, release      none; see release.go
+//	progress    one byte                        migrationRecord, or the cursor of expireCompletions
+//
+// The rowEncoding of a bucket says whether it uses the legacy kinds.
 //
 // Integers are big-endian. A shifted key has 1 added to each byte, which frees
 // 0x00 as a terminator and preserves the order. UTF-8 has no byte above 0xf4,
@@ -40,12 +46,16 @@ const (
 	currentKeyspace
 	historyKeyspace
 	uploadKeyspace
-	partKeyspace
-	completionKeyspace
+	legacyPartKeyspace
+	legacyCompletionKeyspace
 	garbageKeyspace
-	releaseKeyspace
+	auxiliaryKeyspace
 	importKeyspace
 	configurationKeyspace
+	partKeyspace
+	completionKeyspace
+	releaseKeyspace
+	progressKeyspace
 	endOfKeyspaces
 )
 
@@ -60,19 +70,26 @@ type keyLayout struct {
 // anySize is the remainderSize of keys whose length varies.
 const anySize = -1
 
-// In the release keyspace, a search for releases reaches none of these: it scans by a prefix of nine bytes, whose
-// last is locationRelease or uploadRelease.
+// In the auxiliary keyspace, a search for legacy releases reaches none of these: it scans by a prefix of nine bytes,
+// whose last is locationRelease or uploadRelease.
 var (
-	restoreRecordLayout    = keyLayout{releaseKeyspace, "r", 0}
-	restoreHoldLayout      = keyLayout{releaseKeyspace, "h", 0}
-	inheritedRestoreLayout = keyLayout{releaseKeyspace, "i", 0}
-	importReceiptLayout    = keyLayout{releaseKeyspace, strings.Repeat("\x00", 8) + "i", anySize}
-	deliveryLayout         = keyLayout{releaseKeyspace, strings.Repeat("\xff", 8) + "d", 8 + recordPositionSize}
+	restoreRecordLayout    = keyLayout{auxiliaryKeyspace, "r", 0}
+	restoreHoldLayout      = keyLayout{auxiliaryKeyspace, "h", 0}
+	inheritedRestoreLayout = keyLayout{auxiliaryKeyspace, "i", 0}
+	importReceiptLayout    = keyLayout{auxiliaryKeyspace, strings.Repeat("\x00", 8) + "i", anySize}
+	deliveryLayout         = keyLayout{auxiliaryKeyspace, strings.Repeat("\xff", 8) + "d", 8 + recordPositionSize}
 
 	importRecordLayout  = keyLayout{importKeyspace, "", 0}
 	importTallyLayout   = keyLayout{importKeyspace, "\x00", 0}
 	importClaimsLayout  = keyLayout{importKeyspace, "\xff", 8 + 1}
 	configurationLayout = keyLayout{configurationKeyspace, "", 0}
+
+	legacyPartLayout       = keyLayout{legacyPartKeyspace, "", 8 + 2}
+	legacyCompletionLayout = keyLayout{legacyCompletionKeyspace, "", 8}
+	legacyReleaseLayout    = keyLayout{auxiliaryKeyspace, "", legacyReleaseSuffixSize}
+	partLayout             = keyLayout{partKeyspace, "", anySize}
+	completionCursorLayout = keyLayout{progressKeyspace, "c", 0}
+	migrationLayout        = keyLayout{progressKeyspace, "m", 0}
 )
 
 // encodeKey returns the storage key up to its remainder.
@@ -167,8 +184,14 @@ func encodeShiftedKey[T text](space keyspace, routingKey routing.Key, key T) []b
 }
 
 func appendShifted[T text](buffer []byte, key T) []byte {
-	for i := range len(key) {
-		buffer = append(buffer, key[i]+1)
+	buffer = append(buffer, key...)
+	// No byte overflows, so one addition shifts eight.
+	remainder := buffer[len(buffer)-len(key):]
+	for ; len(remainder) >= 8; remainder = remainder[8:] {
+		binary.LittleEndian.PutUint64(remainder, binary.LittleEndian.Uint64(remainder)+0x0101010101010101)
+	}
+	for i := range remainder {
+		remainder[i]++
 	}
 	return buffer
 }
@@ -209,7 +232,13 @@ func appendSlot(shiftedKey []byte, slot sequence) []byte {
 }
 
 func encodeUploadKey(routingKey routing.Key, key string, upload sequence) []byte {
-	return binary.BigEndian.AppendUint64(append(encodeShiftedKey(uploadKeyspace, routingKey, key), 0), uint64(upload))
+	return encodeUploadSuffix(uploadKeyspace, routingKey, key, upload)
+}
+
+// encodeUploadSuffix has the capacity for a part number.
+func encodeUploadSuffix(space keyspace, routingKey routing.Key, key string, upload sequence) []byte {
+	shifted := appendShifted(encodeKeyPrefix(space, routingKey, len(key)+shiftedKeyTrailerSize+2), key)
+	return binary.BigEndian.AppendUint64(append(shifted, 0), uint64(upload))
 }
 
 func encodeSequenceKey(space keyspace, routingKey routing.Key, number sequence) []byte {
@@ -221,15 +250,4 @@ func decodeSequenceKey(encoded []byte) (routing.Key, sequence, error) {
 		return routing.Key{}, 0, newCorruptionError("sequence key", encoded)
 	}
 	return routing.Key(encoded[1:keyPrefixSize]), sequence(binary.BigEndian.Uint64(encoded[keyPrefixSize:])), nil
-}
-
-func encodePartKey(routingKey routing.Key, upload sequence, partNumber int32) []byte {
-	return binary.BigEndian.AppendUint16(encodeSequenceKey(partKeyspace, routingKey, upload), uint16(partNumber))
-}
-
-func decodePartKey(encoded []byte) (partNumber int32, err error) {
-	if len(encoded) != keyPrefixSize+8+2 {
-		return 0, newCorruptionError("part key", encoded)
-	}
-	return int32(binary.BigEndian.Uint16(encoded[keyPrefixSize+8:])), nil
 }

@@ -60,9 +60,11 @@ func TestDeliveredLocationIsRefusedUnderAnotherKeyBeyondTheCache(t *testing.T) {
 	h.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("other", "L1"))
 
 	h.acknowledgeGarbage(delivered...)
-	require.NoError(t, kv.Scan(h.store, kv.PrefixRange([]byte{releaseKeyspace}), func(key, _ []byte) error {
-		return fmt.Errorf("storage key %x has outlived its record", key)
-	}))
+	for _, space := range []keyspace{auxiliaryKeyspace, releaseKeyspace} {
+		require.NoError(t, kv.Scan(h.store, kv.PrefixRange([]byte{space}), func(key, _ []byte) error {
+			return fmt.Errorf("storage key %x has outlived its record", key)
+		}))
+	}
 }
 
 func TestIncompleteImportKeepsALocationPending(t *testing.T) {

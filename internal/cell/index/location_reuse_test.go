@@ -37,7 +37,7 @@ func TestReferencedLocationIsNeverDelivered(t *testing.T) {
 // A location must be delivered exactly once after its last reference is gone.
 func TestReusedLocationsMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c := &comparison{fixture: newFixture(t), model: newModel(), keys: []string{"j", "k"}, reusedLocationCount: 4}
+		c := &comparison{fixture: drawFixture(t), model: newModel(), keys: []string{"j", "k"}, reusedLocationCount: 4}
 		c.setFormatVersion1(rapid.Bool().Draw(t, "starts in format version 1"))
 		t.Repeat(map[string]func(*rapid.T){
 			"upgrade": func(*rapid.T) { c.setFormatVersion1(false) },

@@ -53,12 +53,12 @@ func (s locationStates) newReleaseVisitor(item recordPosition) locationVisitor {
 type locationVisitor func(location []byte, partNumber int32)
 
 // visitLocations reads a record that holds either a location or the parts of an upload.
-func (b *bucketReader) visitLocations(location []byte, upload sequence, visit locationVisitor) error {
+func (b *bucketReader) visitLocations(key, location []byte, upload sequence, visit locationVisitor) error {
 	if upload == 0 {
 		visit(location, 0)
 		return nil
 	}
-	return b.openParts(upload).scanParts(1, func(part *partRecord) error {
+	return b.openParts(string(key), upload).scanParts(1, func(part *partRecord) error {
 		visit(part.location, part.number)
 		return nil
 	})
@@ -66,7 +66,9 @@ func (b *bucketReader) visitLocations(location []byte, upload sequence, visit lo
 
 // findReferences sets isReferenced in states from the versions and open uploads of key.
 func (b *bucketReader) findReferences(key string, states locationStates) error {
-	visitVersion := func(v *version) error { return b.visitLocations(v.location, v.upload, states.addReference) }
+	visitVersion := func(v *version) error {
+		return b.visitLocations([]byte(key), v.location, v.upload, states.addReference)
+	}
 	current, err := readEntry(b.reader, encodeCurrentKey(b.routingKey, key))
 	if err := cmp.Or(err, visitVersion(&current.version)); err != nil {
 		return err
@@ -79,16 +81,16 @@ func (b *bucketReader) findReferences(key string, states locationStates) error {
 	}
 	uploads := encodeShiftedRange(uploadKeyspace, b.routingKey, key, key+"\x00")
 	return kv.Scan(b.reader, uploads, func(_, value []byte) error {
-		return b.visitUploadLocations(value, states.addReference)
+		return b.visitUploadLocations([]byte(key), value, states.addReference)
 	})
 }
 
-func (b *bucketReader) visitUploadLocations(encodedUpload []byte, visit locationVisitor) error {
+func (b *bucketReader) visitUploadLocations(key, encodedUpload []byte, visit locationVisitor) error {
 	upload, err := decodeUpload(encodedUpload)
 	if err != nil {
 		return err
 	}
-	return b.visitLocations(nil, upload.sequence, visit)
+	return b.visitLocations(key, nil, upload.sequence, visit)
 }
 
 func (b *bucketReader) encodeChunkRange(start, end sequence) kv.Range {
@@ -109,7 +111,7 @@ func (b *bucketReader) scanGarbage(
 		err = cmp.Or(err, chunk.decode(value), beginChunk(number))
 		for i := 0; err == nil && i < len(chunk.items); i++ {
 			item := &chunk.items[i]
-			err = b.visitLocations(item.location, item.upload, func(location []byte, partNumber int32) {
+			err = b.visitLocations(item.key, item.location, item.upload, func(location []byte, partNumber int32) {
 				visit(item.key, location, recordPosition{number, item.ordinal, partNumber})
 			})
 		}

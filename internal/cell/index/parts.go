@@ -2,12 +2,15 @@ package index
 
 import (
 	"bytes"
+	"encoding/binary"
 	"math"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
+
+const partNumberSize = 2
 
 // partRecord is one part. Its slices alias the buffer from which it was decoded.
 type partRecord struct {
@@ -52,20 +55,48 @@ func (p *partRecord) describe() *cellindexv1.Part {
 // partSet is the parts of one upload. They keep their storage keys while their
 // owner changes from the open upload to a version and then to a garbage item, so
 // neither step rewrites them.
+//
+// Invariant: if the manifest has its ordered key, so has every part. A GET relies on that instead of
+// the bucket record. writeManifest and migrationPlanner.addPartSet maintain it.
 type partSet struct {
 	reader     kv.Reader
 	routingKey routing.Key
-	upload     sequence
+	// key is empty for the garbage of format version 1.
+	key    string
+	upload sequence
+	rows   rowEncoding
 }
 
-func (b *bucketReader) openParts(upload sequence) partSet {
-	return partSet{b.reader, b.routingKey, upload}
+func (b *bucketReader) openParts(key string, upload sequence) partSet {
+	return partSet{b.reader, b.routingKey, key, upload, b.rows}
 }
 
-func (s partSet) encodeKey(number int32) []byte { return encodePartKey(s.routingKey, s.upload, number) }
+// encodePrefixes returns the keys without a part number.
+func (s partSet) encodePrefixes() (prefixes rowKeys) {
+	if s.rows.hasLegacyRows() {
+		prefixes.legacy = encodeSequenceKey(legacyPartKeyspace, s.routingKey, s.upload)
+	}
+	if s.rows.hasOrderedRows() {
+		prefixes.ordered = encodeUploadSuffix(partKeyspace, s.routingKey, s.key, s.upload)
+	}
+	return prefixes
+}
+
+func (s partSet) encodeKeys(number int32) rowKeys {
+	keys := s.encodePrefixes()
+	return rowKeys{appendPartNumber(keys.legacy, number), appendPartNumber(keys.ordered, number)}
+}
+
+// appendPartNumber returns nil for a nil prefix.
+func appendPartNumber(prefix []byte, number int32) []byte {
+	if prefix == nil {
+		return nil
+	}
+	return binary.BigEndian.AppendUint16(prefix, uint16(number))
+}
 
 func (s partSet) findPart(number int32) (part partRecord, found bool, err error) {
-	encoded, found, err := s.reader.Get(s.encodeKey(number))
+	encoded, found, err := s.encodeKeys(number).getRow(s.reader)
 	if err != nil || !found {
 		return partRecord{}, false, err
 	}
@@ -73,20 +104,72 @@ func (s partSet) findPart(number int32) (part partRecord, found bool, err error)
 	return part, true, err
 }
 
+// scanRows visits the manifest and the parts from number first, in ascending order.
+func (s partSet) scanRows(first int32, visit func(number int32, value []byte) error) error {
+	start, end := s.encodeKeys(first), s.encodeKeys(maxPartNumber+1)
+	legacy, ordered := kv.Range{Start: start.legacy, End: end.legacy}, kv.Range{Start: start.ordered, End: end.ordered}
+	visitRow := func(suffix, value []byte) error {
+		if len(suffix) != partNumberSize {
+			return newCorruptionError("part number", suffix)
+		}
+		return visit(int32(binary.BigEndian.Uint16(suffix)), value)
+	}
+	if s.rows == mixedRows {
+		sides := [2]scanSide{
+			{s.reader, ordered, len(ordered.Start) - partNumberSize},
+			{s.reader, legacy, len(legacy.Start) - partNumberSize},
+		}
+		return scanPairs(sides, func(suffix, orderedValue, legacyValue []byte) error {
+			if orderedValue == nil {
+				return visitRow(suffix, legacyValue)
+			}
+			return visitRow(suffix, orderedValue)
+		})
+	}
+	bounds := ordered
+	if s.rows == legacyRows {
+		bounds = legacy
+	}
+	return kv.Scan(s.reader, bounds, func(storageKey, value []byte) error {
+		return visitRow(storageKey[len(bounds.Start)-partNumberSize:], value)
+	})
+}
+
 // scanParts visits the parts from number first, which is between 1 and maxPartNumber.
 func (s partSet) scanParts(first int32, visit func(*partRecord) error) error {
 	var part partRecord
-	visitRow := func(storageKey, value []byte) error {
-		number, err := decodePartKey(storageKey)
-		if err != nil {
-			return err
-		}
+	return s.scanRows(first, func(number int32, value []byte) (err error) {
 		if part, err = decodePart(number, value); err != nil {
 			return err
 		}
 		return visit(&part)
+	})
+}
+
+// writeManifest uses the legacy key while a part has one.
+func (s partSet) writeManifest(writer kv.Writer, listed manifest) (err error) {
+	if s.rows == mixedRows {
+		var hasLegacyPart bool
+		if hasLegacyPart, err = hasRows(s.reader, kv.PrefixRange(s.encodePrefixes().legacy)); hasLegacyPart {
+			s.rows = legacyRows
+		}
 	}
-	return kv.Scan(s.reader, kv.Range{Start: s.encodeKey(first), End: s.encodeKey(maxPartNumber + 1)}, visitRow)
+	s.encodeKeys(manifestPartNumber).setRow(writer, listed)
+	return err
+}
+
+// readManifest replaces s.rows by the encoding that the manifest's key implies.
+func (s *partSet) readManifest() (manifest, error) {
+	s.rows = orderedRows
+	encoded, found, err := s.reader.Get(s.encodeKeys(manifestPartNumber).ordered)
+	if err == nil && !found {
+		s.rows = mixedRows
+		encoded, found, err = s.reader.Get(s.encodeKeys(manifestPartNumber).legacy)
+	}
+	if err == nil && !found {
+		err = newCorruptionError("manifest", nil)
+	}
+	return encoded, err
 }
 
 // A manifest lists the number and size of each part of a completed object. It
@@ -135,14 +218,11 @@ func selectParts(parts partSet, partCount int64, request *cellindexv1.GetObjectR
 	if partCount == 0 {
 		return nil, nil
 	}
-	encoded, found, err := parts.reader.Get(parts.encodeKey(manifestPartNumber))
+	listed, err := parts.readManifest()
 	if err != nil {
 		return nil, err
 	}
-	if !found {
-		return nil, newCorruptionError("manifest", nil)
-	}
-	interval, err := manifest(encoded).findInterval(request)
+	interval, err := listed.findInterval(request)
 	if err != nil || interval.count == 0 {
 		return nil, err
 	}

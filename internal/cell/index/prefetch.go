@@ -18,6 +18,9 @@ const (
 	// A hint is part of a routing key, with these flags in its lowest bits.
 	hintIsSet            = 1 << 0
 	hintHasDeleteMarkers = 1 << 1
+	// The rowEncoding takes the next two bits.
+	hintRowsShift = 2
+	hintStateMask = hintHasDeleteMarkers | 0b11<<hintRowsShift
 )
 
 // Prefetcher warms the caches for mutations. It remembers the buckets whose
@@ -52,10 +55,11 @@ func (p *Prefetcher) Prefetch(reader kv.Reader, routingKey routing.Key, request 
 // reports whether the bucket is likely to exist.
 func (p *Prefetcher) openBucket(bucket *bucketReader, reader kv.Reader, routingKey routing.Key) bool {
 	slot := &p.hints[binary.BigEndian.Uint32(routingKey[8:])%bucketHintCount]
-	hint := binary.BigEndian.Uint32(routingKey[12:])&^hintHasDeleteMarkers | hintIsSet
+	hint := binary.BigEndian.Uint32(routingKey[12:])&^hintStateMask | hintIsSet
 	stored := slot.Load()
-	if stored&^hintHasDeleteMarkers == hint && rand.Uint32()%hintRefreshPeriod != 0 {
+	if stored&^hintStateMask == hint && rand.Uint32()%hintRefreshPeriod != 0 {
 		bucket.reader, bucket.routingKey = reader, routingKey
+		bucket.rows = rowEncoding(stored & hintStateMask >> hintRowsShift)
 		if stored&hintHasDeleteMarkers != 0 {
 			bucket.usage.deleteMarkerCount = 1
 		}
@@ -67,6 +71,7 @@ func (p *Prefetcher) openBucket(bucket *bucketReader, reader kv.Reader, routingK
 	if bucket.usage.deleteMarkerCount > 0 {
 		hint |= hintHasDeleteMarkers
 	}
+	hint |= uint32(bucket.rows) << hintRowsShift
 	if hint != stored { // A store would take the cache line from the other cores.
 		slot.Store(hint)
 	}
@@ -102,7 +107,7 @@ func prefetchUpdateObjectLocation(bucket bucketReader, request *cellindexv1.Upda
 
 func prefetchUploadPart(bucket bucketReader, request *cellindexv1.UploadPartRequest) {
 	if upload, err := bucket.findUpload(request.Key, request.UploadId); err == nil {
-		_, _, _ = bucket.openParts(upload.sequence).findPart(request.PartNumber)
+		_, _, _ = bucket.openParts(request.Key, upload.sequence).findPart(request.PartNumber)
 	}
 }
 
@@ -114,6 +119,6 @@ func prefetchCompleteMultipartUpload(bucket bucketReader, request *cellindexv1.C
 	bucket.prefetchEntry(request.Key, "")
 	upload, err := bucket.findUpload(request.Key, request.UploadId)
 	if err == nil && bucket.checkSparseCompletion(&upload, request) == nil {
-		_ = bucket.openParts(upload.sequence).scanParts(1, func(*partRecord) error { return nil })
+		_ = bucket.openParts(request.Key, upload.sequence).scanParts(1, func(*partRecord) error { return nil })
 	}
 }

@@ -12,13 +12,14 @@ import (
 	"pgregory.net/rapid"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 // TestIndexMatchesModel compares random operation sequences with the model. A
 // failure prints the -rapid.seed that reproduces it.
 func TestIndexMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c := &comparison{fixture: newFixture(t), model: newModel()}
+		c := &comparison{fixture: drawFixture(t), model: newModel()}
 		c.keys = rapid.SliceOfN(generateText(1, 4), 1, 6).Draw(t, "keys")
 		t.Repeat(map[string]func(*rapid.T){
 			"mutate":        c.compareMutations,
@@ -26,9 +27,15 @@ func TestIndexMatchesModel(t *testing.T) {
 			"list objects":  c.compareListObjects,
 			"list versions": c.compareListVersions,
 			"list uploads":  c.compareListUploads,
+			"repeat":        c.compareRepeatedCompletions,
+			"resolve":       c.compareResolutions,
 			"collect":       c.compareGarbage,
 			"":              func(t *rapid.T) { requireEqualMessages(t, c.computeUsage(), c.getUsage()) },
 		})
+		if rapid.Bool().Draw(t, "finish the migration") {
+			c.finishMigration()
+			c.compareGet(t)
+		}
 		c.requireNoLeak(t)
 	})
 }
@@ -40,6 +47,51 @@ type comparison struct {
 	locationCount int
 	// reusedLocationCount, unless it is 0, is the number of locations that each key uses.
 	reusedLocationCount int
+	// plannedSteps can be applied after any number of writes, and more than once.
+	plannedSteps []*MigrationStep
+	completions  []repeatedCompletion
+	// keysByLocation is set unless locations are reused.
+	keysByLocation map[string]string
+}
+
+type repeatedCompletion struct {
+	request  *pb.CompleteMultipartUploadRequest
+	expected *pb.CompleteMultipartUploadResponse
+}
+
+func (c *comparison) compareRepeatedCompletions(t *rapid.T) {
+	for _, repeated := range c.completions {
+		requireEqualMessages(t, repeated.expected, c.executeRequest(repeated.request).GetCompleteMultipartUpload())
+	}
+}
+
+// compareResolutions covers the releases, which a small page of garbage does not read.
+func (c *comparison) compareResolutions(t *rapid.T) {
+	for location := range c.garbage {
+		request := &pb.ResolveLocationRequest{
+			BucketId: c.bucketID, Key: c.keysByLocation[location], Location: []byte(location), WriteDeadline: 1,
+		}
+		require.Equal(t, pb.ResolveLocationResponse_GARBAGE, c.executeRequest(request).GetResolveLocation().State)
+	}
+}
+
+// drawFixture returns a bucket of either encoding. One with legacyRows stays so until advanceMigration.
+func drawFixture(t *rapid.T) *fixture {
+	return newFixtureAt(t, rapid.SampledFrom([]uint32{peerpb.ProtocolV4, peerpb.ProtocolV5}).Draw(t, "protocol"))
+}
+
+// advanceMigration raises the protocol version, and applies a short step that may be outdated.
+func (c *comparison) advanceMigration(t *rapid.T) {
+	if _, isFormatVersion1 := c.store.(formatVersion1Store); isFormatVersion1 {
+		return
+	}
+	c.scope.ProtocolVersion = peerpb.ProtocolV5
+	c.plannedSteps = append(c.plannedSteps, c.planMigration(MigrationLimits{
+		WriteCount: rapid.IntRange(1, 3).Draw(t, "write count"), WriteSize: 1 << 20,
+		ScanCount: rapid.IntRange(1, 100).Draw(t, "scan count"),
+	}))
+	age := rapid.IntRange(0, min(len(c.plannedSteps)-1, 2)).Draw(t, "age of the step")
+	c.applyMigration(c.plannedSteps[len(c.plannedSteps)-1-age])
 }
 
 // compareMutations evaluates a batch, sometimes with a Lookahead that has been kept since an earlier one.
@@ -61,6 +113,9 @@ func (c *comparison) compareMutations(t *rapid.T) {
 	mutations := []func(*rapid.T){
 		c.comparePut, c.compareDelete, c.comparePut, c.changeVersioning, c.comparePut, c.compareDelete,
 		c.compareTagging, c.compareUploadPart, c.compareUploadPart, c.compareCompletion, c.compareAbort,
+	}
+	if c.scope.ProtocolVersion == peerpb.ProtocolV5 || c.lastOrdinal > 5 { // Legacy rows must accumulate first.
+		mutations = append(mutations, c.advanceMigration, c.advanceMigration)
 	}
 	for range rapid.IntRange(1, 8).Draw(t, "batch size") {
 		mutations[rapid.IntRange(0, len(mutations)-1).Draw(t, "mutation")](t)
@@ -99,7 +154,12 @@ func (c *comparison) drawExtent(t *rapid.T, key string) extent {
 		return extent{fmt.Sprint(key, rapid.IntRange(1, c.reusedLocationCount).Draw(t, "location")), minPartSize}
 	}
 	c.locationCount++
-	return extent{fmt.Sprint("location-", c.locationCount), minPartSize + int64(c.locationCount)}
+	location := fmt.Sprint("location-", c.locationCount)
+	if c.keysByLocation == nil {
+		c.keysByLocation = map[string]string{}
+	}
+	c.keysByLocation[location] = key
+	return extent{location, minPartSize + int64(c.locationCount)}
 }
 
 // requireOutcome returns nil if the request was rejected, as expected.
@@ -235,6 +295,7 @@ func (c *comparison) compareCompletion(t *rapid.T) {
 	if actual != nil {
 		c.closeUpload(upload)
 		c.discardExtents(unlisted)
+		c.completions = append(c.completions, repeatedCompletion{request, actual})
 		c.recordEntry(&modelEntry{key: upload.key, id: actual.VersionId, etag: actual.Etag, extents: listed})
 	}
 }
@@ -404,5 +465,6 @@ func (c *comparison) requireNoLeak(t *rapid.T) {
 	c.executeRequest(&pb.DeleteBucketRequest{})
 	c.compareGarbage(t)
 	c.acknowledgeGarbage(c.fetchGarbage(0)...)
+	c.finishMigration()
 	require.Equal(t, 1, c.moveToNewStore())
 }

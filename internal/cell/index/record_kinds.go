@@ -40,6 +40,8 @@ const (
 	perPartition
 	// notDivisible records belong to object keys, but are ordered by a sequence or a hash.
 	notDivisible
+	// replacedByMigration records are absent from a bucket with orderedRows, which a split requires.
+	replacedByMigration
 )
 
 // everyProtocolVersion is the minProtocolVersion of the kinds that every supported cell writes.
@@ -78,19 +80,18 @@ var recordKinds = []*recordKind{
 		verifyRecords: skipVerification, countRecords: func(u *usage) int64 { return u.uploadCount },
 	},
 	{
-		name: "part", layout: keyLayout{partKeyspace, "", 8 + 2},
-		minProtocolVersion: everyProtocolVersion, order: notDivisible,
+		name: "legacy part", layout: legacyPartLayout,
+		minProtocolVersion: everyProtocolVersion, order: replacedByMigration,
 		onDeletion:    keptOnDeletion, // Garbage records own them.
 		onRestore:     readByRestore,
-		onExport:      &exportRule{describeVersion: (*bucketReader).exportParts},
-		onImport:      &importRule{cancel: (*bucketWriter).deleteImportedParts},
-		verifyRecords: skipVerification,
-		countRecords:  func(u *usage) int64 { return u.parts.count }, // Only those of open uploads are counted.
+		onExport:      exportedWithParts,
+		onImport:      &importRule{cancel: (*bucketWriter).deleteImportedLegacyParts},
+		verifyRecords: (*bucketReader).verifyNoLegacyParts, countRecords: countNoRecords,
 	},
 	{
-		name: "completion", layout: keyLayout{completionKeyspace, "", 8},
-		minProtocolVersion: everyProtocolVersion, order: notDivisible,
-		onDeletion: &deletionRule{apply: (*bucketDeletion).deleteCompletions},
+		name: "legacy completion", layout: legacyCompletionLayout,
+		minProtocolVersion: everyProtocolVersion, order: replacedByMigration,
+		onDeletion: &deletionRule{apply: (*bucketDeletion).deleteLegacyCompletions},
 		onRestore:  notRestored, onExport: notExported, onImport: notImported,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
@@ -133,8 +134,8 @@ var recordKinds = []*recordKind{
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{
-		name: "release", layout: keyLayout{releaseKeyspace, "", releaseSuffixSize},
-		minProtocolVersion: everyProtocolVersion, order: notDivisible,
+		name: "legacy release", layout: legacyReleaseLayout,
+		minProtocolVersion: everyProtocolVersion, order: replacedByMigration,
 		onDeletion: keptOnDeletion, onRestore: notRestored, onExport: notExported, onImport: notImported,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
@@ -173,6 +174,42 @@ var recordKinds = []*recordKind{
 		onImport:      &importRule{commit: (*bucketWriter).importConfiguration},
 		verifyRecords: (*bucketReader).verifyConfiguration, countRecords: countNoRecords,
 	},
+	{
+		name: "part", layout: partLayout,
+		minProtocolVersion: orderedRowsProtocolVersion, order: byShiftedKey,
+		onDeletion:    keptOnDeletion, // Garbage records own them.
+		onRestore:     readByRestore,
+		onExport:      &exportRule{describeVersion: (*bucketReader).exportParts},
+		onImport:      &importRule{cancel: (*bucketWriter).deleteImportedParts},
+		verifyRecords: skipVerification,
+		countRecords:  func(u *usage) int64 { return u.parts.count }, // Only those of open uploads are counted.
+	},
+	{
+		name: "completion", layout: keyLayout{completionKeyspace, "", anySize},
+		minProtocolVersion: orderedRowsProtocolVersion, order: byShiftedKey,
+		onDeletion: &deletionRule{apply: (*bucketDeletion).deleteCompletions},
+		onRestore:  notRestored, onExport: notExported, onImport: notImported,
+		verifyRecords: skipVerification, countRecords: countNoRecords,
+	},
+	{
+		name: "release", layout: keyLayout{releaseKeyspace, "", anySize},
+		minProtocolVersion: orderedRowsProtocolVersion, order: byShiftedKey,
+		onDeletion: keptOnDeletion, onRestore: notRestored, onExport: notExported, onImport: notImported,
+		verifyRecords: skipVerification, countRecords: countNoRecords,
+	},
+	{
+		name: "completion cursor", layout: completionCursorLayout,
+		minProtocolVersion: orderedRowsProtocolVersion, order: perPartition,
+		onDeletion: &deletionRule{apply: (*bucketDeletion).deleteCompletionCursor},
+		onRestore:  notRestored, onExport: notExported, onImport: notImported,
+		verifyRecords: skipVerification, countRecords: countNoRecords,
+	},
+	{
+		name: "migration", layout: migrationLayout,
+		minProtocolVersion: orderedRowsProtocolVersion, order: replacedByMigration,
+		onDeletion: keptOnDeletion, onRestore: notRestored, onExport: notExported, onImport: notImported,
+		verifyRecords: skipVerification, countRecords: countNoRecords,
+	},
 }
 
 // deletionRule is a kind's part in DeleteBucket. Every check precedes the first apply. Each may be nil.
@@ -205,7 +242,7 @@ type exportRule struct {
 type importRule struct {
 	// clearsKeyspace applies before the first batch, and if the import is canceled.
 	clearsKeyspace bool
-	cancel         func(b *bucketWriter, canceled *importRecord)
+	cancel         func(b *bucketWriter, canceled *importRecord) error
 	// commit runs with the last batch.
 	commit func(*bucketWriter, *BucketImport) error
 }
@@ -224,6 +261,8 @@ var (
 	// exportedAsLines records are those that a versionCursor merges.
 	exportedAsLines = &exportRule{}
 	notExported     = &exportRule{}
+	// exportedWithParts records are read by the rule of the ordered parts.
+	exportedWithParts = &exportRule{}
 
 	// importedAsRows records are written by each batch, and are invisible until the last.
 	importedAsRows = &importRule{clearsKeyspace: true}

@@ -56,12 +56,34 @@ func populateBucket(t *testing.T, protocolVersion uint32) *fixture {
 	segment.RequestId = "request"
 	require.NoError(t, f.importSegment(segment))
 	f.executeRequest(newCompletion(f.uploadParts(parts), parts))
+	for range maxExpiredPerCompletion + 1 { // The cursor of the completions is stored from then on.
+		completed := f.executeRequest(newCompletion(f.uploadParts(parts), parts)).GetCompleteMultipartUpload()
+		f.deleteObject("k", completed.VersionId)
+	}
+	f.acknowledgeGarbage(f.fetchGarbage(0)...)
 	f.uploadParts(map[int32]string{1: "open"})
 	f.deleteObject("k", f.putObject("k", "B"))
 	require.Len(t, f.fetchGarbage(0), 1)
 	require.NoError(t, f.applyRestoreStep(f.newRestore(f.copyState()), RestoreStep{}))
 	MarkRestoreInherited(f.store, f.getBucketScope().Key, f.scope.WallTime)
 	return f
+}
+
+// populateMigratingBucket returns a bucket whose migration has renamed one row.
+func populateMigratingBucket(t *testing.T) *fixture {
+	f := populateBucket(t, peerpb.ProtocolV4)
+	f.scope.ProtocolVersion = peerpb.ProtocolV5
+	for range 2 {
+		f.applyMigration(f.planMigration(shortStepLimits))
+	}
+	return f
+}
+
+// forEachEncoding runs test for a bucket with each rowEncoding.
+func forEachEncoding(t *testing.T, test func(*testing.T, *fixture)) {
+	t.Run("legacy", func(t *testing.T) { test(t, populateBucket(t, peerpb.ProtocolV4)) })
+	t.Run("mixed", func(t *testing.T) { test(t, populateMigratingBucket(t)) })
+	t.Run("ordered", func(t *testing.T) { test(t, populateBucket(t, peerpb.ProtocolV5)) })
 }
 
 func (f *fixture) deleteAllVersions() {
@@ -77,6 +99,9 @@ func TestEachRecordKindIsWrittenFromItsProtocolVersion(t *testing.T) {
 		require.NoError(t, importing.importSegment(newSegment(0, &pb.ObjectVersion{Key: "k", Location: []byte("A")})))
 		records := importing.readRecords()
 		maps.Copy(records, populateBucket(t, protocolVersion).readRecords())
+		if protocolVersion >= orderedRowsProtocolVersion {
+			maps.Copy(records, populateMigratingBucket(t).readRecords())
+		}
 		for _, kind := range recordKinds {
 			require.Equal(t, kind.minProtocolVersion <= protocolVersion, len(records[kind.name]) > 0,
 				"kind %q at protocol version %d; extend populateBucket for a new kind", kind.name, protocolVersion)
@@ -84,8 +109,9 @@ func TestEachRecordKindIsWrittenFromItsProtocolVersion(t *testing.T) {
 	}
 }
 
-func TestOrderOfEachRecordKindMatchesItsKeys(t *testing.T) {
-	f := populateBucket(t, peerpb.CurrentProtocol)
+func TestOrderOfEachRecordKindMatchesItsKeys(t *testing.T) { forEachEncoding(t, checkOrderOfKinds) }
+
+func checkOrderOfKinds(t *testing.T, f *fixture) {
 	records, routingKey := f.readRecords(), f.getBucketScope().Key
 	for _, kind := range recordKinds {
 		for key := range records[kind.name] {
@@ -98,7 +124,7 @@ func TestOrderOfEachRecordKindMatchesItsKeys(t *testing.T) {
 			objectKey, err := kind.decodeObjectKey([]byte(key))
 			require.NoError(t, err)
 			if actual == 0 {
-				require.Contains(t, []keyOrder{perPartition, notDivisible}, kind.order, kind.name)
+				require.Contains(t, []keyOrder{perPartition, notDivisible, replacedByMigration}, kind.order, kind.name)
 				require.Empty(t, objectKey, kind.name)
 			} else {
 				require.Equal(t, actual, kind.order, kind.name)
@@ -109,7 +135,10 @@ func TestOrderOfEachRecordKindMatchesItsKeys(t *testing.T) {
 }
 
 func TestBucketDeletionTreatsEachRecordKindAsItsRuleSays(t *testing.T) {
-	f := populateBucket(t, peerpb.CurrentProtocol)
+	forEachEncoding(t, checkDeletionRules)
+}
+
+func checkDeletionRules(t *testing.T, f *fixture) {
 	f.requireRejection(pb.Error_BUCKET_NOT_EMPTY, &pb.DeleteBucketRequest{})
 	f.deleteAllVersions()
 	before := f.readRecords()
@@ -123,8 +152,11 @@ func TestBucketDeletionTreatsEachRecordKindAsItsRuleSays(t *testing.T) {
 	}
 }
 
-func TestRestoreReadsOnlyTheRestoredRanges(t *testing.T) {
-	f := populateBucket(t, peerpb.CurrentProtocol)
+func TestRestoreReadsOnlyTheRestoredRanges(t *testing.T) { forEachEncoding(t, checkRestoredRanges) }
+
+func checkRestoredRanges(t *testing.T, f *fixture) {
+	f.suspendVersioning() // It stores the configuration at protocol version 5.
+	f.enableVersioning()
 	expected, earlier := f.exportVersions(), newEmptyFixture(t)
 	for _, bounds := range ListRestoredRanges(f.getBucketScope().Key) {
 		require.NoError(t, kv.Scan(f.store, bounds, func(key, value []byte) error {
@@ -136,7 +168,7 @@ func TestRestoreReadsOnlyTheRestoredRanges(t *testing.T) {
 	f.executeRequest(&pb.DeleteBucketRequest{})
 	f.restoreFrom(earlier)
 	requireEqualMessages(t, newSegment(0, expected...), newSegment(0, f.exportVersions()...))
-	require.Contains(t, earlier.readRecords(), "configuration")
+	require.Equal(t, f.scope.SupportsProtocol(peerpb.ProtocolV5), earlier.readRecords()["configuration"] != nil)
 	require.NotContains(t, earlier.readRecords(), "garbage chunk")
 }
 

@@ -4,26 +4,28 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"strings"
 
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // A release is the removal of a reference, which a garbage item records. The
 // release keyspace indexes those items by object key. It has one storage key per
 // item, written and deleted without a read, with one of these suffixes:
 //
-//	key hash, locationRelease, location hash,   ^chunk, ^ordinal
-//	key hash, uploadRelease,   upload sequence, ^chunk, ^ordinal
+//	shifted key, 0x00, locationRelease, location hash,   ^chunk, ^ordinal
+//	shifted key, 0x00, uploadRelease,   upload sequence, ^chunk, ^ordinal
 //
-// A collision of both hashes could only keep a location from being freed.
+// A legacy release has a hash of the key instead of the first two fields. A collision
+// of hashes could only keep a location from being freed.
 const (
 	locationRelease byte = iota
 	uploadRelease
 
-	releaseSuffixSize = 8 + 1 + 8 + 8 + 1
+	releaseTrailerSize      = 1 + 8 + 8 + 1
+	legacyReleaseSuffixSize = 8 + releaseTrailerSize
 )
 
 // recordPosition orders the garbage records of a routing key. The zero position precedes all records.
@@ -44,61 +46,88 @@ func (p recordPosition) isAfter(other recordPosition) bool {
 		cmp.Compare(p.partNumber, other.partNumber)) > 0
 }
 
-func encodeReleasePrefix(routingKey routing.Key, keyHash uint64, kind byte) []byte {
-	prefix := encodeKeyPrefix(releaseKeyspace, routingKey, releaseSuffixSize)
-	return append(binary.BigEndian.AppendUint64(prefix, keyHash), kind)
-}
-
 // release holds the fields of a release key that follow the routing key.
 type release struct {
-	keyHash, subject uint64
-	chunk            sequence
-	kind, ordinal    byte
+	key           string
+	subject       uint64
+	chunk         sequence
+	kind, ordinal byte
 }
 
-func newRelease(chunk sequence, item *garbageItem) release {
+// newRelease does not use item.key, so that a caller with a string need not convert it.
+func newRelease(key string, chunk sequence, item *garbageItem) release {
 	kind, subject := uploadRelease, uint64(item.upload)
 	if item.upload == 0 {
 		kind, subject = locationRelease, xxhash.Sum64(item.location)
 	}
-	return release{xxhash.Sum64(item.key), subject, chunk, kind, item.ordinal}
+	return release{key, subject, chunk, kind, item.ordinal}
 }
 
-func (b *bucketReader) encodeTransientReleaseKey(r release) []byte {
-	encoded := binary.BigEndian.AppendUint64(b.encodeTransientPrefix(releaseKeyspace, releaseSuffixSize), r.keyHash)
+// encodeTransientReleaseKey returns the legacy key if rows is legacyRows, and otherwise the ordered one.
+func (b *bucketReader) encodeTransientReleaseKey(r release, rows rowEncoding) (encoded []byte) {
+	if rows == legacyRows {
+		encoded = b.encodeTransientPrefix(auxiliaryKeyspace, legacyReleaseSuffixSize)
+		encoded = binary.BigEndian.AppendUint64(encoded, xxhash.Sum64String(r.key))
+	} else {
+		encoded = b.encodeTransientPrefix(releaseKeyspace, len(r.key)+1+releaseTrailerSize)
+		encoded = append(appendShifted(encoded, r.key), 0)
+	}
 	encoded = binary.BigEndian.AppendUint64(append(encoded, r.kind), r.subject)
 	return append(binary.BigEndian.AppendUint64(encoded, ^uint64(r.chunk)), ^r.ordinal)
+}
+
+func (b *bucketReader) encodeReleaseKeys(r release) (keys rowKeys) {
+	if b.rows.hasLegacyRows() {
+		keys.legacy = slices.Clone(b.encodeTransientReleaseKey(r, legacyRows))
+	}
+	if b.rows.hasOrderedRows() {
+		keys.ordered = slices.Clone(b.encodeTransientReleaseKey(r, orderedRows))
+	}
+	return keys
 }
 
 // flushReleases writes the keys in ascending order, and after the deletions that caused them. A memtable
 // inserts adjacent keys in constant time, and ascending ones along a path that is in the CPU's caches.
 func (b *bucketWriter) flushReleases() {
-	slices.SortFunc(b.pendingReleases, func(x, y release) int { return cmp.Compare(x.keyHash, y.keyHash) })
+	slices.SortFunc(b.pendingReleases, func(x, y release) int { return strings.Compare(x.key, y.key) })
 	for _, pending := range b.pendingReleases {
-		b.writer.Set(b.encodeTransientReleaseKey(pending), nil)
+		b.writer.Set(b.encodeTransientReleaseKey(pending, b.rows), nil)
 	}
+	clear(b.pendingReleases)
 	b.pendingReleases = b.pendingReleases[:0]
 }
 
-// scanReleases visits the releases below prefix. subject is the location hash or the upload sequence.
-func (b *bucketReader) scanReleases(prefix []byte, visit func(subject uint64, item recordPosition) error) error {
-	return kv.Scan(b.reader, kv.PrefixRange(prefix), func(storageKey, _ []byte) error {
-		if len(storageKey) != keyPrefixSize+releaseSuffixSize {
-			return newCorruptionError("release key", storageKey)
+// scanReleases visits the releases with the key and kind of sought, and for a locationRelease with its subject.
+// Each encoding is one scan, newest first.
+func (b *bucketReader) scanReleases(sought release, visit func(subject uint64, item recordPosition) error) error {
+	omittedSize, keys := 8+1, b.encodeReleaseKeys(sought)
+	if sought.kind == uploadRelease {
+		omittedSize += 8
+	}
+	for _, sample := range [...][]byte{keys.legacy, keys.ordered} {
+		if sample == nil {
+			continue
 		}
-		suffix := storageKey[keyPrefixSize+8+1:]
-		item := recordPosition{chunk: sequence(^binary.BigEndian.Uint64(suffix[8:])), ordinal: ^suffix[16]}
-		return visit(binary.BigEndian.Uint64(suffix), item)
-	})
+		err := kv.Scan(b.reader, kv.PrefixRange(sample[:len(sample)-omittedSize]), func(storageKey, _ []byte) error {
+			if len(storageKey) != len(sample) {
+				return newCorruptionError("release key", storageKey)
+			}
+			suffix := storageKey[len(storageKey)-releaseTrailerSize+1:]
+			item := recordPosition{chunk: sequence(^binary.BigEndian.Uint64(suffix[8:])), ordinal: ^suffix[16]}
+			return visit(binary.BigEndian.Uint64(suffix), item)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // findReleases sets lastRelease in states from the garbage items of key.
 func (b *bucketReader) findReleases(key string, states locationStates) error {
-	keyHash := xxhash.Sum64String(key)
 	for location, state := range states {
-		prefix := encodeReleasePrefix(b.routingKey, keyHash, locationRelease)
-		prefix = binary.BigEndian.AppendUint64(prefix, xxhash.Sum64String(location))
-		err := b.scanReleases(prefix, func(_ uint64, newest recordPosition) error {
+		sought := release{key: key, kind: locationRelease, subject: xxhash.Sum64String(location)}
+		err := b.scanReleases(sought, func(_ uint64, newest recordPosition) error {
 			state.addRelease(newest)
 			return kv.ErrStopScan
 		})
@@ -106,9 +135,8 @@ func (b *bucketReader) findReleases(key string, states locationStates) error {
 			return err
 		}
 	}
-	prefix := encodeReleasePrefix(b.routingKey, keyHash, uploadRelease)
-	return b.scanReleases(prefix, func(upload uint64, item recordPosition) error {
-		return b.visitLocations(nil, sequence(upload), states.newReleaseVisitor(item))
+	return b.scanReleases(release{key: key, kind: uploadRelease}, func(upload uint64, item recordPosition) error {
+		return b.visitLocations([]byte(key), nil, sequence(upload), states.newReleaseVisitor(item))
 	})
 }
 
@@ -127,7 +155,7 @@ func (b *bucketReader) findReleasesWithoutKey(start, end sequence, states locati
 				return kv.ErrStopScan
 			}
 			visit := states.newReleaseVisitor(recordPosition{chunk: number, ordinal: item.ordinal})
-			err = b.visitLocations(item.location, item.upload, visit)
+			err = b.visitLocations(nil, item.location, item.upload, visit)
 		}
 		return cmp.Or(err, d.finish("garbage chunk", value))
 	})

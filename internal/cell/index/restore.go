@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 	"slices"
-	"sync"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -42,7 +42,7 @@ func (c *VersionRestore) IsInsertion() bool { return c.restored != nil }
 func (c *VersionRestore) Size() int {
 	size := keyPrefixSize + len(c.key) + len(c.parts)
 	if c.restored != nil {
-		size += len(c.restored.location) + len(c.restored.attributes)
+		size += len(c.restored.location) + len(c.restored.attributes) + int(c.restored.partCount)*len(c.key)
 	}
 	return size
 }
@@ -95,7 +95,8 @@ func (r *BucketRestore) ScanChanges(ctx context.Context, view kv.Reader, visit f
 			continue
 		}
 		bounds := kind.layout.encodeRange(r.Key)
-		err := scanPairs(r.earlier.reader, view, bounds, func(storageKey, before, after []byte) error {
+		sides := [2]scanSide{{r.earlier.reader, bounds, 0}, {view, bounds, 0}}
+		err := scanPairs(sides, func(storageKey, before, after []byte) error {
 			// Equal multipart versions can have different parts.
 			if ctx.Err() != nil || (bytes.Equal(before, after) && !isMultipart(before)) {
 				return ctx.Err()
@@ -120,41 +121,6 @@ func isMultipart(encodedVersion []byte) bool {
 	return len(encodedVersion) > 0 && encodedVersion[0]&multipartFlag != 0
 }
 
-// scanPairs visits each key in bounds that a or b has. An absent value is nil.
-func scanPairs(a, b kv.Reader, bounds kv.Range, visit func(key, aValue, bValue []byte) error) error {
-	left, err := a.NewIterator(bounds)
-	if err != nil {
-		return err
-	}
-	right, err := b.NewIterator(bounds)
-	if err != nil {
-		return errors.Join(err, left.Close())
-	}
-	// A read error must not pass for the end of one side, which would differ in every later key.
-	closeLeft, closeRight := sync.OnceValue(left.Close), sync.OnceValue(right.Close)
-	hasLeft, hasRight := left.SeekGE(bounds.Start), right.SeekGE(bounds.Start)
-	for err == nil && (hasLeft || hasRight) {
-		if !hasLeft {
-			err = closeLeft()
-		} else if !hasRight {
-			err = closeRight()
-		}
-		switch {
-		case err != nil:
-		case !hasRight || (hasLeft && bytes.Compare(left.Key(), right.Key()) < 0):
-			err = visit(left.Key(), left.Value(), nil)
-			hasLeft = left.Next()
-		case !hasLeft || bytes.Compare(left.Key(), right.Key()) > 0:
-			err = visit(right.Key(), nil, right.Value())
-			hasRight = right.Next()
-		default:
-			err = visit(left.Key(), left.Value(), right.Value())
-			hasLeft, hasRight = left.Next(), right.Next()
-		}
-	}
-	return cmp.Or(closeLeft(), closeRight(), err)
-}
-
 // visitInsertion skips an earlier version that the bucket still has, under any storage key.
 func (r *BucketRestore) visitInsertion(
 	current *bucketReader, key string, encoded []byte, isStorageKeyUsed bool, visit func(VersionRestore) error,
@@ -165,7 +131,7 @@ func (r *BucketRestore) visitInsertion(
 	}
 	change := VersionRestore{key: key, versionID: restored.formatID(), restored: restored}
 	var err error
-	if change.parts, err = r.earlier.readPartRows(restored); err != nil {
+	if change.parts, err = r.earlier.readPartRows(key, restored); err != nil {
 		return err
 	}
 	if isStorageKeyUsed || current.hasHistory() || r.earlier.hasHistory() {
@@ -179,13 +145,12 @@ func (r *BucketRestore) visitInsertion(
 }
 
 // readPartRows returns the manifest and the parts of v. Their keys lack the prefix that identifies the upload.
-func (b *bucketReader) readPartRows(v *version) (rows kv.Batch, err error) {
+func (b *bucketReader) readPartRows(key string, v *version) (rows kv.Batch, err error) {
 	if v.partCount == 0 {
 		return nil, nil
 	}
-	prefix := encodeSequenceKey(partKeyspace, b.routingKey, v.upload)
-	err = kv.Scan(b.reader, kv.PrefixRange(prefix), func(storageKey, value []byte) error {
-		rows.Set(storageKey[len(prefix):], value)
+	err = b.openParts(key, v.upload).scanRows(manifestPartNumber, func(number int32, value []byte) error {
+		rows.Set(binary.BigEndian.AppendUint16(nil, uint16(number)), value)
 		return nil
 	})
 	return rows, err
@@ -203,7 +168,7 @@ func (b *bucketReader) findChangedEntry(change *VersionRestore) (existing entry,
 	if !bytes.Equal(existing.encode(nil), expected.encode(nil)) {
 		return existing, false, nil
 	}
-	parts, err := b.readPartRows(&existing.version)
+	parts, err := b.readPartRows(change.key, &existing.version)
 	return existing, bytes.Equal(parts, change.parts), err
 }
 

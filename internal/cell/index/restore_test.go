@@ -121,7 +121,7 @@ func (c *comparison) updateLocations(t *rapid.T) {
 
 func TestRestoreReproducesAnyEarlierStateAndFreesTheRest(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c := &comparison{fixture: newFixture(t), model: newModel(), keys: []string{"a", "a\x00", "b"}}
+		c := &comparison{fixture: drawFixture(t), model: newModel(), keys: []string{"a", "a\x00", "b"}}
 		var states []*fixture
 		for range rapid.IntRange(1, 12).Draw(t, "batch count") {
 			c.compareMutations(t)
@@ -130,7 +130,11 @@ func TestRestoreReproducesAnyEarlierStateAndFreesTheRest(t *testing.T) {
 		}
 		var referenced []string
 		for _, stateIndex := range rapid.SliceOfN(rapid.IntRange(0, len(states)-1), 1, 4).Draw(t, "restored states") {
+			c.advanceMigration(t)
 			c.restoreWithInterruption(t, states[stateIndex])
+			if rapid.Bool().Draw(t, "finish the migration") {
+				c.finishMigration()
+			}
 			expected, _ := states[stateIndex].readVersions()
 			var actual []*pb.Response
 			actual, referenced = c.readVersions()

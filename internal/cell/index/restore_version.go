@@ -71,12 +71,13 @@ func (b *bucketReader) addHistoryChanges(key string, changes []versionChange) ([
 	}
 }
 
-func (b *bucketWriter) copyParts(parts kv.Batch, upload sequence) error {
+func (b *bucketWriter) copyParts(parts kv.Batch, destination partSet) error {
+	prefix := destination.encodePrefixes().getWrittenKey()
 	for part, err := range parts.All() {
 		if err != nil {
 			return err
 		}
-		b.writer.Set(append(encodeSequenceKey(partKeyspace, b.routingKey, upload), part.Key...), part.Value)
+		b.writer.Set(append(prefix, part.Key...), part.Value)
 	}
 	return nil
 }

@@ -35,6 +35,8 @@ type Scope struct {
 	IdentifierClass IdentifierClass
 	// ProtocolVersion is that of the cell. A write uses no encoding of a later one. It is 0 for a read.
 	ProtocolVersion uint32
+	// IsRegionUpgraded means that every node accepts the garbage record IDs of protocol version 5.
+	IsRegionUpgraded bool
 	// GarbageGracePeriod is the span time for which FetchGarbage withholds a record.
 	GarbageGracePeriod time.Duration
 	// BackupStartTime precedes every restorable state. A restore to an earlier time withholds nothing.

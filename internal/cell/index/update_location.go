@@ -47,7 +47,7 @@ func (b *bucketReader) searchExpectedPart(
 	target, err := b.findUpdatedVersion(request)
 	if err == nil && target.partCount > 0 && request.PartNumber == 0 {
 		search = &partSearch{upload: target.upload}
-		search.partNumber, err = b.openParts(target.upload).searchLocation(request.ExpectedLocation)
+		search.partNumber, err = b.openParts(request.Key, target.upload).searchLocation(request.ExpectedLocation)
 	}
 	return search, err
 }
@@ -75,7 +75,8 @@ func (b *bucketReader) findExpectedLocation(
 		return entry{}, nil, err
 	}
 	if target.partCount > 0 {
-		part, err = b.openParts(target.upload).findByLocation(request.ExpectedLocation, request.PartNumber, search)
+		parts := b.openParts(request.Key, target.upload)
+		part, err = parts.findByLocation(request.ExpectedLocation, request.PartNumber, search)
 	}
 	if err == nil && part == nil && !bytes.Equal(target.location, request.ExpectedLocation) {
 		err = cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,

@@ -72,7 +72,8 @@ func (b *bucketWriter) uploadPart(request *cellindexv1.UploadPartRequest) (*cell
 	if err != nil {
 		return nil, err
 	}
-	replaced, found, err := b.openParts(upload.sequence).findPart(request.PartNumber)
+	parts := b.openParts(request.Key, upload.sequence)
+	replaced, found, err := parts.findPart(request.PartNumber)
 	if err != nil {
 		return nil, err
 	}
@@ -90,7 +91,7 @@ func (b *bucketWriter) uploadPart(request *cellindexv1.UploadPartRequest) (*cell
 		location:       request.Location,
 		checksum:       []byte(request.Checksum),
 	}
-	b.set(encodePartKey(b.routingKey, upload.sequence, request.PartNumber), part.encode(b.valueBuffer))
+	b.setRow(parts.encodeKeys(request.PartNumber), part.encode(b.valueBuffer))
 	upload.parts.add(growth)
 	b.writeUpload(request.Key, &upload)
 	b.usage.parts.add(growth)
@@ -159,7 +160,8 @@ func (b *bucketReader) listParts(request *cellindexv1.ListPartsRequest) (*cellin
 	if limit == 0 || request.PartNumberMarker >= maxPartNumber {
 		return response.Envelope(), nil
 	}
-	err = b.openParts(upload.sequence).scanParts(request.PartNumberMarker+1, func(part *partRecord) error {
+	parts := b.openParts(request.Key, upload.sequence)
+	err = parts.scanParts(request.PartNumberMarker+1, func(part *partRecord) error {
 		if len(response.Parts) == limit {
 			response.IsTruncated, response.NextPartNumberMarker = true, response.Parts[limit-1].PartNumber
 			return kv.ErrStopScan

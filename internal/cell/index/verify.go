@@ -37,6 +37,18 @@ func (b *bucketReader) verifyBucket() error {
 	return nil
 }
 
+func (b *bucketReader) verifyNoLegacyParts(*usage) error {
+	if b.rows.hasLegacyRows() {
+		return nil
+	}
+	isFound, err := hasRows(b.reader, legacyPartLayout.encodeRange(b.routingKey))
+	if isFound {
+		return fmt.Errorf("%w: bucket %q of account %q has a legacy part after its migration, expected none",
+			kv.ErrCorruption, b.name, b.account)
+	}
+	return err
+}
+
 func (b *bucketReader) verifyCurrentVersions(counted *usage) error {
 	return b.verifyVersions(currentKeyspace, counted)
 }

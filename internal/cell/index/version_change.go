@@ -149,12 +149,12 @@ func (b *bucketWriter) writeRows(key string, change *versionChange) error {
 		return nil
 	}
 	if part := change.partAfter; part != nil {
-		b.set(encodePartKey(b.routingKey, after.upload, part.number), part.encode(b.valueBuffer))
+		b.setRow(b.openParts(key, after.upload).encodeKeys(part.number), part.encode(b.valueBuffer))
 	}
 	if change.cause == causeRestore && after.partCount > 0 {
 		after.upload = b.allocateSequence() // A garbage record owns the parts of the original upload.
 		// Without the clone, the entries of every caller would escape to the heap.
-		if err := b.copyParts(bytes.Clone(change.restoredParts), after.upload); err != nil {
+		if err := b.copyParts(bytes.Clone(change.restoredParts), b.openParts(key, after.upload)); err != nil {
 			return err
 		}
 	}

@@ -49,6 +49,8 @@ type Config struct {
 	ZoneCount int
 	// LeaseNodeCount is the number of data nodes that run with read leases.
 	LeaseNodeCount int
+	// StartsAtProtocolV4 keeps the data cells at that version until Region.FinishUpgrade. It needs three data nodes.
+	StartsAtProtocolV4 bool
 }
 
 // Region is a simulated region. Its methods and those of its machines fail the
@@ -59,6 +61,8 @@ type Region struct {
 	Random *rand.Rand
 	// Machines holds the data nodes' machines, then those of the control-only nodes.
 	Machines []*Machine
+	// FinishUpgrade is set only with Config.StartsAtProtocolV4.
+	FinishUpgrade func()
 
 	t      *testing.T
 	config Config
@@ -117,14 +121,18 @@ func (r *Region) addMachine(machine *Machine) {
 }
 
 func (r *Region) initialize() {
-	bootstrapService := cellindexv1.NewBootstrapServiceClient(r.Connect(r.Machines[0]))
-	_, err := bootstrapService.InitializeRegion(r.t.Context(), &cellindexv1.InitializeRegionRequest{
+	request := &cellindexv1.InitializeRegionRequest{
 		Addresses:                     r.listAddresses(),
 		CellCount:                     uint32(r.config.CellCount),
 		ReplicaCount:                  uint32(r.config.ReplicaCount),
 		ShardsPerAccount:              2,
 		GarbageGracePeriodNanoseconds: int64(time.Millisecond),
-	})
+	}
+	if r.config.StartsAtProtocolV4 {
+		r.initializeAtProtocolV4(request)
+		return
+	}
+	_, err := cellindexv1.NewBootstrapServiceClient(r.Connect(r.Machines[0])).InitializeRegion(r.t.Context(), request)
 	require.NoError(r.t, err)
 	r.WaitUntilHealthy()
 }
