@@ -3,6 +3,7 @@ package recovery
 import (
 	"context"
 	"fmt"
+	"time"
 
 	"google.golang.org/grpc"
 	grpcstatus "google.golang.org/grpc/status"
@@ -13,6 +14,9 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/peer"
 )
+
+// applyTimeout is many times what the steps after the plan take.
+const applyTimeout = 10 * time.Minute
 
 // RecoverCell implements the method of cellindexv1.RecoveryServiceServer. It needs no control cell.
 func (r Region) RecoverCell(
@@ -29,6 +33,12 @@ func (r Region) RecoverCell(
 	if request.DryRun {
 		return restart.Summary, nil
 	}
+	if err := ctx.Err(); err != nil {
+		return nil, err
+	}
+	// A repetition cannot tell the fence of an abandoned command from that of a lost incarnation.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), applyTimeout)
+	defer cancel()
 	err = restart.Fence(ctx)
 	if err == nil && request.Archive != "" {
 		restart, err = restart.archiveReplicas(ctx, request.CloneVT())

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"testing"
 	"time"
@@ -172,5 +173,28 @@ func TestRegionRestoreAlwaysNeedsAFlag(t *testing.T) {
 		request.AcceptUnverifiedLocations = true
 		require.NoError(t, p.initializeFromBackup(request))
 		p.requireETag("current")
+	})
+}
+
+// A fence without its incarnation would leave the survivor outdated, and its locations unverified.
+func TestRecoveryThatItsCallerAbandonsLeavesNoFenceWithoutAnIncarnation(t *testing.T) {
+	runWithShortGracePeriod(t, func(p restoreProbe) {
+		_, others := p.stopFollower()
+		p.destroyAndRestart(others)
+		recoveries := cellindexv1.NewRecoveryServiceClient(p.Connect(p.Machines[0]))
+		isServing := func() bool {
+			status, err := p.fetchStatus()
+			require.NoError(p.t, err)
+			return status.Cells[p.source-1].Serving
+		}
+		for timeout := time.Millisecond; !isServing(); timeout += timeout / 8 {
+			plan, request := p.planRecovery("")
+			require.Empty(p.t, plan.UnverifiedLocationRisk, "timeout %v", timeout)
+			ctx, cancel := context.WithTimeout(p.t.Context(), timeout)
+			_, _ = recoveries.RecoverCell(ctx, request)
+			cancel()
+			time.Sleep(3 * time.Second)
+		}
+		p.requireETag("first")
 	})
 }
