@@ -37,16 +37,21 @@ func (s *recoveryService) RecoverCell(
 	ctx context.Context,
 	request *cellindexv1.RecoverCellRequest,
 ) (*cellindexv1.CellRecoveryPlan, error) {
-	plan, err := s.attemptRecovery(ctx, request)
-	if errors.Is(err, recovery.ErrRoutesChanged) {
-		return s.attemptRecovery(ctx, request) // The cell is fenced now, so no further move starts.
+	plan, err := s.attemptRecovery(ctx, request, nil)
+	failure, hasMissedRoutes := errors.AsType[*recovery.RoutesChangedError](err)
+	if !hasMissedRoutes {
+		return plan, err
+	}
+	plan, err = s.attemptRecovery(ctx, request, failure)  // The cell is fenced now, so no further move starts.
+	if grpcstatus.Code(err) == codes.FailedPrecondition { // A refusal would claim that nothing has changed.
+		return nil, grpcstatus.Errorf(codes.Aborted,
+			"%s is fenced, so repeat the command: %s", request.Cell, grpcstatus.Convert(err).Message())
 	}
 	return plan, err
 }
 
 func (s *recoveryService) attemptRecovery(
-	ctx context.Context,
-	request *cellindexv1.RecoverCellRequest,
+	ctx context.Context, request *cellindexv1.RecoverCellRequest, failedAttempt *recovery.RoutesChangedError,
 ) (*cellindexv1.CellRecoveryPlan, error) {
 	region, err := s.node.observeRegion(ctx)
 	if err != nil {
@@ -62,6 +67,7 @@ func (s *recoveryService) attemptRecovery(
 			"the control cell is rebuilt without data loss by cellindex control recover",
 		)
 	}
+	region.FailedAttempt = failedAttempt
 	return region.RecoverCell(ctx, cell, request)
 }
 

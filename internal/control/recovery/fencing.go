@@ -13,9 +13,25 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 )
 
-// ErrRoutesChanged reports a plan that may have missed a move.
-var ErrRoutesChanged = grpcstatus.Error(codes.Aborted,
-	"the routes of the cell have changed during its recovery: repeat the command")
+// RoutesChangedError reports a plan that may have missed a move. Most nodes have stored its fence, so no other
+// command starts that incarnation.
+type RoutesChangedError struct{ unusedFence, previousFence uint64 }
+
+func (e *RoutesChangedError) Error() string { return e.GRPCStatus().Message() }
+
+// GRPCStatus has the code Aborted.
+func (*RoutesChangedError) GRPCStatus() *grpcstatus.Status {
+	return grpcstatus.New(codes.Aborted, "the routes of the cell have changed during its recovery: repeat the command")
+}
+
+// mayHaveSuccessor reports whether a later incarnation than that of the source can have run.
+func (p *Restart) mayHaveSuccessor() bool {
+	fence := p.inventory.fence.GetIncarnation()
+	if failed := p.region.FailedAttempt; failed != nil && failed.unusedFence == fence {
+		fence = failed.previousFence
+	}
+	return p.state.Incarnation != 0 && uint64(p.state.Incarnation) < fence
+}
 
 // Fence checks the confirmation, and stores the incarnation as the cell's fence on most nodes.
 // Its success shows that the fence has stopped no state that the plan lacks.
@@ -43,7 +59,7 @@ func (p *Restart) Fence(ctx context.Context) error {
 	if err := r.checkUnchanged(ctx, s); err != nil {
 		return err
 	}
-	return r.checkRoutes(ctx, id, mapVersions)
+	return p.checkRoutes(ctx, mapVersions)
 }
 
 // checkUnchanged inspects the nodes of planned again.
@@ -74,8 +90,9 @@ func (s cellInventory) coversCopy(c replicaCopy) bool {
 	return s.mayBeServing || c.LastIndex == 0 || (found && compareCompleteness(c, latest) <= 0)
 }
 
-// checkRoutes takes the map version that each node had when it stored the fence of cell id.
-func (r Region) checkRoutes(ctx context.Context, id routing.CellID, mapVersions map[string]routing.Version) error {
+// checkRoutes takes the map version that each node had when it stored the fence.
+func (p *Restart) checkRoutes(ctx context.Context, mapVersions map[string]routing.Version) error {
+	r, id := p.region, p.inventory.cell
 	// A move starts only if half of the nodes have stored its announcement before the fence.
 	holder := slices.MaxFunc(slices.Collect(maps.Keys(mapVersions)), func(a, b string) int {
 		return mapVersions[a].Compare(mapVersions[b])
@@ -89,7 +106,7 @@ func (r Region) checkRoutes(ctx context.Context, id routing.CellID, mapVersions 
 		return err
 	}
 	if !slices.Equal(listCellRoutes(newest.Current(), id), listCellRoutes(r.Map, id)) {
-		return ErrRoutesChanged
+		return &RoutesChangedError{p.Summary.Incarnation, p.inventory.fence.GetIncarnation()}
 	}
 	return nil
 }

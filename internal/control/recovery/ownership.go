@@ -38,7 +38,7 @@ func (p *Restart) correctOwnership(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	survivor.IsFenced = survivor.Incarnation != 0 && p.inventory.isFenced(uint64(survivor.Incarnation))
+	survivor.IsFenced = p.mayHaveSuccessor()
 	p.ownership, err = ownership.Recover(survivor, evidence)
 	if refusal, ok := errors.AsType[*ownership.UnreachableCellError](err); ok {
 		unreachable, _ := r.Map.Cell(refusal.Unreachable)

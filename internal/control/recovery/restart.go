@@ -42,6 +42,8 @@ type Region struct {
 	Map       *routing.Map
 	Cells     []*status.CellView
 	WallClock func() time.Time
+	// FailedAttempt is nil, or the result of the same command's attempt with an earlier observation.
+	FailedAttempt *RoutesChangedError
 }
 
 // Restart is the plan of a new incarnation.

@@ -198,3 +198,38 @@ func TestRecoveryThatItsCallerAbandonsLeavesNoFenceWithoutAnIncarnation(t *testi
 		p.requireETag("first")
 	})
 }
+
+func TestRecoveryNeedsNoFlagIfAMoveEndsDuringItsPlan(t *testing.T) {
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := newRestoreProbe(newBackupRun(region))
+		require.NoError(t, p.updateRetention(
+			&cellindexv1.UpdateRetentionRequest{GarbageGracePeriod: durationpb.New(time.Hour)}))
+		p.pauseAutomation()
+		p.putETag("first")
+		moves := cellindexv1.NewMoveServiceClient(p.ConnectToControl())
+		move, err := moves.MoveBucket(t.Context(),
+			&cellindexv1.MoveBucketRequest{Account: bulkName, Bucket: bulkName, BytesPerSecond: 1})
+		require.NoError(t, err)
+		time.Sleep(2 * time.Second)
+		p.source = p.destination
+		PowerOff(p.WaitForVoters(p.source)[1:]...)
+		time.Sleep(5 * time.Second)
+
+		recoveries := cellindexv1.NewRecoveryServiceClient(p.ConnectToControl())
+		request := &cellindexv1.RecoverCellRequest{
+			Cell: p.source.String(), DryRun: true, StoppedNodes: ListHosts(p.Machines...),
+		}
+		plan, err := recoveries.RecoverCell(t.Context(), request)
+		require.NoError(t, err)
+		request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
+		// That changes the routes while the recovery waits for the stopped nodes.
+		time.AfterFunc(time.Second, func() {
+			_, _ = moves.CancelMove(t.Context(), &cellindexv1.CancelMoveRequest{Id: move.Id})
+		})
+		applied, err := recoveries.RecoverCell(t.Context(), request)
+		require.NoError(t, err)
+		require.Equal(t, plan.Incarnation+1, applied.Incarnation, "the command has planned only once")
+		p.WaitForCell(p.source)
+		p.requireETag("first")
+	})
+}

@@ -86,7 +86,7 @@ FencedControlCellLeads:
 
 RecoveryTrustsFencedReplica:
   package: internal/control/recovery
-  original: survivor.IsFenced = survivor.Incarnation != 0 && p.inventory.isFenced(uint64(survivor.Incarnation))
+  original: survivor.IsFenced = p.mayHaveSuccessor()
   replacement: ''
   test_package: internal/node
   tests: TestRecoveryFromAFencedReplicaWaitsForACellThatCanOwnItsSpans
