@@ -28,6 +28,8 @@ type Config struct {
 	IsAnyDiskFull func() bool
 	// WallClock supplies displayed times and the floor of new IDs. It orders nothing.
 	WallClock func() time.Time
+	// PeriodicEntries is shared by the cells of a node. Nil means no limit.
+	PeriodicEntries *EntryLimiter
 	// Lead, if set, runs for each term in which the replica leads. It must
 	// return, and stop using leader, once ctx ends.
 	Lead   func(ctx context.Context, leader *Leader)

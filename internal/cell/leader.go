@@ -23,13 +23,6 @@ import (
 // how far its clock can be ahead of the next leader's.
 const tickInterval = 4 * time.Second
 
-// Without a backup, the interval grows to tickSyncFactor log syncs, up to maxTickInterval. Otherwise
-// the ticks of idle cells alone can keep a shared disk too slow for any write.
-const (
-	tickSyncFactor  = 8
-	maxTickInterval = 32 * time.Second
-)
-
 // Leader is a replica's leadership for one term. Its methods are safe for
 // concurrent use, and fail once the term has ended.
 type Leader struct {
@@ -224,21 +217,15 @@ func (l *Leader) runTasks(ctx context.Context) {
 // LogTime commits an entry without commands.
 func (l *Leader) LogTime(ctx context.Context) error { return l.proposeEntry(nil).Wait(ctx) }
 
-// waitForTick returns false if the term ends first.
-func (l *Leader) waitForTick() bool {
-	for startTime := time.Now(); concurrent.Sleep(l.term, tickInterval); {
-		// A copy of the cell takes over the backup unless the original uploads its ticks.
-		interval := min(tickSyncFactor*l.getReplica().EstimateLogSync(), maxTickInterval)
-		if l.Retention.isBackupEnabled() || time.Since(startTime) >= interval {
-			return true
-		}
-	}
-	return false
-}
-
 func (l *Leader) runTicks() {
-	for l.waitForTick() {
-		// A tick fails only with the term, or under overload, when mutations log the time.
-		_ = l.LogTime(l.term)
+	// A tick fails only with the term, or under overload, when mutations log the time.
+	tick := func() { _ = l.LogTime(l.term) }
+	for concurrent.Sleep(l.term, tickInterval) {
+		// A copy of the cell takes over the backup unless the original uploads its ticks on time.
+		if l.Retention.isBackupEnabled() {
+			tick()
+		} else {
+			l.cell.config.PeriodicEntries.RunEntry(l.term, tick)
+		}
 	}
 }

@@ -34,7 +34,7 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 		Retention: retention,
 		Limiter: &ReleaseLimiter{
 			retention: retention, proposeEntry: l.proposeEntry, getOwnership: l.applied.Load, readClock: l.readClock,
-			grants: make(chan *peerpb.ReleaseLimit, 1),
+			grants: make(chan *peerpb.ReleaseLimit, 1), entries: l.cell.config.PeriodicEntries,
 		},
 		Transitions: Transitions{config: &l.cell.config, proposeEntry: l.proposeEntry, getReplica: l.getReplica},
 		Restorer:    BucketRestorer{cell: l.cell, proposeEntry: l.proposeEntry, newWriteScope: l.newWriteScope},

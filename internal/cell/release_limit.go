@@ -24,6 +24,7 @@ var releaseLimitKey = append([]byte{stateKeyspace}, "limit"...)
 // locationcheck. It is safe for concurrent use.
 type ReleaseLimiter struct {
 	retention    *Retention
+	entries      *EntryLimiter
 	proposeEntry proposeFunc
 	getOwnership func() *ownership.State
 	readClock    func() time.Duration
@@ -61,7 +62,8 @@ func (r *ReleaseLimiter) run(term context.Context) {
 		case <-term.Done():
 			return
 		case granted := <-r.grants:
-			_ = r.commitGrant(term, granted) // The next report repeats the request.
+			// After an error, the next report repeats the request.
+			r.entries.RunEntry(term, func() { _ = r.commitGrant(term, granted) })
 		case <-time.After(tickInterval):
 			now := r.readClock()
 			if dueTime, isDue := r.findDueTime(now); isDue && r.getLimit() < dueTime {

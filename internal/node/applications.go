@@ -18,15 +18,16 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		return controlCell{n.control, n}
 	}
 	return dataCell{node: n, id: environment.Cell, Cell: cell.New(cell.Config{
-		ID:            environment.Cell,
-		Store:         environment.Store,
-		ArchiveStore:  environment.ArchiveStore,
-		ExportsEnded:  environment.ExportsEnded,
-		IsDiskFull:    environment.IsDiskFull,
-		IsAnyDiskFull: environment.IsAnyDiskFull,
-		WallClock:     n.config.WallClock,
-		Lead:          func(ctx context.Context, leader *cell.Leader) { n.leadCell(ctx, leader, environment.Store) },
-		Logger:        environment.Logger,
+		ID:              environment.Cell,
+		Store:           environment.Store,
+		ArchiveStore:    environment.ArchiveStore,
+		ExportsEnded:    environment.ExportsEnded,
+		IsDiskFull:      environment.IsDiskFull,
+		IsAnyDiskFull:   environment.IsAnyDiskFull,
+		PeriodicEntries: n.periodicEntries,
+		WallClock:       n.config.WallClock,
+		Lead:            func(ctx context.Context, leader *cell.Leader) { n.leadCell(ctx, leader, environment.Store) },
+		Logger:          environment.Logger,
 	})}
 }
 

@@ -82,6 +82,8 @@ type Node struct {
 	disk        *diskspace.Monitor
 	termStarts  *termstart.Store
 	hostService hostService
+	// periodicEntries is shared by the data cells.
+	periodicEntries *cell.EntryLimiter
 	// cells holds the data cells whose replicas may answer.
 	cells concurrent.Map[routing.CellID, *cell.Cell]
 
@@ -100,7 +102,7 @@ func Start(config Config) (*Node, error) {
 	if err := config.Validate(); err != nil {
 		return nil, err
 	}
-	n := &Node{config: config.withDefaults(), startTime: time.Now()}
+	n := &Node{config: config.withDefaults(), startTime: time.Now(), periodicEntries: cell.NewEntryLimiter()}
 	n.ctx, n.cancel = context.WithCancel(context.Background())
 	for _, step := range []func() error{
 		n.openLoop,

@@ -101,12 +101,6 @@ func (r *Replica) Descriptor() *peerpb.CellDescriptor { return r.local.descripto
 // TermState returns the current state without locking.
 func (r *Replica) TermState() *TermState { return r.local.termState.Load() }
 
-// EstimateLogSync returns the recent duration of a sync of the log.
-func (r *Replica) EstimateLogSync() (duration time.Duration) {
-	r.executor.readState(func() { duration = r.speed.logSync.estimateDuration() })
-	return duration
-}
-
 // Files returns the log and the store of the replica's Config.
 func (r *Replica) Files() (*raftlog.Log, *storage.Store) { return r.config.Log, r.config.Store }
 

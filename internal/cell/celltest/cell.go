@@ -44,6 +44,8 @@ type Options struct {
 	WallClock func() time.Time
 	// HoldsGarbage omits the distant release limit that otherwise replaces a control cell.
 	HoldsGarbage bool
+	// PeriodicEntries, if set, is the cell.Config.PeriodicEntries of each node.
+	PeriodicEntries *cell.EntryLimiter
 	// Lead, if set, is the cell.Config.Lead of each node.
 	Lead func(context.Context, *replicatest.Node, *cell.Leader)
 }
@@ -89,13 +91,14 @@ func Start(t testing.TB, options Options) *ReplicatedCell {
 func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *cell.Cell {
 	exportsEnded := make(chan struct{})
 	config := cell.Config{
-		ExportsEnded:  exportsEnded,
-		ID:            options.ID,
-		Store:         node.Store(),
-		IsDiskFull:    c.IsDiskFull.Load,
-		IsAnyDiskFull: c.IsDiskFull.Load,
-		WallClock:     func() time.Time { return time.Now().Add(options.WallClockOffset) },
-		Logger:        slog.Default(),
+		ExportsEnded:    exportsEnded,
+		ID:              options.ID,
+		Store:           node.Store(),
+		IsDiskFull:      c.IsDiskFull.Load,
+		IsAnyDiskFull:   c.IsDiskFull.Load,
+		WallClock:       func() time.Time { return time.Now().Add(options.WallClockOffset) },
+		PeriodicEntries: options.PeriodicEntries,
+		Logger:          slog.Default(),
 	}
 	if options.WallClock != nil {
 		config.WallClock = options.WallClock
