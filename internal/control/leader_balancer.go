@@ -155,7 +155,7 @@ func (b *leaderBalancer) recordTerms() {
 
 func (b *leaderBalancer) describeLeaderships() (cells []placement.CellLeadership) {
 	reserved, incomingWork := b.listReservations(), b.sumIncomingWork()
-	hotCells := b.costs.ListHotCells(b.listDataCells())
+	hotCells, callDelays := b.costs.ListHotCells(b.listDataCells()), capacity.MeasureCallDelays(b.listDataCells())
 	for _, cell := range b.listDataCells() {
 		if !cell.Status.Serving || reserved[cell.Status.Leader] != nil {
 			continue
@@ -182,17 +182,11 @@ func (b *leaderBalancer) describeLeaderships() (cells []placement.CellLeadership
 			next.Candidates = b.listCandidates(cell, reserved, minLeaderUptime)
 		}
 		next.Candidates = slices.DeleteFunc(next.Candidates, func(node string) bool {
-			return b.formerLeaders.isDelayed(cellNode{cell.ID, node}) || findCallDelay(cell, node) > maxDestinationDelay
+			return b.formerLeaders.isDelayed(cellNode{cell.ID, node}) || callDelays[node] > maxDestinationDelay
 		})
 		cells = append(cells, next)
 	}
 	return cells
-}
-
-// findCallDelay returns what the leader of cell has measured for the member on node.
-func findCallDelay(cell *status.CellView, node string) time.Duration {
-	member := peerpb.FindMemberOn(cell.Leader.Status.Cell.Members, node)
-	return time.Duration(cell.FindProgress(member.GetReplicaId()).GetCallDelayNanoseconds())
 }
 
 func (b *leaderBalancer) transferLeaders(ctx context.Context, transfers []placement.LeaderTransfer) {

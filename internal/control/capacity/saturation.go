@@ -35,7 +35,7 @@ func (d *saturationDetector) IsSaturated(node string) bool {
 }
 
 func (d *saturationDetector) addObservation(cells []*status.CellView, reports status.Reports, elapsed time.Duration) {
-	delays := measureCallDelays(cells)
+	delays := MeasureCallDelays(cells)
 	slowDelay := max(minSlowDelay, slowDelayFactor*findMedian(slices.Collect(maps.Values(delays))))
 	utilizationLimit := chooseUtilizationLimit(reports)
 	previous, decay := d.shares, math.Exp(-float64(min(elapsed, saturationTime))/float64(saturationTime))
@@ -63,8 +63,8 @@ func chooseUtilizationLimit(reports status.Reports) float64 {
 	return saturatedUtilization
 }
 
-// measureCallDelays returns, by node, the median of what the leaders measure for its replicas.
-func measureCallDelays(cells []*status.CellView) map[string]time.Duration {
+// MeasureCallDelays returns, by node, the median of what the leaders measure for its replicas.
+func MeasureCallDelays(cells []*status.CellView) map[string]time.Duration {
 	samples := map[string][]time.Duration{}
 	for _, cell := range cells {
 		for _, member := range cell.Status.Replicas {
