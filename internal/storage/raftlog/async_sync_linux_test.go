@@ -27,6 +27,8 @@ func TestStartSyncAlternatesWithSyncAcrossSegments(t *testing.T) {
 	for index := range uint64(entryCount) {
 		log.Append(nil, []*raftpb.Entry{newEntry(index+1, 1)})
 		expected.terms = append(expected.terms, 1)
+		// A record takes the blocking path while the spare or a step of a rotation is late.
+		log.awaitBackgroundSteps()
 		if log.CanStartSync(queue) {
 			startedCount++
 			log.StartSync(queue, func(err error) { results <- err })
