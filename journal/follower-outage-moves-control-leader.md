@@ -12,7 +12,7 @@
 
 **Test.** `TestControlLeaderStaysAfterAnOutageOfAFollower` failed without the fix.
 
-**Open** (`control-leadership-exchange`). If two control nodes cannot open connections to each other, each reports the other, and the reporter becomes the
+**Left open, and [since fixed](slow-disks.md#followers-reports)** (`control-leadership-exchange`). If two control nodes cannot open connections to each other, each reports the other, and the reporter becomes the
 leader. A transfer to the third node would end that, but was not built: for a data cell the reporter is the one node that the client is known to reach, and
 both kinds of cell share the message. The probe stays, because a hung leader failed every command.
-`TestKnownIssueControlNodesThatCannotDialEachOtherExchangeTheLeadership` shows it.
+`TestControlLeaderStaysIfOnlyOneFollowerCannotDialIt` covers it.
