@@ -142,7 +142,7 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations:
-          summary: "The control cell has no leader. Calls succeed, but nothing is repaired."
+          summary: "The control cell has no leader. Calls succeed, but repairs and garbage wait."
 
   - name: cellindex-processes
     rules:

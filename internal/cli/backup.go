@@ -43,7 +43,8 @@ restorable. Garbage is then withheld for the restore window. Ctrl-C and
 --wait-timeout end only the wait. Repeat the command to change the window.
 
 A shorter window, a longer upload interval or another URL removes protection. Without
---confirm, the command then prints its plan, changes nothing and exits 3.
+--confirm, the command then prints its plan, changes nothing and exits 3. It also exits 3
+while the control cell is down.
 
 URL is file:///DIRECTORY on a file system that all nodes share, or
 s3://BUCKET/PREFIX with the optional parameters endpoint and region. Each node takes
@@ -122,7 +123,7 @@ func newBackupDisableCommand(env *environment) *cobra.Command {
 		Short: "Stop the backup, and release the garbage that it withholds",
 		Long: `Stop the backup. Its files stay, but the locations that they reference can then be
 freed, so restores refuse them. Without --confirm, the command prints its plan,
-changes nothing and exits 3.`,
+changes nothing and exits 3. It also exits 3 while the control cell is down.`,
 		Example: "  cellindex backup disable --confirm",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -19,7 +19,8 @@ func newCellRecoverCommand(env *environment) *cobra.Command {
 		Long: `Start a new incarnation of a cell from its most complete replica. Writes that only
 the other voters stored are lost, even if they were acknowledged. The plan also lists
 the affected buckets, and the spans whose moves the replica may have missed. For a
-cell without any replica, see 'cellindex cell recreate'.
+cell without any replica, see 'cellindex cell restore', or 'cellindex cell recreate'
+if it has no backup.
 
 Without --discard, the command prints its plan, changes nothing and exits 3. It
 is refused while a majority of intact voters is reachable, while most of the region

@@ -15,6 +15,7 @@ func newCellRecreateCommand(env *environment) *cobra.Command {
 		Long: `Start a new, empty incarnation of a cell on nodes that the control cell chooses.
 Every bucket of the cell is lost, and its name can be used again. An old replica
 that returns later is archived, for 'cellindex cell recover --from-archive'.
+If the cell has a backup, use 'cellindex cell restore' instead.
 
 Without --discard, the command prints its plan, changes nothing and exits 3. It is
 refused while a reachable node has a readable replica, while most of the region is

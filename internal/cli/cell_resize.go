@@ -16,7 +16,7 @@ func newCellAddCommand(env *environment) *cobra.Command {
 even share of the routing keys. Calls continue throughout.
 
 The server refuses (exit code 3) more cells than the memory and cores of the nodes
-can host after the loss of a rack.`,
+can host after the loss of a rack, or with no majority in one of three or more zones.`,
 		Example: "  cellindex cell add --count 64",
 		Args:    cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {

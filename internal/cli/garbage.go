@@ -65,7 +65,8 @@ func newGarbageGracePeriodCommand(env *environment) *cobra.Command {
 		Use:   "grace-period DURATION",
 		Short: "Set how long a garbage record is withheld, in addition to the restore window",
 		Long: `The period also applies to existing records. To shorten it, pass --confirm. Without
-that, the command prints its plan, changes nothing and exits 3.`,
+that, the command prints its plan, changes nothing and exits 3. It also exits 3 while
+the control cell is down.`,
 		Example: "  cellindex garbage grace-period 6h",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(command *cobra.Command, arguments []string) error {

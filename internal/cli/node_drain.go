@@ -17,7 +17,7 @@ is done. Each replica is added elsewhere before it is removed.
 
 The server refuses the entire drain (exit code 3) if a cell that already has an
 unavailable voter depends on these nodes for its majority, or if the remaining
-nodes lack the racks or the disk space. Ctrl-C and --wait-timeout stop the
+nodes lack the racks, zones or capacity. Ctrl-C and --wait-timeout stop the
 progress output; an accepted drain continues.`,
 		Example: `  cellindex node drain --rack rack-7 --dry-run
   cellindex node drain node-4 node-5
@@ -33,8 +33,8 @@ func newNodeRemoveCommand(env *environment) *cobra.Command {
 request is accepted, and any replicas that they still hold are rebuilt elsewhere.
 
 The server refuses the entire request (exit code 3) if a cell would be left
-without a majority of healthy voters, or if the remaining nodes lack the racks
-or the disk space. To remove many nodes, drain them first.`,
+without a majority of healthy voters, or if the remaining nodes lack the racks,
+zones or capacity. To remove many nodes, drain them first.`,
 		Example: "  cellindex node remove --nodes-file retired.txt",
 	})
 }
