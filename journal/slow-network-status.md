@@ -41,3 +41,15 @@ Reports of slow and fast nodes are up to one round trip apart.
 
 **Tests.** `status_timeout_test.go` in the simulation. The expected failure called `status` at the instant at which the links became slow. That contradicts
 `TestStatusReportsASilentCellWithinTheReportTimeout`, so the assertion that replaces it starts 10 s later. It failed before the fix too.
+
+**On real processes.** One run on a busy machine: six data nodes, three control-only nodes and three idle cells, without TLS, with automation paused. Each node advertised a
+loopback proxy that delayed both directions of the connections to it. The command reached its endpoint directly. Times count from the start of each phase.
+
+| Phase | `status` | Duration |
+|---|---|---|
+| Every round trip becomes 2.5 s | 0 of 9 nodes at 0 and 2 s; healthy in all six calls from 8 s on | 2.0 s, then 2.5 s. A scrape took 4.0 s |
+| It rises to 3.5 s | Healthy at 5, 13 and 22 s | 3.5 s. A scrape took 4.3 s |
+| The delay ends | Healthy | At most 33 ms, from 4 s on |
+| One node gets 2.5 s | That node unreachable at 0 and 6 s; healthy at 12 s | 2.0 s, then 2.5 s |
+| Two voters of a cell are also paused | Those two unreachable, and their cell unavailable. At 0 s also a cell whose leader was one of them | 3.8 and 4.5 s, then 2.5 s |
+| The delay ends, and the pause continues | The same two and their cell | 0.8 s, then at most 38 ms |
