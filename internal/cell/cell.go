@@ -2,7 +2,6 @@ package cell
 
 import (
 	"context"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -32,8 +31,7 @@ type Config struct {
 	PeriodicEntries *EntryLimiter
 	// Lead, if set, runs for each term in which the replica leads. It must
 	// return, and stop using leader, once ctx ends.
-	Lead   func(ctx context.Context, leader *Leader)
-	Logger *slog.Logger
+	Lead func(ctx context.Context, leader *Leader)
 }
 
 // Cell is one replica of a data cell. It implements replica.StateMachine. Its

@@ -15,7 +15,6 @@ import (
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/peer"
-	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
 const (
@@ -31,7 +30,6 @@ var errControlUnavailable = errors.New("the control cell is not serving")
 // controlConnection calls the leader of the control cell.
 type controlConnection struct {
 	client *client.Client
-	pool   *transport.Pool
 	caller *peer.Caller
 	// callTimeout limits one call to the leader.
 	callTimeout time.Duration
@@ -46,7 +44,7 @@ func (e *environment) withControl(ctx context.Context, use func(*controlConnecti
 	defer regionClient.Close()
 	pool := e.newPool()
 	defer pool.Close()
-	return use(&controlConnection{regionClient, pool, peer.NewCaller(pool), controlCallTimeout})
+	return use(&controlConnection{regionClient, peer.NewCaller(pool), controlCallTimeout})
 }
 
 // Invoke makes a controlConnection usable with generated gRPC clients. It first

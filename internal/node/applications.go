@@ -27,7 +27,6 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		PeriodicEntries: n.periodicEntries,
 		WallClock:       n.config.WallClock,
 		Lead:            func(ctx context.Context, leader *cell.Leader) { n.leadCell(ctx, leader, environment.Store) },
-		Logger:          environment.Logger,
 	})}
 }
 

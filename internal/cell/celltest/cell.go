@@ -5,7 +5,6 @@ package celltest
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -98,7 +97,6 @@ func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *ce
 		IsAnyDiskFull:   c.IsDiskFull.Load,
 		WallClock:       func() time.Time { return time.Now().Add(options.WallClockOffset) },
 		PeriodicEntries: options.PeriodicEntries,
-		Logger:          slog.Default(),
 	}
 	if options.WallClock != nil {
 		config.WallClock = options.WallClock

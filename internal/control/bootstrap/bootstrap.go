@@ -31,7 +31,6 @@ import (
 const (
 	// nodeStartTimeout lets the command run while the nodes are still starting.
 	nodeStartTimeout   = 15 * time.Second
-	electionTimeout    = time.Minute
 	maxConcurrentNodes = 128
 )
 

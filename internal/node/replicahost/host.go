@@ -65,7 +65,6 @@ type Environment struct {
 	IsDiskFull func() bool
 	// IsAnyDiskFull reports whether any voter is within its disk reserve.
 	IsAnyDiskFull func() bool
-	Logger        *slog.Logger
 }
 
 // Config configures a Host.

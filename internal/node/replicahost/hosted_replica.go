@@ -186,7 +186,6 @@ func (r *hostedReplica) run(finishReplay func()) (err error) {
 		ExportsEnded:  exportContext.Done(),
 		IsDiskFull:    r.isCellFull,
 		IsAnyDiskFull: func() bool { return r.fullDiskStatus.Load() != nil },
-		Logger:        r.logger,
 	})
 	damage := newDamageState()
 	config := replica.Config{

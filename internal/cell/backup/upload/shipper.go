@@ -45,7 +45,6 @@ func (s *Service) runShippers(t *Term) {
 			service:    s,
 			replica:    running,
 			leadership: backup.Position{Incarnation: running.Descriptor().Incarnation, Index: t.start.Term},
-			region:     region,
 			target:     region.OpenCell(t.Cell),
 			progress:   tracker,
 		}
@@ -63,7 +62,6 @@ type shipper struct {
 	replica *replica.Replica
 	// leadership has the Raft term in place of an index.
 	leadership backup.Position
-	region     *backup.Region
 	target     backup.CellBackup
 	progress   *progress
 	// These belong to the expiry, whose calls never overlap.
