@@ -186,7 +186,6 @@ func (l *Leader) finishEntry(transaction kv.Transaction) error {
 	e.isOpen = false
 	e.evaluator.Flush(transaction)
 	e.results.Flush(transaction)
-	l.load.resultCount.Store(int64(e.results.Count()))
 	transaction.Set(headKey, e.encode(e.headBuffer[:0]))
 	return e.journal.flush(transaction, e.sequence)
 }

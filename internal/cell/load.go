@@ -41,8 +41,6 @@ func (c callCounts) getWeight() float64 {
 // algorithm over a random sample of the calls.
 type loadTracker struct {
 	latest atomic.Pointer[peerpb.CellLoad]
-	// resultCount mirrors dedup.Results.Count for other goroutines.
-	resultCount atomic.Int64
 	// followerReadCount is the sum of Call.FollowerReadCount in the current interval.
 	followerReadCount atomic.Uint64
 	// readTime is the sum of callCounts.readTime over all buckets in the current interval.

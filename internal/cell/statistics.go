@@ -57,7 +57,6 @@ func (s *statistics) measureLoad(calls callCounts, interval time.Duration) error
 		FollowerReadsPerSecond: toRate(followerReadCount),
 		WritesPerSecond:        toRate(calls.writes),
 		ReadCores:              float64(s.load.readTime.Swap(0)) / float64(interval),
-		RetainedResultCount:    uint64(s.load.resultCount.Load()),
 	}
 	state := s.getOwnership()
 	buckets := slices.DeleteFunc(s.load.takeBuckets(), func(bucket trackedBucket) bool {

@@ -944,9 +944,8 @@ type CellReport struct {
 	RefusesWrites bool          `protobuf:"varint,30,opt,name=refuses_writes,json=refusesWrites,proto3" json:"refuses_writes,omitempty"`
 	Counters      *CellCounters `protobuf:"bytes,5,opt,name=counters,proto3" json:"counters,omitempty"`
 	// load and contents are absent for the first seconds of a term.
-	Load          *CellLoad       `protobuf:"bytes,6,opt,name=load,proto3" json:"load,omitempty"`
-	Contents      *CellContents   `protobuf:"bytes,7,opt,name=contents,proto3" json:"contents,omitempty"`
-	CanceledMoves []*CanceledMove `protobuf:"bytes,8,rep,name=canceled_moves,json=canceledMoves,proto3" json:"canceled_moves,omitempty"`
+	Load     *CellLoad     `protobuf:"bytes,6,opt,name=load,proto3" json:"load,omitempty"`
+	Contents *CellContents `protobuf:"bytes,7,opt,name=contents,proto3" json:"contents,omitempty"`
 	// If false, only counters is set.
 	IsLeader           bool                  `protobuf:"varint,9,opt,name=is_leader,json=isLeader,proto3" json:"is_leader,omitempty"`
 	GarbageGracePeriod int64                 `protobuf:"varint,10,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
@@ -1048,13 +1047,6 @@ func (x *CellReport) GetLoad() *CellLoad {
 func (x *CellReport) GetContents() *CellContents {
 	if x != nil {
 		return x.Contents
-	}
-	return nil
-}
-
-func (x *CellReport) GetCanceledMoves() []*CanceledMove {
-	if x != nil {
-		return x.CanceledMoves
 	}
 	return nil
 }
@@ -1269,8 +1261,6 @@ type CellLoad struct {
 	WritesPerSecond float64                `protobuf:"fixed64,2,opt,name=writes_per_second,json=writesPerSecond,proto3" json:"writes_per_second,omitempty"`
 	// Estimated from a sample of the calls. Busiest first.
 	BusiestBuckets []*BucketLoad `protobuf:"bytes,3,rep,name=busiest_buckets,json=busiestBuckets,proto3" json:"busiest_buckets,omitempty"`
-	// The number of results that are retained for retries.
-	RetainedResultCount uint64 `protobuf:"varint,4,opt,name=retained_result_count,json=retainedResultCount,proto3" json:"retained_result_count,omitempty"`
 	// The part of reads_per_second that followers answer.
 	FollowerReadsPerSecond float64 `protobuf:"fixed64,5,opt,name=follower_reads_per_second,json=followerReadsPerSecond,proto3" json:"follower_reads_per_second,omitempty"`
 	// The cores with which the leader evaluates and encodes its reads, from a sample.
@@ -1328,13 +1318,6 @@ func (x *CellLoad) GetBusiestBuckets() []*BucketLoad {
 		return x.BusiestBuckets
 	}
 	return nil
-}
-
-func (x *CellLoad) GetRetainedResultCount() uint64 {
-	if x != nil {
-		return x.RetainedResultCount
-	}
-	return 0
 }
 
 func (x *CellLoad) GetFollowerReadsPerSecond() float64 {
@@ -1692,7 +1675,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\vsource_time\x18\x02 \x01(\x03R\n" +
 	"sourceTime\x127\n" +
 	"\arecords\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\arecords\x12(\n" +
-	"\x10has_resume_times\x18\x04 \x01(\bR\x0ehasResumeTimes\"\x9e\b\n" +
+	"\x10has_resume_times\x18\x04 \x01(\bR\x0ehasResumeTimes\"\xdc\a\n" +
 	"\n" +
 	"CellReport\x12+\n" +
 	"\x06routes\x18\x01 \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x121\n" +
@@ -1702,8 +1685,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x0erefuses_writes\x18\x1e \x01(\bR\rrefusesWrites\x12;\n" +
 	"\bcounters\x18\x05 \x01(\v2\x1f.cellindex.peer.v1.CellCountersR\bcounters\x12/\n" +
 	"\x04load\x18\x06 \x01(\v2\x1b.cellindex.peer.v1.CellLoadR\x04load\x12;\n" +
-	"\bcontents\x18\a \x01(\v2\x1f.cellindex.peer.v1.CellContentsR\bcontents\x12F\n" +
-	"\x0ecanceled_moves\x18\b \x03(\v2\x1f.cellindex.peer.v1.CanceledMoveR\rcanceledMoves\x12\x1b\n" +
+	"\bcontents\x18\a \x01(\v2\x1f.cellindex.peer.v1.CellContentsR\bcontents\x12\x1b\n" +
 	"\tis_leader\x18\t \x01(\bR\bisLeader\x120\n" +
 	"\x14garbage_grace_period\x18\n" +
 	" \x01(\x03R\x12garbageGracePeriod\x126\n" +
@@ -1714,7 +1696,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x10stopped_restores\x18\x17 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x0fstoppedRestores\x12;\n" +
 	"\n" +
 	"backup_end\x18\x18 \x01(\v2\x1c.cellindex.peer.v1.BackupEndR\tbackupEnd\x12J\n" +
-	"\rrelease_limit\x18\x19 \x01(\v2%.cellindex.peer.v1.ReleaseLimitStatusR\freleaseLimit\"j\n" +
+	"\rrelease_limit\x18\x19 \x01(\v2%.cellindex.peer.v1.ReleaseLimitStatusR\freleaseLimitJ\x04\b\b\x10\t\"j\n" +
 	"\tBackupEnd\x12\x1f\n" +
 	"\venable_time\x18\x01 \x01(\x03R\n" +
 	"enableTime\x12 \n" +
@@ -1727,15 +1709,14 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"duplicates\x18\x03 \x01(\x04R\n" +
 	"duplicates\x12\x1c\n" +
 	"\tredirects\x18\x04 \x01(\x04R\tredirects\x12,\n" +
-	"\x12disk_full_refusals\x18\x05 \x01(\x04R\x10diskFullRefusals\"\xb6\x02\n" +
+	"\x12disk_full_refusals\x18\x05 \x01(\x04R\x10diskFullRefusals\"\x88\x02\n" +
 	"\bCellLoad\x12(\n" +
 	"\x10reads_per_second\x18\x01 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x02 \x01(\x01R\x0fwritesPerSecond\x12F\n" +
-	"\x0fbusiest_buckets\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.BucketLoadR\x0ebusiestBuckets\x122\n" +
-	"\x15retained_result_count\x18\x04 \x01(\x04R\x13retainedResultCount\x129\n" +
+	"\x0fbusiest_buckets\x18\x03 \x03(\v2\x1d.cellindex.peer.v1.BucketLoadR\x0ebusiestBuckets\x129\n" +
 	"\x19follower_reads_per_second\x18\x05 \x01(\x01R\x16followerReadsPerSecond\x12\x1d\n" +
 	"\n" +
-	"read_cores\x18\x14 \x01(\x01R\treadCores\"\xb8\x01\n" +
+	"read_cores\x18\x14 \x01(\x01R\treadCoresJ\x04\b\x04\x10\x05\"\xb8\x01\n" +
 	"\n" +
 	"BucketLoad\x125\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.BucketSizeR\x06bucket\x12(\n" +
@@ -1826,22 +1807,21 @@ var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
 	14, // 19: cellindex.peer.v1.CellReport.counters:type_name -> cellindex.peer.v1.CellCounters
 	15, // 20: cellindex.peer.v1.CellReport.load:type_name -> cellindex.peer.v1.CellLoad
 	17, // 21: cellindex.peer.v1.CellReport.contents:type_name -> cellindex.peer.v1.CellContents
-	8,  // 22: cellindex.peer.v1.CellReport.canceled_moves:type_name -> cellindex.peer.v1.CanceledMove
-	3,  // 23: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
-	19, // 24: cellindex.peer.v1.CellReport.retention:type_name -> cellindex.v1.RetentionSettings
-	22, // 25: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
-	23, // 26: cellindex.peer.v1.CellReport.stopped_restores:type_name -> cellindex.v1.RestoreBucketRequest
-	13, // 27: cellindex.peer.v1.CellReport.backup_end:type_name -> cellindex.peer.v1.BackupEnd
-	24, // 28: cellindex.peer.v1.CellReport.release_limit:type_name -> cellindex.peer.v1.ReleaseLimitStatus
-	16, // 29: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
-	18, // 30: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
-	18, // 31: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
-	21, // 32: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
-	33, // [33:33] is the sub-list for method output_type
-	33, // [33:33] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	3,  // 22: cellindex.peer.v1.CellReport.disputes:type_name -> cellindex.peer.v1.Dispute
+	19, // 23: cellindex.peer.v1.CellReport.retention:type_name -> cellindex.v1.RetentionSettings
+	22, // 24: cellindex.peer.v1.CellReport.backup:type_name -> cellindex.v1.CellBackupStatus
+	23, // 25: cellindex.peer.v1.CellReport.stopped_restores:type_name -> cellindex.v1.RestoreBucketRequest
+	13, // 26: cellindex.peer.v1.CellReport.backup_end:type_name -> cellindex.peer.v1.BackupEnd
+	24, // 27: cellindex.peer.v1.CellReport.release_limit:type_name -> cellindex.peer.v1.ReleaseLimitStatus
+	16, // 28: cellindex.peer.v1.CellLoad.busiest_buckets:type_name -> cellindex.peer.v1.BucketLoad
+	18, // 29: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
+	18, // 30: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
+	21, // 31: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
+	32, // [32:32] is the sub-list for method output_type
+	32, // [32:32] is the sub-list for method input_type
+	32, // [32:32] is the sub-list for extension type_name
+	32, // [32:32] is the sub-list for extension extendee
+	0,  // [0:32] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_cell_proto_init() }

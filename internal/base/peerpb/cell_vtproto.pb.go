@@ -376,13 +376,6 @@ func (m *CellReport) CloneVT() *CellReport {
 		}
 		r.IncomingMoves = tmpContainer
 	}
-	if rhs := m.CanceledMoves; rhs != nil {
-		tmpContainer := make([]*CanceledMove, len(rhs))
-		for k, v := range rhs {
-			tmpContainer[k] = v.CloneVT()
-		}
-		r.CanceledMoves = tmpContainer
-	}
 	if rhs := m.Disputes; rhs != nil {
 		tmpContainer := make([]*Dispute, len(rhs))
 		for k, v := range rhs {
@@ -475,7 +468,6 @@ func (m *CellLoad) CloneVT() *CellLoad {
 	r := new(CellLoad)
 	r.ReadsPerSecond = m.ReadsPerSecond
 	r.WritesPerSecond = m.WritesPerSecond
-	r.RetainedResultCount = m.RetainedResultCount
 	r.FollowerReadsPerSecond = m.FollowerReadsPerSecond
 	r.ReadCores = m.ReadCores
 	if rhs := m.BusiestBuckets; rhs != nil {
@@ -1129,23 +1121,6 @@ func (this *CellReport) EqualVT(that *CellReport) bool {
 	if !this.Contents.EqualVT(that.Contents) {
 		return false
 	}
-	if len(this.CanceledMoves) != len(that.CanceledMoves) {
-		return false
-	}
-	for i, vx := range this.CanceledMoves {
-		vy := that.CanceledMoves[i]
-		if p, q := vx, vy; p != q {
-			if p == nil {
-				p = &CanceledMove{}
-			}
-			if q == nil {
-				q = &CanceledMove{}
-			}
-			if !p.EqualVT(q) {
-				return false
-			}
-		}
-	}
 	if this.IsLeader != that.IsLeader {
 		return false
 	}
@@ -1316,9 +1291,6 @@ func (this *CellLoad) EqualVT(that *CellLoad) bool {
 				return false
 			}
 		}
-	}
-	if this.RetainedResultCount != that.RetainedResultCount {
-		return false
 	}
 	if this.FollowerReadsPerSecond != that.FollowerReadsPerSecond {
 		return false
@@ -2449,18 +2421,6 @@ func (m *CellReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x48
 	}
-	if len(m.CanceledMoves) > 0 {
-		for iNdEx := len(m.CanceledMoves) - 1; iNdEx >= 0; iNdEx-- {
-			size, err := m.CanceledMoves[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
-			if err != nil {
-				return 0, err
-			}
-			i -= size
-			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
-			i--
-			dAtA[i] = 0x42
-		}
-	}
 	if m.Contents != nil {
 		size, err := m.Contents.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -2715,11 +2675,6 @@ func (m *CellLoad) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		binary.LittleEndian.PutUint64(dAtA[i:], uint64(math.Float64bits(float64(m.FollowerReadsPerSecond))))
 		i--
 		dAtA[i] = 0x29
-	}
-	if m.RetainedResultCount != 0 {
-		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RetainedResultCount))
-		i--
-		dAtA[i] = 0x20
 	}
 	if len(m.BusiestBuckets) > 0 {
 		for iNdEx := len(m.BusiestBuckets) - 1; iNdEx >= 0; iNdEx-- {
@@ -3365,12 +3320,6 @@ func (m *CellReport) SizeVT() (n int) {
 		l = m.Contents.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
-	if len(m.CanceledMoves) > 0 {
-		for _, e := range m.CanceledMoves {
-			l = e.SizeVT()
-			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
-		}
-	}
 	if m.IsLeader {
 		n += 2
 	}
@@ -3494,9 +3443,6 @@ func (m *CellLoad) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
-	}
-	if m.RetainedResultCount != 0 {
-		n += 1 + protohelpers.SizeOfVarint(uint64(m.RetainedResultCount))
 	}
 	if m.FollowerReadsPerSecond != 0 {
 		n += 9
@@ -5853,40 +5799,6 @@ func (m *CellReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 8:
-			if wireType != 2 {
-				return fmt.Errorf("proto: wrong wireType = %d for field CanceledMoves", wireType)
-			}
-			var msglen int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				msglen |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			if msglen < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			postIndex := iNdEx + msglen
-			if postIndex < 0 {
-				return protohelpers.ErrInvalidLength
-			}
-			if postIndex > l {
-				return io.ErrUnexpectedEOF
-			}
-			m.CanceledMoves = append(m.CanceledMoves, &CanceledMove{})
-			if err := m.CanceledMoves[len(m.CanceledMoves)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
-				return err
-			}
-			iNdEx = postIndex
 		case 9:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field IsLeader", wireType)
@@ -6563,25 +6475,6 @@ func (m *CellLoad) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
-		case 4:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field RetainedResultCount", wireType)
-			}
-			m.RetainedResultCount = 0
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				m.RetainedResultCount |= uint64(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
 		case 5:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field FollowerReadsPerSecond", wireType)

@@ -28,7 +28,7 @@ func (s *State) AddToReport(report *peerpb.CellReport) {
 	}
 	stored := s.Proto()
 	report.OutgoingMoves, report.IncomingMoves = stored.Outgoing, stored.Incoming
-	report.CanceledMoves, report.Disputes = stored.Canceled, stored.Disputes
+	report.Disputes = stored.Disputes
 	for _, outgoing := range report.OutgoingMoves {
 		outgoing.Move.Secret, outgoing.Proof = nil, nil
 	}
