@@ -9,7 +9,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
@@ -79,7 +78,7 @@ func (r *ReleaseLimiter) run(term context.Context) {
 // and the record of that control cell covers all that is released after a state with the entry.
 func (r *ReleaseLimiter) commitGrant(term context.Context, granted *peerpb.ReleaseLimit) error {
 	current := r.committed.Load()
-	if granted.GetControlEpoch() < max(current.ControlEpoch, routing.FirstControlEpoch) {
+	if granted.GetControlEpoch() < current.GetEffectiveControlEpoch() {
 		return nil
 	}
 	next := granted.CloneVT()

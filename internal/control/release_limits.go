@@ -48,7 +48,7 @@ func (r *region) grantReleaseLimits(ctx context.Context) error {
 	requesting := slices.DeleteFunc(slices.Clone(r.listDataCells()), func(observed *status.CellView) bool {
 		limits := observed.Leader.GetCell().GetReleaseLimit()
 		return limits == nil || (limits.RequestedCellTime == nil &&
-			max(limits.Committed.GetControlEpoch(), routing.FirstControlEpoch) >= r.controlEpoch())
+			limits.Committed.GetEffectiveControlEpoch() >= r.controlEpoch())
 	})
 	// Without the quorum, the reports can lack the fence of a recovery that could not reach this control cell.
 	if len(requesting) == 0 || r.mapQuorumErr != nil {

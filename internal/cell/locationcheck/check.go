@@ -95,7 +95,7 @@ func findMissingEvidence(state State, committed cell.ReleaseState, record *peerp
 	case committed.ProtocolVersion < peerpb.ProtocolV5 && !committed.Time.IsInitial():
 		return fmt.Errorf("the state precedes protocol version %d, before which no leader records the released garbage",
 			peerpb.ProtocolV5)
-	case max(committed.Limit.ControlEpoch, routing.FirstControlEpoch) != record.ControlEpoch:
+	case committed.Limit.GetEffectiveControlEpoch() != record.ControlEpoch:
 		return errors.New("the state precedes 'cellindex control recover', which has lost the record of the " +
 			"released garbage")
 	default:

@@ -13,8 +13,8 @@ UnreferencedIgnoresTheReleaseLimit:
 
 CellAcceptsTheLimitOfAReplacedControlCell:
   package: internal/cell
-  original: max(current.ControlEpoch, routing.FirstControlEpoch)
-  replacement: routing.FirstControlEpoch
+  original: current.GetEffectiveControlEpoch()
+  replacement: new(peerpb.ReleaseLimit).GetEffectiveControlEpoch()
   tests: TestStateThatKnowsTheRecoveredControlCellCarriesTheEarlierLimit
   test_package: internal/cell/locationcheck
 
@@ -58,7 +58,7 @@ LaterIncarnationIsIgnored:
 
 RecoveredControlCellProvesAnEarlierState:
   package: internal/cell/locationcheck
-  original: max(committed.Limit.ControlEpoch, routing.FirstControlEpoch) != record.ControlEpoch
+  original: committed.Limit.GetEffectiveControlEpoch() != record.ControlEpoch
   replacement: routing.FirstControlEpoch > record.ControlEpoch
   tests: TestRollbackOfTheStoreHidesNoRelease
   test_package: internal/testing/simulation
