@@ -1,7 +1,7 @@
 # The release limit
 
 **Cases:** `store-rollback`, `unknown-backup`, `survivor-age-wrong-clock`, the freed locations of `unmapped-cell-lost`,
-and N3: a discarded majority delivers locations that its successor references.
+and a discarded majority that delivers locations that its successor references.
 
 ## Problem
 
@@ -50,7 +50,7 @@ for it, because the stored lineage counts only together with the resume time for
 
 | Option | Result |
 |---|---|
-| A cell's first record after an upgrade or `control recover` is its current time, as the review suggested | Rejected on reading. A cell has no record for its first round, and a later recovery would then forbid bucket restores to any time before the upgrade. Only releases after S matter, so S itself can show that the record is complete. An absent record then means that nothing was granted |
+| A cell's first record after an upgrade or `control recover` is its current time | Rejected on reading. A cell has no record for its first round, and a later recovery would then forbid bucket restores to any time before the upgrade. Only releases after S matter, so S itself can show that the record is complete. An absent record then means that nothing was granted |
 | A limit per span, in span time | It would prove moved spans safe. But the control cell would have to split and merge records with every move, and a running cell would keep raising the limit of a span whose old copy a dispute holds. The limit per cell needs nothing from moves, and a bucket that is split over cells needs nothing from it |
 | The leader keeps the limit in memory | No stored format, but a new leader could accept a grant of a replaced control cell, and `control recover` would lose every earlier limit |
 | The leader asks only when a collector is blocked | More states are safe, but a collector that polls rarely gets each record one poll late |

@@ -52,7 +52,7 @@ func (n *nodeOperator) startNodeOperation(
 	}
 	n.Logger.Info("starting an operation", "operation", operation.Id, "kind", operation.Kind, "nodes", operation.Nodes)
 	err = n.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
-		// A leader of protocol version 3 does not maintain DrainedNodes.
+		// DrainedNodes is outdated in a state that protocol version 3 has stored.
 		state.DrainedNodes = union(
 			intersect(state.DrainedNodes, state.ExcludedNodes),
 			subtract(state.ExcludedNodes, listEvacuatingNodes(state)),

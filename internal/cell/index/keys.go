@@ -32,7 +32,7 @@ import (
 //	part        upload suffix, part number      partRecord; manifest at number 0
 //	completion  upload suffix                   completionRecord
 //	release     shifted key, 0x00, release      none; see release.go
-//	progress    one byte                        migrationRecord, or the cursor of expireCompletions
+//	progress    one byte                        migrationRecord, or see advanceCompletionCursor
 //
 // The rowEncoding of a bucket says whether it uses the legacy kinds.
 //

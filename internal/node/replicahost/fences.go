@@ -45,8 +45,8 @@ func (r *hostedReplica) suspectIfFenced() {
 	}
 }
 
-// recordFence runs on a serving leader. It supplies the fence of an incarnation that was
-// started by a node of protocol version 3.
+// recordFence runs on a serving leader. It supplies the fence of an incarnation that
+// predates protocol version 4.
 func (i *instance) recordFence(descriptor *peerpb.CellDescriptor) {
 	if fences := i.host.config.Fences; descriptor.Incarnation > max(fences.GetIncarnation(i.name.Cell), 1) {
 		fences.Merge(i.ctx, &peerpb.Fence{CellId: descriptor.CellId, Incarnation: descriptor.Incarnation})
