@@ -47,8 +47,9 @@ func UpdateSettings(
 	previous *cellindexv1.RetentionSettings, request *cellindexv1.UpdateRetentionRequest, now time.Time,
 ) (*cellindexv1.RetentionSettings, error) {
 	next := previous.CloneVT()
-	// checkNotRetiredSince dates a retirement by its revision.
-	cell.SetRevision(next, max(previous.Revision+1, uint64(now.UnixMicro())))
+	// checkNotRetiredSince dates a retirement by its revision. Protocol version 4 derives the revision of
+	// its next pause from it, and that must exceed the revision of a resume.
+	cell.SetRevision(next, max(previous.Revision+1, uint64(now.UnixMicro()), cell.GetPauseRevision(previous)+1))
 	next.GarbageGracePeriod = cmp.Or(request.GarbageGracePeriod, previous.GarbageGracePeriod)
 	next.UploadInterval = cmp.Or(request.UploadInterval, previous.UploadInterval)
 	next.RestoreWindow = cmp.Or(request.RestoreWindow, previous.RestoreWindow, durationpb.New(defaultRestoreWindow))

@@ -81,6 +81,17 @@ func TestPauseOfProtocolV4UndoesNoChangeThatItHasMissed(t *testing.T) {
 	assert.Equal(t, enabled.BackupUrl, merged.BackupUrl)
 }
 
+func TestPauseOfProtocolV4PrevailsOverTheResumeOfAFasterClocksPause(t *testing.T) {
+	applyUpdates := newUpdater(t)
+	initial := applyUpdates(&cellindexv1.RetentionSettings{}, enableUpdate)
+	fastTime := time.UnixMicro(int64(initial.Revision)).Add(time.Hour)
+	resumed := applyUpdates(cell.PauseGarbage(initial, initial, fastTime), resumeUpdate)
+	paused := resumed.CloneVT()
+	paused.Revision, paused.GarbagePaused = resumed.Revision+1, true
+	paused.SettingRevisions.DescribedRevision, paused.SettingRevisions.GarbagePaused = paused.Revision, paused.Revision
+	assert.True(t, mergeBothWays(t, paused, resumed).GarbagePaused)
+}
+
 func TestUpdateThroughAnEarlierReleaseCountsForEverySetting(t *testing.T) {
 	applyUpdates := newUpdater(t)
 	initial := applyUpdates(&cellindexv1.RetentionSettings{}, pauseUpdate)

@@ -57,6 +57,12 @@ ResumeUndoesAnUnseenPause:
   test_package: internal/cell/backup
   tests: TestPauseAndAChangeThatHaveMissedEachOtherBothApply
 
+RevisionPrecedesThatOfItsResume:
+  package: internal/cell/backup
+  original: ', cell.GetPauseRevision(previous)+1'
+  replacement: ''
+  tests: TestPauseOfProtocolV4PrevailsOverTheResumeOfAFasterClocksPause
+
 DiscardedControlCellPrevails:
   package: internal/cell
   original: cmp.Compare(a.GetControlEpoch(), b.GetControlEpoch()),
