@@ -3,6 +3,7 @@
 package cell_test
 
 import (
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -39,6 +40,26 @@ func newLargestPut() *cellindexv1.PutObjectRequest {
 	return request
 }
 
+// measureEntryDuringMove returns the size of the largest entry of mutate, which must travel in small messages.
+func (f *fixture) measureEntryDuringMove(t *testing.T, mutate func()) (entrySize int) {
+	require.NoError(t, f.leader.Load().Transitions.StartMove(testMove).Wait(t.Context()))
+	var mutex sync.Mutex
+	largestMessageSize, largestEntrySize := 0, 0
+	f.SetFilter(func(_, _ *replicatest.Node, message *peerpb.RaftMessage) (rule replicatest.DeliveryRule) {
+		mutex.Lock()
+		defer mutex.Unlock()
+		largestMessageSize = max(largestMessageSize, message.SizeVT())
+		largestEntrySize = max(largestEntrySize, int(message.GetPart().GetEntrySize()))
+		return rule
+	})
+	mutate()
+	mutex.Lock()
+	defer mutex.Unlock()
+	t.Logf("the entry has %d bytes, and the largest message %d", largestEntrySize, largestMessageSize)
+	require.Less(t, largestMessageSize, 1<<20)
+	return largestEntrySize
+}
+
 // Each deletion replaces a null version and demotes another version, and a move journals those effects.
 func TestLargestDeletionTravelsInSmallMessages(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
@@ -60,22 +81,34 @@ func TestLargestDeletionTravelsInSmallMessages(t *testing.T) {
 			}
 		}
 		setVersioning(false)
-		require.NoError(t, f.leader.Load().Transitions.StartMove(testMove).Wait(t.Context()))
-		var mutex sync.Mutex
-		largestSize, entrySize := 0, 0
-		f.SetFilter(func(_, _ *replicatest.Node, message *peerpb.RaftMessage) (rule replicatest.DeliveryRule) {
-			mutex.Lock()
-			defer mutex.Unlock()
-			largestSize = max(largestSize, message.SizeVT())
-			entrySize = max(entrySize, int(message.GetPart().GetEntrySize()))
-			return rule
-		})
-		f.deleteAll(objects)
-		mutex.Lock()
-		defer mutex.Unlock()
-		t.Logf("the entry has %d bytes, and the largest message %d", entrySize, largestSize)
-		require.Less(t, largestSize, 1<<20)
+		entrySize := f.measureEntryDuringMove(t, func() { f.deleteAll(objects) })
 		require.Less(t, entrySize, transport.MaxMessageSize)
 		require.Greater(t, entrySize, len(objects)*template.SizeVT())
+	})
+}
+
+// Each unlisted part logs the object key three times: in its deletion, its garbage item and its release.
+func TestJournalRecordOfTheLargestCompletionFitsInAMessage(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		const partCount, maxFieldSize = 10_000, 1024
+		key, etag := strings.Repeat("k", maxFieldSize), strings.Repeat("e", 32)
+		uploadID := f.executeRequest(&cellindexv1.CreateMultipartUploadRequest{
+			Account: account, Bucket: bucket, Key: key,
+		}).GetCreateMultipartUpload().UploadId
+		for index := range int32(partCount) {
+			f.executeRequest(&cellindexv1.UploadPartRequest{
+				Account: account, Bucket: bucket, Key: key, UploadId: uploadID, PartNumber: index + 1, Etag: etag,
+				Location: fmt.Appendf(nil, "%0*d", maxFieldSize, index),
+			})
+		}
+		entrySize := f.measureEntryDuringMove(t, func() {
+			f.executeRequest(&cellindexv1.CompleteMultipartUploadRequest{
+				Account: account, Bucket: bucket, Key: key, UploadId: uploadID,
+				Parts: []*cellindexv1.CompletedPart{{PartNumber: 1, Etag: etag}},
+			})
+		})
+		// The entry has the effects and their copy in the journal, which a move sends as one message.
+		require.Less(t, entrySize/2, transport.MaxMessageSize)
+		require.Greater(t, entrySize/2, partCount*maxFieldSize)
 	})
 }
