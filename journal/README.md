@@ -30,6 +30,7 @@ in the list of the bugs that were known at 2a452cb.
 | [client-zone](client-zone.md) | A client prefers its zone; a router's readiness | |
 | [method-table](method-table.md) | One table of API methods, and generated forwarding code | |
 | [region-choice](region-choice.md) | Which region a list of endpoints means | |
+| [cpu-budget](cpu-budget.md) | A CPU budget per stage, and the benchmarks that check it | |
 
 ## Data model
 
@@ -42,6 +43,7 @@ in the list of the bugs that were known at 2a452cb.
 | [location-owner](location-owner.md) | The data plane checks the generation and the owner of a location | |
 | [record-kinds](record-kinds.md) | One table of record kinds, bucket settings and room for attributes | |
 | [version-changes](version-changes.md) | One function through which every version changes, and its cost | |
+| [order-by-object-key](order-by-object-key.md) | Parts, completions and releases in key order, their migration, and the plan for spans inside a bucket | |
 
 ## Replication
 
@@ -52,6 +54,7 @@ in the list of the bugs that were known at 2a452cb.
 | [raft-log](raft-log.md) | The log's files and syncs | |
 | [replica-parts](replica-parts.md) | Splitting the driver into parts that own their state | |
 | [protocol-version](protocol-version.md) | New log effects during a rolling upgrade | |
+| [slow-disks](slow-disks.md) | One rule for leadership transfers, and other reactions to slow disks | |
 
 ## Storage
 
@@ -68,6 +71,7 @@ in the list of the bugs that were known at 2a452cb.
 | [garbage-collector](garbage-collector.md) | Sizing the Go heap | The limit of the heap, by [memory-budget](memory-budget.md) |
 | [disk-faults](disk-faults.md) | Bad sectors, panics and full disks | |
 | [scrub](scrub.md) | What a scrub reads | |
+| [slow-log-rotation](slow-log-rotation.md) | Changing log segments without stopping the writes | |
 
 ## Moves and copies
 
@@ -84,6 +88,7 @@ in the list of the bugs that were known at 2a452cb.
 | [catch-up](catch-up.md) | Log retention and snapshots of a large cell | The snapshot stream, by [snapshot-files](snapshot-files.md) |
 | [store-contract](store-contract.md) | Listings, cut responses, deletions and credentials of the backup store | |
 | [unverified-imports](unverified-imports.md) | Why every import of locations needs a confirmation and a count; exports to a descriptor | |
+| [ordered-settings](ordered-settings.md) | The control cell orders every change of the backup and garbage settings except a pause | |
 
 ## Restart and recovery
 
@@ -100,6 +105,7 @@ in the list of the bugs that were known at 2a452cb.
 | [one-restart-procedure](one-restart-procedure.md) | One plan, check, fence and start for a replica, an archive, a backup or nothing | |
 | [recovery-confirmations](recovery-confirmations.md) | Stopped nodes, uncommitted writes, unmapped cells and mixed releases: what a recovery now refuses | |
 | [release-limit](release-limit.md) | Garbage waits for a limit that the control cell has committed, which alone proves an older state safe | |
+| [saturated-restart](saturated-restart.md) | Restarting 1,024 cells on one saturated disk | |
 
 ## Control and operations
 
@@ -113,6 +119,7 @@ in the list of the bugs that were known at 2a452cb.
 | [client-view](client-view.md) | Showing what clients experience, and rate limits | |
 | [upgrade-floor](upgrade-floor.md) | Refusing nodes below protocol version 4 on every connection, although the previous release declares no version | |
 | [zones](zones.md) | Racks and zones as one concept; getting zones into a running region; the layout that `init` refuses | |
+| [replica-host-parts](replica-host-parts.md) | Splitting the replica host by job | |
 
 ## Testing
 
@@ -125,6 +132,9 @@ in the list of the bugs that were known at 2a452cb.
 | [mutation-tests](mutation-tests.md) | Testing the tests with planted bugs | |
 | [ci-time](ci-time.md) | Compiler flags for CI on two cores | **Entirely:** CI sets no compiler flags |
 | [bufconn-stale-deadline](bufconn-stale-deadline.md) | A test network failed reads after a cleared deadline | |
+| [recovery-test](recovery-test.md) | An independent test of release limits, restarts and histories: five finds, and the runs without one | |
+| [settings-and-migration-tests](settings-and-migration-tests.md) | Independent tests of the ordered settings and of the migration by object key | |
+| [zone-disk-region-tests](zone-disk-region-tests.md) | Independent tests of zones, slow disks, the choice of region and the upgrade floor | |
 
 ## Measurement
 
@@ -143,6 +153,7 @@ in the list of the bugs that were known at 2a452cb.
 | [hot-cell](hot-cell.md) | The hottest cell on 1-core nodes | Frame pacing, by [request-path](request-path.md), and then by [proxies](proxies.md) |
 | [deep](deep.md) | A region with more data than memory, in which every node is saturated | The rule that defers appends and limits read rounds under congestion, by [quorum-reads](quorum-reads.md); the rate of copies, by [copy-pacing](copy-pacing.md) |
 | [where-time-goes](where-time-goes.md) | The phases of a call on real machines, beside their limits | |
+| [structure-cost](structure-cost.md) | What protocol version 5 costs the request path | |
 
 ## Bugs
 
