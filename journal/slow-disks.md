@@ -39,7 +39,7 @@ enough samples; a sync that every majority shares no longer counts. Both showed 
 | After a pause of all nodes for 3 s | 1,360, and continuing | | 0, 0; slowest 4.8 s |
 | One slow disk: first and last transfer of 15 or 16, in s | 0.6, 1.1; 0.6, 1.1; 0.6, 4.1 | | 0.6, 1.4; 0.5, 1.9; 0.6, 1.2 |
 
-A node of 6d4c551 keeps its own rule and its own log, so an upgrade has the full benefit only at its end.
+The final build failed no call in two more windows at 1.1 s, nor after any of the three triggers. A node of 6d4c551 keeps its own rule and its own log, so an upgrade has the full benefit only at its end.
 
 ## Followers' reports
 

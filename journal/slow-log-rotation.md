@@ -24,5 +24,8 @@ A late spare no longer blocks: records extend the segment by up to 16 MiB. A spa
 
 **Result.** No write failed in three windows of 20 s, and the slowest took 3.2 s. The parts were not measured separately. A unit test with syncs of 1 s requires every `Sync` to take exactly 1 s.
 
+**CPU.** Three nodes on a tmpfs took 7,200 writes/s. In eight alternating pairs on a busy machine, a call cost 198 to 216 µs before the rule and the rotation (median 205), and 192 to 223 µs after them (median 214).
+The new build was slower in all three pairs that ran it second, and in three of the five that ran it first, two of those by under 1%. A cost of a few percent is therefore not excluded.
+
 **Cost.** The marker is durable before a segment's second record is acknowledged, and no longer before its first. The loss of a segment with one record, together with a power loss, thus looks like a torn write, as damage to the last record already did. Three records
 per segment take the blocking path instead of two, and more while a spare is late. Segments end up to one record earlier.
