@@ -36,9 +36,12 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 			retention: retention, proposeEntry: l.proposeEntry, getOwnership: l.applied.Load, readClock: l.readClock,
 			grants: make(chan *peerpb.ReleaseLimit, 1), entries: l.cell.config.PeriodicEntries,
 		},
-		Transitions: Transitions{config: &l.cell.config, proposeEntry: l.proposeEntry, getReplica: l.getReplica},
-		Restorer:    BucketRestorer{cell: l.cell, proposeEntry: l.proposeEntry, newWriteScope: l.newWriteScope},
-		Moves:       &MoveReader{store: store, proposeEntry: l.proposeEntry, getReplica: l.getReplica, startTask: l.Go},
+		Transitions: Transitions{
+			config: &l.cell.config, proposeEntry: l.proposeEntry, getReplica: l.getReplica,
+			getReleasedTime: l.GetReleasedTime,
+		},
+		Restorer: BucketRestorer{cell: l.cell, proposeEntry: l.proposeEntry, newWriteScope: l.newWriteScope},
+		Moves:    &MoveReader{store: store, proposeEntry: l.proposeEntry, getReplica: l.getReplica, startTask: l.Go},
 		Stager: &BatchStager{
 			config: &l.cell.config, log: l, getReplica: l.getReplica, newDiskFullError: l.cell.newDiskFullError,
 		},

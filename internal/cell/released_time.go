@@ -3,7 +3,7 @@ package cell
 import "time"
 
 // GetReleasedTime returns a cell time up to which locations of the owned spans can have been released, whatever
-// the wall clock shows. The start of the restore window stands for the limit of a span's earlier owner.
+// the wall clock shows. The limit trails the start of the restore window, at which a resumed span ends its hold.
 func (l *Leader) GetReleasedTime() time.Duration {
 	releasedTime := l.readClock() - l.Retention.Settings().GetRestoreWindow().AsDuration()
 	if limit := l.Limiter.committed.Load().CellTime; limit != nil {

@@ -2,6 +2,7 @@ package cell
 
 import (
 	"slices"
+	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -12,9 +13,10 @@ import (
 
 // Transitions proposes the changes of a cell's ownership during one term.
 type Transitions struct {
-	config       *Config
-	proposeEntry proposeFunc
-	getReplica   func() *replica.Replica
+	config          *Config
+	proposeEntry    proposeFunc
+	getReplica      func() *replica.Replica
+	getReleasedTime func() time.Duration
 }
 
 // StartMove proposes ownership.State.StartMove.
@@ -34,9 +36,9 @@ func (t Transitions) Unfence(move ownership.Move) *Proposal {
 
 // HandOff proposes ownership.State.HandOff.
 func (t Transitions) HandOff(move ownership.Move, prepared ownership.Progress) *Proposal {
-	return t.proposeTransition(
-		func(e *entry) (*ownership.State, error) { return e.state.HandOff(move, prepared, e.time) },
-	)
+	return t.proposeTransition(func(e *entry) (*ownership.State, error) {
+		return e.state.RecordRelease(move.Span, t.getReleasedTime()).HandOff(move, prepared, e.time)
+	})
 }
 
 // Finish proposes ownership.State.Finish.

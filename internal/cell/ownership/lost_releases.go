@@ -15,7 +15,7 @@ import (
 type LostReleases struct {
 	// Lineage is the result of Record.GetLineage while Record.ResumeTime equals LineageResumeTime.
 	Lineage, LineageResumeTime time.Duration
-	// ReleasedTime is the highest span time that a known limit of a lost state has reached, or 0.
+	// ReleasedTime is the highest span time that a known limit of a lost state or an earlier owner has reached, or 0.
 	ReleasedTime time.Duration
 	// ReleasedElapsedTime takes its place for a limit before the last resumption, whose span time the jump has hidden.
 	// Like the time of a garbage record, it omits Record.SkippedTime.
@@ -40,6 +40,18 @@ func (r Record) AddRelease(cellTime time.Duration) LostReleases {
 		r.ReleasedElapsedTime = max(r.ReleasedElapsedTime, spanTime-r.SkippedTime)
 	}
 	return r.LostReleases
+}
+
+// RecordRelease applies AddRelease to the resumed parts of span, so that a handoff passes it to the next owner.
+func (s *State) RecordRelease(span routing.Span, cellTime time.Duration) *State {
+	next := s
+	for _, record := range s.clipRecords(span) {
+		if record.Cell == s.Cell && record.HistoryID != 0 {
+			record.LostReleases, next = record.AddRelease(cellTime), next.clone()
+			next.setRecord(record)
+		}
+	}
+	return next
 }
 
 // ApplyRecoveryProof updates the LostReleases of s, which ResumeSpans has made of previous.

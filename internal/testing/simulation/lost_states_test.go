@@ -23,26 +23,59 @@ func (p *restoreProbe) recoverFromFollower(write func()) {
 	p.reconnect()
 }
 
+const lostWriteWindow = 2 * time.Minute
+
+// freeLostWrite returns a time at which a lost state references a location that is now unreferenced.
+func (p *restoreProbe) freeLostWrite() (lostState time.Time) {
+	p.removeGracePeriod()
+	described, err := p.writer.client.GetBucket(p.t.Context(),
+		&cellindexv1.GetBucketRequest{Account: bulkName, Bucket: bulkName})
+	require.NoError(p.t, err)
+	p.recoverFromFollower(func() { lostState = p.putETag("lost") })
+
+	time.Sleep(lostWriteWindow + backupDelay)
+	resolved, err := p.writer.client.ResolveLocation(p.t.Context(), &cellindexv1.ResolveLocationRequest{
+		Account: bulkName, Bucket: bulkName, BucketId: described.Bucket.BucketId,
+		Key: key, Location: []byte("lost"), WriteDeadline: described.SpanTime + int64(time.Minute),
+	})
+	require.NoError(p.t, err)
+	require.Equal(p.t, cellindexv1.ResolveLocationResponse_UNREFERENCED, resolved.State)
+	return lostState
+}
+
+func (r *Region) stepAllClocks(offset time.Duration) {
+	for _, machine := range r.Machines {
+		machine.StepClock(offset)
+	}
+}
+
+// lengthenWindowWithWrongClock makes the settings permit a restore to times that have left the window.
+func (p restoreProbe) lengthenWindowWithWrongClock(offset time.Duration) {
+	p.stepAllClocks(offset)
+	p.setWindow(time.Hour)
+	p.stepAllClocks(0)
+}
+
 func TestNoClockRestoresALostWriteWhoseLocationIsUnreferenced(t *testing.T) {
 	Run(t, separateCells, func(t *testing.T, region *Region) {
-		const window = 2 * time.Minute
-		p := startRestoreProbe(region, window)
-		p.removeGracePeriod()
-		described, err := p.writer.client.GetBucket(t.Context(),
-			&cellindexv1.GetBucketRequest{Account: bulkName, Bucket: bulkName})
-		require.NoError(t, err)
-		var lostState time.Time
-		p.recoverFromFollower(func() { lostState = p.putETag("lost") })
+		p := startRestoreProbe(region, lostWriteWindow)
+		lostState := p.freeLostWrite()
+		p.stepAllClocks(-lostWriteWindow / 2)
+		require.ErrorContains(t, p.restoreBucket(lostState), freedFlag)
+	})
+}
 
-		time.Sleep(window + backupDelay)
-		resolved, err := p.writer.client.ResolveLocation(t.Context(), &cellindexv1.ResolveLocationRequest{
-			Account: bulkName, Bucket: bulkName, BucketId: described.Bucket.BucketId,
-			Key: key, Location: []byte("lost"), WriteDeadline: described.SpanTime + int64(time.Minute),
-		})
-		require.NoError(t, err)
-		require.Equal(t, cellindexv1.ResolveLocationResponse_UNREFERENCED, resolved.State)
-		for _, machine := range p.Machines {
-			machine.StepClock(-window / 2)
+func TestReleaseOfALostWriteFollowsItsSpanToANewCell(t *testing.T) {
+	Run(t, Config{CellCount: 1, NodeCount: 6}, func(t *testing.T, region *Region) {
+		p := startRestoreProbe(region, lostWriteWindow)
+		lostState := p.freeLostWrite()
+		p.lengthenWindowWithWrongClock(-lostWriteWindow)
+		p.addDestination()
+		p.waitForOperations()
+		p.reconnect()
+		if p.writer.client.Locate(bulkName, bulkName) == p.source {
+			p.startMove()
+			p.waitForOperations()
 		}
 		require.ErrorContains(t, p.restoreBucket(lostState), freedFlag)
 	})
@@ -76,13 +109,7 @@ func TestBucketRestoreRefusesATimeWhoseGarbageALostStateHasDelivered(t *testing.
 		time.Sleep(window/2 - 5*time.Second)
 		p.recoverFromFollower(func() {
 			p.WaitUntil("a record is delivered", func(*cellindexv1.RegionStatus) bool { return p.countGarbage() == 1 })
-			for _, machine := range p.Machines {
-				machine.StepClock(-window)
-			}
-			p.setWindow(time.Hour)
-			for _, machine := range p.Machines {
-				machine.StepClock(0)
-			}
+			p.lengthenWindowWithWrongClock(-window)
 		})
 		require.ErrorContains(t, p.restoreBucket(instant), freedFlag)
 		p.startMove()

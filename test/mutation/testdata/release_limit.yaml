@@ -121,3 +121,10 @@ BucketRestoreIgnoresTheLimitOfALostState:
   replacement: verdict.lostLimit = nil
   tests: TestBucketRestoreRefusesATimeWhoseGarbageALostStateHasDelivered
   test_package: internal/testing/simulation
+
+HandoffForgetsTheReleasedTime:
+  package: internal/cell
+  original: e.state.RecordRelease(move.Span, t.getReleasedTime()).HandOff(
+  replacement: e.state.HandOff(
+  tests: TestReleaseOfALostWriteFollowsItsSpanToANewCell
+  test_package: internal/testing/simulation
