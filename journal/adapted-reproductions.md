@@ -7,6 +7,7 @@ delayed, which proves nothing about their promises.
 |---|---|---|---|
 | a9e5119b, unchanged | 106 | 4, each a new refusal that the case takes for its bug | 50 |
 | 69376064, 59 adapted | 158 | 0 | 2, both [races](#races-in-the-cases) that their copies now avoid |
+| 0d6b22e3, 60 adapted; `gateway-collector-stall` ran separately | 160 | 0 | 0 |
 
 Three of the 106 passes proved less than they claim: a refusal for a missing flag counted as the expected one, or the case went on to a
 stronger flag. They are adapted too. `control-recover-intact` and `recover-ignores-moved-nodes` ran with permission to confirm stopped
