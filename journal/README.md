@@ -455,7 +455,7 @@ in the list of the bugs that were known at 2a452cb.
 | [witness-roles](witness-roles.md) | The witness quorum confused node roles |
 | [witnessed-marks](witnessed-marks.md) | A rollback in place lost writes although a witness was reachable |
 | [write-queue-expiry](write-queue-expiry.md) | A leader executed writes whose timeout had ended in its queue |
-| [adapted-reproductions](adapted-reproductions.md) | Eleven reproductions gave no verdict after the fixes |
+| [adapted-reproductions](adapted-reproductions.md) | Reproductions that a refusal or a wait leaves without a verdict, and their tests |
 | [authority-with-byte-order-mark](authority-with-byte-order-mark.md) | An appended authority was skipped silently |
 | [backup-end-lacked-release](backup-end-lacked-release.md) | The record of a backup's end lacked the release |
 | [blocked-leader-port](blocked-leader-port.md) | An open call stream delayed the transfer from a leader with a blocked port |

@@ -122,7 +122,8 @@ func TestDevRegion(t *testing.T) {
 }
 
 func TestDevLeavesTheCacheSizeToAGivenMemoryBudget(t *testing.T) {
-	region, _ := startDev(t, t.TempDir(), "--base-port=0", "--nodes=3", "--cells=1", "--node-flag=--memory-budget=256MiB")
+	region, _ := startDev(t, t.TempDir(),
+		"--base-port=0", "--nodes=3", "--cells=1", "--node-flag=--memory-budget=256MiB")
 	require.NotEmpty(t, region.Nodes)
 	for _, node := range region.Nodes {
 		require.NotContains(t, node.Command, "--cache-size")

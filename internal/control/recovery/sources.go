@@ -56,7 +56,8 @@ type replicaSource struct {
 func (request replicaSource) selectState(ctx context.Context, r Region, s *cellInventory) (sourceState, error) {
 	source, found := s.findMostCompleteCopy(request.SourceNode)
 	if !found {
-		return sourceState{}, newRefusal("%s has no readable replica on %s",
+		return sourceState{}, newRefusal("%s has no readable replica on %s; "+
+			"if every replica is lost, use 'cellindex cell restore', or 'cellindex cell recreate' without a backup",
 			s.cell, cmp.Or(request.SourceNode, "any reachable node"))
 	}
 	if current := s.findNewestDescriptor(); s.hasIntactMajority() {
