@@ -96,11 +96,10 @@ func (p *mapPoller) fetchFromAny(ctx context.Context, addresses []string) error 
 }
 
 func (p *mapPoller) fetchMap(ctx context.Context, address string) error {
-	connection, err := p.pool.Get(address)
+	connection, err := p.pool.GetAndRedial(address)
 	if err != nil {
 		return err
 	}
-	connection.ResetConnectBackoff()
 	if err := p.store.Refresh(ctx, cellindexv1.NewRoutingServiceClient(connection)); err != nil {
 		return fmt.Errorf("get routing map from %s: %w", address, err)
 	}

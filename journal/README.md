@@ -515,3 +515,4 @@ in the list of the bugs that were known at 2a452cb.
 | [stale-incarnation-start](stale-incarnation-start.md) | A recovery by the previous release inherited the start time of an earlier incarnation |
 | [unmapped-cell-marks-ignored](unmapped-cell-marks-ignored.md) | A region restore ignored a lost cell that no stored map listed |
 | [witness-list-blocks-recovery](witness-list-blocks-recovery.md) | The witnesses in a record blocked a legal recovery |
+| [redial-race](redial-race.md) | Ending a connection's backoff raced with its start |

@@ -335,11 +335,10 @@ func (r *runningSearch) startRequests(ctx context.Context, address string, retri
 func (s RegionSearch) requestMap(
 	ctx context.Context, address string, request *cellindexv1.GetRoutingMapRequest,
 ) (*cellindexv1.RoutingMapUpdate, error) {
-	connection, err := s.Pool.Get(address)
+	connection, err := s.Pool.GetAndRedial(address)
 	if err != nil {
 		return nil, err
 	}
-	connection.ResetConnectBackoff()
 	return cellindexv1.NewRoutingServiceClient(connection).
 		GetRoutingMap(ctx, request, grpc.MaxCallRecvMsgSize(maxUpdateBytes))
 }

@@ -11,6 +11,7 @@ import (
 
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/connectivity"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/credentials/insecure"
 	"google.golang.org/grpc/keepalive"
@@ -72,7 +73,7 @@ func NewPool(dialer Dialer) *Pool {
 	}
 }
 
-// WithSlowRedial makes a connection redial every handshakeTimeout, or at ResetConnectBackoff. It suits a
+// WithSlowRedial makes a connection redial every handshakeTimeout, or at GetAndRedial. It suits a
 // caller that can use any of many addresses, each of which is redialed until grpcIdleTimeout.
 func WithSlowRedial() grpc.DialOption {
 	return grpc.WithConnectParams(grpc.ConnectParams{
@@ -103,6 +104,17 @@ func (p *Pool) Get(address string) (*grpc.ClientConn, error) {
 	}
 	p.connections[address], checker.connection = connection, connection
 	return connection, nil
+}
+
+// GetAndRedial is like Get, and ends the backoff of a connection whose last attempt has failed.
+func (p *Pool) GetAndRedial(address string) (*grpc.ClientConn, error) {
+	connection, err := p.Get(address)
+	// gRPC 1.85 iterates over the subchannels without its lock, which ends the process if another call
+	// starts the connection meanwhile. A connection that has failed already has its one subchannel.
+	if err == nil && connection.GetState() == connectivity.TransientFailure {
+		connection.ResetConnectBackoff()
+	}
+	return connection, err
 }
 
 // CloseOthers closes all connections but the one to keptAddress, and fails their calls.

@@ -92,13 +92,12 @@ func (c *Checker) checkReport(
 
 // CheckAddress succeeds if the node at address reports at least peerpb.MinProtocol.
 func (c *Checker) CheckAddress(ctx context.Context, address string) error {
-	connection, err := c.pool.Get(address)
+	connection, err := c.pool.GetAndRedial(address) // Another connection shows that the node runs.
 	if err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, reportTimeout)
 	defer cancel()
-	connection.ResetConnectBackoff() // Another connection shows that the node runs.
 	if err := fetchReport(ctx, connection, grpc.WaitForReady(true)); err != nil {
 		return status.Errorf(codes.Unavailable, "check the version of %s: %s", address, status.Convert(err).Message())
 	}
