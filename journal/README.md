@@ -135,6 +135,7 @@ in the list of the bugs that were known at 2a452cb.
 | [recovery-test](recovery-test.md) | An independent test of release limits, restarts and histories: five finds, and the runs without one | |
 | [settings-and-migration-tests](settings-and-migration-tests.md) | Independent tests of the ordered settings and of the migration by object key | |
 | [zone-disk-region-tests](zone-disk-region-tests.md) | Independent tests of zones, slow disks, the choice of region and the upgrade floor | |
+| [surviving-mutants](surviving-mutants.md) | Three mutants that survived the changes of protocol version 5 | |
 
 ## Measurement
 

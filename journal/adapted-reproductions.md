@@ -132,3 +132,5 @@ adaptations, and each showed its bug:
 | `empty-against-plan` | The bucket is unavailable, and the plan omits it |
 | `empty-duplicate-pause` | The cells are not healthy after 45 s |
 | `export-slots` | Another account's export has not ended after 90 s |
+
+At a7aae22, all 160 cases passed in one run: 100 unchanged and 60 adapted.

@@ -173,7 +173,9 @@ func TestTransferSucceedsWhileSuccessorAppliesSystemEntry(t *testing.T) {
 	runGroup(t, options, func(t *testing.T, _ *group, leader *node) {
 		putValues(t, leader, "key", 1)
 		require.NoError(t, leader.Replica().FenceControlEpoch(newContext(t), 1))
+		startTime := time.Now()
 		require.NoError(t, leader.Replica().TransferLeadership(newContext(t), 2))
+		require.Less(t, time.Since(startTime), 150*time.Millisecond, "the successor waited for the leader's next order")
 	})
 }
 

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 const (
@@ -148,6 +149,7 @@ func TestImportRefusesAFreedLocationOfAnImportedVersionFromAFastClock(t *testing
 
 func TestBucketRecordOfProtocolV3KeepsItsDeliveredRange(t *testing.T) {
 	h := buildHistory(t, "")
+	h.fixture = newFixtureAt(t, peerpb.ProtocolV4)
 	h.setProtocolV3(true)
 	h.advanceClock(time.Hour)
 	h.applySteps("put:A")
@@ -156,6 +158,7 @@ func TestBucketRecordOfProtocolV3KeepsItsDeliveredRange(t *testing.T) {
 	h.evaluator.Flush(h.store)
 	var bucket bucketReader
 	require.NoError(t, bucket.load(h.store, h.getBucketScope().Key))
+	require.Equal(t, legacyRows, bucket.rows)
 	require.NotZero(t, bucket.delivered.last)
 	require.Zero(t, bucket.collectedTimeMs)
 	require.Zero(t, bucket.identifierOffset)

@@ -206,8 +206,8 @@ LogRewritesOnlyCopyOfItsTail:
   replacement: ''
   tests: TestWriteThatDestroysItsBlocksLosesNoSyncedEntry
 
-ReopenedLogTrustsPageCache:
+LastRecordIsNotMoved:
   package: internal/storage/raftlog
   original: last.size+int64(len(l.record)), l.syncRecord
   replacement: last.size+int64(len(l.record)), (*segment).syncFile
-  tests: TestOpenAfterAFailedSyncPresentsOnlyDurableEntries
+  tests: TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState
