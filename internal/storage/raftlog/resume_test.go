@@ -27,10 +27,12 @@ func TestOpenContinuesTheLastSegmentOnlyIfTheDiskHasItsLastRecord(t *testing.T) 
 		for _, isOnDisk := range []bool{true, false} {
 			log, err := Create(vfs.Default, t.TempDir())
 			require.NoError(t, err)
-			for index := uint64(1); index <= settledRecordCount; index++ {
-				log.Append(nil, []*raftpb.Entry{{Index: &index, Data: make([]byte, recordSize)}})
-				require.NoError(t, log.Sync())
+			for i, size := range [settledRecordCount]int{100, 100, recordSize} {
+				log.Append(nil, []*raftpb.Entry{{Index: new(uint64(i + 1)), Data: make([]byte, size)}})
+				syncAndSettle(t, log)
 			}
+			require.Nil(t, log.rotation)
+			require.Equal(t, recordSize < blockSize, len(log.active.tail) > 0, "only a small record is in a slot")
 			if log.active.direct.Load() == nil {
 				t.Skip("the file system lacks direct I/O")
 			}
