@@ -196,6 +196,60 @@ func (x *BucketConfiguration) GetVersioning() Bucket_Versioning {
 	return Bucket_UNVERSIONED
 }
 
+// KeyRange holds the object keys from start up to, but not including, end.
+type KeyRange struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Start string                 `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
+	// Empty if the range has no upper bound.
+	End           string `protobuf:"bytes,2,opt,name=end,proto3" json:"end,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeyRange) Reset() {
+	*x = KeyRange{}
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeyRange) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeyRange) ProtoMessage() {}
+
+func (x *KeyRange) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
+func (*KeyRange) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *KeyRange) GetStart() string {
+	if x != nil {
+		return x.Start
+	}
+	return ""
+}
+
+func (x *KeyRange) GetEnd() string {
+	if x != nil {
+		return x.End
+	}
+	return ""
+}
+
 type CreateBucketRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Account        string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -211,7 +265,7 @@ type CreateBucketRequest struct {
 
 func (x *CreateBucketRequest) Reset() {
 	*x = CreateBucketRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -223,7 +277,7 @@ func (x *CreateBucketRequest) String() string {
 func (*CreateBucketRequest) ProtoMessage() {}
 
 func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -236,7 +290,7 @@ func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketRequest.ProtoReflect.Descriptor instead.
 func (*CreateBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *CreateBucketRequest) GetAccount() string {
@@ -290,7 +344,7 @@ type CreateBucketResponse struct {
 
 func (x *CreateBucketResponse) Reset() {
 	*x = CreateBucketResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +356,7 @@ func (x *CreateBucketResponse) String() string {
 func (*CreateBucketResponse) ProtoMessage() {}
 
 func (x *CreateBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +369,7 @@ func (x *CreateBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketResponse.ProtoReflect.Descriptor instead.
 func (*CreateBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateBucketResponse) GetBucketId() string {
@@ -339,7 +393,7 @@ type DeleteBucketRequest struct {
 
 func (x *DeleteBucketRequest) Reset() {
 	*x = DeleteBucketRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +405,7 @@ func (x *DeleteBucketRequest) String() string {
 func (*DeleteBucketRequest) ProtoMessage() {}
 
 func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +418,7 @@ func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketRequest.ProtoReflect.Descriptor instead.
 func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *DeleteBucketRequest) GetAccount() string {
@@ -417,7 +471,7 @@ type DeleteBucketResponse struct {
 
 func (x *DeleteBucketResponse) Reset() {
 	*x = DeleteBucketResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -429,7 +483,7 @@ func (x *DeleteBucketResponse) String() string {
 func (*DeleteBucketResponse) ProtoMessage() {}
 
 func (x *DeleteBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -442,7 +496,7 @@ func (x *DeleteBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketResponse.ProtoReflect.Descriptor instead.
 func (*DeleteBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{6}
 }
 
 type GetBucketRequest struct {
@@ -450,14 +504,16 @@ type GetBucketRequest struct {
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	// Leaves span_time of the response 0. The cell then never has to commit a log entry first.
-	OmitSpanTime  bool `protobuf:"varint,3,opt,name=omit_span_time,json=omitSpanTime,proto3" json:"omit_span_time,omitempty"`
+	OmitSpanTime bool `protobuf:"varint,3,opt,name=omit_span_time,json=omitSpanTime,proto3" json:"omit_span_time,omitempty"`
+	// In a split bucket, span_time and history_id are those of the partition with this object key.
+	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBucketRequest) Reset() {
 	*x = GetBucketRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -469,7 +525,7 @@ func (x *GetBucketRequest) String() string {
 func (*GetBucketRequest) ProtoMessage() {}
 
 func (x *GetBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -482,7 +538,7 @@ func (x *GetBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketRequest.ProtoReflect.Descriptor instead.
 func (*GetBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *GetBucketRequest) GetAccount() string {
@@ -506,6 +562,13 @@ func (x *GetBucketRequest) GetOmitSpanTime() bool {
 	return false
 }
 
+func (x *GetBucketRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
 type GetBucketResponse struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Bucket *Bucket                `protobuf:"bytes,1,opt,name=bucket,proto3" json:"bucket,omitempty"`
@@ -520,7 +583,7 @@ type GetBucketResponse struct {
 
 func (x *GetBucketResponse) Reset() {
 	*x = GetBucketResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -532,7 +595,7 @@ func (x *GetBucketResponse) String() string {
 func (*GetBucketResponse) ProtoMessage() {}
 
 func (x *GetBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -545,7 +608,7 @@ func (x *GetBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketResponse.ProtoReflect.Descriptor instead.
 func (*GetBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetBucketResponse) GetBucket() *Bucket {
@@ -585,7 +648,7 @@ type PutBucketVersioningRequest struct {
 
 func (x *PutBucketVersioningRequest) Reset() {
 	*x = PutBucketVersioningRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -597,7 +660,7 @@ func (x *PutBucketVersioningRequest) String() string {
 func (*PutBucketVersioningRequest) ProtoMessage() {}
 
 func (x *PutBucketVersioningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -610,7 +673,7 @@ func (x *PutBucketVersioningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucketVersioningRequest.ProtoReflect.Descriptor instead.
 func (*PutBucketVersioningRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PutBucketVersioningRequest) GetAccount() string {
@@ -670,7 +733,7 @@ type PutBucketVersioningResponse struct {
 
 func (x *PutBucketVersioningResponse) Reset() {
 	*x = PutBucketVersioningResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -682,7 +745,7 @@ func (x *PutBucketVersioningResponse) String() string {
 func (*PutBucketVersioningResponse) ProtoMessage() {}
 
 func (x *PutBucketVersioningResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -695,20 +758,22 @@ func (x *PutBucketVersioningResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucketVersioningResponse.ProtoReflect.Descriptor instead.
 func (*PutBucketVersioningResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{10}
 }
 
 type GetBucketUsageRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Bucket        string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Selects the partition of a split bucket. The Go client and the router set it.
+	PartitionKey  string `protobuf:"bytes,3,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBucketUsageRequest) Reset() {
 	*x = GetBucketUsageRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +785,7 @@ func (x *GetBucketUsageRequest) String() string {
 func (*GetBucketUsageRequest) ProtoMessage() {}
 
 func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +798,7 @@ func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetBucketUsageRequest) GetAccount() string {
@@ -746,6 +811,13 @@ func (x *GetBucketUsageRequest) GetAccount() string {
 func (x *GetBucketUsageRequest) GetBucket() string {
 	if x != nil {
 		return x.Bucket
+	}
+	return ""
+}
+
+func (x *GetBucketUsageRequest) GetPartitionKey() string {
+	if x != nil {
+		return x.PartitionKey
 	}
 	return ""
 }
@@ -767,13 +839,16 @@ type GetBucketUsageResponse struct {
 	// of earlier buckets with this name.
 	GarbageRecordCount int64 `protobuf:"varint,9,opt,name=garbage_record_count,json=garbageRecordCount,proto3" json:"garbage_record_count,omitempty"`
 	GarbageBytes       int64 `protobuf:"varint,10,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The partition that the counts describe, or absent for the whole bucket. The Go client and the router
+	// add up the partitions.
+	Partition     *KeyRange `protobuf:"bytes,11,opt,name=partition,proto3" json:"partition,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetBucketUsageResponse) Reset() {
 	*x = GetBucketUsageResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -785,7 +860,7 @@ func (x *GetBucketUsageResponse) String() string {
 func (*GetBucketUsageResponse) ProtoMessage() {}
 
 func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -798,7 +873,7 @@ func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetBucketUsageResponse) GetObjectCount() int64 {
@@ -871,6 +946,13 @@ func (x *GetBucketUsageResponse) GetGarbageBytes() int64 {
 	return 0
 }
 
+func (x *GetBucketUsageResponse) GetPartition() *KeyRange {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
 type ListBucketsRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Account           string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -891,7 +973,7 @@ type ListBucketsRequest struct {
 
 func (x *ListBucketsRequest) Reset() {
 	*x = ListBucketsRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +985,7 @@ func (x *ListBucketsRequest) String() string {
 func (*ListBucketsRequest) ProtoMessage() {}
 
 func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +998,7 @@ func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ListBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *ListBucketsRequest) GetAccount() string {
@@ -985,7 +1067,7 @@ type ListBucketsResponse struct {
 
 func (x *ListBucketsResponse) Reset() {
 	*x = ListBucketsResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1079,7 @@ func (x *ListBucketsResponse) String() string {
 func (*ListBucketsResponse) ProtoMessage() {}
 
 func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1092,7 @@ func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ListBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *ListBucketsResponse) GetBuckets() []*Bucket {
@@ -1062,7 +1144,10 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12?\n" +
 	"\n" +
 	"versioning\x18\x02 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
-	"versioning\"\xcb\x01\n" +
+	"versioning\"2\n" +
+	"\bKeyRange\x12\x14\n" +
+	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
+	"\x03end\x18\x02 \x01(\tR\x03end\"\xcb\x01\n" +
 	"\x13CreateBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -1083,11 +1168,12 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\"\x16\n" +
-	"\x14DeleteBucketResponse\"j\n" +
+	"\x14DeleteBucketResponse\"|\n" +
 	"\x10GetBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12$\n" +
-	"\x0eomit_span_time\x18\x03 \x01(\bR\fomitSpanTime\"}\n" +
+	"\x0eomit_span_time\x18\x03 \x01(\bR\fomitSpanTime\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\"}\n" +
 	"\x11GetBucketResponse\x12,\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x14.cellindex.v1.BucketR\x06bucket\x12\x1b\n" +
 	"\tspan_time\x18\x02 \x01(\x03R\bspanTime\x12\x1d\n" +
@@ -1103,10 +1189,11 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x18\n" +
 	"\aenabled\x18\x06 \x01(\bR\aenabled\"\x1d\n" +
-	"\x1bPutBucketVersioningResponse\"I\n" +
+	"\x1bPutBucketVersioningResponse\"n\n" +
 	"\x15GetBucketUsageRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
-	"\x06bucket\x18\x02 \x01(\tR\x06bucket\"\xba\x03\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12#\n" +
+	"\rpartition_key\x18\x03 \x01(\tR\fpartitionKey\"\xf0\x03\n" +
 	"\x16GetBucketUsageResponse\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x03R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x03R\vobjectBytes\x128\n" +
@@ -1120,7 +1207,8 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"part_bytes\x18\b \x01(\x03R\tpartBytes\x120\n" +
 	"\x14garbage_record_count\x18\t \x01(\x03R\x12garbageRecordCount\x12#\n" +
 	"\rgarbage_bytes\x18\n" +
-	" \x01(\x03R\fgarbageBytes\"\x80\x02\n" +
+	" \x01(\x03R\fgarbageBytes\x124\n" +
+	"\tpartition\x18\v \x01(\v2\x16.cellindex.v1.KeyRangeR\tpartition\"\x80\x02\n" +
 	"\x12ListBucketsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12-\n" +
@@ -1149,37 +1237,39 @@ func file_api_cellindex_v1_bucket_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cellindex_v1_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_cellindex_v1_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_cellindex_v1_bucket_proto_goTypes = []any{
 	(Bucket_Versioning)(0),              // 0: cellindex.v1.Bucket.Versioning
 	(*Bucket)(nil),                      // 1: cellindex.v1.Bucket
 	(*BucketConfiguration)(nil),         // 2: cellindex.v1.BucketConfiguration
-	(*CreateBucketRequest)(nil),         // 3: cellindex.v1.CreateBucketRequest
-	(*CreateBucketResponse)(nil),        // 4: cellindex.v1.CreateBucketResponse
-	(*DeleteBucketRequest)(nil),         // 5: cellindex.v1.DeleteBucketRequest
-	(*DeleteBucketResponse)(nil),        // 6: cellindex.v1.DeleteBucketResponse
-	(*GetBucketRequest)(nil),            // 7: cellindex.v1.GetBucketRequest
-	(*GetBucketResponse)(nil),           // 8: cellindex.v1.GetBucketResponse
-	(*PutBucketVersioningRequest)(nil),  // 9: cellindex.v1.PutBucketVersioningRequest
-	(*PutBucketVersioningResponse)(nil), // 10: cellindex.v1.PutBucketVersioningResponse
-	(*GetBucketUsageRequest)(nil),       // 11: cellindex.v1.GetBucketUsageRequest
-	(*GetBucketUsageResponse)(nil),      // 12: cellindex.v1.GetBucketUsageResponse
-	(*ListBucketsRequest)(nil),          // 13: cellindex.v1.ListBucketsRequest
-	(*ListBucketsResponse)(nil),         // 14: cellindex.v1.ListBucketsResponse
-	(*Span)(nil),                        // 15: cellindex.v1.Span
+	(*KeyRange)(nil),                    // 3: cellindex.v1.KeyRange
+	(*CreateBucketRequest)(nil),         // 4: cellindex.v1.CreateBucketRequest
+	(*CreateBucketResponse)(nil),        // 5: cellindex.v1.CreateBucketResponse
+	(*DeleteBucketRequest)(nil),         // 6: cellindex.v1.DeleteBucketRequest
+	(*DeleteBucketResponse)(nil),        // 7: cellindex.v1.DeleteBucketResponse
+	(*GetBucketRequest)(nil),            // 8: cellindex.v1.GetBucketRequest
+	(*GetBucketResponse)(nil),           // 9: cellindex.v1.GetBucketResponse
+	(*PutBucketVersioningRequest)(nil),  // 10: cellindex.v1.PutBucketVersioningRequest
+	(*PutBucketVersioningResponse)(nil), // 11: cellindex.v1.PutBucketVersioningResponse
+	(*GetBucketUsageRequest)(nil),       // 12: cellindex.v1.GetBucketUsageRequest
+	(*GetBucketUsageResponse)(nil),      // 13: cellindex.v1.GetBucketUsageResponse
+	(*ListBucketsRequest)(nil),          // 14: cellindex.v1.ListBucketsRequest
+	(*ListBucketsResponse)(nil),         // 15: cellindex.v1.ListBucketsResponse
+	(*Span)(nil),                        // 16: cellindex.v1.Span
 }
 var file_api_cellindex_v1_bucket_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Bucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
 	0,  // 1: cellindex.v1.BucketConfiguration.versioning:type_name -> cellindex.v1.Bucket.Versioning
 	1,  // 2: cellindex.v1.GetBucketResponse.bucket:type_name -> cellindex.v1.Bucket
-	15, // 3: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
-	1,  // 4: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
-	15, // 5: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	3,  // 3: cellindex.v1.GetBucketUsageResponse.partition:type_name -> cellindex.v1.KeyRange
+	16, // 4: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
+	1,  // 5: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
+	16, // 6: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bucket_proto_init() }
@@ -1194,7 +1284,7 @@ func file_api_cellindex_v1_bucket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bucket_proto_rawDesc), len(file_api_cellindex_v1_bucket_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

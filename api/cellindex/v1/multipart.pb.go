@@ -987,8 +987,10 @@ type ListMultipartUploadsRequest struct {
 	KeyMarker  string `protobuf:"bytes,6,opt,name=key_marker,json=keyMarker,proto3" json:"key_marker,omitempty"`
 	// Ignored without key_marker.
 	UploadIdMarker string `protobuf:"bytes,7,opt,name=upload_id_marker,json=uploadIdMarker,proto3" json:"upload_id_marker,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in ListObjectsRequest.
+	PartitionKey  string `protobuf:"bytes,8,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListMultipartUploadsRequest) Reset() {
@@ -1070,6 +1072,13 @@ func (x *ListMultipartUploadsRequest) GetUploadIdMarker() string {
 	return ""
 }
 
+func (x *ListMultipartUploadsRequest) GetPartitionKey() string {
+	if x != nil {
+		return x.PartitionKey
+	}
+	return ""
+}
+
 type ListMultipartUploadsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Open uploads by key, then oldest first.
@@ -1078,8 +1087,10 @@ type ListMultipartUploadsResponse struct {
 	IsTruncated        bool               `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	NextKeyMarker      string             `protobuf:"bytes,4,opt,name=next_key_marker,json=nextKeyMarker,proto3" json:"next_key_marker,omitempty"`
 	NextUploadIdMarker string             `protobuf:"bytes,5,opt,name=next_upload_id_marker,json=nextUploadIdMarker,proto3" json:"next_upload_id_marker,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// As in ListObjectsResponse.
+	NextPartitionKey string `protobuf:"bytes,6,opt,name=next_partition_key,json=nextPartitionKey,proto3" json:"next_partition_key,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListMultipartUploadsResponse) Reset() {
@@ -1143,6 +1154,13 @@ func (x *ListMultipartUploadsResponse) GetNextKeyMarker() string {
 func (x *ListMultipartUploadsResponse) GetNextUploadIdMarker() string {
 	if x != nil {
 		return x.NextUploadIdMarker
+	}
+	return ""
+}
+
+func (x *ListMultipartUploadsResponse) GetNextPartitionKey() string {
+	if x != nil {
+		return x.NextPartitionKey
 	}
 	return ""
 }
@@ -1246,7 +1264,7 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\tupload_id\x18\x02 \x01(\tR\buploadId\x12!\n" +
 	"\finitiated_ms\x18\x03 \x01(\x03R\vinitiatedMs\x12#\n" +
 	"\rstorage_class\x18\x04 \x01(\tR\fstorageClass\x12\x14\n" +
-	"\x05owner\x18\x05 \x01(\tR\x05owner\"\x84\x02\n" +
+	"\x05owner\x18\x05 \x01(\tR\x05owner\"\xa9\x02\n" +
 	"\x1bListMultipartUploadsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x16\n" +
@@ -1256,14 +1274,16 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"maxUploads\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"key_marker\x18\x06 \x01(\tR\tkeyMarker\x12(\n" +
-	"\x10upload_id_marker\x18\a \x01(\tR\x0euploadIdMarkerB\x0e\n" +
-	"\f_max_uploads\"\xfe\x01\n" +
+	"\x10upload_id_marker\x18\a \x01(\tR\x0euploadIdMarker\x12#\n" +
+	"\rpartition_key\x18\b \x01(\tR\fpartitionKeyB\x0e\n" +
+	"\f_max_uploads\"\xac\x02\n" +
 	"\x1cListMultipartUploadsResponse\x127\n" +
 	"\auploads\x18\x01 \x03(\v2\x1d.cellindex.v1.MultipartUploadR\auploads\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12&\n" +
 	"\x0fnext_key_marker\x18\x04 \x01(\tR\rnextKeyMarker\x121\n" +
-	"\x15next_upload_id_marker\x18\x05 \x01(\tR\x12nextUploadIdMarkerB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\x15next_upload_id_marker\x18\x05 \x01(\tR\x12nextUploadIdMarker\x12,\n" +
+	"\x12next_partition_key\x18\x06 \x01(\tR\x10nextPartitionKeyB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_multipart_proto_rawDescOnce sync.Once

@@ -318,6 +318,7 @@ func (m *ListMultipartUploadsRequest) CloneVT() *ListMultipartUploadsRequest {
 	r.Delimiter = m.Delimiter
 	r.KeyMarker = m.KeyMarker
 	r.UploadIdMarker = m.UploadIdMarker
+	r.PartitionKey = m.PartitionKey
 	if rhs := m.MaxUploads; rhs != nil {
 		tmpVal := *rhs
 		r.MaxUploads = &tmpVal
@@ -341,6 +342,7 @@ func (m *ListMultipartUploadsResponse) CloneVT() *ListMultipartUploadsResponse {
 	r.IsTruncated = m.IsTruncated
 	r.NextKeyMarker = m.NextKeyMarker
 	r.NextUploadIdMarker = m.NextUploadIdMarker
+	r.NextPartitionKey = m.NextPartitionKey
 	if rhs := m.Uploads; rhs != nil {
 		tmpContainer := make([]*MultipartUpload, len(rhs))
 		for k, v := range rhs {
@@ -826,6 +828,9 @@ func (this *ListMultipartUploadsRequest) EqualVT(that *ListMultipartUploadsReque
 	if this.UploadIdMarker != that.UploadIdMarker {
 		return false
 	}
+	if this.PartitionKey != that.PartitionKey {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -875,6 +880,9 @@ func (this *ListMultipartUploadsResponse) EqualVT(that *ListMultipartUploadsResp
 		return false
 	}
 	if this.NextUploadIdMarker != that.NextUploadIdMarker {
+		return false
+	}
+	if this.NextPartitionKey != that.NextPartitionKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1774,6 +1782,13 @@ func (m *ListMultipartUploadsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PartitionKey) > 0 {
+		i -= len(m.PartitionKey)
+		copy(dAtA[i:], m.PartitionKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PartitionKey)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.UploadIdMarker) > 0 {
 		i -= len(m.UploadIdMarker)
 		copy(dAtA[i:], m.UploadIdMarker)
@@ -1853,6 +1868,13 @@ func (m *ListMultipartUploadsResponse) MarshalToSizedBufferVT(dAtA []byte) (int,
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NextPartitionKey) > 0 {
+		i -= len(m.NextPartitionKey)
+		copy(dAtA[i:], m.NextPartitionKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextPartitionKey)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.NextUploadIdMarker) > 0 {
 		i -= len(m.NextUploadIdMarker)
@@ -2304,6 +2326,10 @@ func (m *ListMultipartUploadsRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.PartitionKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2334,6 +2360,10 @@ func (m *ListMultipartUploadsResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.NextUploadIdMarker)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.NextPartitionKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -5094,6 +5124,38 @@ func (m *ListMultipartUploadsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UploadIdMarker = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PartitionKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -5294,6 +5356,38 @@ func (m *ListMultipartUploadsResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NextUploadIdMarker = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextPartitionKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextPartitionKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

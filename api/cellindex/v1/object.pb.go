@@ -1240,7 +1240,10 @@ type DeleteObjectsRequest struct {
 	// 1 to 1,000 entries, applied in order. Each succeeds or fails by itself.
 	Objects []*ObjectIdentifier `protobuf:"bytes,6,rep,name=objects,proto3" json:"objects,omitempty"`
 	// Omits the results of the entries that succeed.
-	Quiet         bool `protobuf:"varint,7,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	Quiet bool `protobuf:"varint,7,opt,name=quiet,proto3" json:"quiet,omitempty"`
+	// Selects the partition of a split bucket, instead of the first entry's key. The Go client and the router
+	// send the whole request to each partition, with one request_id.
+	PartitionKey  string `protobuf:"bytes,20,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1331,6 +1334,13 @@ func (x *DeleteObjectsRequest) GetQuiet() bool {
 	return false
 }
 
+func (x *DeleteObjectsRequest) GetPartitionKey() string {
+	if x != nil {
+		return x.PartitionKey
+	}
+	return ""
+}
+
 type ObjectIdentifier struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Key       string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -1419,7 +1429,9 @@ func (x *ObjectIdentifier) GetIfMatchWriteId() int64 {
 type DeleteObjectsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order.
-	Results       []*DeleteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	Results []*DeleteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
+	// The keys whose entries the cell has applied, or absent for all. The Go client and the router never return it.
+	Covered       *KeyRange `protobuf:"bytes,2,opt,name=covered,proto3" json:"covered,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1457,6 +1469,13 @@ func (*DeleteObjectsResponse) Descriptor() ([]byte, []int) {
 func (x *DeleteObjectsResponse) GetResults() []*DeleteResult {
 	if x != nil {
 		return x.Results
+	}
+	return nil
+}
+
+func (x *DeleteObjectsResponse) GetCovered() *KeyRange {
+	if x != nil {
+		return x.Covered
 	}
 	return nil
 }
@@ -2008,8 +2027,10 @@ type ListObjectsRequest struct {
 	MaxKeys *int32 `protobuf:"varint,6,opt,name=max_keys,json=maxKeys,proto3,oneof" json:"max_keys,omitempty"`
 	// Takes precedence over start_after.
 	ContinuationToken string `protobuf:"bytes,7,opt,name=continuation_token,json=continuationToken,proto3" json:"continuation_token,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// Selects the partition of a split bucket. The Go client and the router set it.
+	PartitionKey  string `protobuf:"bytes,8,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListObjectsRequest) Reset() {
@@ -2091,6 +2112,13 @@ func (x *ListObjectsRequest) GetContinuationToken() string {
 	return ""
 }
 
+func (x *ListObjectsRequest) GetPartitionKey() string {
+	if x != nil {
+		return x.PartitionKey
+	}
+	return ""
+}
+
 type ListObjectsResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Objects        []*ObjectSummary       `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
@@ -2101,8 +2129,11 @@ type ListObjectsResponse struct {
 	// common prefix.
 	NextContinuationToken string `protobuf:"bytes,4,opt,name=next_continuation_token,json=nextContinuationToken,proto3" json:"next_continuation_token,omitempty"`
 	NextMarker            string `protobuf:"bytes,5,opt,name=next_marker,json=nextMarker,proto3" json:"next_marker,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Set if the page ends with its partition, and a later one can have entries. If the page is empty, the
+	// Go client and the router repeat the request with this partition_key. They never return the field.
+	NextPartitionKey string `protobuf:"bytes,6,opt,name=next_partition_key,json=nextPartitionKey,proto3" json:"next_partition_key,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListObjectsResponse) Reset() {
@@ -2170,6 +2201,13 @@ func (x *ListObjectsResponse) GetNextMarker() string {
 	return ""
 }
 
+func (x *ListObjectsResponse) GetNextPartitionKey() string {
+	if x != nil {
+		return x.NextPartitionKey
+	}
+	return ""
+}
+
 type ListObjectVersionsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Account   string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -2180,8 +2218,10 @@ type ListObjectVersionsRequest struct {
 	KeyMarker string                 `protobuf:"bytes,6,opt,name=key_marker,json=keyMarker,proto3" json:"key_marker,omitempty"`
 	// Requires key_marker. It remains valid after its version is deleted.
 	VersionIdMarker string `protobuf:"bytes,7,opt,name=version_id_marker,json=versionIdMarker,proto3" json:"version_id_marker,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// As in ListObjectsRequest.
+	PartitionKey  string `protobuf:"bytes,8,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListObjectVersionsRequest) Reset() {
@@ -2263,6 +2303,13 @@ func (x *ListObjectVersionsRequest) GetVersionIdMarker() string {
 	return ""
 }
 
+func (x *ListObjectVersionsRequest) GetPartitionKey() string {
+	if x != nil {
+		return x.PartitionKey
+	}
+	return ""
+}
+
 type ListObjectVersionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Versions and delete markers by key, then newest first.
@@ -2271,8 +2318,10 @@ type ListObjectVersionsResponse struct {
 	IsTruncated         bool             `protobuf:"varint,3,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	NextKeyMarker       string           `protobuf:"bytes,4,opt,name=next_key_marker,json=nextKeyMarker,proto3" json:"next_key_marker,omitempty"`
 	NextVersionIdMarker string           `protobuf:"bytes,5,opt,name=next_version_id_marker,json=nextVersionIdMarker,proto3" json:"next_version_id_marker,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// As in ListObjectsResponse.
+	NextPartitionKey string `protobuf:"bytes,6,opt,name=next_partition_key,json=nextPartitionKey,proto3" json:"next_partition_key,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *ListObjectVersionsResponse) Reset() {
@@ -2340,11 +2389,18 @@ func (x *ListObjectVersionsResponse) GetNextVersionIdMarker() string {
 	return ""
 }
 
+func (x *ListObjectVersionsResponse) GetNextPartitionKey() string {
+	if x != nil {
+		return x.NextPartitionKey
+	}
+	return ""
+}
+
 var File_api_cellindex_v1_object_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/object.proto\x12\fcellindex.v1\x1a\x1capi/cellindex/v1/error.proto\"\x80\x04\n" +
+	"\x1dapi/cellindex/v1/object.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\"\x80\x04\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2472,7 +2528,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x14DeleteObjectResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12#\n" +
-	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\"\x9c\x02\n" +
+	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\"\xc1\x02\n" +
 	"\x14DeleteObjectsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2483,7 +2539,8 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x128\n" +
 	"\aobjects\x18\x06 \x03(\v2\x1e.cellindex.v1.ObjectIdentifierR\aobjects\x12\x14\n" +
-	"\x05quiet\x18\a \x01(\bR\x05quiet\"\xbc\x02\n" +
+	"\x05quiet\x18\a \x01(\bR\x05quiet\x12#\n" +
+	"\rpartition_key\x18\x14 \x01(\tR\fpartitionKey\"\xbc\x02\n" +
 	"\x10ObjectIdentifier\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2494,9 +2551,10 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x11if_match_write_id\x18\x06 \x01(\x03H\x02R\x0eifMatchWriteId\x88\x01\x01B\x10\n" +
 	"\x0e_if_match_sizeB\x1c\n" +
 	"\x1a_if_match_last_modified_msB\x14\n" +
-	"\x12_if_match_write_id\"M\n" +
+	"\x12_if_match_write_id\"\x7f\n" +
 	"\x15DeleteObjectsResponse\x124\n" +
-	"\aresults\x18\x01 \x03(\v2\x1a.cellindex.v1.DeleteResultR\aresults\"\xc8\x01\n" +
+	"\aresults\x18\x01 \x03(\v2\x1a.cellindex.v1.DeleteResultR\aresults\x120\n" +
+	"\acovered\x18\x02 \x01(\v2\x16.cellindex.v1.KeyRangeR\acovered\"\xc8\x01\n" +
 	"\fDeleteResult\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2550,7 +2608,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"partNumber\"=\n" +
 	"\x1cUpdateObjectLocationResponse\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x01 \x01(\tR\tversionId\"\xf9\x01\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\"\x9e\x02\n" +
 	"\x12ListObjectsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x16\n" +
@@ -2559,15 +2617,17 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\vstart_after\x18\x05 \x01(\tR\n" +
 	"startAfter\x12\x1e\n" +
 	"\bmax_keys\x18\x06 \x01(\x05H\x00R\amaxKeys\x88\x01\x01\x12-\n" +
-	"\x12continuation_token\x18\a \x01(\tR\x11continuationTokenB\v\n" +
-	"\t_max_keys\"\xf1\x01\n" +
+	"\x12continuation_token\x18\a \x01(\tR\x11continuationToken\x12#\n" +
+	"\rpartition_key\x18\b \x01(\tR\fpartitionKeyB\v\n" +
+	"\t_max_keys\"\x9f\x02\n" +
 	"\x13ListObjectsResponse\x125\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.cellindex.v1.ObjectSummaryR\aobjects\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x126\n" +
 	"\x17next_continuation_token\x18\x04 \x01(\tR\x15nextContinuationToken\x12\x1f\n" +
 	"\vnext_marker\x18\x05 \x01(\tR\n" +
-	"nextMarker\"\xfb\x01\n" +
+	"nextMarker\x12,\n" +
+	"\x12next_partition_key\x18\x06 \x01(\tR\x10nextPartitionKey\"\xa0\x02\n" +
 	"\x19ListObjectVersionsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x16\n" +
@@ -2576,14 +2636,16 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\bmax_keys\x18\x05 \x01(\x05H\x00R\amaxKeys\x88\x01\x01\x12\x1d\n" +
 	"\n" +
 	"key_marker\x18\x06 \x01(\tR\tkeyMarker\x12*\n" +
-	"\x11version_id_marker\x18\a \x01(\tR\x0fversionIdMarkerB\v\n" +
-	"\t_max_keys\"\xfe\x01\n" +
+	"\x11version_id_marker\x18\a \x01(\tR\x0fversionIdMarker\x12#\n" +
+	"\rpartition_key\x18\b \x01(\tR\fpartitionKeyB\v\n" +
+	"\t_max_keys\"\xac\x02\n" +
 	"\x1aListObjectVersionsResponse\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.cellindex.v1.ObjectSummaryR\bversions\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12&\n" +
 	"\x0fnext_key_marker\x18\x04 \x01(\tR\rnextKeyMarker\x123\n" +
-	"\x16next_version_id_marker\x18\x05 \x01(\tR\x13nextVersionIdMarkerB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\x16next_version_id_marker\x18\x05 \x01(\tR\x13nextVersionIdMarker\x12,\n" +
+	"\x12next_partition_key\x18\x06 \x01(\tR\x10nextPartitionKeyB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_object_proto_rawDescOnce sync.Once
@@ -2628,7 +2690,8 @@ var file_api_cellindex_v1_object_proto_goTypes = []any{
 	(*ListObjectVersionsResponse)(nil),   // 26: cellindex.v1.ListObjectVersionsResponse
 	nil,                                  // 27: cellindex.v1.Object.UserMetadataEntry
 	nil,                                  // 28: cellindex.v1.PutObjectRequest.UserMetadataEntry
-	(*Error)(nil),                        // 29: cellindex.v1.Error
+	(*KeyRange)(nil),                     // 29: cellindex.v1.KeyRange
+	(*Error)(nil),                        // 30: cellindex.v1.Error
 }
 var file_api_cellindex_v1_object_proto_depIdxs = []int32{
 	1,  // 0: cellindex.v1.Object.system_metadata:type_name -> cellindex.v1.SystemMetadata
@@ -2644,16 +2707,17 @@ var file_api_cellindex_v1_object_proto_depIdxs = []int32{
 	3,  // 10: cellindex.v1.GetObjectResponse.parts:type_name -> cellindex.v1.Part
 	14, // 11: cellindex.v1.DeleteObjectsRequest.objects:type_name -> cellindex.v1.ObjectIdentifier
 	16, // 12: cellindex.v1.DeleteObjectsResponse.results:type_name -> cellindex.v1.DeleteResult
-	29, // 13: cellindex.v1.DeleteResult.error:type_name -> cellindex.v1.Error
-	2,  // 14: cellindex.v1.PutObjectTaggingRequest.tags:type_name -> cellindex.v1.Tag
-	2,  // 15: cellindex.v1.GetObjectTaggingResponse.tags:type_name -> cellindex.v1.Tag
-	4,  // 16: cellindex.v1.ListObjectsResponse.objects:type_name -> cellindex.v1.ObjectSummary
-	4,  // 17: cellindex.v1.ListObjectVersionsResponse.versions:type_name -> cellindex.v1.ObjectSummary
-	18, // [18:18] is the sub-list for method output_type
-	18, // [18:18] is the sub-list for method input_type
-	18, // [18:18] is the sub-list for extension type_name
-	18, // [18:18] is the sub-list for extension extendee
-	0,  // [0:18] is the sub-list for field type_name
+	29, // 13: cellindex.v1.DeleteObjectsResponse.covered:type_name -> cellindex.v1.KeyRange
+	30, // 14: cellindex.v1.DeleteResult.error:type_name -> cellindex.v1.Error
+	2,  // 15: cellindex.v1.PutObjectTaggingRequest.tags:type_name -> cellindex.v1.Tag
+	2,  // 16: cellindex.v1.GetObjectTaggingResponse.tags:type_name -> cellindex.v1.Tag
+	4,  // 17: cellindex.v1.ListObjectsResponse.objects:type_name -> cellindex.v1.ObjectSummary
+	4,  // 18: cellindex.v1.ListObjectVersionsResponse.versions:type_name -> cellindex.v1.ObjectSummary
+	19, // [19:19] is the sub-list for method output_type
+	19, // [19:19] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_object_proto_init() }
@@ -2661,6 +2725,7 @@ func file_api_cellindex_v1_object_proto_init() {
 	if File_api_cellindex_v1_object_proto != nil {
 		return
 	}
+	file_api_cellindex_v1_bucket_proto_init()
 	file_api_cellindex_v1_error_proto_init()
 	file_api_cellindex_v1_object_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_cellindex_v1_object_proto_msgTypes[11].OneofWrappers = []any{}

@@ -388,6 +388,7 @@ func (m *DeleteObjectsRequest) CloneVT() *DeleteObjectsRequest {
 	r.HistoryId = m.HistoryId
 	r.BucketId = m.BucketId
 	r.Quiet = m.Quiet
+	r.PartitionKey = m.PartitionKey
 	if rhs := m.Objects; rhs != nil {
 		tmpContainer := make([]*ObjectIdentifier, len(rhs))
 		for k, v := range rhs {
@@ -442,6 +443,7 @@ func (m *DeleteObjectsResponse) CloneVT() *DeleteObjectsResponse {
 		return (*DeleteObjectsResponse)(nil)
 	}
 	r := new(DeleteObjectsResponse)
+	r.Covered = m.Covered.CloneVT()
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*DeleteResult, len(rhs))
 		for k, v := range rhs {
@@ -637,6 +639,7 @@ func (m *ListObjectsRequest) CloneVT() *ListObjectsRequest {
 	r.Delimiter = m.Delimiter
 	r.StartAfter = m.StartAfter
 	r.ContinuationToken = m.ContinuationToken
+	r.PartitionKey = m.PartitionKey
 	if rhs := m.MaxKeys; rhs != nil {
 		tmpVal := *rhs
 		r.MaxKeys = &tmpVal
@@ -660,6 +663,7 @@ func (m *ListObjectsResponse) CloneVT() *ListObjectsResponse {
 	r.IsTruncated = m.IsTruncated
 	r.NextContinuationToken = m.NextContinuationToken
 	r.NextMarker = m.NextMarker
+	r.NextPartitionKey = m.NextPartitionKey
 	if rhs := m.Objects; rhs != nil {
 		tmpContainer := make([]*ObjectSummary, len(rhs))
 		for k, v := range rhs {
@@ -694,6 +698,7 @@ func (m *ListObjectVersionsRequest) CloneVT() *ListObjectVersionsRequest {
 	r.Delimiter = m.Delimiter
 	r.KeyMarker = m.KeyMarker
 	r.VersionIdMarker = m.VersionIdMarker
+	r.PartitionKey = m.PartitionKey
 	if rhs := m.MaxKeys; rhs != nil {
 		tmpVal := *rhs
 		r.MaxKeys = &tmpVal
@@ -717,6 +722,7 @@ func (m *ListObjectVersionsResponse) CloneVT() *ListObjectVersionsResponse {
 	r.IsTruncated = m.IsTruncated
 	r.NextKeyMarker = m.NextKeyMarker
 	r.NextVersionIdMarker = m.NextVersionIdMarker
+	r.NextPartitionKey = m.NextPartitionKey
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]*ObjectSummary, len(rhs))
 		for k, v := range rhs {
@@ -1327,6 +1333,9 @@ func (this *DeleteObjectsRequest) EqualVT(that *DeleteObjectsRequest) bool {
 	if this.Quiet != that.Quiet {
 		return false
 	}
+	if this.PartitionKey != that.PartitionKey {
+		return false
+	}
 	if this.HistoryId != that.HistoryId {
 		return false
 	}
@@ -1396,6 +1405,9 @@ func (this *DeleteObjectsResponse) EqualVT(that *DeleteObjectsResponse) bool {
 				return false
 			}
 		}
+	}
+	if !this.Covered.EqualVT(that.Covered) {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -1676,6 +1688,9 @@ func (this *ListObjectsRequest) EqualVT(that *ListObjectsRequest) bool {
 	if this.ContinuationToken != that.ContinuationToken {
 		return false
 	}
+	if this.PartitionKey != that.PartitionKey {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1727,6 +1742,9 @@ func (this *ListObjectsResponse) EqualVT(that *ListObjectsResponse) bool {
 	if this.NextMarker != that.NextMarker {
 		return false
 	}
+	if this.NextPartitionKey != that.NextPartitionKey {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1762,6 +1780,9 @@ func (this *ListObjectVersionsRequest) EqualVT(that *ListObjectVersionsRequest) 
 		return false
 	}
 	if this.VersionIdMarker != that.VersionIdMarker {
+		return false
+	}
+	if this.PartitionKey != that.PartitionKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1813,6 +1834,9 @@ func (this *ListObjectVersionsResponse) EqualVT(that *ListObjectVersionsResponse
 		return false
 	}
 	if this.NextVersionIdMarker != that.NextVersionIdMarker {
+		return false
+	}
+	if this.NextPartitionKey != that.NextPartitionKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2938,6 +2962,15 @@ func (m *DeleteObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0xf1
 	}
+	if len(m.PartitionKey) > 0 {
+		i -= len(m.PartitionKey)
+		copy(dAtA[i:], m.PartitionKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PartitionKey)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa2
+	}
 	if m.Quiet {
 		i--
 		if m.Quiet {
@@ -3094,6 +3127,16 @@ func (m *DeleteObjectsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.Covered != nil {
+		size, err := m.Covered.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
 	}
 	if len(m.Results) > 0 {
 		for iNdEx := len(m.Results) - 1; iNdEx >= 0; iNdEx-- {
@@ -3621,6 +3664,13 @@ func (m *ListObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.PartitionKey) > 0 {
+		i -= len(m.PartitionKey)
+		copy(dAtA[i:], m.PartitionKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PartitionKey)))
+		i--
+		dAtA[i] = 0x42
+	}
 	if len(m.ContinuationToken) > 0 {
 		i -= len(m.ContinuationToken)
 		copy(dAtA[i:], m.ContinuationToken)
@@ -3701,6 +3751,13 @@ func (m *ListObjectsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NextPartitionKey) > 0 {
+		i -= len(m.NextPartitionKey)
+		copy(dAtA[i:], m.NextPartitionKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextPartitionKey)))
+		i--
+		dAtA[i] = 0x32
+	}
 	if len(m.NextMarker) > 0 {
 		i -= len(m.NextMarker)
 		copy(dAtA[i:], m.NextMarker)
@@ -3778,6 +3835,13 @@ func (m *ListObjectVersionsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.PartitionKey) > 0 {
+		i -= len(m.PartitionKey)
+		copy(dAtA[i:], m.PartitionKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PartitionKey)))
+		i--
+		dAtA[i] = 0x42
 	}
 	if len(m.VersionIdMarker) > 0 {
 		i -= len(m.VersionIdMarker)
@@ -3858,6 +3922,13 @@ func (m *ListObjectVersionsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.NextPartitionKey) > 0 {
+		i -= len(m.NextPartitionKey)
+		copy(dAtA[i:], m.NextPartitionKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextPartitionKey)))
+		i--
+		dAtA[i] = 0x32
 	}
 	if len(m.NextVersionIdMarker) > 0 {
 		i -= len(m.NextVersionIdMarker)
@@ -4411,6 +4482,10 @@ func (m *DeleteObjectsRequest) SizeVT() (n int) {
 	if m.Quiet {
 		n += 2
 	}
+	l = len(m.PartitionKey)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.HistoryId != 0 {
 		n += 10
 	}
@@ -4460,6 +4535,10 @@ func (m *DeleteObjectsResponse) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.Covered != nil {
+		l = m.Covered.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4702,6 +4781,10 @@ func (m *ListObjectsRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.PartitionKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4732,6 +4815,10 @@ func (m *ListObjectsResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.NextMarker)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.NextPartitionKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -4772,6 +4859,10 @@ func (m *ListObjectVersionsRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.PartitionKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4802,6 +4893,10 @@ func (m *ListObjectVersionsResponse) SizeVT() (n int) {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	l = len(m.NextVersionIdMarker)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.NextPartitionKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -8367,6 +8462,38 @@ func (m *DeleteObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Quiet = bool(v != 0)
+		case 20:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PartitionKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
@@ -8666,6 +8793,42 @@ func (m *DeleteObjectsResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Results = append(m.Results, &DeleteResult{})
 			if err := m.Results[len(m.Results)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Covered", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Covered == nil {
+				m.Covered = &KeyRange{}
+			}
+			if err := m.Covered.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex
@@ -10294,6 +10457,38 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ContinuationToken = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PartitionKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10494,6 +10689,38 @@ func (m *ListObjectsResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NextMarker = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextPartitionKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextPartitionKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -10758,6 +10985,38 @@ func (m *ListObjectVersionsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionIdMarker = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 8:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PartitionKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10958,6 +11217,38 @@ func (m *ListObjectVersionsResponse) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.NextVersionIdMarker = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 6:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextPartitionKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextPartitionKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
