@@ -98,5 +98,5 @@ func (r *reachabilityCheck) chooseTargets(routingMap *routing.Map) []routing.Nod
 func listNodesOfRandomCell(routingMap *routing.Map) []routing.Node {
 	var key routing.Key
 	binary.BigEndian.PutUint64(key[:], rand.Uint64())
-	return routingMap.CellNodes(routingMap.Lookup(key).Cell)
+	return routingMap.CellNodes(routingMap.Lookup(key.Start()).Cell)
 }

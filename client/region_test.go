@@ -241,7 +241,7 @@ func (r *fakeRegion) publishChange(change routing.Change) {
 func (r *fakeRegion) findAccount(cell CellID, excluded ...string) string {
 	for i := 0; ; i++ {
 		account := "account-" + strconv.Itoa(i)
-		if r.owners.Lookup(r.getSpan(account).First).Cell == cell && !slices.Contains(excluded, account) {
+		if r.owners.Lookup(r.getSpan(account).First.Start()).Cell == cell && !slices.Contains(excluded, account) {
 			return account
 		}
 	}
@@ -354,7 +354,7 @@ func (n *fakeNode) executeCall(received *callpb.Call, reply *callpb.Reply) (*cel
 	r, account := n.region, received.Request.Account()
 	span := r.getSpan(account)
 	redirect := r.moved[span.First]
-	if cmp.Or(CellID(redirect.GetCell()), r.owners.Lookup(span.First).Cell) != n.cell.id {
+	if cmp.Or(CellID(redirect.GetCell()), r.owners.Lookup(span.Start()).Cell) != n.cell.id {
 		failure := cellindexv1.NewError(cellindexv1.Error_WRONG_CELL, "not the owner")
 		failure.Redirect = cmp.Or(n.cell.staleRedirect, redirect)
 		return nil, failure

@@ -77,7 +77,7 @@ func (c *call) learnRoute(routes *routeTable, reply *callpb.Reply, now time.Dura
 	switch {
 	case reply.SpanTime == 0:
 	case reply.Span != nil:
-		if span, err := routing.ParseSpan(reply.Span); err == nil && span.Contains(c.key) {
+		if span, err := routing.ParseSpan(reply.Span); err == nil && span.Contains(c.key.Start()) {
 			c.owner = routes.confirmOwner(span, c.cell, reply, now)
 		}
 	case c.owner != nil:

@@ -95,11 +95,11 @@ func newRouteTable(maps *mapstore.Store) *routeTable {
 func (t *routeTable) lookupOwner(key routing.Key) (CellID, *spanOwner) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if index := t.searchLocked(key); index < len(t.confirmed) && t.confirmed[index].span.Contains(key) {
+	if index := t.searchLocked(key); index < len(t.confirmed) && t.confirmed[index].span.Contains(key.Start()) {
 		owner := t.confirmed[index].owner
 		return owner.cell, owner
 	}
-	return t.maps.Current().Lookup(key).Cell, nil
+	return t.maps.Current().Lookup(key.Start()).Cell, nil
 }
 
 // searchLocked returns the index of the first route that ends at or after key.
@@ -132,9 +132,9 @@ func (t *routeTable) confirmOwner(span routing.Span, cell CellID, reply *callpb.
 // failedCell only if there is no other.
 func (t *routeTable) findAlternative(key routing.Key, chosenCell, failedCell CellID) alternativeRoute {
 	likelyCell, _ := t.lookupOwner(key)
-	mapped := t.maps.Current().Lookup(key)
+	mapped := t.maps.Current().Lookup(key.Start())
 	candidates := make([]CellID, 0, 4)
-	for _, cell := range [...]CellID{likelyCell, mapped.Cell, mapped.MoveDestination, t.firstMap.Lookup(key).Cell} {
+	for _, cell := range [...]CellID{likelyCell, mapped.Cell, mapped.MoveDestination, t.firstMap.Lookup(key.Start()).Cell} {
 		if cell != routing.ControlCell && !slices.Contains(candidates, cell) {
 			candidates = append(candidates, cell)
 		}

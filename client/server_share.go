@@ -18,7 +18,7 @@ func (c *Client) assignServerShare(ctx context.Context, request *cellindexv1.Req
 	if !spansCells(request) {
 		key := c.computeKey(request)
 		destination.Cell, _ = c.routes.lookupOwner(key)
-		destination.MappedCell = c.getMap().Lookup(key).Cell
+		destination.MappedCell = c.getMap().Lookup(key.Start()).Cell
 	}
 	return reservation.AssignShare(destination, request.Account())
 }

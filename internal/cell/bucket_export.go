@@ -87,7 +87,7 @@ func (e *Exporter) ReadSnapshot(ctx context.Context, key routing.Key, read func(
 	if err != nil {
 		return err
 	}
-	if state.FindOwned(key) == nil {
+	if state.FindOwned(key.Start()) == nil {
 		return e.newRedirect(state, key).Error
 	}
 	return read(view.NewPacedReader(bulkUrgency))

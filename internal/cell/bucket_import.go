@@ -86,11 +86,11 @@ func (i *Importer) CancelImport(
 
 // checkImportable makes an import wait for a move, whose journal cannot carry tables.
 func (i *Importer) checkImportable(state *ownership.State, key routing.Key) error {
-	if state.FindOwned(key) == nil {
+	if state.FindOwned(key.Start()) == nil {
 		return i.newRedirect(state, key).Error
 	}
 	for _, outgoing := range state.Outgoing {
-		if outgoing.Span.Contains(key) {
+		if outgoing.Span.Contains(key.Start()) {
 			return cellindexv1.Errorf(cellindexv1.Error_MOVING, "routing key %v is part of %v", key, outgoing.Move)
 		}
 	}
@@ -99,7 +99,7 @@ func (i *Importer) checkImportable(state *ownership.State, key routing.Key) erro
 
 func (i *Importer) newScope(key routing.Key) index.Scope {
 	scope := index.Scope{Key: key}
-	if record := i.getOwnership().FindOwned(key); record != nil {
+	if record := i.getOwnership().FindOwned(key.Start()); record != nil {
 		scope.Time, scope.SkippedTime = i.readClock()+record.TimeOffset, record.SkippedTime
 	}
 	i.setWriteFields(&scope, i.config.WallClock())

@@ -113,7 +113,7 @@ func (r BucketRestorer) ContinueRestore(
 func (r BucketRestorer) openView(key routing.Key) (*storage.View, error) {
 	view := r.cell.config.Store.NewBackgroundView()
 	state, err := readOwnership(view)
-	if err == nil && state.FindOwned(key) == nil {
+	if err == nil && state.FindOwned(key.Start()) == nil {
 		err = r.cell.newRedirect(state, key).Error
 	}
 	if err != nil {
@@ -126,7 +126,7 @@ func (r BucketRestorer) openView(key routing.Key) (*storage.View, error) {
 // proposeWrite calls write only if the cell accepts writes to key.
 func (r BucketRestorer) proposeWrite(key routing.Key, write func(kv.Transaction, *entry, index.Scope) error) *Proposal {
 	return r.proposeEntry(func(transaction kv.Transaction, e *entry) error {
-		switch record := e.state.FindOwned(key); {
+		switch record := e.state.FindOwned(key.Start()); {
 		case record == nil:
 			return r.cell.newRedirect(e.state, key).Error
 		case e.state.IsFenced(routing.SingleKeySpan(key)):

@@ -171,12 +171,12 @@ func convertReadError(err error) *cellindexv1.Error {
 func (c *Cell) newRedirect(state *ownership.State, key routing.Key) Result {
 	c.counters.redirects.Add(1)
 	failure := cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL, "%v does not own routing key %v", state.Cell, key)
-	if record := state.FindRecord(key); record != nil {
+	if record := state.FindRecord(key.Start()); record != nil {
 		failure.Redirect = &cellindexv1.Redirect{
 			Span:  record.Span.Proto(),
 			Cell:  uint32(record.Cell),
 			Epoch: uint64(record.Epoch),
-			Proof: state.FindProof(key),
+			Proof: state.FindProof(key.Start()),
 		}
 	}
 	return Result{Error: failure}

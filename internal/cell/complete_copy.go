@@ -14,7 +14,7 @@ func CheckCompleteCopy(reader kv.Reader, key routing.Key) error {
 		return err
 	}
 	for _, move := range state.Incoming {
-		if move.Span.Contains(key) {
+		if move.Span.Contains(key.Start()) {
 			return fmt.Errorf("%v has only the unfinished copy of a move; use %v or one of its archives",
 				state.Cell, move.Source)
 		}

@@ -171,7 +171,7 @@ func (r *followerReads) evaluateInView(view *storage.View, confirmed []*Call) er
 
 func (c *Cell) evaluateFollowerRead(view *storage.View, reader kv.Reader, state *ownership.State, call *Call) error {
 	call.result = Result{}
-	record := state.FindOwned(call.Key)
+	record := state.FindOwned(call.Key.Start())
 	if record == nil {
 		call.result = c.newRedirect(state, call.Key)
 		return nil

@@ -44,7 +44,7 @@ func (d garbageDelivery) Evaluate(transaction kv.Transaction) error {
 		return nil
 	}
 	entry, span := l.beginEntry(), page.GetSpan()
-	record := entry.state.FindOwned(span.First)
+	record := entry.state.FindOwned(span.Start())
 	if record == nil || !record.Span.Covers(span) || entry.state.IsFenced(span) {
 		result.Error = errFenced
 		return nil

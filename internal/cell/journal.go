@@ -116,6 +116,6 @@ func (m *journaledMove) selectChange(changes kv.Writer, operation kv.Operation) 
 
 // containsKey first tests the routing key, which follows the keyspace byte and excludes most keys.
 func (m *journaledMove) containsKey(key []byte) bool {
-	return len(key) > routing.KeySize && m.Span.Contains(routing.Key(key[1:])) &&
+	return len(key) > routing.KeySize && m.Span.TouchesBucket(routing.Key(key[1:])) &&
 		slices.ContainsFunc(m.ranges, func(moved kv.Range) bool { return moved.Contains(key) })
 }

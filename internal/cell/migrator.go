@@ -84,7 +84,7 @@ func (m *migrator) migrateSpan(term context.Context, span routing.Span) error {
 
 // planStep waits for a move, whose journal the steps would lengthen, and for a full disk.
 func (m *migrator) planStep(state *ownership.State, span routing.Span) (*index.MigrationStep, error) {
-	record := state.FindOwned(span.First)
+	record := state.FindOwned(span.Start())
 	isMoving := slices.ContainsFunc(state.Outgoing, func(m ownership.Outgoing) bool { return m.Span.Overlaps(span) })
 	if record == nil || !record.Span.Covers(span) || isMoving || m.config.IsAnyDiskFull() {
 		return nil, errMigrationDeferred

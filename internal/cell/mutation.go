@@ -47,7 +47,7 @@ func (m *mutation) Prefetch(reader kv.Reader) {
 
 func (m *mutation) Evaluate(transaction kv.Transaction) error {
 	entry := (*Call)(m).joinEntry()
-	record := entry.state.FindOwned(m.Key)
+	record := entry.state.FindOwned(m.Key.Start())
 	if record == nil {
 		m.result = m.cell.newRedirect(entry.state, m.Key)
 		return nil

@@ -19,7 +19,7 @@ func TestFirstLeaderMigratesAStateOfProtocolV3BeforeItServes(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// A leader of version 3 has encoded this record again after a recovery.
 		state := ownership.NewState(1, ownedSpan)
-		record := state.FindOwned(bucketKey)
+		record := state.FindOwned(bucketKey.Start())
 		record.TimeOffset, record.SkippedTime = ownership.MaxDeadlineRetention, ownership.MaxDeadlineRetention
 		effects, err := cell.EncodeOwnership(state)
 		require.NoError(t, err)
@@ -33,6 +33,6 @@ func TestFirstLeaderMigratesAStateOfProtocolV3BeforeItServes(t *testing.T) {
 		require.NoError(t, err)
 		migrated, err := cell.ParseReplicaState(contents, 1)
 		require.NoError(t, err)
-		require.GreaterOrEqual(t, migrated.FindOwned(bucketKey).ResumeTime, ownership.MaxDeadlineRetention)
+		require.GreaterOrEqual(t, migrated.FindOwned(bucketKey.Start()).ResumeTime, ownership.MaxDeadlineRetention)
 	})
 }

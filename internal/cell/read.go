@@ -87,7 +87,7 @@ func (l *Leader) evaluateReads(
 
 	now := l.readClock()
 	for _, call := range reads {
-		record := state.FindOwned(call.Key)
+		record := state.FindOwned(call.Key.Start())
 		if record == nil {
 			call.result = l.cell.newRedirect(state, call.Key)
 			continue

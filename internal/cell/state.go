@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"time"
@@ -12,7 +13,7 @@ import (
 )
 
 // The first byte of the cell's own storage keys. dedup.Keyspace lies between
-// them. A move is keyed by the first routing key of its span.
+// them. A move is keyed by the first routing key of its span, or by a hash of a start inside a bucket.
 //
 //	keyspace  suffix          value
 //	head      none            head
@@ -64,7 +65,11 @@ func readOwnership(reader valueReader) (*ownership.State, error) {
 }
 
 func encodeMoveKey(keyspace byte, move ownership.Move) []byte {
-	return append([]byte{keyspace}, move.Span.First[:]...)
+	if move.Span.StartKey == "" {
+		return append([]byte{keyspace}, move.Span.First[:]...)
+	}
+	hash := sha256.Sum256(append(move.Span.First[:], move.Span.StartKey...))
+	return append([]byte{keyspace}, hash[:routing.KeySize]...)
 }
 
 func readReceipt(reader valueReader, move ownership.Move) (ownership.Receipt, error) {

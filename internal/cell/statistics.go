@@ -60,7 +60,7 @@ func (s *statistics) measureLoad(calls callCounts, interval time.Duration) error
 	}
 	state := s.getOwnership()
 	buckets := slices.DeleteFunc(s.load.takeBuckets(), func(bucket trackedBucket) bool {
-		return state.FindOwned(bucket.key) == nil
+		return state.FindOwned(bucket.key.Start()) == nil
 	})
 	slices.SortFunc(buckets, func(a, b trackedBucket) int { return cmp.Compare(b.getWeight(), a.getWeight()) })
 

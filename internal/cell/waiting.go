@@ -23,7 +23,7 @@ func (l *Leader) waitForFence(call *Call) {
 // activateFor reports whether call proves the handoff of an incoming move. If
 // so, it activates the span and submits call again afterwards.
 func (l *Leader) activateFor(call *Call) bool {
-	move, found := l.applied.Load().FindIncoming(call.Key)
+	move, found := l.applied.Load().FindIncoming(call.Key.Start())
 	if !found || ownership.CheckProof(move, call.HandoffProof) != nil {
 		return false
 	}

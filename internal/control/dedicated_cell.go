@@ -67,7 +67,7 @@ func (r *region) estimateDedicatedWork() map[string]float64 {
 	for _, operation := range r.state.Operations {
 		if changesCells(operation) && operation.Bucket != "" {
 			key := r.routingMap.Hasher().Key(operation.Account, operation.Bucket)
-			source := r.findCell(r.routingMap.Lookup(key).Cell)
+			source := r.findCell(r.routingMap.Lookup(key.Start()).Cell)
 			workByCell[operation.Cells[0]] = estimateBucketWork(source, operation.Account, operation.Bucket).Total()
 		}
 	}
@@ -92,7 +92,7 @@ func (r *resizer) fillDedicatedCell(ctx context.Context, operation *cellindexv1.
 	index := slices.IndexFunc(r.state.Moves, func(move *cellindexv1.Move) bool { return move.Reason == operation.Id })
 	finalState, doneCount := cellindexv1.Operation_CANCELED, uint32(0)
 	switch {
-	case r.routingMap.Lookup(key).Cell == id:
+	case r.routingMap.Lookup(key.Start()).Cell == id:
 		finalState, doneCount = cellindexv1.Operation_SUCCEEDED, 1
 	case index >= 0 && !isMoveRunning(r.state.Moves[index]):
 	case !r.canMoveSpans(r.findCell(id)) || !isHealthy(r.findCell(id)) || r.mover.countFreeMoveSlots() <= 0:

@@ -69,7 +69,7 @@ func (m *mover) planMove(message *cellindexv1.Span) (ownership.Move, error) {
 			fmt.Sprintf("%s to %s must finish first", running.Id, running.Destination), nil,
 		)
 	}
-	order := ownership.Move{ID: newMoveID(), Span: span, Source: m.routingMap.Lookup(span.First).Cell}
+	order := ownership.Move{ID: newMoveID(), Span: span, Source: m.routingMap.Lookup(span.Start()).Cell}
 	for route := range m.routingMap.RoutesIn(span) {
 		order.Epoch = max(order.Epoch, route.Epoch+1)
 	}

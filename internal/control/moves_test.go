@@ -148,8 +148,8 @@ func TestMapAdoptsALaterOwnerUnlessItsMoveIsAnnounced(t *testing.T) {
 
 	actual, err := adoptNewerRoutes(routingMap, l.cells)
 	require.NoError(t, err)
-	require.Equal(t, announcement, actual.Lookup(announced.First))
-	require.Equal(t, routing.Route{Span: unannounced, Cell: 2, Epoch: 3}, actual.Lookup(unannounced.First))
+	require.Equal(t, announcement, actual.Lookup(announced.Start()))
+	require.Equal(t, routing.Route{Span: unannounced, Cell: 2, Epoch: 3}, actual.Lookup(unannounced.Start()))
 }
 
 func TestMapKeepsAnAnnouncementIfItsSourceClaimsALaterEpoch(t *testing.T) {
@@ -161,7 +161,7 @@ func TestMapKeepsAnAnnouncementIfItsSourceClaimsALaterEpoch(t *testing.T) {
 	l.reportOwnership(&ownership.State{Cell: 1, Records: []ownership.Record{record}})
 	actual, err := adoptNewerRoutes(routingMap, l.cells)
 	require.NoError(t, err)
-	require.Equal(t, announcement, actual.Lookup(announcement.Span.First))
+	require.Equal(t, announcement, actual.Lookup(announcement.Span.Start()))
 }
 
 func TestMapDoesNotFollowTheRecordOfAThirdCell(t *testing.T) {
@@ -170,7 +170,7 @@ func TestMapDoesNotFollowTheRecordOfAThirdCell(t *testing.T) {
 	l.reportOwnership(&ownership.State{Cell: 3, Records: []ownership.Record{record}})
 	actual, err := adoptNewerRoutes(l.routingMap, l.cells)
 	require.NoError(t, err)
-	require.EqualValues(t, 1, actual.Lookup(record.Span.First).Cell)
+	require.EqualValues(t, 1, actual.Lookup(record.Span.Start()).Cell)
 }
 
 func TestAutomationLeavesBothCellsOfADisputeAlone(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 func TestRegionIsObservedWhileANodeIsSilentAndTheMapKeepsChanging(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		advanceMap := func() routing.Version {
-			route := r.a.node.maps.Current().Lookup(routing.Key{})
+			route := r.a.node.maps.Current().Lookup(routing.Key{}.Start())
 			route.Epoch++
 			next, err := r.a.node.maps.Current().Apply(routing.Change{SetRoutes: []routing.Route{route}})
 			require.NoError(t, err)

@@ -253,7 +253,7 @@ func (r *testRegion) connectClient() {
 func (r *testRegion) findBucket(id routing.CellID) string {
 	for i := 0; ; i++ {
 		name := fmt.Sprint("bucket-", i)
-		if r.routingMap.Lookup(r.routingMap.Hasher().Key(testAccount, name)).Cell == id {
+		if r.routingMap.Lookup(r.routingMap.Hasher().Key(testAccount, name).Start()).Cell == id {
 			return name
 		}
 	}

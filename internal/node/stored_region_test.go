@@ -231,7 +231,7 @@ func (r *testRegion) writeEveryRecordKind() []*cellindexv1.Request {
 	})
 	require.NoError(r.t, err)
 	key := r.routingMap.Hasher().Key(testAccount, movedBucket)
-	r.waitUntil("the bucket has moved", func() bool { return r.w.node.maps.Current().Lookup(key).Cell == 3 })
+	r.waitUntil("the bucket has moved", func() bool { return r.w.node.maps.Current().Lookup(key.Start()).Cell == 3 })
 
 	r.waitUntilProblemFree()
 	for _, machine := range r.listMachines() {

@@ -21,7 +21,7 @@ func TestHotBucketGetsACellOfItsOwn(t *testing.T) {
 	client := s.NewClient()
 	locate := func(bucket string) string {
 		routingMap := routing.MustParseMap(client.Map())
-		return routingMap.Lookup(routingMap.Hasher().Key("acme", bucket)).Cell.String()
+		return routingMap.Lookup(routingMap.Hasher().Key("acme", bucket).Start()).Cell.String()
 	}
 	initialCell, neighbor := locate("hot"), "neighbor"
 	for index := 0; locate(neighbor) != initialCell; index++ {

@@ -437,8 +437,10 @@ type RoutingEntry struct {
 	Cell            uint32                 `protobuf:"varint,2,opt,name=cell,proto3" json:"cell,omitempty"`
 	Epoch           uint64                 `protobuf:"varint,3,opt,name=epoch,proto3" json:"epoch,omitempty"`
 	MoveDestination uint32                 `protobuf:"varint,4,opt,name=move_destination,json=moveDestination,proto3" json:"move_destination,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Sorted. If there are any, the entry has one bucket, and the fields above route its first partition.
+	Boundaries    []*RoutingBoundary `protobuf:"bytes,5,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RoutingEntry) Reset() {
@@ -499,6 +501,91 @@ func (x *RoutingEntry) GetMoveDestination() uint32 {
 	return 0
 }
 
+func (x *RoutingEntry) GetBoundaries() []*RoutingBoundary {
+	if x != nil {
+		return x.Boundaries
+	}
+	return nil
+}
+
+// RoutingBoundary starts a partition, which extends to the next boundary or to the end of the bucket.
+type RoutingBoundary struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The partition's first object key is shared_size bytes of the previous partition's, followed by suffix.
+	SharedSize      uint32 `protobuf:"varint,1,opt,name=shared_size,json=sharedSize,proto3" json:"shared_size,omitempty"`
+	Suffix          []byte `protobuf:"bytes,2,opt,name=suffix,proto3" json:"suffix,omitempty"`
+	Cell            uint32 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	Epoch           uint64 `protobuf:"varint,4,opt,name=epoch,proto3" json:"epoch,omitempty"`
+	MoveDestination uint32 `protobuf:"varint,5,opt,name=move_destination,json=moveDestination,proto3" json:"move_destination,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *RoutingBoundary) Reset() {
+	*x = RoutingBoundary{}
+	mi := &file_api_cellindex_v1_routing_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RoutingBoundary) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RoutingBoundary) ProtoMessage() {}
+
+func (x *RoutingBoundary) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_routing_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RoutingBoundary.ProtoReflect.Descriptor instead.
+func (*RoutingBoundary) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_routing_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *RoutingBoundary) GetSharedSize() uint32 {
+	if x != nil {
+		return x.SharedSize
+	}
+	return 0
+}
+
+func (x *RoutingBoundary) GetSuffix() []byte {
+	if x != nil {
+		return x.Suffix
+	}
+	return nil
+}
+
+func (x *RoutingBoundary) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *RoutingBoundary) GetEpoch() uint64 {
+	if x != nil {
+		return x.Epoch
+	}
+	return 0
+}
+
+func (x *RoutingBoundary) GetMoveDestination() uint32 {
+	if x != nil {
+		return x.MoveDestination
+	}
+	return 0
+}
+
 // RoutingMapDelta turns the map at base_version into the map at version.
 type RoutingMapDelta struct {
 	state        protoimpl.MessageState `protogen:"open.v1"`
@@ -509,8 +596,10 @@ type RoutingMapDelta struct {
 	RemovedNodes []string               `protobuf:"bytes,5,rep,name=removed_nodes,json=removedNodes,proto3" json:"removed_nodes,omitempty"`
 	SetCells     []*RoutingCell         `protobuf:"bytes,6,rep,name=set_cells,json=setCells,proto3" json:"set_cells,omitempty"`
 	RemovedCells []uint32               `protobuf:"varint,7,rep,packed,name=removed_cells,json=removedCells,proto3" json:"removed_cells,omitempty"`
-	// Sorted and disjoint.
+	// Sorted and disjoint. They have whole buckets, each with the route of its first partition.
 	SetRoutes []*Route `protobuf:"bytes,8,rep,name=set_routes,json=setRoutes,proto3" json:"set_routes,omitempty"`
+	// Replaces set_routes, unless it is empty. These routes can start or end inside a bucket.
+	ExactRoutes []*Route `protobuf:"bytes,10,rep,name=exact_routes,json=exactRoutes,proto3" json:"exact_routes,omitempty"`
 	// Empty if it is unchanged.
 	ControlBackup []byte `protobuf:"bytes,9,opt,name=control_backup,json=controlBackup,proto3" json:"control_backup,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -519,7 +608,7 @@ type RoutingMapDelta struct {
 
 func (x *RoutingMapDelta) Reset() {
 	*x = RoutingMapDelta{}
-	mi := &file_api_cellindex_v1_routing_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_routing_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +620,7 @@ func (x *RoutingMapDelta) String() string {
 func (*RoutingMapDelta) ProtoMessage() {}
 
 func (x *RoutingMapDelta) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_routing_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_routing_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +633,7 @@ func (x *RoutingMapDelta) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RoutingMapDelta.ProtoReflect.Descriptor instead.
 func (*RoutingMapDelta) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_routing_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_routing_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RoutingMapDelta) GetRegionId() string {
@@ -603,6 +692,13 @@ func (x *RoutingMapDelta) GetSetRoutes() []*Route {
 	return nil
 }
 
+func (x *RoutingMapDelta) GetExactRoutes() []*Route {
+	if x != nil {
+		return x.ExactRoutes
+	}
+	return nil
+}
+
 func (x *RoutingMapDelta) GetControlBackup() []byte {
 	if x != nil {
 		return x.ControlBackup
@@ -610,18 +706,23 @@ func (x *RoutingMapDelta) GetControlBackup() []byte {
 	return nil
 }
 
-// Span is an inclusive interval of 16-byte routing keys.
+// Span is an inclusive interval of 16-byte routing keys, each of which is a bucket. It can lack the
+// start of its first bucket and the end of its last.
 type Span struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	First         []byte                 `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
-	Last          []byte                 `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	First []byte                 `protobuf:"bytes,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last  []byte                 `protobuf:"bytes,2,opt,name=last,proto3" json:"last,omitempty"`
+	// The lowest object key of the first bucket that is in the span.
+	StartKey string `protobuf:"bytes,3,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// The lowest object key of the last bucket that is after the span. Empty if there is none.
+	EndKey        string `protobuf:"bytes,4,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Span) Reset() {
 	*x = Span{}
-	mi := &file_api_cellindex_v1_routing_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_routing_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -633,7 +734,7 @@ func (x *Span) String() string {
 func (*Span) ProtoMessage() {}
 
 func (x *Span) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_routing_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_routing_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -646,7 +747,7 @@ func (x *Span) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Span.ProtoReflect.Descriptor instead.
 func (*Span) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_routing_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_routing_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Span) GetFirst() []byte {
@@ -663,6 +764,20 @@ func (x *Span) GetLast() []byte {
 	return nil
 }
 
+func (x *Span) GetStartKey() string {
+	if x != nil {
+		return x.StartKey
+	}
+	return ""
+}
+
+func (x *Span) GetEndKey() string {
+	if x != nil {
+		return x.EndKey
+	}
+	return ""
+}
+
 type Route struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Span  *Span                  `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
@@ -677,7 +792,7 @@ type Route struct {
 
 func (x *Route) Reset() {
 	*x = Route{}
-	mi := &file_api_cellindex_v1_routing_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_routing_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +804,7 @@ func (x *Route) String() string {
 func (*Route) ProtoMessage() {}
 
 func (x *Route) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_routing_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_routing_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +817,7 @@ func (x *Route) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Route.ProtoReflect.Descriptor instead.
 func (*Route) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_routing_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_routing_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Route) GetSpan() *Span {
@@ -748,7 +863,7 @@ type Redirect struct {
 
 func (x *Redirect) Reset() {
 	*x = Redirect{}
-	mi := &file_api_cellindex_v1_routing_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_routing_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -760,7 +875,7 @@ func (x *Redirect) String() string {
 func (*Redirect) ProtoMessage() {}
 
 func (x *Redirect) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_routing_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_routing_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -773,7 +888,7 @@ func (x *Redirect) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Redirect.ProtoReflect.Descriptor instead.
 func (*Redirect) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_routing_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_routing_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Redirect) GetSpan() *Span {
@@ -839,12 +954,22 @@ const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\x04zone\x18\x04 \x01(\tR\x04zone\"3\n" +
 	"\vRoutingCell\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"y\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xb8\x01\n" +
 	"\fRoutingEntry\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\fR\x05first\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x14\n" +
 	"\x05epoch\x18\x03 \x01(\x04R\x05epoch\x12)\n" +
-	"\x10move_destination\x18\x04 \x01(\rR\x0fmoveDestination\"\xc2\x03\n" +
+	"\x10move_destination\x18\x04 \x01(\rR\x0fmoveDestination\x12=\n" +
+	"\n" +
+	"boundaries\x18\x05 \x03(\v2\x1d.cellindex.v1.RoutingBoundaryR\n" +
+	"boundaries\"\x9f\x01\n" +
+	"\x0fRoutingBoundary\x12\x1f\n" +
+	"\vshared_size\x18\x01 \x01(\rR\n" +
+	"sharedSize\x12\x16\n" +
+	"\x06suffix\x18\x02 \x01(\fR\x06suffix\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x14\n" +
+	"\x05epoch\x18\x04 \x01(\x04R\x05epoch\x12)\n" +
+	"\x10move_destination\x18\x05 \x01(\rR\x0fmoveDestination\"\xfa\x03\n" +
 	"\x0fRoutingMapDelta\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12B\n" +
 	"\fbase_version\x18\x02 \x01(\v2\x1f.cellindex.v1.RoutingMapVersionR\vbaseVersion\x129\n" +
@@ -854,11 +979,15 @@ const file_api_cellindex_v1_routing_proto_rawDesc = "" +
 	"\tset_cells\x18\x06 \x03(\v2\x19.cellindex.v1.RoutingCellR\bsetCells\x12#\n" +
 	"\rremoved_cells\x18\a \x03(\rR\fremovedCells\x122\n" +
 	"\n" +
-	"set_routes\x18\b \x03(\v2\x13.cellindex.v1.RouteR\tsetRoutes\x12%\n" +
-	"\x0econtrol_backup\x18\t \x01(\fR\rcontrolBackup\"0\n" +
+	"set_routes\x18\b \x03(\v2\x13.cellindex.v1.RouteR\tsetRoutes\x126\n" +
+	"\fexact_routes\x18\n" +
+	" \x03(\v2\x13.cellindex.v1.RouteR\vexactRoutes\x12%\n" +
+	"\x0econtrol_backup\x18\t \x01(\fR\rcontrolBackup\"f\n" +
 	"\x04Span\x12\x14\n" +
 	"\x05first\x18\x01 \x01(\fR\x05first\x12\x12\n" +
-	"\x04last\x18\x02 \x01(\fR\x04last\"\x84\x01\n" +
+	"\x04last\x18\x02 \x01(\fR\x04last\x12\x1b\n" +
+	"\tstart_key\x18\x03 \x01(\tR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x04 \x01(\tR\x06endKey\"\x84\x01\n" +
 	"\x05Route\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x12\x14\n" +
@@ -884,7 +1013,7 @@ func file_api_cellindex_v1_routing_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_routing_proto_rawDescData
 }
 
-var file_api_cellindex_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_cellindex_v1_routing_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
 var file_api_cellindex_v1_routing_proto_goTypes = []any{
 	(*GetRoutingMapRequest)(nil), // 0: cellindex.v1.GetRoutingMapRequest
 	(*RoutingMapUpdate)(nil),     // 1: cellindex.v1.RoutingMapUpdate
@@ -893,33 +1022,36 @@ var file_api_cellindex_v1_routing_proto_goTypes = []any{
 	(*RoutingNode)(nil),          // 4: cellindex.v1.RoutingNode
 	(*RoutingCell)(nil),          // 5: cellindex.v1.RoutingCell
 	(*RoutingEntry)(nil),         // 6: cellindex.v1.RoutingEntry
-	(*RoutingMapDelta)(nil),      // 7: cellindex.v1.RoutingMapDelta
-	(*Span)(nil),                 // 8: cellindex.v1.Span
-	(*Route)(nil),                // 9: cellindex.v1.Route
-	(*Redirect)(nil),             // 10: cellindex.v1.Redirect
+	(*RoutingBoundary)(nil),      // 7: cellindex.v1.RoutingBoundary
+	(*RoutingMapDelta)(nil),      // 8: cellindex.v1.RoutingMapDelta
+	(*Span)(nil),                 // 9: cellindex.v1.Span
+	(*Route)(nil),                // 10: cellindex.v1.Route
+	(*Redirect)(nil),             // 11: cellindex.v1.Redirect
 }
 var file_api_cellindex_v1_routing_proto_depIdxs = []int32{
 	2,  // 0: cellindex.v1.GetRoutingMapRequest.known_version:type_name -> cellindex.v1.RoutingMapVersion
 	3,  // 1: cellindex.v1.RoutingMapUpdate.full:type_name -> cellindex.v1.RoutingMap
-	7,  // 2: cellindex.v1.RoutingMapUpdate.deltas:type_name -> cellindex.v1.RoutingMapDelta
+	8,  // 2: cellindex.v1.RoutingMapUpdate.deltas:type_name -> cellindex.v1.RoutingMapDelta
 	2,  // 3: cellindex.v1.RoutingMap.version:type_name -> cellindex.v1.RoutingMapVersion
 	4,  // 4: cellindex.v1.RoutingMap.nodes:type_name -> cellindex.v1.RoutingNode
 	5,  // 5: cellindex.v1.RoutingMap.cells:type_name -> cellindex.v1.RoutingCell
 	6,  // 6: cellindex.v1.RoutingMap.entries:type_name -> cellindex.v1.RoutingEntry
-	2,  // 7: cellindex.v1.RoutingMapDelta.base_version:type_name -> cellindex.v1.RoutingMapVersion
-	2,  // 8: cellindex.v1.RoutingMapDelta.version:type_name -> cellindex.v1.RoutingMapVersion
-	4,  // 9: cellindex.v1.RoutingMapDelta.set_nodes:type_name -> cellindex.v1.RoutingNode
-	5,  // 10: cellindex.v1.RoutingMapDelta.set_cells:type_name -> cellindex.v1.RoutingCell
-	9,  // 11: cellindex.v1.RoutingMapDelta.set_routes:type_name -> cellindex.v1.Route
-	8,  // 12: cellindex.v1.Route.span:type_name -> cellindex.v1.Span
-	8,  // 13: cellindex.v1.Redirect.span:type_name -> cellindex.v1.Span
-	0,  // 14: cellindex.v1.RoutingService.GetRoutingMap:input_type -> cellindex.v1.GetRoutingMapRequest
-	1,  // 15: cellindex.v1.RoutingService.GetRoutingMap:output_type -> cellindex.v1.RoutingMapUpdate
-	15, // [15:16] is the sub-list for method output_type
-	14, // [14:15] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	7,  // 7: cellindex.v1.RoutingEntry.boundaries:type_name -> cellindex.v1.RoutingBoundary
+	2,  // 8: cellindex.v1.RoutingMapDelta.base_version:type_name -> cellindex.v1.RoutingMapVersion
+	2,  // 9: cellindex.v1.RoutingMapDelta.version:type_name -> cellindex.v1.RoutingMapVersion
+	4,  // 10: cellindex.v1.RoutingMapDelta.set_nodes:type_name -> cellindex.v1.RoutingNode
+	5,  // 11: cellindex.v1.RoutingMapDelta.set_cells:type_name -> cellindex.v1.RoutingCell
+	10, // 12: cellindex.v1.RoutingMapDelta.set_routes:type_name -> cellindex.v1.Route
+	10, // 13: cellindex.v1.RoutingMapDelta.exact_routes:type_name -> cellindex.v1.Route
+	9,  // 14: cellindex.v1.Route.span:type_name -> cellindex.v1.Span
+	9,  // 15: cellindex.v1.Redirect.span:type_name -> cellindex.v1.Span
+	0,  // 16: cellindex.v1.RoutingService.GetRoutingMap:input_type -> cellindex.v1.GetRoutingMapRequest
+	1,  // 17: cellindex.v1.RoutingService.GetRoutingMap:output_type -> cellindex.v1.RoutingMapUpdate
+	17, // [17:18] is the sub-list for method output_type
+	16, // [16:17] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_routing_proto_init() }
@@ -933,7 +1065,7 @@ func file_api_cellindex_v1_routing_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_routing_proto_rawDesc), len(file_api_cellindex_v1_routing_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   12,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -29,7 +29,7 @@ func BenchmarkLookup(b *testing.B) {
 
 	b.ReportAllocs()
 	for i := 0; b.Loop(); i++ {
-		routingMap.Lookup(routingMap.Hasher().Key(accounts[i%accountCount], "photos"))
+		routingMap.Lookup(routingMap.Hasher().Key(accounts[i%accountCount], "photos").Start())
 	}
 	b.ReportMetric(float64(routingMap.Proto().SizeVT()), "map-bytes")
 	b.ReportMetric(float64(afterMove.DeltaFrom(routingMap).SizeVT()), "delta-bytes")
@@ -54,7 +54,7 @@ func BenchmarkFullRegionBalance(b *testing.B) {
 				for account := 1; account <= accountCount; account++ {
 					name := fmt.Sprint("account-", account)
 					for _, bucket := range buckets {
-						index := routingMap.Lookup(routingMap.Hasher().Key(name, bucket)).Cell - 1
+						index := routingMap.Lookup(routingMap.Hasher().Key(name, bucket).Start()).Cell - 1
 						bucketCounts[index]++
 						if lastAccount[index] != account {
 							lastAccount[index] = account

@@ -2,6 +2,7 @@ package routing
 
 import (
 	"fmt"
+	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -22,20 +23,22 @@ func ParseMap(message *cellindexv1.RoutingMap) (*Map, error) {
 	if err != nil {
 		return nil, fmt.Errorf("invalid routing map: %w", err)
 	}
-	routes := make([]Route, len(message.Entries))
+	routes := make([]Route, 0, len(message.Entries))
 	last := MaxKey
-	for i := len(routes) - 1; i >= 0; i-- {
-		entry := message.Entries[i]
-		routes[i], err = ParseRoute(&cellindexv1.Route{
+	for i, entry := range slices.Backward(message.Entries) {
+		route, err := ParseRoute(&cellindexv1.Route{
 			Span:            &cellindexv1.Span{First: entry.GetFirst(), Last: last[:]},
 			Cell:            entry.GetCell(),
 			Epoch:           entry.GetEpoch(),
 			MoveDestination: entry.GetMoveDestination(),
 		})
+		if err == nil {
+			routes, err = appendPartitions(routes, route, entry.GetBoundaries())
+		}
 		if err != nil {
 			return nil, fmt.Errorf("invalid routing map: entry %d: %w", i, err)
 		}
-		last = routes[i].Span.First.Previous()
+		last = route.Span.First.Previous()
 	}
 	return NewMap(MapConfig{
 		RegionID:      message.RegionId,
@@ -50,24 +53,16 @@ func ParseMap(message *cellindexv1.RoutingMap) (*Map, error) {
 
 // Proto returns the wire form of m.
 func (m *Map) Proto() *cellindexv1.RoutingMap {
-	message := &cellindexv1.RoutingMap{
+	return &cellindexv1.RoutingMap{
 		RegionId:         m.regionID,
 		Version:          m.version.Proto(),
 		HashSeed:         m.hasher.Seed(),
 		ShardsPerAccount: uint32(m.hasher.shardsPerAccount),
 		Nodes:            encodeNodes(m.Nodes()),
 		Cells:            encodeCells(m.Cells()),
+		Entries:          m.table.encodeEntries(),
 		ControlBackup:    m.controlBackup,
 	}
-	for _, entry := range m.table {
-		message.Entries = append(message.Entries, &cellindexv1.RoutingEntry{
-			First:           entry.first[:],
-			Cell:            uint32(entry.cell),
-			Epoch:           uint64(entry.epoch),
-			MoveDestination: uint32(entry.moveDestination),
-		})
-	}
-	return message
 }
 
 // DeltaFrom returns the wire form of the change from base to m.
@@ -85,9 +80,7 @@ func (m *Map) DeltaFrom(base *Map) *cellindexv1.RoutingMapDelta {
 	for _, id := range change.RemovedCells {
 		delta.RemovedCells = append(delta.RemovedCells, uint32(id))
 	}
-	for _, route := range change.SetRoutes {
-		delta.SetRoutes = append(delta.SetRoutes, route.Proto())
-	}
+	encodeChangedRoutes(delta, change.SetRoutes)
 	return delta
 }
 
@@ -106,7 +99,7 @@ func (m *Map) ApplyDelta(delta *cellindexv1.RoutingMapDelta) (*Map, error) {
 	for _, id := range delta.RemovedCells {
 		change.RemovedCells = append(change.RemovedCells, CellID(id))
 	}
-	for _, message := range delta.SetRoutes {
+	for _, message := range getChangedRoutes(delta) {
 		route, err := ParseRoute(message)
 		if err != nil {
 			return nil, fmt.Errorf("invalid routing map delta: %w", err)

@@ -63,7 +63,7 @@ func (h Hasher) AccountSpans(account string) []Span {
 		high := hashShard(accountKey, shard)
 		spans[shard] = Span{First: joinKey(high, 0), Last: joinKey(high, math.MaxUint64)}
 	}
-	slices.SortFunc(spans, func(a, b Span) int { return a.First.Compare(b.First) })
+	slices.SortFunc(spans, CompareStarts)
 	return slices.Compact(spans)
 }
 

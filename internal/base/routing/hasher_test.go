@@ -30,7 +30,7 @@ func TestHasherAccountSpansContainEveryBucket(t *testing.T) {
 	bucketCounts := make([]int, len(spans))
 	for i := range 1000 {
 		key := hasher.Key("acme", fmt.Sprint("bucket-", i))
-		index := slices.IndexFunc(spans, func(span Span) bool { return span.Contains(key) })
+		index := slices.IndexFunc(spans, func(span Span) bool { return span.TouchesBucket(key) })
 		require.NotEqual(t, -1, index)
 		bucketCounts[index]++
 	}

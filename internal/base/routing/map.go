@@ -28,7 +28,7 @@ func (v Version) Next() Version { return Version{v.ControlEpoch, v.Sequence + 1}
 
 func (v Version) String() string { return fmt.Sprintf("%d.%d", v.ControlEpoch, v.Sequence) }
 
-// Map assigns every routing key to a cell, and every cell to nodes.
+// Map assigns every position to a cell, and every cell to nodes.
 //
 // Invariant: every route names a data cell of the Map, and every cell names at
 // least one node, all of which are in the Map.
@@ -98,10 +98,10 @@ func (m *Map) validate() error {
 	}
 	for _, entry := range m.table {
 		if _, found := m.cells[entry.cell]; !found || entry.cell == ControlCell {
-			return fmt.Errorf("key %s is routed to %s, which is not a data cell", entry.first, entry.cell)
+			return fmt.Errorf("key %s is routed to %s, which is not a data cell", entry.start, entry.cell)
 		}
 		if entry.moveDestination != 0 && m.cells[entry.moveDestination].Nodes == nil {
-			return fmt.Errorf("key %s moves to unknown %s", entry.first, entry.moveDestination)
+			return fmt.Errorf("key %s moves to unknown %s", entry.start, entry.moveDestination)
 		}
 	}
 	return nil
@@ -120,10 +120,11 @@ func (m *Map) Hasher() Hasher { return m.hasher }
 // own recovery, which may be empty. The caller must not modify it.
 func (m *Map) ControlBackup() []byte { return m.controlBackup }
 
-// Lookup returns the route whose span contains key. It does not allocate.
-func (m *Map) Lookup(key Key) Route {
-	lower, upper := m.prefixes.findBounds(key)
-	return m.table.routeAt(lower + m.table[lower:upper].findIndex(key))
+// Lookup returns the route whose span contains position. That span has either whole buckets or
+// one partition. It does not allocate.
+func (m *Map) Lookup(position Position) Route {
+	lower, upper := m.prefixes.findBounds(position.Key)
+	return m.table.routeAt(lower + m.table[lower:upper].findIndex(position))
 }
 
 // Routes yields every route in key order.

@@ -1,6 +1,8 @@
 package routing
 
 import (
+	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
@@ -37,38 +39,90 @@ var boundaryKeys = []Key{
 	joinKey(1<<63, 0).Previous(), joinKey(1<<63, 0), MaxKey.Previous(), MaxKey,
 }
 
+// boundaryPositions are sorted, and end with EndPosition.
+var boundaryPositions = func() (positions []Position) {
+	for _, key := range boundaryKeys {
+		for _, objectKey := range []string{"", "a", "aé", "aü"} {
+			positions = append(positions, Position{key, objectKey})
+		}
+	}
+	return append(positions, EndPosition)
+}()
+
+func drawSpan(t *rapid.T) Span {
+	start := rapid.IntRange(0, len(boundaryPositions)-2).Draw(t, "start")
+	return NewSpan(boundaryPositions[start], rapid.SampledFrom(boundaryPositions[start+1:]).Draw(t, "end"))
+}
+
+// parseWithoutBoundaries reads a map like a program before protocol version 5.
+func parseWithoutBoundaries(routingMap *Map) *Map {
+	message := routingMap.Proto()
+	for _, entry := range message.Entries {
+		entry.Boundaries = nil
+	}
+	return MustParseMap(message)
+}
+
 func TestMapApplyMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		initial := newTestMap(t, 4)
-		current := initial
-		history := InitialRoutes(4)
+		versions := []*Map{newTestMap(t, 4)}
+		history, isBoundary := InitialRoutes(4), map[Position]bool{}
 		for range rapid.IntRange(1, 8).Draw(t, "changeCount") {
-			first := rapid.IntRange(0, len(boundaryKeys)-1).Draw(t, "first")
 			route := Route{
-				Span:  Span{boundaryKeys[first], rapid.SampledFrom(boundaryKeys[first:]).Draw(t, "last")},
-				Cell:  CellID(rapid.IntRange(1, 4).Draw(t, "cell")),
+				Span:  drawSpan(t),
+				Cell:  CellID(rapid.IntRange(1, 2).Draw(t, "cell")),
 				Epoch: Epoch(rapid.IntRange(1, 2).Draw(t, "epoch")),
 			}
 			history = slices.Insert(history, 0, route)
-			var err error
-			current, err = current.Apply(Change{SetRoutes: []Route{route}})
+			maps.DeleteFunc(isBoundary, func(position Position, _ bool) bool { return route.Span.Contains(position) })
+			isBoundary[route.Span.Start()], isBoundary[route.Span.End()] = true, true
+			next, err := versions[len(versions)-1].Apply(Change{SetRoutes: []Route{route}})
 			require.NoError(t, err)
+			versions = append(versions, next)
 		}
-		for _, key := range boundaryKeys {
-			expected := history[slices.IndexFunc(history, func(route Route) bool { return route.Span.Contains(key) })]
-			actual := current.Lookup(key)
-			require.True(t, actual.Span.Contains(key))
+		current := versions[len(versions)-1]
+		for _, position := range boundaryPositions[:len(boundaryPositions)-1] {
+			containsPosition := func(route Route) bool { return route.Span.Contains(position) }
+			expected, actual := history[slices.IndexFunc(history, containsPosition)], current.Lookup(position)
+			require.True(t, actual.Span.Contains(position))
+			require.True(t, !actual.Span.IsPartial() || actual.Span.First == actual.Span.Last)
+			if position.IsInsideBucket() {
+				require.Equal(t, isBoundary[position], actual.Span.Start() == position)
+			}
 			actual.Span = expected.Span
 			require.Equal(t, expected, actual)
 		}
+		require.Equal(t, current, MustParseMap(current.Proto()))
 
-		patched, err := initial.ApplyDelta(current.DeltaFrom(initial))
+		base := rapid.SampledFrom(versions).Draw(t, "base")
+		delta := current.DeltaFrom(base)
+		patched, err := base.ApplyDelta(delta)
 		require.NoError(t, err)
 		require.Equal(t, current, patched)
-		parsed, err := ParseMap(current.Proto())
+
+		delta.ExactRoutes = nil
+		require.False(t, slices.ContainsFunc(delta.SetRoutes, func(route *cellindexv1.Route) bool {
+			return route.Span.StartKey != "" || route.Span.EndKey != ""
+		}))
+		patched, err = parseWithoutBoundaries(base).ApplyDelta(delta)
 		require.NoError(t, err)
-		require.Equal(t, current, parsed)
+		require.Equal(t, parseWithoutBoundaries(current), patched)
 	})
+}
+
+func TestBoundariesWithALongSharedPrefixTakeFewBytes(t *testing.T) {
+	const partitionCount = 10_000
+	base, key := newTestMap(t, 4), joinKey(1, 1)
+	var change Change
+	start := key.Start()
+	for i := range partitionCount {
+		end := Position{key, fmt.Sprintf("%01024d", i)}
+		change.SetRoutes = append(change.SetRoutes, Route{Span: NewSpan(start, end), Cell: 2, Epoch: 2})
+		start = end
+	}
+	split, err := base.Apply(change)
+	require.NoError(t, err)
+	require.Less(t, split.Proto().SizeVT()-base.Proto().SizeVT(), 20*partitionCount)
 }
 
 func TestMapDeltaCarriesNodesAndCells(t *testing.T) {
@@ -108,9 +162,23 @@ func TestParseMapRejectsInvalidMaps(t *testing.T) {
 	}
 }
 
-func TestSpanSubtract(t *testing.T) {
-	key := joinKey(1, 0)
-	require.Equal(t, []Span{{Key{}, key.Previous()}, {key.Next(), MaxKey}}, FullSpan.Subtract(SingleKeySpan(key)))
-	require.Empty(t, SingleKeySpan(key).Subtract(FullSpan))
-	require.Equal(t, []Span{SingleKeySpan(key)}, SingleKeySpan(key).Subtract(SingleKeySpan(MaxKey)))
+func TestParseMapRejectsInvalidBoundaries(t *testing.T) {
+	key := joinKey(1, 1)
+	split, err := newTestMap(t, 1).Apply(Change{SetRoutes: []Route{
+		{Span: Span{First: key, Last: key, StartKey: "b", EndKey: "c"}, Cell: 1, Epoch: 2},
+	}})
+	require.NoError(t, err)
+	for expected, damage := range map[string]func(*cellindexv1.RoutingEntry){
+		"expected a single bucket": func(e *cellindexv1.RoutingEntry) { e.First[15]-- },
+		"shares 2 bytes":           func(e *cellindexv1.RoutingEntry) { e.Boundaries[1].SharedSize = 2 },
+		"does not follow":          func(e *cellindexv1.RoutingEntry) { slices.Reverse(e.Boundaries) },
+		"not valid UTF-8":          func(e *cellindexv1.RoutingEntry) { e.Boundaries[1].Suffix = []byte{0xff} },
+		"has 1025 bytes":           func(e *cellindexv1.RoutingEntry) { e.Boundaries[1].Suffix = make([]byte, 1025) },
+		"not a data cell":          func(e *cellindexv1.RoutingEntry) { e.Boundaries[1].Cell = 9 },
+	} {
+		message := split.Proto()
+		damage(message.Entries[1])
+		_, err := ParseMap(message)
+		require.ErrorContains(t, err, expected)
+	}
 }

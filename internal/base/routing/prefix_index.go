@@ -20,8 +20,8 @@ func newPrefixIndex(entries table) prefixIndex {
 	index := prefixIndex{shift: 64 - prefixBits}
 	current := 0
 	for prefix := range uint64(1) << prefixBits {
-		lowest := joinKey(prefix<<index.shift, 0)
-		for current+1 < len(entries) && entries[current+1].first.Compare(lowest) <= 0 {
+		lowest := joinKey(prefix<<index.shift, 0).Start()
+		for current+1 < len(entries) && entries[current+1].start.Compare(lowest) <= 0 {
 			current++
 		}
 		index.entryIndexes = append(index.entryIndexes, uint32(current))

@@ -2,19 +2,18 @@ package routing
 
 import "slices"
 
-// SpanSet is an immutable set of routing keys. Its spans are sorted, and neither overlap nor touch,
+// SpanSet is an immutable set of positions. Its spans are sorted, and neither overlap nor touch,
 // so equal sets have equal elements.
 type SpanSet []Span
 
 // NewSpanSet returns the union of spans.
 func NewSpanSet(spans ...Span) (set SpanSet) {
-	compareFirstKeys := func(a, b Span) int { return a.First.Compare(b.First) }
-	for _, span := range slices.SortedFunc(slices.Values(spans), compareFirstKeys) {
+	for _, span := range slices.SortedFunc(slices.Values(spans), CompareStarts) {
 		last := len(set) - 1
-		if last < 0 || (!set[last].Contains(span.First) && set[last].Last.Next() != span.First) {
+		if last < 0 || set[last].End().Compare(span.Start()) < 0 {
 			set = append(set, span)
-		} else if !set[last].Contains(span.Last) {
-			set[last].Last = span.Last
+		} else if !set[last].Covers(span) {
+			set[last] = NewSpan(set[last].Start(), span.End())
 		}
 	}
 	return set

@@ -72,7 +72,7 @@ func IsWrittenAfter(key []byte, sequence uint64) bool {
 // They form a page again.
 func FilterPage(buffer, page []byte, span routing.Span) ([]byte, error) {
 	err := scanPage(page, func(result item) {
-		if span.Contains(result.routingKey()) {
+		if span.TouchesBucket(result.routingKey()) {
 			buffer = append(buffer, result...)
 		}
 	})

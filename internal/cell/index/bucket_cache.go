@@ -127,7 +127,7 @@ func (c *BucketCache) searchRunsLocked(first routing.Key) (position int, found b
 func (c *BucketCache) listChangedKeysLocked(run *bucketRun, revision Revision) (changedKeys []routing.Key) {
 	start, end := c.countChangesLocked(min(run.revision, revision)), c.countChangesLocked(max(run.revision, revision))
 	for _, change := range c.changes[start:end] {
-		if run.span.Contains(change.routingKey) {
+		if run.span.TouchesBucket(change.routingKey) {
 			changedKeys = append(changedKeys, change.routingKey)
 		}
 	}

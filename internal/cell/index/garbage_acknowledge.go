@@ -20,7 +20,7 @@ func (e *Evaluator) acknowledgeGarbage(
 	if err != nil {
 		return nil, err
 	}
-	outside := slices.IndexFunc(ids, func(id acknowledgedID) bool { return !scope.Span.Contains(id.routingKey) })
+	outside := slices.IndexFunc(ids, func(id acknowledgedID) bool { return !scope.Span.TouchesBucket(id.routingKey) })
 	if outside >= 0 {
 		ids = ids[:outside]
 	}

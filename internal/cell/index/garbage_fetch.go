@@ -124,7 +124,7 @@ func parseGarbagePosition(request *cellindexv1.FetchGarbageRequest) (routing.Spa
 		return span, recordID{routingKey: span.First}, err
 	}
 	start, err := parseRecordID("cursor", request.Cursor)
-	if err == nil && !span.Contains(start.routingKey) {
+	if err == nil && !span.TouchesBucket(start.routingKey) {
 		err = newInvalidArgument("cursor is at routing key %s, expected a key in span %s", start.routingKey, span)
 	}
 	return span, start, err

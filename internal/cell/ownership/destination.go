@@ -100,7 +100,7 @@ func (s *State) Activate(move Move, proof []byte, receipt Receipt, now time.Dura
 	if err != nil {
 		return nil, err
 	}
-	if record := s.FindRecord(move.Span.First); record != nil && record.Epoch >= move.Epoch {
+	if record := s.FindRecord(move.Span.Start()); record != nil && record.Epoch >= move.Epoch {
 		return s, nil
 	}
 	next, err := s.removeIncoming(move)
@@ -136,10 +136,10 @@ func (s *State) Activate(move Move, proof []byte, receipt Receipt, now time.Dura
 // deletes the copy in the same entry.
 func (s *State) Discard(move Move) (*State, error) { return s.removeIncoming(move) }
 
-// FindIncoming returns the incoming move that contains key, and whether there is one.
-func (s *State) FindIncoming(key routing.Key) (Move, bool) {
+// FindIncoming returns the incoming move that contains position, and whether there is one.
+func (s *State) FindIncoming(position routing.Position) (Move, bool) {
 	for _, move := range s.Incoming {
-		if move.Span.Contains(key) {
+		if move.Span.Contains(position) {
 			return move, true
 		}
 	}

@@ -64,7 +64,7 @@ func (s *State) ApplyRecoveryProof(previous *State, proof *peerpb.RecoveryProof)
 	next.Records = slices.Clone(s.Records)
 	for i := range next.Records {
 		resumed := &next.Records[i]
-		earlier := previous.FindOwned(resumed.Span.First)
+		earlier := previous.FindOwned(resumed.Span.Start())
 		if earlier == nil || len(routing.SpanSet{resumed.Span}.Subtract(provenSpans)) > 0 {
 			continue
 		}
@@ -81,11 +81,11 @@ func (s *State) ApplyRecoveryProof(previous *State, proof *peerpb.RecoveryProof)
 // DateCopy returns the record of the data that s has of key, and the span time up to which that data is complete.
 // now is the cell time of s. It refuses a key that s neither owns nor has handed off.
 func (s *State) DateCopy(key routing.Key, now time.Duration) (Record, time.Duration, error) {
-	if record := s.FindOwned(key); record != nil {
+	if record := s.FindOwned(key.Start()); record != nil {
 		return *record, now + record.TimeOffset, nil
 	}
 	for _, outgoing := range s.Outgoing {
-		if outgoing.Phase != HandedOff || !outgoing.Span.Contains(key) {
+		if outgoing.Phase != HandedOff || !outgoing.Span.Contains(key.Start()) {
 			continue
 		}
 		verified, err := verifyHandoff(outgoing.Move, outgoing.Proof)
@@ -93,7 +93,7 @@ func (s *State) DateCopy(key routing.Key, now time.Duration) (Record, time.Durat
 			return Record{}, 0, err
 		}
 		for _, record := range verified.records {
-			if record.Span.Contains(key) {
+			if record.Span.Contains(key.Start()) {
 				return record, verified.sourceTime + record.TimeOffset, nil
 			}
 		}

@@ -92,13 +92,13 @@ func (c *modelCell) endMove(next *State, err error) {
 		return
 	}
 	c.receipt, c.journal = Receipt{}, [8]objects{}
-	if next.FindOwned(modelKey) == nil {
+	if next.FindOwned(modelKey.Start()) == nil {
 		c.objects = objects{}
 	}
 }
 
 func (c *modelCell) acceptsWrites() bool {
-	return c.state.FindOwned(modelKey) != nil && !c.state.IsFenced(routing.SingleKeySpan(modelKey))
+	return c.state.FindOwned(modelKey.Start()) != nil && !c.state.IsFenced(routing.SingleKeySpan(modelKey))
 }
 
 func (w *modelState) write(c *modelCell, objectIndex int) {
@@ -259,7 +259,7 @@ func (w *modelState) listSteps() []step {
 func (w *modelState) checkSafety() error {
 	ownerCount := 0
 	for _, c := range w.cells {
-		if c.state.FindOwned(modelKey) == nil {
+		if c.state.FindOwned(modelKey.Start()) == nil {
 			continue
 		}
 		ownerCount++

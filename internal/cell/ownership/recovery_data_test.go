@@ -59,11 +59,11 @@ func (m *regionModel) updateCopies(c *recoverableCell, next *State) {
 	}
 	for i := range c.copies {
 		key, stored := getModelKey(i), &c.copies[i]
-		if move, found := next.FindIncoming(key); found && !slices.Contains(c.Incoming, move) {
+		if move, found := next.FindIncoming(key.Start()); found && !slices.Contains(c.Incoming, move) {
 			m.checkInvariant(*stored == keyCopy{}, "%v imports key %d over an earlier copy", c, i)
 			*stored = keyCopy{isPartial: true}
 		}
-		if next.FindOwned(key) != nil && !next.IsFenced(routing.SingleKeySpan(key)) {
+		if next.FindOwned(key.Start()) != nil && !next.IsFenced(routing.SingleKeySpan(key)) {
 			m.checkInvariant(!stored.isPartial, "%v serves a partial copy of key %d", c, i)
 			m.checkInvariant(
 				stored.latest != nil || c.isPlannedEmpty(key),
@@ -79,7 +79,7 @@ func (m *regionModel) updateCopies(c *recoverableCell, next *State) {
 func (c *recoverableCell) isPlannedEmpty(key routing.Key) bool {
 	return slices.ContainsFunc(c.plan, func(planned *cellindexv1.SpanRecovery) bool {
 		span, err := routing.ParseSpan(planned.Span)
-		return err == nil && span.Contains(key) && planned.Outcome == cellindexv1.SpanRecovery_EMPTY
+		return err == nil && span.Contains(key.Start()) && planned.Outcome == cellindexv1.SpanRecovery_EMPTY
 	})
 }
 
@@ -128,7 +128,7 @@ func (m *regionModel) checkOwnerEpochs() {
 	for _, c := range m.cells {
 		for i := range c.copies {
 			key := getModelKey(i)
-			owned, claim := m.getCell(m.routes[i].Cell).FindOwned(key), c.FindRecord(key)
+			owned, claim := m.getCell(m.routes[i].Cell).FindOwned(key.Start()), c.FindRecord(key.Start())
 			m.checkInvariant(claim == nil || claim.Epoch < owned.Epoch || claim.Cell == owned.Cell,
 				"%v claims key %d above its owner", c, i)
 		}
@@ -141,7 +141,7 @@ func (m *regionModel) checkSettledCopies() {
 	for _, c := range m.cells {
 		for i, stored := range c.copies {
 			m.checkInvariant(
-				stored == keyCopy{} || c.FindOwned(getModelKey(i)) != nil,
+				stored == keyCopy{} || c.FindOwned(getModelKey(i).Start()) != nil,
 				"%v stores key %d without owning it",
 				c,
 				i,

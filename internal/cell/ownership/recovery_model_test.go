@@ -239,7 +239,7 @@ func (m *regionModel) advanceMoves(c *recoverableCell) {
 			}
 		case outgoing.Phase == Fenced:
 			c.commit(c.HandOff(move, Progress{Cursor: EndCursor, Sequence: outgoing.FenceSequence}, 0))
-			proof := c.FindProof(move.Span.First)
+			proof := c.FindProof(move.Span.Start())
 			m.send(func() { peer.commit(peer.Activate(move, proof, peer.Receipts[move], 0)) })
 		case peer.commit(peer.Accept(move)):
 			peer.Receipts[move] = Receipt{
@@ -446,7 +446,7 @@ func (m *regionModel) deliverMessages() {
 
 func (m *regionModel) listOwners(route routing.Route) (owners []routing.CellID) {
 	for _, c := range m.cells {
-		if c.isServing() && c.FindOwned(route.Span.First) != nil {
+		if c.isServing() && c.FindOwned(route.Span.Start()) != nil {
 			owners = append(owners, c.Cell)
 		}
 	}

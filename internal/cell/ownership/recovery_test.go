@@ -17,7 +17,7 @@ func TestRecoveryAtEachStepOfAMove(t *testing.T) {
 	prepared := ReplicaState{State: accepted, Receipts: map[Move]Receipt{firstMove: {Progress: completeCopy}}}
 	activated := mustCommit(accepted.Activate(
 		firstMove,
-		handedOff.FindProof(modelKey),
+		handedOff.FindProof(modelKey.Start()),
 		prepared.Receipts[firstMove],
 		0,
 	))
@@ -81,7 +81,7 @@ func TestRecoveryAtEachStepOfAMove(t *testing.T) {
 
 			state, peer, deleted := recovery.State, test.peer, recovery.PartialCopies
 			for _, dispute := range state.Disputes {
-				require.Nil(t, state.FindOwned(modelKey))
+				require.Nil(t, state.FindOwned(modelKey.Start()))
 				for _, move := range peer.ListOpenMoves(state.Cell, dispute) {
 					peer = mustCommit(peer.Revoke(move, Receipt{}))
 				}
@@ -90,7 +90,7 @@ func TestRecoveryAtEachStepOfAMove(t *testing.T) {
 			}
 			require.Equal(t, test.isDataDeleted, len(deleted) > 0)
 			for _, actual := range []*State{state, peer} {
-				require.Equal(t, actual.Cell == test.owner, actual.FindOwned(modelKey) != nil, actual.Cell)
+				require.Equal(t, actual.Cell == test.owner, actual.FindOwned(modelKey.Start()) != nil, actual.Cell)
 			}
 		})
 	}

@@ -57,7 +57,7 @@ func (m *regionModel) repairSpans() error {
 func (m *regionModel) addFalseClaim(route routing.Route, precedesLoss bool) (isAdded bool) {
 	c, claimed := m.cells[m.random.IntN(len(m.cells))], m.cells[m.random.IntN(len(m.cells))]
 	claim := Record{Span: route.Span, Cell: claimed.Cell, Epoch: route.Epoch + routing.Epoch(m.random.IntN(3))}
-	if c.IsDisputed(claim.Span) || c == claimed || c.FindOwned(claim.Span.First) != nil ||
+	if c.IsDisputed(claim.Span) || c == claimed || c.FindOwned(claim.Span.Start()) != nil ||
 		c.checkNewMove(Move{Span: claim.Span, Epoch: claim.Epoch}) != nil {
 		return false
 	}

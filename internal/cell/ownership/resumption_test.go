@@ -25,7 +25,7 @@ func TestRepeatedResumptionsOfOneStateDoNotOverlap(t *testing.T) {
 
 func TestResumptionShortensNoDelay(t *testing.T) {
 	const now, delay = 100 * time.Hour, 24 * time.Hour
-	record := NewState(1, routing.FullSpan).ResumeSpans(NewState(1), now, MinResumeTime, 1).FindOwned(modelKey)
+	record := NewState(1, routing.FullSpan).ResumeSpans(NewState(1), now, MinResumeTime, 1).FindOwned(modelKey.Start())
 	require.Equal(t, now-time.Second, record.GetEarlierTime(now+delay-time.Second, delay))
 	require.Equal(t, record.ResumeTime, record.GetEarlierTime(now+delay, delay))
 }
@@ -48,18 +48,18 @@ func TestErasedResumeTimeIsRestored(t *testing.T) {
 		source := NewState(1, routing.FullSpan)
 		source.Records[0].SkippedTime = skippedTime
 		restored := source.RestoreResumeTimes(now)
-		require.Equal(t, expected, restored.FindOwned(modelKey).ResumeTime)
+		require.Equal(t, expected, restored.FindOwned(modelKey.Start()).ResumeTime)
 		require.Same(t, restored, restored.RestoreResumeTimes(2*now))
 
 		activateMove := func(proof []byte) time.Duration {
 			accepted := mustCommit(NewState(2).Accept(firstMove))
 			activated := mustCommit(accepted.Activate(firstMove, proof, Receipt{Progress: completeCopy}, now))
-			return activated.FindOwned(modelKey).ResumeTime
+			return activated.FindOwned(modelKey.Start()).ResumeTime
 		}
 		earlierProof, err := handoff{sourceTime: now, records: source.Records}.signMove(firstMove)
 		require.NoError(t, err)
 		require.Equal(t, expected, activateMove(earlierProof))
-		require.Zero(t, activateMove(handOff(source, firstMove, now).FindProof(modelKey)),
+		require.Zero(t, activateMove(handOff(source, firstMove, now).FindProof(modelKey.Start())),
 			"the skips of stalled moves are no recovery")
 	}
 }

@@ -161,10 +161,10 @@ func (s *State) FindOutgoing(move Move) (Outgoing, bool) {
 	return Outgoing{}, false
 }
 
-// FindProof returns the proof that a redirect for key carries, or nil.
-func (s *State) FindProof(key routing.Key) []byte {
+// FindProof returns the proof that a redirect for position carries, or nil.
+func (s *State) FindProof(position routing.Position) []byte {
 	for i := range s.Outgoing {
-		if s.Outgoing[i].Span.Contains(key) {
+		if s.Outgoing[i].Span.Contains(position) {
 			return s.Outgoing[i].Proof
 		}
 	}

@@ -26,27 +26,28 @@ func (t *spanTable[Value]) update(span routing.Span, apply func(*Value)) {
 	t.updates = append(t.updates, spanUpdate[Value]{span, apply})
 }
 
-// listRows returns sorted rows that cover every key. Neighbors differ.
+// listRows returns sorted rows that cover every position. Neighbors differ.
 func (t *spanTable[Value]) listRows() (rows []spanRow[Value]) {
-	firstKeys := []routing.Key{{}}
+	bounds := []routing.Position{{}, routing.EndPosition}
 	for _, update := range t.updates {
-		firstKeys = append(firstKeys, update.span.First, update.span.Last.Next())
+		bounds = append(bounds, update.span.Start(), update.span.End())
 	}
-	slices.SortFunc(firstKeys, routing.Key.Compare)
-	firstKeys = slices.Compact(firstKeys)
+	slices.SortFunc(bounds, routing.Position.Compare)
+	bounds = slices.Compact(bounds)
 
-	values := make([]Value, len(firstKeys))
+	values := make([]Value, len(bounds)-1)
 	for _, update := range t.updates {
-		i, _ := slices.BinarySearchFunc(firstKeys, update.span.First, routing.Key.Compare)
-		for ; i < len(firstKeys) && update.span.Contains(firstKeys[i]); i++ {
+		i, _ := slices.BinarySearchFunc(bounds, update.span.Start(), routing.Position.Compare)
+		for ; i < len(values) && update.span.Contains(bounds[i]); i++ {
 			update.apply(&values[i])
 		}
 	}
-	for i := range values {
-		if i == 0 || values[i] != values[i-1] {
-			rows = append(rows, spanRow[Value]{routing.Span{First: firstKeys[i]}, values[i]})
+	start := 0
+	for i, value := range values {
+		if i+1 == len(values) || value != values[i+1] {
+			rows = append(rows, spanRow[Value]{routing.NewSpan(bounds[start], bounds[i+1]), value})
+			start = i + 1
 		}
-		rows[len(rows)-1].span.Last = firstKeys[(i+1)%len(firstKeys)].Previous()
 	}
 	return rows
 }

@@ -73,26 +73,26 @@ func NewState(cell routing.CellID, spans ...routing.Span) *State {
 	return state
 }
 
-// FindRecord returns the record that contains key, or nil.
-func (s *State) FindRecord(key routing.Key) *Record {
+// FindRecord returns the record that contains position, or nil.
+func (s *State) FindRecord(position routing.Position) *Record {
 	lower, upper := 0, len(s.Records)
 	for lower < upper {
 		middle := (lower + upper) / 2
 		switch record := &s.Records[middle]; {
-		case record.Span.Last.Compare(key) < 0:
-			lower = middle + 1
-		case record.Span.First.Compare(key) > 0:
+		case record.Span.Contains(position):
+			return record
+		case record.Span.Start().Compare(position) > 0:
 			upper = middle
 		default:
-			return record
+			lower = middle + 1
 		}
 	}
 	return nil
 }
 
-// FindOwned returns the record that contains key if the cell owns key, or nil.
-func (s *State) FindOwned(key routing.Key) *Record {
-	if record := s.FindRecord(key); record != nil && record.Cell == s.Cell {
+// FindOwned returns the record that contains position if the cell owns position, or nil.
+func (s *State) FindOwned(position routing.Position) *Record {
+	if record := s.FindRecord(position); record != nil && record.Cell == s.Cell {
 		return record
 	}
 	return nil
@@ -147,12 +147,12 @@ func (s *State) HasHandedOff(move Move) bool {
 
 // coversSpan reports whether every key of span has a record that matches.
 func (s *State) coversSpan(span routing.Span, matches func(*Record) bool) bool {
-	record := s.FindRecord(span.First)
+	record := s.FindRecord(span.Start())
 	for record != nil && matches(record) {
-		if record.Span.Contains(span.Last) {
+		if record.Span.End().Compare(span.End()) >= 0 {
 			return true
 		}
-		record = s.FindRecord(record.Span.Last.Next())
+		record = s.FindRecord(record.Span.End())
 	}
 	return false
 }
@@ -176,7 +176,7 @@ func (s *State) deleteRecords(span routing.Span) {
 }
 
 func sortRecords(records []Record) {
-	slices.SortFunc(records, func(a, b Record) int { return a.Span.First.Compare(b.Span.First) })
+	slices.SortFunc(records, func(a, b Record) int { return routing.CompareStarts(a.Span, b.Span) })
 }
 
 // clone returns a copy that a transition may modify. It shares Records, which

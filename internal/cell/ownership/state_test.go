@@ -58,7 +58,7 @@ func TestSourceDecidesNothingBeforeTheHandoff(t *testing.T) {
 }
 
 func TestActivateRefusesAlteredProof(t *testing.T) {
-	proof := handOff(NewState(1, routing.FullSpan), firstMove, time.Hour).FindProof(modelKey)
+	proof := handOff(NewState(1, routing.FullSpan), firstMove, time.Hour).FindProof(modelKey.Start())
 	require.NoError(t, CheckProof(firstMove, proof))
 	require.ErrorIs(t, CheckProof(retriedMove, proof), ErrRefused)
 
@@ -72,7 +72,7 @@ func TestActivateRefusesAlteredProof(t *testing.T) {
 }
 
 func TestActivateRefusesIncompleteCopy(t *testing.T) {
-	proof := handOff(NewState(1, routing.FullSpan), firstMove, time.Hour).FindProof(modelKey)
+	proof := handOff(NewState(1, routing.FullSpan), firstMove, time.Hour).FindProof(modelKey.Start())
 	destination := mustCommit(NewState(2).Accept(firstMove))
 	for _, progress := range []Progress{{Cursor: EndCursor}, {Sequence: completeCopy.Sequence}} {
 		_, err := destination.Activate(firstMove, proof, Receipt{Progress: progress}, 0)
@@ -87,14 +87,14 @@ func TestActivateContinuesSpanTime(t *testing.T) {
 		time.Second: time.Second,
 		time.Hour:   MaxDeadlineDistance + RetentionMargin,
 	} {
-		proof := handOff(NewState(1, routing.FullSpan), firstMove, handoffTime).FindProof(modelKey)
+		proof := handOff(NewState(1, routing.FullSpan), firstMove, handoffTime).FindProof(modelKey.Start())
 		receipt, err := Receipt{}.Advance(Progress{}, completeCopy, handoffTime, lastBatchTime)
 		require.NoError(t, err)
 
 		now := lastBatchTime + delay
 		actual := mustCommit(
 			mustCommit(NewState(2).Accept(firstMove)).Activate(firstMove, proof, receipt, now),
-		).FindOwned(modelKey)
+		).FindOwned(modelKey.Start())
 		require.Equal(t, handoffTime+expectedSkip, now+actual.TimeOffset)
 		require.Equal(t, expectedSkip, actual.SkippedTime)
 	}
@@ -110,14 +110,14 @@ func TestWideMoveKeepsTheTimeOfEachPart(t *testing.T) {
 	destination := mustCommit(
 		mustCommit(NewState(2).Accept(move)).Activate(
 			move,
-			source.FindProof(modelKey),
+			source.FindProof(modelKey.Start()),
 			Receipt{Progress: completeCopy},
 			0,
 		),
 	)
-	require.Equal(t, time.Hour, destination.FindOwned(modelKey).TimeOffset)
-	require.Zero(t, destination.FindOwned(modelKey.Next()).TimeOffset)
-	require.Nil(t, destination.FindOwned(routing.MaxKey))
+	require.Equal(t, time.Hour, destination.FindOwned(modelKey.Start()).TimeOffset)
+	require.Zero(t, destination.FindOwned(modelKey.Next().Start()).TimeOffset)
+	require.Nil(t, destination.FindOwned(routing.MaxKey.Start()))
 	require.Equal(t,
 		[]Record{{Span: move.Span, Cell: 2, Epoch: 5}, {Span: routing.SplitEvenly(2)[1], Cell: 1, Epoch: 1}},
 		source.Records,

@@ -80,7 +80,7 @@ func (e Evidence) isMoveInactive(route routing.Route, isRecovered func(routing.C
 	if destination == nil {
 		return false
 	}
-	if _, isIncoming := destination.FindIncoming(route.Span.First); isIncoming {
+	if _, isIncoming := destination.FindIncoming(route.Span.Start()); isIncoming {
 		return true
 	}
 	isLater := func(record Record) bool { return record.Epoch > route.Epoch }

@@ -81,7 +81,7 @@ func newRestoreOrder(routingMap *routing.Map, account, bucket string) (*peerpb.R
 	}
 	key := routingMap.Hasher().Key(account, bucket)
 	return &peerpb.RestoreBucketInCellRequest{
-		RegionId: routingMap.RegionID(), CellId: uint32(routingMap.Lookup(key).Cell), RoutingKey: key[:],
+		RegionId: routingMap.RegionID(), CellId: uint32(routingMap.Lookup(key.Start()).Cell), RoutingKey: key[:],
 	}, nil
 }
 
@@ -101,7 +101,7 @@ func callBucketLeader[Response any](
 			return response, err
 		}
 		concurrent.Sleep(ctx, restoreRetryDelay)
-		route := config.Maps.Current().Lookup(routing.Key(order.RoutingKey))
+		route := config.Maps.Current().Lookup(routing.Key(order.RoutingKey).Start())
 		// A recovered source has no redirect while it disputes a span that it had handed off.
 		if order.CellId == uint32(route.Cell) {
 			route.Cell = cmp.Or(route.MoveDestination, route.Cell)

@@ -214,7 +214,7 @@ func (r *regionRestore) newPlan(record *peerpb.InitialRestore) (*regionPlan, err
 		cell.DeleteBackupRecords(&effects)
 		for _, restore := range restored.unfinishedRestores {
 			key := r.sourceMap.Hasher().Key(restore.Account, restore.Bucket)
-			if recoveries[i].State.FindOwned(key) != nil {
+			if recoveries[i].State.FindOwned(key.Start()) != nil {
 				index.MarkRestoreInherited(&effects, key, restore.Time.AsTime())
 				record.UnfinishedRestores = append(record.UnfinishedRestores, restore)
 			}

@@ -34,7 +34,7 @@ func (r Region) addMovedBuckets(
 		if err := errors.Join(spanErr, cellErr); err != nil {
 			return err
 		}
-		isOwner := func(state *ownership.State) bool { return state.FindOwned(span.First) != nil }
+		isOwner := func(state *ownership.State) bool { return state.FindOwned(span.Start()) != nil }
 		if !slices.ContainsFunc(serving, isOwner) {
 			r.addStoredBuckets(ctx, summary.AffectedBuckets, awaited, span)
 		}
@@ -68,7 +68,7 @@ func (r Region) addListedBuckets(affected, content *cellindexv1.AffectedBuckets,
 	for _, account := range content.Accounts {
 		listedCount += uint64(len(account.Buckets))
 		for _, bucket := range account.Buckets {
-			if span.Contains(r.Map.Hasher().Key(account.Name, bucket)) {
+			if span.Contains(r.Map.Hasher().Key(account.Name, bucket).Start()) {
 				insertBucket(affected, account.Name, bucket)
 			}
 		}

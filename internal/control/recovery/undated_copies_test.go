@@ -92,7 +92,7 @@ func TestBackupThatMissedAMoveIsUnverified(t *testing.T) {
 		require.NoError(t, err)
 		return restart.Summary.UnverifiedLocationRisk
 	}
-	mappedEpoch := region.Map.Lookup(routing.FullSpan.First).Epoch
+	mappedEpoch := region.Map.Lookup(routing.FullSpan.Start()).Epoch
 	require.Contains(t, findRisk(mappedEpoch-1), "precedes a move")
 	require.Empty(t, findRisk(mappedEpoch))
 }

@@ -171,7 +171,7 @@ func (n *testNode) connectClient(config client.Config) *client.Client {
 func (n *testNode) findAccount(id routing.CellID) string {
 	for i := 0; ; i++ {
 		account := "account-" + strconv.Itoa(i)
-		if n.routingMap.Lookup(n.routingMap.Hasher().Key(account, testBucket)).Cell == id {
+		if n.routingMap.Lookup(n.routingMap.Hasher().Key(account, testBucket).Start()).Cell == id {
 			return account
 		}
 	}

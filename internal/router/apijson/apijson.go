@@ -164,6 +164,8 @@ func (w *writer) writeBucket(bucket *cellindexv1.Bucket) {
 func (w *writer) writeSpan(span *cellindexv1.Span) {
 	w.writeBytes("first", span.First)
 	w.writeBytes("last", span.Last)
+	w.writeString("startKey", span.StartKey)
+	w.writeString("endKey", span.EndKey)
 }
 
 func (w *writer) writeGarbageRecord(record *cellindexv1.GarbageRecord) {

@@ -43,7 +43,7 @@ func NewGarbageCollector(routes *routing.Map, dataset *workload.Dataset, share S
 	}
 	hasher := routes.Hasher()
 	for _, bucket := range dataset.Buckets {
-		if key := hasher.Key(bucket.Account, bucket.Name); share.Contains(int(routes.Lookup(key).Cell)) {
+		if key := hasher.Key(bucket.Account, bucket.Name); share.Contains(int(routes.Lookup(key.Start()).Cell)) {
 			c.bucketKeys[key] = true
 		}
 	}

@@ -154,7 +154,7 @@ MovesOverlap:
 
 FollowerReadsSpanOfOtherCell:
   package: internal/cell
-  original: 'record := state.FindOwned(call.Key) if record == nil { call.result = c.newRedirect'
+  original: 'record := state.FindOwned(call.Key.Start()) if record == nil { call.result = c.newRedirect'
   replacement: 'record := state.FindRecord(call.Key); if record == nil { call.result = c.newRedirect'
   verify: --faults=move
   violation: valid-results

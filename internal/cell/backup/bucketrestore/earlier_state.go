@@ -29,7 +29,7 @@ func (a restoreAttempt) readBucket(
 	if err != nil {
 		return nil, err
 	}
-	route := routingMap.Lookup(key)
+	route := routingMap.Lookup(key.Start())
 	state, refusal := a.followOwners(ctx, region, route.Cell, key, instant)
 	// The mapped cell may name no owner: it can be removed, have expired instant, or have lost a handoff in a recovery.
 	for _, id := range slices.Compact([]routing.CellID{a.Cell, route.MoveDestination}) {
@@ -67,14 +67,14 @@ func (a restoreAttempt) followOwners(
 			outgoing, found := claims.FindOutgoing(move)
 			return found && outgoing.Phase == ownership.HandedOff
 		}
-		if (state.HasSuccessor() && claims.FindOwned(key) != nil) || slices.ContainsFunc(inactiveMoves, isHandedOff) {
+		if (state.HasSuccessor() && claims.FindOwned(key.Start()) != nil) || slices.ContainsFunc(inactiveMoves, isHandedOff) {
 			return state, nil
 		}
 		if err := state.Close(); err != nil {
 			return nil, err
 		}
 		// A backup that ends earlier, like that of a removed cell, can still name the next owner.
-		if incoming, found := claims.FindIncoming(key); !state.HasSuccessor() {
+		if incoming, found := claims.FindIncoming(key.Start()); !state.HasSuccessor() {
 			refusal = newMissingLogError(instant, id, state.Time)
 		} else if found {
 			inactiveMoves = append(inactiveMoves, incoming)
@@ -91,10 +91,10 @@ func newMissingLogError(instant time.Time, id routing.CellID, endTime time.Time)
 
 // findNextOwner returns the cell that has the data of key according to state, or the control cell.
 func findNextOwner(state *ownership.State, key routing.Key) routing.CellID {
-	if incoming, found := state.FindIncoming(key); found {
+	if incoming, found := state.FindIncoming(key.Start()); found {
 		return incoming.Source
 	}
-	if record := state.FindRecord(key); record != nil {
+	if record := state.FindRecord(key.Start()); record != nil {
 		return record.Cell
 	}
 	return routing.ControlCell

@@ -154,7 +154,7 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 		return nil, err
 	}
 	apply := func(earlier *backup.PastState, restore *index.BucketRestore) (*restorePlan, error) {
-		isOwnState := earlier.Ownership.Cell == a.Cell && earlier.Ownership.FindOwned(a.order.Key) != nil
+		isOwnState := earlier.Ownership.Cell == a.Cell && earlier.Ownership.FindOwned(a.order.Key.Start()) != nil
 		if err := a.recordHold(ctx, region.OpenCell(a.Cell), restore, !isOwnState && !isUnfinished); err != nil {
 			return nil, err
 		}
@@ -203,7 +203,7 @@ func (a restoreAttempt) checkLocations(earlier *backup.PastState) error {
 		return err
 	}
 	state, _ := a.Leader.Ownership()
-	current := state.FindOwned(a.order.Key)
+	current := state.FindOwned(a.order.Key.Start())
 	if current == nil {
 		return cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL, "%v no longer owns the bucket", a.Cell)
 	}

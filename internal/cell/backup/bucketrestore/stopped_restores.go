@@ -104,7 +104,7 @@ func reportStoppedRestores(t *upload.Term, holds []backup.HoldName, scanned []in
 	defer view.Close()
 	var stopped []*cellindexv1.RestoreBucketRequest
 	for _, key := range slices.SortedFunc(maps.Keys(minTimeByKey), routing.Key.Compare) {
-		if state.FindOwned(key) == nil {
+		if state.FindOwned(key.Start()) == nil {
 			continue
 		}
 		restore, err := index.FindUnfinishedRestore(view, key, minTimeByKey[key])

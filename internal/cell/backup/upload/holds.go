@@ -66,7 +66,7 @@ func (t *Term) ReleaseHolds(ctx context.Context, b backup.CellBackup) error {
 // releaseHold calls deleteHold if the cell owns the bucket of hold, and its restore has finished or never can.
 func (t *Term) releaseHold(ctx context.Context, hold backup.HoldName, deleteHold func() error) error {
 	state, err := t.Leader.Confirm(ctx)
-	if err != nil || state.FindOwned(hold.Key) == nil {
+	if err != nil || state.FindOwned(hold.Key.Start()) == nil {
 		return err
 	}
 	targetTime := hold.TargetTime.ToTime()

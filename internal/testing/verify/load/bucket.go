@@ -60,7 +60,7 @@ func (r *Recorder) chooseBuckets() (buckets []*bucket) {
 	}
 	for i := 0; len(buckets) < 2*len(missingCounts) && i < maxNameAttemptsPerCell*len(cells); i++ {
 		candidate := newBucket(fmt.Sprintf("%s-%d", r.name, i), "history")
-		if cell := routingMap.Lookup(candidate.routingKey).Cell; missingCounts[cell] > 0 {
+		if cell := routingMap.Lookup(candidate.routingKey.Start()).Cell; missingCounts[cell] > 0 {
 			missingCounts[cell]--
 			candidate.result.IsVersioned = missingCounts[cell] == 0
 			buckets = append(buckets, candidate)
