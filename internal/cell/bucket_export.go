@@ -63,7 +63,7 @@ func (c *Cell) runTask(
 type Exporter struct {
 	store             *storage.Store
 	confirmLeadership func(context.Context) (*ownership.State, error)
-	newRedirect       func(*ownership.State, routing.Key) Result
+	checkOwnsBucket   func(*ownership.State, routing.Key) error
 }
 
 // NewExporter returns the Exporter of the term of leader.
@@ -71,7 +71,7 @@ func NewExporter(leader *Leader) *Exporter {
 	return &Exporter{
 		store:             leader.cell.config.Store,
 		confirmLeadership: leader.Confirm,
-		newRedirect:       leader.cell.newRedirect,
+		checkOwnsBucket:   leader.cell.checkOwnsWholeBucket,
 	}
 }
 
@@ -87,8 +87,8 @@ func (e *Exporter) ReadSnapshot(ctx context.Context, key routing.Key, read func(
 	if err != nil {
 		return err
 	}
-	if state.FindOwned(key.Start()) == nil {
-		return e.newRedirect(state, key).Error
+	if err := e.checkOwnsBucket(state, key); err != nil {
+		return err
 	}
 	return read(view.NewPacedReader(bulkUrgency))
 }

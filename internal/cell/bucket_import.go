@@ -28,7 +28,7 @@ type Importer struct {
 	getOwnership     func() *ownership.State
 	readClock        func() time.Duration
 	setWriteFields   func(*index.Scope, time.Time)
-	newRedirect      func(*ownership.State, routing.Key) Result
+	checkOwnsBucket  func(*ownership.State, routing.Key) error
 	newDiskFullError func() *cellindexv1.Error
 }
 
@@ -40,7 +40,7 @@ func NewImporter(leader *Leader) *Importer {
 		getOwnership:     leader.applied.Load,
 		readClock:        leader.readClock,
 		setWriteFields:   leader.setWriteFields,
-		newRedirect:      leader.cell.newRedirect,
+		checkOwnsBucket:  leader.cell.checkOwnsWholeBucket,
 		newDiskFullError: leader.cell.newDiskFullError,
 	}
 }
@@ -86,8 +86,8 @@ func (i *Importer) CancelImport(
 
 // checkImportable makes an import wait for a move, whose journal cannot carry tables.
 func (i *Importer) checkImportable(state *ownership.State, key routing.Key) error {
-	if state.FindOwned(key.Start()) == nil {
-		return i.newRedirect(state, key).Error
+	if err := i.checkOwnsBucket(state, key); err != nil {
+		return err
 	}
 	for _, outgoing := range state.Outgoing {
 		if outgoing.Span.Contains(key.Start()) {

@@ -113,8 +113,8 @@ func (r BucketRestorer) ContinueRestore(
 func (r BucketRestorer) openView(key routing.Key) (*storage.View, error) {
 	view := r.cell.config.Store.NewBackgroundView()
 	state, err := readOwnership(view)
-	if err == nil && state.FindOwned(key.Start()) == nil {
-		err = r.cell.newRedirect(state, key).Error
+	if err == nil {
+		err = r.cell.checkOwnsWholeBucket(state, key)
 	}
 	if err != nil {
 		view.Close()
@@ -126,14 +126,13 @@ func (r BucketRestorer) openView(key routing.Key) (*storage.View, error) {
 // proposeWrite calls write only if the cell accepts writes to key.
 func (r BucketRestorer) proposeWrite(key routing.Key, write func(kv.Transaction, *entry, index.Scope) error) *Proposal {
 	return r.proposeEntry(func(transaction kv.Transaction, e *entry) error {
-		switch record := e.state.FindOwned(key.Start()); {
-		case record == nil:
-			return r.cell.newRedirect(e.state, key).Error
-		case e.state.IsFenced(routing.SingleKeySpan(key)):
-			return cellindexv1.NewError(cellindexv1.Error_WRONG_CELL, errFenced.Message)
-		default:
-			return write(transaction, e, r.newWriteScope(key, record))
+		if err := r.cell.checkOwnsWholeBucket(e.state, key); err != nil {
+			return err
 		}
+		if e.state.IsFenced(routing.SingleKeySpan(key)) {
+			return cellindexv1.NewError(cellindexv1.Error_WRONG_CELL, errFenced.Message)
+		}
+		return write(transaction, e, r.newWriteScope(key, e.state.FindOwned(key.Start())))
 	})
 }
 

@@ -20,6 +20,8 @@ type Call struct {
 	// Request has passed index.Validate.
 	Request *cellindexv1.Request
 	Key     routing.Key
+	// LacksPartitionSupport means that the client would take the answer of one partition for that of the bucket.
+	LacksPartitionSupport bool
 	// GeneratedID and GeneratedDeadline say that the client library chose the
 	// request ID or the commit deadline, so no later call can repeat it.
 	GeneratedID, GeneratedDeadline bool
@@ -165,21 +167,6 @@ func convertReadError(err error) *cellindexv1.Error {
 		return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, failure.Message)
 	}
 	return failure
-}
-
-// newRedirect returns the result for a key that state does not own.
-func (c *Cell) newRedirect(state *ownership.State, key routing.Key) Result {
-	c.counters.redirects.Add(1)
-	failure := cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL, "%v does not own routing key %v", state.Cell, key)
-	if record := state.FindRecord(key.Start()); record != nil {
-		failure.Redirect = &cellindexv1.Redirect{
-			Span:  record.Span.Proto(),
-			Cell:  uint32(record.Cell),
-			Epoch: uint64(record.Epoch),
-			Proof: state.FindProof(key.Start()),
-		}
-	}
-	return Result{Error: failure}
 }
 
 // setOutcome records what package index returned. It returns a storage fault.

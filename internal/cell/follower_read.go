@@ -171,9 +171,8 @@ func (r *followerReads) evaluateInView(view *storage.View, confirmed []*Call) er
 
 func (c *Cell) evaluateFollowerRead(view *storage.View, reader kv.Reader, state *ownership.State, call *Call) error {
 	call.result = Result{}
-	record := state.FindOwned(call.Key.Start())
+	record := c.findOwnedRecord(state, call)
 	if record == nil {
-		call.result = c.newRedirect(state, call.Key)
 		return nil
 	}
 	scope := index.Scope{Key: call.Key, Span: record.Span}

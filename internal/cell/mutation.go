@@ -7,7 +7,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -47,15 +46,14 @@ func (m *mutation) Prefetch(reader kv.Reader) {
 
 func (m *mutation) Evaluate(transaction kv.Transaction) error {
 	entry := (*Call)(m).joinEntry()
-	record := entry.state.FindOwned(m.Key.Start())
+	record := m.cell.findOwnedRecord(entry.state, (*Call)(m))
 	if record == nil {
-		m.result = m.cell.newRedirect(entry.state, m.Key)
 		return nil
 	}
 	scope := m.leader.newWriteScope(m.Key, record)
 	m.result = m.leader.newResult(record, entry.time)
 	if entry.state.IsFenced(scope.Span) {
-		scope.Span = routing.SingleKeySpan(m.Key)
+		scope.Span = record.Span.ClipToBucket(m.Key)
 		if entry.state.IsFenced(scope.Span) {
 			m.result.Error = errFenced
 			return nil

@@ -87,9 +87,8 @@ func (l *Leader) evaluateReads(
 
 	now := l.readClock()
 	for _, call := range reads {
-		record := state.FindOwned(call.Key.Start())
+		record := l.cell.findOwnedRecord(state, call)
 		if record == nil {
-			call.result = l.cell.newRedirect(state, call.Key)
 			continue
 		}
 		scope := l.newScope(call.Key, record, now)

@@ -2,7 +2,6 @@ package cell
 
 import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
@@ -17,13 +16,13 @@ type waitingCalls struct {
 
 // waitForFence submits call again once the fence of its key has ended.
 func (l *Leader) waitForFence(call *Call) {
-	l.waitWhile(call, func(state *ownership.State) bool { return state.IsFenced(routing.SingleKeySpan(call.Key)) })
+	l.waitWhile(call, func(state *ownership.State) bool { return isPartitionFenced(state, call.getPosition()) })
 }
 
 // activateFor reports whether call proves the handoff of an incoming move. If
 // so, it activates the span and submits call again afterwards.
 func (l *Leader) activateFor(call *Call) bool {
-	move, found := l.applied.Load().FindIncoming(call.Key.Start())
+	move, found := l.applied.Load().FindIncoming(call.getPosition())
 	if !found || ownership.CheckProof(move, call.HandoffProof) != nil {
 		return false
 	}

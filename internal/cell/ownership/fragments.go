@@ -13,6 +13,9 @@ const noCell = routing.ControlCell
 type fragment struct {
 	// Dispute holds the latest known owner. Its Peer is the other cell of an earlier dispute.
 	Dispute
+	// partition is the span of the survivor's record if that starts or ends inside a bucket. It keeps
+	// partitions apart about which everything else is equal.
+	partition routing.Span
 	// survivorEpoch is the latest epoch that the surviving replica knows.
 	survivorEpoch routing.Epoch
 	// mappedEpoch is that of the routing map, which follows only an owner's claim.
@@ -71,6 +74,7 @@ func (t *fragmentTable) addSurvivor(survivor ReplicaState, records []Record) {
 		span := dispute.Span
 		dispute.Span = routing.Span{}
 		t.update(span, func(f *fragment) { f.Dispute, f.survivorEpoch, f.isRelevant = dispute, dispute.Epoch, true })
+		t.keepBoundaries(span)
 	}
 	for _, stored := range survivor.listCompleteCopies() {
 		t.update(stored.span, func(f *fragment) { f.Copy, f.newestCopy = stored.Copy, stored.Copy })
@@ -81,7 +85,14 @@ func (t *fragmentTable) addSurvivor(survivor ReplicaState, records []Record) {
 			t.update(copied.Span, func(f *fragment) {
 				f.TimeOffset, f.SkippedTime, f.ResumeTime = copied.TimeOffset, copied.SkippedTime, copied.ResumeTime
 			})
+			t.keepBoundaries(copied.Span)
 		}
+	}
+}
+
+func (t *fragmentTable) keepBoundaries(span routing.Span) {
+	if span.IsPartial() {
+		t.update(span, func(f *fragment) { f.partition = span })
 	}
 }
 

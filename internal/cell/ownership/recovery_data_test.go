@@ -40,10 +40,32 @@ type modelReplica struct {
 }
 
 func (r *modelReplica) getCopies(span routing.Span) []keyCopy {
-	return r.copies[span.First[15] : span.Last[15]+1]
+	first, end := getKeyIndexes(span)
+	return r.copies[first:end]
 }
 
-func getModelKey(keyIndex int) routing.Key { return routing.Key{15: byte(keyIndex)} }
+// A key of the model is either a whole bucket, or the range of splitBucketKey that starts at one of modelBoundaries.
+var (
+	splitBucketKey  = routing.Key{0: 1}
+	modelBoundaries = [modelKeyCount + 1]string{"", "g", "p", ""}
+)
+
+func getBucketSpan(keyIndex int) routing.Span {
+	return routing.SingleKeySpan(routing.Key{15: byte(keyIndex)})
+}
+
+func getPartitionSpan(keyIndex int) routing.Span {
+	span := routing.SingleKeySpan(splitBucketKey)
+	span.StartKey, span.EndKey = modelBoundaries[keyIndex], modelBoundaries[keyIndex+1]
+	return span
+}
+
+func getKeyIndexes(span routing.Span) (first, end int) {
+	if span.First != splitBucketKey {
+		return int(span.First[15]), int(span.Last[15]) + 1
+	}
+	return slices.Index(modelBoundaries[:], span.StartKey), 1 + slices.Index(modelBoundaries[1:], span.EndKey)
+}
 
 func (c *recoverableCell) getReachableReplica() *modelReplica {
 	return cmp.Or(c.survivor, &c.modelReplica)
@@ -58,12 +80,12 @@ func (m *regionModel) updateCopies(c *recoverableCell, next *State) {
 		}
 	}
 	for i := range c.copies {
-		key, stored := getModelKey(i), &c.copies[i]
+		key, stored := m.routes[i].Span, &c.copies[i]
 		if move, found := next.FindIncoming(key.Start()); found && !slices.Contains(c.Incoming, move) {
 			m.checkInvariant(*stored == keyCopy{}, "%v imports key %d over an earlier copy", c, i)
 			*stored = keyCopy{isPartial: true}
 		}
-		if next.FindOwned(key.Start()) != nil && !next.IsFenced(routing.SingleKeySpan(key)) {
+		if next.FindOwned(key.Start()) != nil && !next.IsFenced(key) {
 			m.checkInvariant(!stored.isPartial, "%v serves a partial copy of key %d", c, i)
 			m.checkInvariant(
 				stored.latest != nil || c.isPlannedEmpty(key),
@@ -76,7 +98,7 @@ func (m *regionModel) updateCopies(c *recoverableCell, next *State) {
 	}
 }
 
-func (c *recoverableCell) isPlannedEmpty(key routing.Key) bool {
+func (c *recoverableCell) isPlannedEmpty(key routing.Span) bool {
 	return slices.ContainsFunc(c.plan, func(planned *cellindexv1.SpanRecovery) bool {
 		span, err := routing.ParseSpan(planned.Span)
 		return err == nil && span.Contains(key.Start()) && planned.Outcome == cellindexv1.SpanRecovery_EMPTY
@@ -127,7 +149,7 @@ func (m *regionModel) listMissingWrites(
 func (m *regionModel) checkOwnerEpochs() {
 	for _, c := range m.cells {
 		for i := range c.copies {
-			key := getModelKey(i)
+			key := m.routes[i].Span
 			owned, claim := m.getCell(m.routes[i].Cell).FindOwned(key.Start()), c.FindRecord(key.Start())
 			m.checkInvariant(claim == nil || claim.Epoch < owned.Epoch || claim.Cell == owned.Cell,
 				"%v claims key %d above its owner", c, i)
@@ -141,7 +163,7 @@ func (m *regionModel) checkSettledCopies() {
 	for _, c := range m.cells {
 		for i, stored := range c.copies {
 			m.checkInvariant(
-				stored == keyCopy{} || c.FindOwned(getModelKey(i).Start()) != nil,
+				stored == keyCopy{} || c.FindOwned(m.routes[i].Span.Start()) != nil,
 				"%v stores key %d without owning it",
 				c,
 				i,

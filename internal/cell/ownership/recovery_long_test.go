@@ -45,3 +45,8 @@ func TestEachKeyHasOneOwnerAfterManyFalseClaimsAndFrequentLosses(t *testing.T) {
 	t.Parallel()
 	runFrequentLossModels(t, 50_000)
 }
+
+func TestEachKeyHasOneOwnerAfterManyRecoveriesOfPartitions(t *testing.T) {
+	t.Parallel()
+	runPartitionModels(t, 100_000)
+}

@@ -59,17 +59,21 @@ type recoverableCell struct {
 func newRegionModel(seed uint64) *regionModel { return newRegionModelWithCells(seed, 3) }
 
 func newRegionModelWithCells(seed uint64, cellCount routing.CellID) *regionModel {
+	return newRegionModelWithSpans(seed, cellCount, getBucketSpan)
+}
+
+func newRegionModelWithSpans(seed uint64, cellCount routing.CellID, getSpan func(int) routing.Span) *regionModel {
 	m := &regionModel{random: rand.New(rand.NewPCG(seed, 0)), stopPeriod: 20, controlPeriod: 1}
 	var initial modelReplica
 	for i := range modelKeyCount {
 		initial.copies[i].latest = &acknowledgedWrite{}
 		m.routes = append(m.routes, routing.Route{
-			Span:  routing.SingleKeySpan(getModelKey(i)),
+			Span:  getSpan(i),
 			Cell:  1,
 			Epoch: routing.InitialEpoch,
 		})
 	}
-	state := NewState(1, routing.Span{Last: m.routes[modelKeyCount-1].Span.Last})
+	state := NewState(1, routing.NewSpan(getSpan(0).Start(), getSpan(modelKeyCount-1).End()))
 	for ; state.Cell <= cellCount; state, initial = NewState(state.Cell+1), (modelReplica{}) {
 		m.cells = append(m.cells, &recoverableCell{})
 		m.startIncarnation(m.getCell(state.Cell), initial, Recovery{State: state})
@@ -115,15 +119,13 @@ func (c *recoverableCell) commit(next *State, err error) bool {
 func (m *regionModel) getCell(id routing.CellID) *recoverableCell { return m.cells[id-1] }
 
 func (m *regionModel) getRoutes(span routing.Span) []routing.Route {
-	return m.routes[span.First[15] : span.Last[15]+1]
+	first, end := getKeyIndexes(span)
+	return m.routes[first:end]
 }
 
 func (m *regionModel) announceMove(destination *recoverableCell) {
 	first := m.random.IntN(len(m.routes))
-	span := routing.Span{
-		First: m.routes[first].Span.First,
-		Last:  m.routes[first+m.random.IntN(len(m.routes)-first)].Span.Last,
-	}
+	span := routing.NewSpan(m.routes[first].Span.Start(), m.routes[first+m.random.IntN(len(m.routes)-first)].Span.End())
 	order := Move{
 		ID:          fmt.Sprint("move-", len(m.trace)),
 		Span:        span,
@@ -397,6 +399,9 @@ func (m *regionModel) takeRandomStep() {
 		m.advanceMoves,
 		m.advanceDisputes,
 		m.restartCell,
+	}
+	if m.routes[0].Span.IsPartial() {
+		steps = append(steps, m.splitOrMerge)
 	}
 	switch c := m.cells[m.random.IntN(len(m.cells))]; {
 	case m.random.IntN(m.stopPeriod) == 0:

@@ -201,6 +201,6 @@ func TestFalseRecordOfAPeerMakesNoSecondOwner(t *testing.T) {
 		}
 		m.adoptClaims(peer)
 		m.resolveDisputes(recovered)
-		require.Nil(t, recovered.FindOwned(getModelKey(0).Start()), m.formatTrace())
+		require.Nil(t, recovered.FindOwned(getBucketSpan(0).Start()), m.formatTrace())
 	}
 }

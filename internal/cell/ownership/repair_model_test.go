@@ -63,7 +63,7 @@ func (m *regionModel) addFalseClaim(route routing.Route, precedesLoss bool) (isA
 	}
 	// The claim can pass the key to claimed, with the loss that the plan of another cell has shown.
 	for _, other := range m.cells {
-		if other.IsDisputed(claim.Span) && other.isPlannedEmpty(claim.Span.First) {
+		if other.IsDisputed(claim.Span) && other.isPlannedEmpty(claim.Span) {
 			claimed.addToPlan(claim.Span, cellindexv1.SpanRecovery_EMPTY)
 		}
 	}

@@ -1,6 +1,7 @@
 package ownership
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -62,7 +63,7 @@ func (s *State) StartMove(move Move) (*State, error) {
 	if err := s.CheckOwned(move.Span); err != nil {
 		return nil, err
 	}
-	if err := s.checkNewMove(move); err != nil {
+	if err := cmp.Or(s.checkWholePartitions(move.Span), s.checkNewMove(move)); err != nil {
 		return nil, err
 	}
 	next := s.clone()

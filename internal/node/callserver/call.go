@@ -68,14 +68,15 @@ func (c *call) prepare(hasher routing.Hasher, size int, now time.Time) {
 		key = hasher.Key(c.ticket.Account, request.Bucket())
 	}
 	c.cellCall = cell.Call{
-		Request:           request,
-		Key:               key,
-		GeneratedID:       c.message.RequestId != "",
-		GeneratedDeadline: c.message.CommitDeadline != 0,
-		HandoffProof:      c.message.HandoffProof,
-		AllowsFollower:    c.message.AllowFollower,
-		FollowerReadCount: int(min(c.message.FollowerReadCount, callpb.MaxFollowerReadCount)),
-		Completer:         c,
+		Request:               request,
+		Key:                   key,
+		LacksPartitionSupport: !c.message.SupportsPartitions,
+		GeneratedID:           c.message.RequestId != "",
+		GeneratedDeadline:     c.message.CommitDeadline != 0,
+		HandoffProof:          c.message.HandoffProof,
+		AllowsFollower:        c.message.AllowFollower,
+		FollowerReadCount:     int(min(c.message.FollowerReadCount, callpb.MaxFollowerReadCount)),
+		Completer:             c,
 		AttemptDeadline: cell.AttemptDeadline{
 			Clock: cell.ClockID(c.message.ClockId), Time: time.Duration(c.message.AttemptDeadline),
 		},

@@ -97,6 +97,9 @@ type Call struct {
 	AttemptDeadline int64  `protobuf:"varint,22,opt,name=attempt_deadline,json=attemptDeadline,proto3" json:"attempt_deadline,omitempty"`
 	// The proof of the Redirect that led the client to this cell.
 	HandoffProof []byte `protobuf:"bytes,8,opt,name=handoff_proof,json=handoffProof,proto3" json:"handoff_proof,omitempty"`
+	// The client routes by object key, and combines the answers of a bucket's partitions. A node refuses
+	// any other client's calls on a split bucket.
+	SupportsPartitions bool `protobuf:"varint,50,opt,name=supports_partitions,json=supportsPartitions,proto3" json:"supports_partitions,omitempty"`
 	// Asks for Reply.span.
 	ReportSpan bool `protobuf:"varint,9,opt,name=report_span,json=reportSpan,proto3" json:"report_span,omitempty"`
 	// The client's monotonic time in nanoseconds, no earlier than the start of the call.
@@ -238,6 +241,13 @@ func (x *Call) GetHandoffProof() []byte {
 		return x.HandoffProof
 	}
 	return nil
+}
+
+func (x *Call) GetSupportsPartitions() bool {
+	if x != nil {
+		return x.SupportsPartitions
+	}
+	return false
 }
 
 func (x *Call) GetReportSpan() bool {
@@ -634,7 +644,8 @@ var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xdc\t\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\x8d\n" +
+	"\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -646,7 +657,8 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\x0fcommit_deadline\x18\a \x01(\x03R\x0ecommitDeadline\x12\x19\n" +
 	"\bclock_id\x18\x15 \x01(\x06R\aclockId\x12)\n" +
 	"\x10attempt_deadline\x18\x16 \x01(\x03R\x0fattemptDeadline\x12#\n" +
-	"\rhandoff_proof\x18\b \x01(\fR\fhandoffProof\x12\x1f\n" +
+	"\rhandoff_proof\x18\b \x01(\fR\fhandoffProof\x12/\n" +
+	"\x13supports_partitions\x182 \x01(\bR\x12supportsPartitions\x12\x1f\n" +
 	"\vreport_span\x18\t \x01(\bR\n" +
 	"reportSpan\x12\x1b\n" +
 	"\tsend_time\x18\x0e \x01(\x10R\bsendTime\x12%\n" +

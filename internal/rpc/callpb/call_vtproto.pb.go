@@ -34,6 +34,7 @@ func (m *Call) CloneVT() *Call {
 	r.CommitDeadline = m.CommitDeadline
 	r.ClockId = m.ClockId
 	r.AttemptDeadline = m.AttemptDeadline
+	r.SupportsPartitions = m.SupportsPartitions
 	r.ReportSpan = m.ReportSpan
 	r.SendTime = m.SendTime
 	r.AllowFollower = m.AllowFollower
@@ -261,6 +262,9 @@ func (this *Call) EqualVT(that *Call) bool {
 	if this.Zone != that.Zone {
 		return false
 	}
+	if this.SupportsPartitions != that.SupportsPartitions {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -410,6 +414,18 @@ func (m *Call) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.SupportsPartitions {
+		i--
+		if m.SupportsPartitions {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
 	}
 	if len(m.Zone) > 0 {
 		i -= len(m.Zone)
@@ -1046,6 +1062,9 @@ func (m *Call) SizeVT() (n int) {
 	l = len(m.Zone)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.SupportsPartitions {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1901,6 +1920,26 @@ func (m *Call) UnmarshalVT(dAtA []byte) error {
 			}
 			m.Zone = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SupportsPartitions", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SupportsPartitions = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

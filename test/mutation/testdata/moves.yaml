@@ -154,8 +154,8 @@ MovesOverlap:
 
 FollowerReadsSpanOfOtherCell:
   package: internal/cell
-  original: 'record := state.FindOwned(call.Key.Start()) if record == nil { call.result = c.newRedirect'
-  replacement: 'record := state.FindRecord(call.Key); if record == nil { call.result = c.newRedirect'
+  original: 'record := c.findOwnedRecord(state, call)'
+  replacement: 'record := state.FindRecord(call.getPosition()); if record == nil { call.result = c.newRedirect(state, call.getPosition()) }'
   verify: --faults=move
   violation: valid-results
 

@@ -175,6 +175,10 @@ func (a restoreAttempt) restoreFrom(
 		return nil, err
 	}
 	defer earlier.Close()
+	if earlier.Ownership.IsSplit(a.order.Key) {
+		return nil, fmt.Errorf("%s is %w: the bucket was split into partitions then",
+			backup.FormatTime(a.order.TargetTime), backup.ErrNotRestorable)
+	}
 	restore, found, err := index.NewBucketRestore(earlier, a.order)
 	switch {
 	case err != nil:
