@@ -64,7 +64,7 @@ func (c *Client) UpdateObjectLocation(ctx context.Context, request *cellindexv1.
 	return response.GetUpdateObjectLocation(), err
 }
 
-// CreateBucket creates an empty, unversioned bucket.
+// CreateBucket creates an empty bucket, which is unversioned unless it has Object Lock.
 func (c *Client) CreateBucket(ctx context.Context, request *cellindexv1.CreateBucketRequest) (*cellindexv1.CreateBucketResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetCreateBucket(), err
@@ -98,6 +98,30 @@ func (c *Client) GetBucketUsage(ctx context.Context, request *cellindexv1.GetBuc
 func (c *Client) ListBuckets(ctx context.Context, request *cellindexv1.ListBucketsRequest) (*cellindexv1.ListBucketsResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())
 	return response.GetListBuckets(), err
+}
+
+// PutObjectLockConfiguration enables Object Lock for good, and sets the default retention. Versioning must be enabled.
+func (c *Client) PutObjectLockConfiguration(ctx context.Context, request *cellindexv1.PutObjectLockConfigurationRequest) (*cellindexv1.PutObjectLockConfigurationResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetPutObjectLockConfiguration(), err
+}
+
+// GetObjectLockConfiguration reports whether a bucket has Object Lock, and its default retention.
+func (c *Client) GetObjectLockConfiguration(ctx context.Context, request *cellindexv1.GetObjectLockConfigurationRequest) (*cellindexv1.GetObjectLockConfigurationResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetGetObjectLockConfiguration(), err
+}
+
+// PutObjectRetention replaces the retention of one version. GetObject returns it.
+func (c *Client) PutObjectRetention(ctx context.Context, request *cellindexv1.PutObjectRetentionRequest) (*cellindexv1.PutObjectRetentionResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetPutObjectRetention(), err
+}
+
+// PutObjectLegalHold sets or releases the legal hold of one version. GetObject returns it.
+func (c *Client) PutObjectLegalHold(ctx context.Context, request *cellindexv1.PutObjectLegalHoldRequest) (*cellindexv1.PutObjectLegalHoldResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetPutObjectLegalHold(), err
 }
 
 // CreateMultipartUpload opens an upload, which GetObject and the object listings do not see.

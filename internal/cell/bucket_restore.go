@@ -23,6 +23,7 @@ const (
 // BucketRestorer returns buckets to earlier states during one term.
 type BucketRestorer struct {
 	cell          *Cell
+	clocks        *voterClocks
 	proposeEntry  proposeFunc
 	newWriteScope func(routing.Key, *ownership.Record) index.Scope
 }
@@ -69,7 +70,32 @@ func (r BucketRestorer) PlanRestore(
 		return nil, err
 	}
 	defer view.Close()
-	return countRestoreChanges(ctx, restore, view, func(index.VersionRestore) error { return nil })
+	if err := r.setMajorityTime(restore); err != nil {
+		return nil, err
+	}
+	plan := &cellindexv1.BucketRestorePlan{}
+	return plan, restore.ScanChanges(ctx, view, func(change index.VersionRestore) error {
+		countRestoreChanges(plan, change)
+		return nil
+	})
+}
+
+// setMajorityTime lets restore change the versions whose retention has ended. It precedes the first change.
+func (r BucketRestorer) setMajorityTime(restore *index.BucketRestore) error {
+	view, err := r.openView(restore.Key)
+	if err != nil {
+		return err
+	}
+	defer view.Close()
+	if needsClocks, err := restore.NeedsClocks(view); err != nil || !needsClocks {
+		return err
+	}
+	reading := r.clocks.waitForReading()
+	if reading == nil {
+		return errClocksUnavailable
+	}
+	restore.MajorityTime = reading.getMajorityTime()
+	return nil
 }
 
 // StartRestore applies restore in many log entries. If it fails with the reason WRONG_CELL
@@ -93,8 +119,12 @@ func (r BucketRestorer) StartRestore(
 func (r BucketRestorer) ContinueRestore(
 	ctx context.Context, restore *index.BucketRestore, initial kv.Reader,
 ) (*cellindexv1.BucketRestorePlan, error) {
-	writer := restoreWriter{restorer: r, restore: restore}
-	plan, err := countRestoreChanges(ctx, restore, initial, func(change index.VersionRestore) error {
+	if err := r.setMajorityTime(restore); err != nil {
+		return nil, err
+	}
+	plan := &cellindexv1.BucketRestorePlan{}
+	writer := restoreWriter{restorer: r, restore: restore, plan: plan}
+	err := restore.ScanChanges(ctx, initial, func(change index.VersionRestore) error {
 		return writer.addChange(ctx, change)
 	})
 	if err != nil {
@@ -155,19 +185,24 @@ func waitForRestoreStep(ctx context.Context, proposal *Proposal) error {
 	return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, err.Error())
 }
 
-func countRestoreChanges(
-	ctx context.Context, restore *index.BucketRestore, view kv.Reader, visit func(index.VersionRestore) error,
-) (*cellindexv1.BucketRestorePlan, error) {
-	plan := &cellindexv1.BucketRestorePlan{}
-	return plan, restore.ScanChanges(ctx, view, func(change index.VersionRestore) error {
+func countRestoreChanges(plan *cellindexv1.BucketRestorePlan, changes ...index.VersionRestore) {
+	for _, change := range changes {
+		if change.IsLocked {
+			plan.LockedVersionCount++
+			continue
+		}
 		if change.IsInsertion() {
 			plan.RestoredVersionCount++
 		}
 		if change.IsRemoval {
 			plan.RemovedVersionCount++
 		}
-		return visit(change)
-	})
+	}
+}
+
+type pendingRestoreStep struct {
+	proposal *Proposal
+	changes  []index.VersionRestore
 }
 
 // restoreWriter groups changes into steps, of which it keeps a few in flight.
@@ -176,7 +211,9 @@ type restoreWriter struct {
 	restore     *index.BucketRestore
 	changes     []index.VersionRestore
 	changesSize int
-	pending     []*Proposal
+	pending     []pendingRestoreStep
+	// plan counts the changes of the applied steps.
+	plan *cellindexv1.BucketRestorePlan
 }
 
 func (w *restoreWriter) addChange(ctx context.Context, change index.VersionRestore) error {
@@ -188,15 +225,17 @@ func (w *restoreWriter) addChange(ctx context.Context, change index.VersionResto
 }
 
 func (w *restoreWriter) proposeStep() {
-	w.pending = append(w.pending, w.restorer.proposeStep(w.restore, index.RestoreStep{Changes: w.changes}))
+	proposal := w.restorer.proposeStep(w.restore, index.RestoreStep{Changes: w.changes})
+	w.pending = append(w.pending, pendingRestoreStep{proposal, w.changes})
 	w.changes, w.changesSize = nil, 0
 }
 
 func (w *restoreWriter) waitForSteps(ctx context.Context, maxPendingCount int) error {
 	for ; len(w.pending) > maxPendingCount; w.pending = w.pending[1:] {
-		if err := waitForRestoreStep(ctx, w.pending[0]); err != nil {
+		if err := waitForRestoreStep(ctx, w.pending[0].proposal); err != nil {
 			return err
 		}
+		countRestoreChanges(w.plan, w.pending[0].changes...)
 	}
 	return nil
 }

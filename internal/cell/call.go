@@ -47,6 +47,8 @@ type Call struct {
 	entryTime time.Duration
 	// lookahead is set for a mutation that is evaluated again after a long scan.
 	lookahead *index.Lookahead
+	// clockReading is set once a mutation has used the clocks of the voters.
+	clockReading *clockReading
 	// garbagePage is set while a FetchGarbage awaits its garbageDelivery.
 	garbagePage *index.GarbagePage
 	arrival     readArrival

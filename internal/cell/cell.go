@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/replica"
@@ -27,6 +28,8 @@ type Config struct {
 	IsAnyDiskFull func() bool
 	// WallClock supplies displayed times and the floor of new IDs. It orders nothing.
 	WallClock func() time.Time
+	// ReadWallClock returns the WallClock of a member's node. Only Object Lock uses it.
+	ReadWallClock func(context.Context, *peerpb.Member) (time.Time, error)
 	// PeriodicEntries is shared by the cells of a node. Nil means no limit.
 	PeriodicEntries *EntryLimiter
 	// Lead, if set, runs for each term in which the replica leads. It must

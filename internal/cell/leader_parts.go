@@ -18,6 +18,7 @@ type leaderParts struct {
 	Contents    *ContentScanner
 	statistics  *statistics
 	migrator    *migrator
+	clocks      *voterClocks
 }
 
 // proposeFunc is the type of Leader.proposeEntry.
@@ -30,7 +31,9 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 	}
 	retention.initialize(settings, loggedTime)
 	contents := &ContentScanner{store: store, getOwnership: l.applied.Load, readClock: l.readClock}
+	clocks := &voterClocks{config: &l.cell.config, term: l.term, getReplica: l.getReplica}
 	return leaderParts{
+		clocks:    clocks,
 		Retention: retention,
 		Limiter: &ReleaseLimiter{
 			retention: retention, proposeEntry: l.proposeEntry, getOwnership: l.applied.Load, readClock: l.readClock,
@@ -40,8 +43,10 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 			config: &l.cell.config, proposeEntry: l.proposeEntry, getReplica: l.getReplica,
 			getReleasedTime: l.GetReleasedTime,
 		},
-		Restorer: BucketRestorer{cell: l.cell, proposeEntry: l.proposeEntry, newWriteScope: l.newWriteScope},
-		Moves:    &MoveReader{store: store, proposeEntry: l.proposeEntry, getReplica: l.getReplica, startTask: l.Go},
+		Restorer: BucketRestorer{
+			cell: l.cell, clocks: clocks, proposeEntry: l.proposeEntry, newWriteScope: l.newWriteScope,
+		},
+		Moves: &MoveReader{store: store, proposeEntry: l.proposeEntry, getReplica: l.getReplica, startTask: l.Go},
 		Stager: &BatchStager{
 			config: &l.cell.config, log: l, getReplica: l.getReplica, newDiskFullError: l.cell.newDiskFullError,
 		},

@@ -75,7 +75,7 @@ func (m *mutation) Evaluate(transaction kv.Transaction) error {
 	if m.result.Error != nil {
 		return nil
 	}
-	if err := m.executeFirstAttempt(transaction, entry, scope); err != nil || m.result.Error == errNeedsLookahead {
+	if err := m.executeFirstAttempt(transaction, entry, scope); err != nil || m.needsRepetition() {
 		return err
 	}
 	return keeper.retainFirstResult(match.Identity)
@@ -84,14 +84,22 @@ func (m *mutation) Evaluate(transaction kv.Transaction) error {
 // executeFirstAttempt writes the effects of m and sets its result.
 func (m *mutation) executeFirstAttempt(transaction kv.Transaction, entry *entry, scope index.Scope) error {
 	scope.Lookahead, m.lookahead = m.lookahead, nil
-	scope.Revision = index.Revision(entry.sequence)
+	scope.Revision, scope.Clocks = index.Revision(entry.sequence), m
 	entry.buckets.RecordMutation(scope.Revision, m.Key, m.Request)
 	response, err := entry.evaluator.Evaluate(transaction, scope, m.Request)
 	if longScan, isLong := errors.AsType[*index.LongScanError](err); isLong {
 		m.lookahead, m.result.Error = longScan.Lookahead, errNeedsLookahead
 		return nil
 	}
+	if errors.Is(err, index.ErrNeedsClocks) {
+		m.result.Error = errNeedsClocks
+		return nil
+	}
 	return m.result.setOutcome(response, err)
+}
+
+func (m *mutation) needsRepetition() bool {
+	return m.result.Error == errNeedsLookahead || m.result.Error == errNeedsClocks
 }
 
 func (m *mutation) Complete(err error) {
@@ -106,6 +114,8 @@ func (m *mutation) Complete(err error) {
 		m.leader.waitForFence(call)
 	case errNeedsLookahead:
 		m.cell.continueInBackground(call, call.submitWithLookahead)
+	case errNeedsClocks:
+		call.submitWithClocks()
 	default:
 		call.complete()
 	}

@@ -30,6 +30,7 @@ func newBucketRestoreCommand(env *environment) *cobra.Command {
 		Long: `Give a bucket, also a deleted one, the versions and delete markers that it had at
 --time. Later versions are removed; a restore to a later time brings them back. The
 bucket serves meanwhile, and shows a mix of both states until the command ends.
+A version under a retention or legal hold stays as it is.
 
 Without --confirm, the command prints its plan, changes nothing and exits 3. It also
 exits 3 if the time is not restorable. Ctrl-C does not stop a confirmed restore.`,
@@ -69,6 +70,9 @@ func restoreBucket(ctx context.Context, env *environment, request *cellindexv1.R
 		format = "Restored %s: brought back %d versions and removed %d."
 	}
 	summary := fmt.Sprintf(format, subject, plan.RestoredVersionCount, plan.RemovedVersionCount)
+	if plan.LockedVersionCount > 0 {
+		summary += fmt.Sprintf(" Object Lock keeps %d other versions as they are.", plan.LockedVersionCount)
+	}
 	if err := printResult(env, plan, printLine(summary)); err != nil || plan.Applied {
 		return err
 	}

@@ -22,6 +22,7 @@ func newCommands(env *environment) []*cobra.Command {
 			newBucketListCommand(env),
 			newBucketLocateCommand(env),
 			newBucketVersioningCommand(env),
+			newBucketObjectLockCommand(env),
 			newBucketUsageCommand(env),
 			newBucketMoveCommand(env),
 			newBucketRestoreCommand(env),
@@ -35,6 +36,8 @@ func newCommands(env *environment) []*cobra.Command {
 			newObjectDeleteCommand(env),
 			newObjectListCommand(env),
 			newObjectUpdateLocationCommand(env),
+			newObjectRetentionCommand(env),
+			newObjectLegalHoldCommand(env),
 		),
 
 		// Operating a region.

@@ -45,5 +45,6 @@ selects an entry to remove. Deleting a key that does not exist succeeds.`,
 		newOptionalIntegerSetter(&request.IfMatchLastModifiedMs))
 	flags.Func("if-match-write-id", "Delete only if the version has the write `ID` that object get prints",
 		newOptionalIntegerSetter(&request.IfMatchWriteId))
+	addBypassFlag(command, &request.BypassGovernance)
 	return command
 }

@@ -54,6 +54,12 @@ func buildObjectTable(object *cellindexv1.Object) table {
 		{"Storage class:", system.GetStorageClass()},
 		{"Owner:", system.GetOwner()},
 	}
+	if retention := object.Retention; retention != nil {
+		rows.addRow("Retention:", formatObjectRetention(retention))
+	}
+	if object.LegalHold {
+		rows.addRow("Legal hold:", "on")
+	}
 	if object.PartCount > 0 {
 		rows.addRow("Parts:", fmt.Sprint(object.PartCount))
 	}

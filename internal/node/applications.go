@@ -26,6 +26,7 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		IsAnyDiskFull:   environment.IsAnyDiskFull,
 		PeriodicEntries: n.periodicEntries,
 		WallClock:       n.config.WallClock,
+		ReadWallClock:   n.newWallClockReader(environment.Cell),
 		Lead:            func(ctx context.Context, leader *cell.Leader) { n.leadCell(ctx, leader, environment.Store) },
 	})}
 }

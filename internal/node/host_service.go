@@ -23,6 +23,7 @@ type hostService struct {
 	*markwitness.Server
 	*liveness.Prober
 	*diskspace.Monitor
+	wallClockServer
 }
 
 func (n *Node) openHostService(peers *gossip.PeerTable) {
@@ -46,5 +47,7 @@ func (n *Node) openHostService(peers *gossip.PeerTable) {
 		Server:  &markwitness.Server{Directory: n.directory, Marks: witnessedMarks},
 		Prober:  &liveness.Prober{Directory: n.directory, Pool: n.pool, Peers: peers, ListPeers: n.host.ListPeers},
 		Monitor: n.disk,
+
+		wallClockServer: wallClockServer{n.directory, n.config.WallClock},
 	}
 }

@@ -399,6 +399,7 @@ func (m *BucketRestorePlan) CloneVT() *BucketRestorePlan {
 	r.RestoredVersionCount = m.RestoredVersionCount
 	r.RemovedVersionCount = m.RemovedVersionCount
 	r.Applied = m.Applied
+	r.LockedVersionCount = m.LockedVersionCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -977,6 +978,9 @@ func (this *BucketRestorePlan) EqualVT(that *BucketRestorePlan) bool {
 		return false
 	}
 	if this.Applied != that.Applied {
+		return false
+	}
+	if this.LockedVersionCount != that.LockedVersionCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2224,6 +2228,11 @@ func (m *BucketRestorePlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LockedVersionCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockedVersionCount))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Applied {
 		i--
 		if m.Applied {
@@ -2712,6 +2721,9 @@ func (m *BucketRestorePlan) SizeVT() (n int) {
 	}
 	if m.Applied {
 		n += 2
+	}
+	if m.LockedVersionCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockedVersionCount))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5833,6 +5845,25 @@ func (m *BucketRestorePlan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Applied = bool(v != 0)
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LockedVersionCount", wireType)
+			}
+			m.LockedVersionCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.LockedVersionCount |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -146,8 +146,10 @@ type BucketConfiguration struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Each change from protocol version 5 gets a higher one than the bucket name has ever had. It is 0 before a
 	// bucket's first. An import ignores it.
-	Revision      uint64            `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
-	Versioning    Bucket_Versioning `protobuf:"varint,2,opt,name=versioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"versioning,omitempty"`
+	Revision   uint64            `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	Versioning Bucket_Versioning `protobuf:"varint,2,opt,name=versioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"versioning,omitempty"`
+	// No restore or import disables it.
+	ObjectLock    *ObjectLockConfiguration `protobuf:"bytes,3,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -194,6 +196,13 @@ func (x *BucketConfiguration) GetVersioning() Bucket_Versioning {
 		return x.Versioning
 	}
 	return Bucket_UNVERSIONED
+}
+
+func (x *BucketConfiguration) GetObjectLock() *ObjectLockConfiguration {
+	if x != nil {
+		return x.ObjectLock
+	}
+	return nil
 }
 
 // KeyRange holds the object keys from start up to, but not including, end.
@@ -258,9 +267,11 @@ type CreateBucketRequest struct {
 	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
 	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// Must be empty: the cell assigns the ID.
-	BucketId      string `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	BucketId string `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	// Also enables versioning.
+	ObjectLockEnabled bool `protobuf:"varint,6,opt,name=object_lock_enabled,json=objectLockEnabled,proto3" json:"object_lock_enabled,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *CreateBucketRequest) Reset() {
@@ -333,6 +344,13 @@ func (x *CreateBucketRequest) GetBucketId() string {
 		return x.BucketId
 	}
 	return ""
+}
+
+func (x *CreateBucketRequest) GetObjectLockEnabled() bool {
+	if x != nil {
+		return x.ObjectLockEnabled
+	}
+	return false
 }
 
 type CreateBucketResponse struct {
@@ -1127,7 +1145,7 @@ var File_api_cellindex_v1_bucket_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/bucket.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\xdf\x01\n" +
+	"\x1dapi/cellindex/v1/bucket.proto\x12\fcellindex.v1\x1a\"api/cellindex/v1/object_lock.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xdf\x01\n" +
 	"\x06Bucket\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1b\n" +
 	"\tbucket_id\x18\x02 \x01(\tR\bbucketId\x12?\n" +
@@ -1139,15 +1157,17 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"Versioning\x12\x0f\n" +
 	"\vUNVERSIONED\x10\x00\x12\v\n" +
 	"\aENABLED\x10\x01\x12\r\n" +
-	"\tSUSPENDED\x10\x02\"r\n" +
+	"\tSUSPENDED\x10\x02\"\xba\x01\n" +
 	"\x13BucketConfiguration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12?\n" +
 	"\n" +
 	"versioning\x18\x02 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
-	"versioning\"2\n" +
+	"versioning\x12F\n" +
+	"\vobject_lock\x18\x03 \x01(\v2%.cellindex.v1.ObjectLockConfigurationR\n" +
+	"objectLock\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
-	"\x03end\x18\x02 \x01(\tR\x03end\"\xcb\x01\n" +
+	"\x03end\x18\x02 \x01(\tR\x03end\"\xfb\x01\n" +
 	"\x13CreateBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -1156,7 +1176,8 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
-	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\"3\n" +
+	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12.\n" +
+	"\x13object_lock_enabled\x18\x06 \x01(\bR\x11objectLockEnabled\"3\n" +
 	"\x14CreateBucketResponse\x12\x1b\n" +
 	"\tbucket_id\x18\x01 \x01(\tR\bbucketId\"\xcb\x01\n" +
 	"\x13DeleteBucketRequest\x12\x18\n" +
@@ -1255,21 +1276,23 @@ var file_api_cellindex_v1_bucket_proto_goTypes = []any{
 	(*GetBucketUsageResponse)(nil),      // 13: cellindex.v1.GetBucketUsageResponse
 	(*ListBucketsRequest)(nil),          // 14: cellindex.v1.ListBucketsRequest
 	(*ListBucketsResponse)(nil),         // 15: cellindex.v1.ListBucketsResponse
-	(*Span)(nil),                        // 16: cellindex.v1.Span
+	(*ObjectLockConfiguration)(nil),     // 16: cellindex.v1.ObjectLockConfiguration
+	(*Span)(nil),                        // 17: cellindex.v1.Span
 }
 var file_api_cellindex_v1_bucket_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Bucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
 	0,  // 1: cellindex.v1.BucketConfiguration.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	1,  // 2: cellindex.v1.GetBucketResponse.bucket:type_name -> cellindex.v1.Bucket
-	3,  // 3: cellindex.v1.GetBucketUsageResponse.partition:type_name -> cellindex.v1.KeyRange
-	16, // 4: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
-	1,  // 5: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
-	16, // 6: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
-	7,  // [7:7] is the sub-list for method output_type
-	7,  // [7:7] is the sub-list for method input_type
-	7,  // [7:7] is the sub-list for extension type_name
-	7,  // [7:7] is the sub-list for extension extendee
-	0,  // [0:7] is the sub-list for field type_name
+	16, // 2: cellindex.v1.BucketConfiguration.object_lock:type_name -> cellindex.v1.ObjectLockConfiguration
+	1,  // 3: cellindex.v1.GetBucketResponse.bucket:type_name -> cellindex.v1.Bucket
+	3,  // 4: cellindex.v1.GetBucketUsageResponse.partition:type_name -> cellindex.v1.KeyRange
+	17, // 5: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
+	1,  // 6: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
+	17, // 7: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
+	8,  // [8:8] is the sub-list for method output_type
+	8,  // [8:8] is the sub-list for method input_type
+	8,  // [8:8] is the sub-list for extension type_name
+	8,  // [8:8] is the sub-list for extension extendee
+	0,  // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bucket_proto_init() }
@@ -1277,6 +1300,7 @@ func file_api_cellindex_v1_bucket_proto_init() {
 	if File_api_cellindex_v1_bucket_proto != nil {
 		return
 	}
+	file_api_cellindex_v1_object_lock_proto_init()
 	file_api_cellindex_v1_routing_proto_init()
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -234,7 +234,10 @@ func (x *ObjectVersion) GetLineNumber() int64 {
 // ExtendedAttributes holds further attributes of a version or delete marker. The index stores
 // it whole, and keeps it through tagging, relocation, restore, export and import.
 type ExtendedAttributes struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in Object. An import that has one needs a configuration with Object Lock.
+	Retention     *ObjectRetention `protobuf:"bytes,1,opt,name=retention,proto3" json:"retention,omitempty"`
+	LegalHold     bool             `protobuf:"varint,2,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -267,6 +270,20 @@ func (x *ExtendedAttributes) ProtoReflect() protoreflect.Message {
 // Deprecated: Use ExtendedAttributes.ProtoReflect.Descriptor instead.
 func (*ExtendedAttributes) Descriptor() ([]byte, []int) {
 	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ExtendedAttributes) GetRetention() *ObjectRetention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *ExtendedAttributes) GetLegalHold() bool {
+	if x != nil {
+		return x.LegalHold
+	}
+	return false
 }
 
 type ExportBucketRequest struct {
@@ -869,7 +886,7 @@ var File_api_cellindex_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/cellindex/v1/bulk.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\x1a\x1dapi/cellindex/v1/object.proto\"\x86\b\n" +
+	"\x1bapi/cellindex/v1/bulk.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\"\x86\b\n" +
 	"\rObjectVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -899,8 +916,11 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
 	"_is_latestB\x17\n" +
-	"\x15_bucket_version_count\"\x14\n" +
-	"\x12ExtendedAttributes\"[\n" +
+	"\x15_bucket_version_count\"p\n" +
+	"\x12ExtendedAttributes\x12;\n" +
+	"\tretention\x18\x01 \x01(\v2\x1d.cellindex.v1.ObjectRetentionR\tretention\x12\x1d\n" +
+	"\n" +
+	"legal_hold\x18\x02 \x01(\bR\tlegalHold\"[\n" +
 	"\x13ExportBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
@@ -986,7 +1006,8 @@ var file_api_cellindex_v1_bulk_proto_goTypes = []any{
 	(*Part)(nil),                 // 13: cellindex.v1.Part
 	(Bucket_Versioning)(0),       // 14: cellindex.v1.Bucket.Versioning
 	(*BucketConfiguration)(nil),  // 15: cellindex.v1.BucketConfiguration
-	(*Error)(nil),                // 16: cellindex.v1.Error
+	(*ObjectRetention)(nil),      // 16: cellindex.v1.ObjectRetention
+	(*Error)(nil),                // 17: cellindex.v1.Error
 }
 var file_api_cellindex_v1_bulk_proto_depIdxs = []int32{
 	11, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
@@ -996,26 +1017,27 @@ var file_api_cellindex_v1_bulk_proto_depIdxs = []int32{
 	1,  // 4: cellindex.v1.ObjectVersion.extended_attributes:type_name -> cellindex.v1.ExtendedAttributes
 	14, // 5: cellindex.v1.ObjectVersion.bucket_versioning:type_name -> cellindex.v1.Bucket.Versioning
 	15, // 6: cellindex.v1.ObjectVersion.bucket_configuration:type_name -> cellindex.v1.BucketConfiguration
-	0,  // 7: cellindex.v1.ExportBucketResponse.versions:type_name -> cellindex.v1.ObjectVersion
-	14, // 8: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	15, // 9: cellindex.v1.ExportBucketResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
-	14, // 10: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	0,  // 11: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
-	5,  // 12: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
-	15, // 13: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
-	7,  // 14: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
-	16, // 15: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
-	2,  // 16: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
-	4,  // 17: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
-	8,  // 18: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
-	3,  // 19: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
-	6,  // 20: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
-	9,  // 21: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 7: cellindex.v1.ExtendedAttributes.retention:type_name -> cellindex.v1.ObjectRetention
+	0,  // 8: cellindex.v1.ExportBucketResponse.versions:type_name -> cellindex.v1.ObjectVersion
+	14, // 9: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	15, // 10: cellindex.v1.ExportBucketResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
+	14, // 11: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	0,  // 12: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
+	5,  // 13: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
+	15, // 14: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
+	7,  // 15: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
+	17, // 16: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
+	2,  // 17: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
+	4,  // 18: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
+	8,  // 19: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
+	3,  // 20: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
+	6,  // 21: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
+	9,  // 22: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bulk_proto_init() }
@@ -1026,6 +1048,7 @@ func file_api_cellindex_v1_bulk_proto_init() {
 	file_api_cellindex_v1_bucket_proto_init()
 	file_api_cellindex_v1_error_proto_init()
 	file_api_cellindex_v1_object_proto_init()
+	file_api_cellindex_v1_object_lock_proto_init()
 	file_api_cellindex_v1_bulk_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_cellindex_v1_bulk_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}

@@ -3,7 +3,7 @@
 package cellindexv1
 
 // MethodCount is the number of methods of the IndexService.
-const MethodCount = 24
+const MethodCount = 28
 
 // MethodIndex returns the index of r's method in IndexService_ServiceDesc.Methods, or -1 if r has no body.
 func (r *Request) MethodIndex() int {
@@ -38,24 +38,32 @@ func (r *Request) MethodIndex() int {
 		return 13
 	case *Request_ListBuckets:
 		return 14
-	case *Request_CreateMultipartUpload:
+	case *Request_PutObjectLockConfiguration:
 		return 15
-	case *Request_UploadPart:
+	case *Request_GetObjectLockConfiguration:
 		return 16
-	case *Request_CompleteMultipartUpload:
+	case *Request_PutObjectRetention:
 		return 17
-	case *Request_AbortMultipartUpload:
+	case *Request_PutObjectLegalHold:
 		return 18
-	case *Request_ListParts:
+	case *Request_CreateMultipartUpload:
 		return 19
-	case *Request_ListMultipartUploads:
+	case *Request_UploadPart:
 		return 20
-	case *Request_FetchGarbage:
+	case *Request_CompleteMultipartUpload:
 		return 21
-	case *Request_AcknowledgeGarbage:
+	case *Request_AbortMultipartUpload:
 		return 22
-	case *Request_ResolveLocation:
+	case *Request_ListParts:
 		return 23
+	case *Request_ListMultipartUploads:
+		return 24
+	case *Request_FetchGarbage:
+		return 25
+	case *Request_AcknowledgeGarbage:
+		return 26
+	case *Request_ResolveLocation:
+		return 27
 	}
 	return -1
 }
@@ -93,6 +101,14 @@ func (r *Request) Message() RequestBody {
 		return body.GetBucketUsage
 	case *Request_ListBuckets:
 		return body.ListBuckets
+	case *Request_PutObjectLockConfiguration:
+		return body.PutObjectLockConfiguration
+	case *Request_GetObjectLockConfiguration:
+		return body.GetObjectLockConfiguration
+	case *Request_PutObjectRetention:
+		return body.PutObjectRetention
+	case *Request_PutObjectLegalHold:
+		return body.PutObjectLegalHold
 	case *Request_CreateMultipartUpload:
 		return body.CreateMultipartUpload
 	case *Request_UploadPart:
@@ -148,6 +164,14 @@ func (r *Request) Account() string {
 		return body.GetBucketUsage.GetAccount()
 	case *Request_ListBuckets:
 		return body.ListBuckets.GetAccount()
+	case *Request_PutObjectLockConfiguration:
+		return body.PutObjectLockConfiguration.GetAccount()
+	case *Request_GetObjectLockConfiguration:
+		return body.GetObjectLockConfiguration.GetAccount()
+	case *Request_PutObjectRetention:
+		return body.PutObjectRetention.GetAccount()
+	case *Request_PutObjectLegalHold:
+		return body.PutObjectLegalHold.GetAccount()
 	case *Request_CreateMultipartUpload:
 		return body.CreateMultipartUpload.GetAccount()
 	case *Request_UploadPart:
@@ -197,6 +221,14 @@ func (r *Request) Bucket() string {
 		return body.PutBucketVersioning.GetBucket()
 	case *Request_GetBucketUsage:
 		return body.GetBucketUsage.GetBucket()
+	case *Request_PutObjectLockConfiguration:
+		return body.PutObjectLockConfiguration.GetBucket()
+	case *Request_GetObjectLockConfiguration:
+		return body.GetObjectLockConfiguration.GetBucket()
+	case *Request_PutObjectRetention:
+		return body.PutObjectRetention.GetBucket()
+	case *Request_PutObjectLegalHold:
+		return body.PutObjectLegalHold.GetBucket()
 	case *Request_CreateMultipartUpload:
 		return body.CreateMultipartUpload.GetBucket()
 	case *Request_UploadPart:
@@ -248,6 +280,12 @@ func (r *Request) IsMutation() bool {
 		return true
 	case *Request_PutBucketVersioning:
 		return true
+	case *Request_PutObjectLockConfiguration:
+		return true
+	case *Request_PutObjectRetention:
+		return true
+	case *Request_PutObjectLegalHold:
+		return true
 	case *Request_CreateMultipartUpload:
 		return true
 	case *Request_UploadPart:
@@ -281,6 +319,12 @@ func (r *Request) BucketID() string {
 		return body.DeleteBucket.GetBucketId()
 	case *Request_PutBucketVersioning:
 		return body.PutBucketVersioning.GetBucketId()
+	case *Request_PutObjectLockConfiguration:
+		return body.PutObjectLockConfiguration.GetBucketId()
+	case *Request_PutObjectRetention:
+		return body.PutObjectRetention.GetBucketId()
+	case *Request_PutObjectLegalHold:
+		return body.PutObjectLegalHold.GetBucketId()
 	case *Request_CreateMultipartUpload:
 		return body.CreateMultipartUpload.GetBucketId()
 	case *Request_UploadPart:
@@ -318,6 +362,15 @@ func (r *Request) getMutationFields() mutationFields {
 		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
 	case *Request_PutBucketVersioning:
 		m := body.PutBucketVersioning
+		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
+	case *Request_PutObjectLockConfiguration:
+		m := body.PutObjectLockConfiguration
+		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
+	case *Request_PutObjectRetention:
+		m := body.PutObjectRetention
+		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
+	case *Request_PutObjectLegalHold:
+		m := body.PutObjectLegalHold
 		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
 	case *Request_CreateMultipartUpload:
 		m := body.CreateMultipartUpload
@@ -459,6 +512,46 @@ func (m *ListBucketsRequest) Envelope() *Request { return &Request{Body: &Reques
 
 // Envelope returns a Response that refers to m.
 func (m *ListBucketsResponse) Envelope() *Response { return &Response{Body: &Response_ListBuckets{m}} }
+
+// Envelope implements RequestBody.
+func (m *PutObjectLockConfigurationRequest) Envelope() *Request {
+	return &Request{Body: &Request_PutObjectLockConfiguration{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *PutObjectLockConfigurationResponse) Envelope() *Response {
+	return &Response{Body: &Response_PutObjectLockConfiguration{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *GetObjectLockConfigurationRequest) Envelope() *Request {
+	return &Request{Body: &Request_GetObjectLockConfiguration{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *GetObjectLockConfigurationResponse) Envelope() *Response {
+	return &Response{Body: &Response_GetObjectLockConfiguration{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *PutObjectRetentionRequest) Envelope() *Request {
+	return &Request{Body: &Request_PutObjectRetention{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *PutObjectRetentionResponse) Envelope() *Response {
+	return &Response{Body: &Response_PutObjectRetention{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *PutObjectLegalHoldRequest) Envelope() *Request {
+	return &Request{Body: &Request_PutObjectLegalHold{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *PutObjectLegalHoldResponse) Envelope() *Response {
+	return &Response{Body: &Response_PutObjectLegalHold{m}}
+}
 
 // Envelope implements RequestBody.
 func (m *CreateMultipartUploadRequest) Envelope() *Request {

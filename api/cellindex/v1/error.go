@@ -39,6 +39,8 @@ var reasonClasses = map[Error_Reason]reasonClass{
 	Error_ENTITY_TOO_SMALL:            {codes.InvalidArgument, Error_REJECTED},
 	Error_ROUTING_KEY_COLLISION:       {codes.AlreadyExists, Error_REJECTED},
 	Error_LOCATION_COLLECTED:          {codes.FailedPrecondition, Error_REJECTED},
+	Error_OBJECT_LOCKED:               {codes.FailedPrecondition, Error_REJECTED},
+	Error_INVALID_BUCKET_STATE:        {codes.FailedPrecondition, Error_REJECTED},
 
 	Error_NOT_LEADER:             {codes.Unavailable, Error_NOT_APPLIED},
 	Error_WRONG_CELL:             {codes.Unavailable, Error_NOT_APPLIED},

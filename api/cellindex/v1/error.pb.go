@@ -52,6 +52,10 @@ const (
 	Error_ROUTING_KEY_COLLISION Error_Reason = 31
 	// FetchGarbage has delivered the offered location, so its bytes may be gone.
 	Error_LOCATION_COLLECTED Error_Reason = 32
+	// A retention or a legal hold protects the version.
+	Error_OBJECT_LOCKED Error_Reason = 33
+	// The call needs Object Lock or versioning, or would suspend versioning under Object Lock.
+	Error_INVALID_BUCKET_STATE Error_Reason = 34
 	// Failures of the region. They say nothing about the bucket's contents.
 	Error_NOT_LEADER             Error_Reason = 40
 	Error_WRONG_CELL             Error_Reason = 41
@@ -93,6 +97,8 @@ var (
 		30: "ENTITY_TOO_SMALL",
 		31: "ROUTING_KEY_COLLISION",
 		32: "LOCATION_COLLECTED",
+		33: "OBJECT_LOCKED",
+		34: "INVALID_BUCKET_STATE",
 		40: "NOT_LEADER",
 		41: "WRONG_CELL",
 		42: "MOVING",
@@ -129,6 +135,8 @@ var (
 		"ENTITY_TOO_SMALL":            30,
 		"ROUTING_KEY_COLLISION":       31,
 		"LOCATION_COLLECTED":          32,
+		"OBJECT_LOCKED":               33,
+		"INVALID_BUCKET_STATE":        34,
 		"NOT_LEADER":                  40,
 		"WRONG_CELL":                  41,
 		"MOVING":                      42,
@@ -324,7 +332,7 @@ var File_api_cellindex_v1_error_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/error.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\x9f\b\n" +
+	"\x1capi/cellindex/v1/error.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\xcc\b\n" +
 	"\x05Error\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.cellindex.v1.Error.ReasonR\x06reason\x125\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1b.cellindex.v1.Error.OutcomeR\aoutcome\x12\x18\n" +
@@ -333,7 +341,7 @@ const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12#\n" +
 	"\rdelete_marker\x18\x06 \x01(\bR\fdeleteMarker\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\a \x01(\tR\tversionId\"\xc9\x05\n" +
+	"version_id\x18\a \x01(\tR\tversionId\"\xf6\x05\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10INVALID_ARGUMENT\x10\x01\x12\x17\n" +
@@ -357,7 +365,9 @@ const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\fINVALID_PART\x10\x1d\x12\x14\n" +
 	"\x10ENTITY_TOO_SMALL\x10\x1e\x12\x19\n" +
 	"\x15ROUTING_KEY_COLLISION\x10\x1f\x12\x16\n" +
-	"\x12LOCATION_COLLECTED\x10 \x12\x0e\n" +
+	"\x12LOCATION_COLLECTED\x10 \x12\x11\n" +
+	"\rOBJECT_LOCKED\x10!\x12\x18\n" +
+	"\x14INVALID_BUCKET_STATE\x10\"\x12\x0e\n" +
 	"\n" +
 	"NOT_LEADER\x10(\x12\x0e\n" +
 	"\n" +

@@ -50,6 +50,10 @@ type Request struct {
 	//	*Request_AcknowledgeGarbage
 	//	*Request_ResolveLocation
 	//	*Request_UpdateObjectLocation
+	//	*Request_PutObjectLockConfiguration
+	//	*Request_GetObjectLockConfiguration
+	//	*Request_PutObjectRetention
+	//	*Request_PutObjectLegalHold
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -308,6 +312,42 @@ func (x *Request) GetUpdateObjectLocation() *UpdateObjectLocationRequest {
 	return nil
 }
 
+func (x *Request) GetPutObjectLockConfiguration() *PutObjectLockConfigurationRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_PutObjectLockConfiguration); ok {
+			return x.PutObjectLockConfiguration
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetObjectLockConfiguration() *GetObjectLockConfigurationRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetObjectLockConfiguration); ok {
+			return x.GetObjectLockConfiguration
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetPutObjectRetention() *PutObjectRetentionRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_PutObjectRetention); ok {
+			return x.PutObjectRetention
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetPutObjectLegalHold() *PutObjectLegalHoldRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_PutObjectLegalHold); ok {
+			return x.PutObjectLegalHold
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -408,6 +448,22 @@ type Request_UpdateObjectLocation struct {
 	UpdateObjectLocation *UpdateObjectLocationRequest `protobuf:"bytes,24,opt,name=update_object_location,json=updateObjectLocation,proto3,oneof"`
 }
 
+type Request_PutObjectLockConfiguration struct {
+	PutObjectLockConfiguration *PutObjectLockConfigurationRequest `protobuf:"bytes,25,opt,name=put_object_lock_configuration,json=putObjectLockConfiguration,proto3,oneof"`
+}
+
+type Request_GetObjectLockConfiguration struct {
+	GetObjectLockConfiguration *GetObjectLockConfigurationRequest `protobuf:"bytes,26,opt,name=get_object_lock_configuration,json=getObjectLockConfiguration,proto3,oneof"`
+}
+
+type Request_PutObjectRetention struct {
+	PutObjectRetention *PutObjectRetentionRequest `protobuf:"bytes,27,opt,name=put_object_retention,json=putObjectRetention,proto3,oneof"`
+}
+
+type Request_PutObjectLegalHold struct {
+	PutObjectLegalHold *PutObjectLegalHoldRequest `protobuf:"bytes,28,opt,name=put_object_legal_hold,json=putObjectLegalHold,proto3,oneof"`
+}
+
 func (*Request_GetObject) isRequest_Body() {}
 
 func (*Request_PutObject) isRequest_Body() {}
@@ -456,6 +512,14 @@ func (*Request_ResolveLocation) isRequest_Body() {}
 
 func (*Request_UpdateObjectLocation) isRequest_Body() {}
 
+func (*Request_PutObjectLockConfiguration) isRequest_Body() {}
+
+func (*Request_GetObjectLockConfiguration) isRequest_Body() {}
+
+func (*Request_PutObjectRetention) isRequest_Body() {}
+
+func (*Request_PutObjectLegalHold) isRequest_Body() {}
+
 // Response holds the response of any IndexService method.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -485,6 +549,10 @@ type Response struct {
 	//	*Response_AcknowledgeGarbage
 	//	*Response_ResolveLocation
 	//	*Response_UpdateObjectLocation
+	//	*Response_PutObjectLockConfiguration
+	//	*Response_GetObjectLockConfiguration
+	//	*Response_PutObjectRetention
+	//	*Response_PutObjectLegalHold
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -743,6 +811,42 @@ func (x *Response) GetUpdateObjectLocation() *UpdateObjectLocationResponse {
 	return nil
 }
 
+func (x *Response) GetPutObjectLockConfiguration() *PutObjectLockConfigurationResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_PutObjectLockConfiguration); ok {
+			return x.PutObjectLockConfiguration
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetGetObjectLockConfiguration() *GetObjectLockConfigurationResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_GetObjectLockConfiguration); ok {
+			return x.GetObjectLockConfiguration
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetPutObjectRetention() *PutObjectRetentionResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_PutObjectRetention); ok {
+			return x.PutObjectRetention
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetPutObjectLegalHold() *PutObjectLegalHoldResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_PutObjectLegalHold); ok {
+			return x.PutObjectLegalHold
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -843,6 +947,22 @@ type Response_UpdateObjectLocation struct {
 	UpdateObjectLocation *UpdateObjectLocationResponse `protobuf:"bytes,24,opt,name=update_object_location,json=updateObjectLocation,proto3,oneof"`
 }
 
+type Response_PutObjectLockConfiguration struct {
+	PutObjectLockConfiguration *PutObjectLockConfigurationResponse `protobuf:"bytes,25,opt,name=put_object_lock_configuration,json=putObjectLockConfiguration,proto3,oneof"`
+}
+
+type Response_GetObjectLockConfiguration struct {
+	GetObjectLockConfiguration *GetObjectLockConfigurationResponse `protobuf:"bytes,26,opt,name=get_object_lock_configuration,json=getObjectLockConfiguration,proto3,oneof"`
+}
+
+type Response_PutObjectRetention struct {
+	PutObjectRetention *PutObjectRetentionResponse `protobuf:"bytes,27,opt,name=put_object_retention,json=putObjectRetention,proto3,oneof"`
+}
+
+type Response_PutObjectLegalHold struct {
+	PutObjectLegalHold *PutObjectLegalHoldResponse `protobuf:"bytes,28,opt,name=put_object_legal_hold,json=putObjectLegalHold,proto3,oneof"`
+}
+
 func (*Response_GetObject) isResponse_Body() {}
 
 func (*Response_PutObject) isResponse_Body() {}
@@ -891,11 +1011,19 @@ func (*Response_ResolveLocation) isResponse_Body() {}
 
 func (*Response_UpdateObjectLocation) isResponse_Body() {}
 
+func (*Response_PutObjectLockConfiguration) isResponse_Body() {}
+
+func (*Response_GetObjectLockConfiguration) isResponse_Body() {}
+
+func (*Response_PutObjectRetention) isResponse_Body() {}
+
+func (*Response_PutObjectLegalHold) isResponse_Body() {}
+
 var File_api_cellindex_v1_index_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/index.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/garbage.proto\x1a api/cellindex/v1/multipart.proto\x1a\x1dapi/cellindex/v1/object.proto\"\xc2\x0f\n" +
+	"\x1capi/cellindex/v1/index.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/garbage.proto\x1a api/cellindex/v1/multipart.proto\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\"\xe9\x12\n" +
 	"\aRequest\x12?\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x1e.cellindex.v1.GetObjectRequestH\x00R\tgetObject\x12?\n" +
@@ -926,8 +1054,12 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\rfetch_garbage\x18\x15 \x01(\v2!.cellindex.v1.FetchGarbageRequestH\x00R\ffetchGarbage\x12Z\n" +
 	"\x13acknowledge_garbage\x18\x16 \x01(\v2'.cellindex.v1.AcknowledgeGarbageRequestH\x00R\x12acknowledgeGarbage\x12Q\n" +
 	"\x10resolve_location\x18\x17 \x01(\v2$.cellindex.v1.ResolveLocationRequestH\x00R\x0fresolveLocation\x12a\n" +
-	"\x16update_object_location\x18\x18 \x01(\v2).cellindex.v1.UpdateObjectLocationRequestH\x00R\x14updateObjectLocationB\x06\n" +
-	"\x04body\"\xdb\x0f\n" +
+	"\x16update_object_location\x18\x18 \x01(\v2).cellindex.v1.UpdateObjectLocationRequestH\x00R\x14updateObjectLocation\x12t\n" +
+	"\x1dput_object_lock_configuration\x18\x19 \x01(\v2/.cellindex.v1.PutObjectLockConfigurationRequestH\x00R\x1aputObjectLockConfiguration\x12t\n" +
+	"\x1dget_object_lock_configuration\x18\x1a \x01(\v2/.cellindex.v1.GetObjectLockConfigurationRequestH\x00R\x1agetObjectLockConfiguration\x12[\n" +
+	"\x14put_object_retention\x18\x1b \x01(\v2'.cellindex.v1.PutObjectRetentionRequestH\x00R\x12putObjectRetention\x12\\\n" +
+	"\x15put_object_legal_hold\x18\x1c \x01(\v2'.cellindex.v1.PutObjectLegalHoldRequestH\x00R\x12putObjectLegalHoldB\x06\n" +
+	"\x04body\"\x86\x13\n" +
 	"\bResponse\x12@\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x1f.cellindex.v1.GetObjectResponseH\x00R\tgetObject\x12@\n" +
@@ -958,8 +1090,12 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\rfetch_garbage\x18\x15 \x01(\v2\".cellindex.v1.FetchGarbageResponseH\x00R\ffetchGarbage\x12[\n" +
 	"\x13acknowledge_garbage\x18\x16 \x01(\v2(.cellindex.v1.AcknowledgeGarbageResponseH\x00R\x12acknowledgeGarbage\x12R\n" +
 	"\x10resolve_location\x18\x17 \x01(\v2%.cellindex.v1.ResolveLocationResponseH\x00R\x0fresolveLocation\x12b\n" +
-	"\x16update_object_location\x18\x18 \x01(\v2*.cellindex.v1.UpdateObjectLocationResponseH\x00R\x14updateObjectLocationB\x06\n" +
-	"\x04body2\xed\x11\n" +
+	"\x16update_object_location\x18\x18 \x01(\v2*.cellindex.v1.UpdateObjectLocationResponseH\x00R\x14updateObjectLocation\x12u\n" +
+	"\x1dput_object_lock_configuration\x18\x19 \x01(\v20.cellindex.v1.PutObjectLockConfigurationResponseH\x00R\x1aputObjectLockConfiguration\x12u\n" +
+	"\x1dget_object_lock_configuration\x18\x1a \x01(\v20.cellindex.v1.GetObjectLockConfigurationResponseH\x00R\x1agetObjectLockConfiguration\x12\\\n" +
+	"\x14put_object_retention\x18\x1b \x01(\v2(.cellindex.v1.PutObjectRetentionResponseH\x00R\x12putObjectRetention\x12]\n" +
+	"\x15put_object_legal_hold\x18\x1c \x01(\v2(.cellindex.v1.PutObjectLegalHoldResponseH\x00R\x12putObjectLegalHoldB\x06\n" +
+	"\x04body2\xc1\x15\n" +
 	"\fIndexService\x12L\n" +
 	"\tGetObject\x12\x1e.cellindex.v1.GetObjectRequest\x1a\x1f.cellindex.v1.GetObjectResponse\x12L\n" +
 	"\tPutObject\x12\x1e.cellindex.v1.PutObjectRequest\x1a\x1f.cellindex.v1.PutObjectResponse\x12U\n" +
@@ -975,7 +1111,11 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\tGetBucket\x12\x1e.cellindex.v1.GetBucketRequest\x1a\x1f.cellindex.v1.GetBucketResponse\x12j\n" +
 	"\x13PutBucketVersioning\x12(.cellindex.v1.PutBucketVersioningRequest\x1a).cellindex.v1.PutBucketVersioningResponse\x12[\n" +
 	"\x0eGetBucketUsage\x12#.cellindex.v1.GetBucketUsageRequest\x1a$.cellindex.v1.GetBucketUsageResponse\x12R\n" +
-	"\vListBuckets\x12 .cellindex.v1.ListBucketsRequest\x1a!.cellindex.v1.ListBucketsResponse\x12p\n" +
+	"\vListBuckets\x12 .cellindex.v1.ListBucketsRequest\x1a!.cellindex.v1.ListBucketsResponse\x12\x7f\n" +
+	"\x1aPutObjectLockConfiguration\x12/.cellindex.v1.PutObjectLockConfigurationRequest\x1a0.cellindex.v1.PutObjectLockConfigurationResponse\x12\x7f\n" +
+	"\x1aGetObjectLockConfiguration\x12/.cellindex.v1.GetObjectLockConfigurationRequest\x1a0.cellindex.v1.GetObjectLockConfigurationResponse\x12g\n" +
+	"\x12PutObjectRetention\x12'.cellindex.v1.PutObjectRetentionRequest\x1a(.cellindex.v1.PutObjectRetentionResponse\x12g\n" +
+	"\x12PutObjectLegalHold\x12'.cellindex.v1.PutObjectLegalHoldRequest\x1a(.cellindex.v1.PutObjectLegalHoldResponse\x12p\n" +
 	"\x15CreateMultipartUpload\x12*.cellindex.v1.CreateMultipartUploadRequest\x1a+.cellindex.v1.CreateMultipartUploadResponse\x12O\n" +
 	"\n" +
 	"UploadPart\x12\x1f.cellindex.v1.UploadPartRequest\x1a .cellindex.v1.UploadPartResponse\x12v\n" +
@@ -1001,56 +1141,64 @@ func file_api_cellindex_v1_index_proto_rawDescGZIP() []byte {
 
 var file_api_cellindex_v1_index_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
 var file_api_cellindex_v1_index_proto_goTypes = []any{
-	(*Request)(nil),                         // 0: cellindex.v1.Request
-	(*Response)(nil),                        // 1: cellindex.v1.Response
-	(*GetObjectRequest)(nil),                // 2: cellindex.v1.GetObjectRequest
-	(*PutObjectRequest)(nil),                // 3: cellindex.v1.PutObjectRequest
-	(*DeleteObjectRequest)(nil),             // 4: cellindex.v1.DeleteObjectRequest
-	(*ListObjectsRequest)(nil),              // 5: cellindex.v1.ListObjectsRequest
-	(*DeleteObjectsRequest)(nil),            // 6: cellindex.v1.DeleteObjectsRequest
-	(*ListObjectVersionsRequest)(nil),       // 7: cellindex.v1.ListObjectVersionsRequest
-	(*PutObjectTaggingRequest)(nil),         // 8: cellindex.v1.PutObjectTaggingRequest
-	(*GetObjectTaggingRequest)(nil),         // 9: cellindex.v1.GetObjectTaggingRequest
-	(*CreateBucketRequest)(nil),             // 10: cellindex.v1.CreateBucketRequest
-	(*DeleteBucketRequest)(nil),             // 11: cellindex.v1.DeleteBucketRequest
-	(*GetBucketRequest)(nil),                // 12: cellindex.v1.GetBucketRequest
-	(*PutBucketVersioningRequest)(nil),      // 13: cellindex.v1.PutBucketVersioningRequest
-	(*GetBucketUsageRequest)(nil),           // 14: cellindex.v1.GetBucketUsageRequest
-	(*ListBucketsRequest)(nil),              // 15: cellindex.v1.ListBucketsRequest
-	(*CreateMultipartUploadRequest)(nil),    // 16: cellindex.v1.CreateMultipartUploadRequest
-	(*UploadPartRequest)(nil),               // 17: cellindex.v1.UploadPartRequest
-	(*CompleteMultipartUploadRequest)(nil),  // 18: cellindex.v1.CompleteMultipartUploadRequest
-	(*AbortMultipartUploadRequest)(nil),     // 19: cellindex.v1.AbortMultipartUploadRequest
-	(*ListPartsRequest)(nil),                // 20: cellindex.v1.ListPartsRequest
-	(*ListMultipartUploadsRequest)(nil),     // 21: cellindex.v1.ListMultipartUploadsRequest
-	(*FetchGarbageRequest)(nil),             // 22: cellindex.v1.FetchGarbageRequest
-	(*AcknowledgeGarbageRequest)(nil),       // 23: cellindex.v1.AcknowledgeGarbageRequest
-	(*ResolveLocationRequest)(nil),          // 24: cellindex.v1.ResolveLocationRequest
-	(*UpdateObjectLocationRequest)(nil),     // 25: cellindex.v1.UpdateObjectLocationRequest
-	(*GetObjectResponse)(nil),               // 26: cellindex.v1.GetObjectResponse
-	(*PutObjectResponse)(nil),               // 27: cellindex.v1.PutObjectResponse
-	(*DeleteObjectResponse)(nil),            // 28: cellindex.v1.DeleteObjectResponse
-	(*ListObjectsResponse)(nil),             // 29: cellindex.v1.ListObjectsResponse
-	(*DeleteObjectsResponse)(nil),           // 30: cellindex.v1.DeleteObjectsResponse
-	(*ListObjectVersionsResponse)(nil),      // 31: cellindex.v1.ListObjectVersionsResponse
-	(*PutObjectTaggingResponse)(nil),        // 32: cellindex.v1.PutObjectTaggingResponse
-	(*GetObjectTaggingResponse)(nil),        // 33: cellindex.v1.GetObjectTaggingResponse
-	(*CreateBucketResponse)(nil),            // 34: cellindex.v1.CreateBucketResponse
-	(*DeleteBucketResponse)(nil),            // 35: cellindex.v1.DeleteBucketResponse
-	(*GetBucketResponse)(nil),               // 36: cellindex.v1.GetBucketResponse
-	(*PutBucketVersioningResponse)(nil),     // 37: cellindex.v1.PutBucketVersioningResponse
-	(*GetBucketUsageResponse)(nil),          // 38: cellindex.v1.GetBucketUsageResponse
-	(*ListBucketsResponse)(nil),             // 39: cellindex.v1.ListBucketsResponse
-	(*CreateMultipartUploadResponse)(nil),   // 40: cellindex.v1.CreateMultipartUploadResponse
-	(*UploadPartResponse)(nil),              // 41: cellindex.v1.UploadPartResponse
-	(*CompleteMultipartUploadResponse)(nil), // 42: cellindex.v1.CompleteMultipartUploadResponse
-	(*AbortMultipartUploadResponse)(nil),    // 43: cellindex.v1.AbortMultipartUploadResponse
-	(*ListPartsResponse)(nil),               // 44: cellindex.v1.ListPartsResponse
-	(*ListMultipartUploadsResponse)(nil),    // 45: cellindex.v1.ListMultipartUploadsResponse
-	(*FetchGarbageResponse)(nil),            // 46: cellindex.v1.FetchGarbageResponse
-	(*AcknowledgeGarbageResponse)(nil),      // 47: cellindex.v1.AcknowledgeGarbageResponse
-	(*ResolveLocationResponse)(nil),         // 48: cellindex.v1.ResolveLocationResponse
-	(*UpdateObjectLocationResponse)(nil),    // 49: cellindex.v1.UpdateObjectLocationResponse
+	(*Request)(nil),                            // 0: cellindex.v1.Request
+	(*Response)(nil),                           // 1: cellindex.v1.Response
+	(*GetObjectRequest)(nil),                   // 2: cellindex.v1.GetObjectRequest
+	(*PutObjectRequest)(nil),                   // 3: cellindex.v1.PutObjectRequest
+	(*DeleteObjectRequest)(nil),                // 4: cellindex.v1.DeleteObjectRequest
+	(*ListObjectsRequest)(nil),                 // 5: cellindex.v1.ListObjectsRequest
+	(*DeleteObjectsRequest)(nil),               // 6: cellindex.v1.DeleteObjectsRequest
+	(*ListObjectVersionsRequest)(nil),          // 7: cellindex.v1.ListObjectVersionsRequest
+	(*PutObjectTaggingRequest)(nil),            // 8: cellindex.v1.PutObjectTaggingRequest
+	(*GetObjectTaggingRequest)(nil),            // 9: cellindex.v1.GetObjectTaggingRequest
+	(*CreateBucketRequest)(nil),                // 10: cellindex.v1.CreateBucketRequest
+	(*DeleteBucketRequest)(nil),                // 11: cellindex.v1.DeleteBucketRequest
+	(*GetBucketRequest)(nil),                   // 12: cellindex.v1.GetBucketRequest
+	(*PutBucketVersioningRequest)(nil),         // 13: cellindex.v1.PutBucketVersioningRequest
+	(*GetBucketUsageRequest)(nil),              // 14: cellindex.v1.GetBucketUsageRequest
+	(*ListBucketsRequest)(nil),                 // 15: cellindex.v1.ListBucketsRequest
+	(*CreateMultipartUploadRequest)(nil),       // 16: cellindex.v1.CreateMultipartUploadRequest
+	(*UploadPartRequest)(nil),                  // 17: cellindex.v1.UploadPartRequest
+	(*CompleteMultipartUploadRequest)(nil),     // 18: cellindex.v1.CompleteMultipartUploadRequest
+	(*AbortMultipartUploadRequest)(nil),        // 19: cellindex.v1.AbortMultipartUploadRequest
+	(*ListPartsRequest)(nil),                   // 20: cellindex.v1.ListPartsRequest
+	(*ListMultipartUploadsRequest)(nil),        // 21: cellindex.v1.ListMultipartUploadsRequest
+	(*FetchGarbageRequest)(nil),                // 22: cellindex.v1.FetchGarbageRequest
+	(*AcknowledgeGarbageRequest)(nil),          // 23: cellindex.v1.AcknowledgeGarbageRequest
+	(*ResolveLocationRequest)(nil),             // 24: cellindex.v1.ResolveLocationRequest
+	(*UpdateObjectLocationRequest)(nil),        // 25: cellindex.v1.UpdateObjectLocationRequest
+	(*PutObjectLockConfigurationRequest)(nil),  // 26: cellindex.v1.PutObjectLockConfigurationRequest
+	(*GetObjectLockConfigurationRequest)(nil),  // 27: cellindex.v1.GetObjectLockConfigurationRequest
+	(*PutObjectRetentionRequest)(nil),          // 28: cellindex.v1.PutObjectRetentionRequest
+	(*PutObjectLegalHoldRequest)(nil),          // 29: cellindex.v1.PutObjectLegalHoldRequest
+	(*GetObjectResponse)(nil),                  // 30: cellindex.v1.GetObjectResponse
+	(*PutObjectResponse)(nil),                  // 31: cellindex.v1.PutObjectResponse
+	(*DeleteObjectResponse)(nil),               // 32: cellindex.v1.DeleteObjectResponse
+	(*ListObjectsResponse)(nil),                // 33: cellindex.v1.ListObjectsResponse
+	(*DeleteObjectsResponse)(nil),              // 34: cellindex.v1.DeleteObjectsResponse
+	(*ListObjectVersionsResponse)(nil),         // 35: cellindex.v1.ListObjectVersionsResponse
+	(*PutObjectTaggingResponse)(nil),           // 36: cellindex.v1.PutObjectTaggingResponse
+	(*GetObjectTaggingResponse)(nil),           // 37: cellindex.v1.GetObjectTaggingResponse
+	(*CreateBucketResponse)(nil),               // 38: cellindex.v1.CreateBucketResponse
+	(*DeleteBucketResponse)(nil),               // 39: cellindex.v1.DeleteBucketResponse
+	(*GetBucketResponse)(nil),                  // 40: cellindex.v1.GetBucketResponse
+	(*PutBucketVersioningResponse)(nil),        // 41: cellindex.v1.PutBucketVersioningResponse
+	(*GetBucketUsageResponse)(nil),             // 42: cellindex.v1.GetBucketUsageResponse
+	(*ListBucketsResponse)(nil),                // 43: cellindex.v1.ListBucketsResponse
+	(*CreateMultipartUploadResponse)(nil),      // 44: cellindex.v1.CreateMultipartUploadResponse
+	(*UploadPartResponse)(nil),                 // 45: cellindex.v1.UploadPartResponse
+	(*CompleteMultipartUploadResponse)(nil),    // 46: cellindex.v1.CompleteMultipartUploadResponse
+	(*AbortMultipartUploadResponse)(nil),       // 47: cellindex.v1.AbortMultipartUploadResponse
+	(*ListPartsResponse)(nil),                  // 48: cellindex.v1.ListPartsResponse
+	(*ListMultipartUploadsResponse)(nil),       // 49: cellindex.v1.ListMultipartUploadsResponse
+	(*FetchGarbageResponse)(nil),               // 50: cellindex.v1.FetchGarbageResponse
+	(*AcknowledgeGarbageResponse)(nil),         // 51: cellindex.v1.AcknowledgeGarbageResponse
+	(*ResolveLocationResponse)(nil),            // 52: cellindex.v1.ResolveLocationResponse
+	(*UpdateObjectLocationResponse)(nil),       // 53: cellindex.v1.UpdateObjectLocationResponse
+	(*PutObjectLockConfigurationResponse)(nil), // 54: cellindex.v1.PutObjectLockConfigurationResponse
+	(*GetObjectLockConfigurationResponse)(nil), // 55: cellindex.v1.GetObjectLockConfigurationResponse
+	(*PutObjectRetentionResponse)(nil),         // 56: cellindex.v1.PutObjectRetentionResponse
+	(*PutObjectLegalHoldResponse)(nil),         // 57: cellindex.v1.PutObjectLegalHoldResponse
 }
 var file_api_cellindex_v1_index_proto_depIdxs = []int32{
 	2,  // 0: cellindex.v1.Request.get_object:type_name -> cellindex.v1.GetObjectRequest
@@ -1077,83 +1225,99 @@ var file_api_cellindex_v1_index_proto_depIdxs = []int32{
 	23, // 21: cellindex.v1.Request.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageRequest
 	24, // 22: cellindex.v1.Request.resolve_location:type_name -> cellindex.v1.ResolveLocationRequest
 	25, // 23: cellindex.v1.Request.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationRequest
-	26, // 24: cellindex.v1.Response.get_object:type_name -> cellindex.v1.GetObjectResponse
-	27, // 25: cellindex.v1.Response.put_object:type_name -> cellindex.v1.PutObjectResponse
-	28, // 26: cellindex.v1.Response.delete_object:type_name -> cellindex.v1.DeleteObjectResponse
-	29, // 27: cellindex.v1.Response.list_objects:type_name -> cellindex.v1.ListObjectsResponse
-	30, // 28: cellindex.v1.Response.delete_objects:type_name -> cellindex.v1.DeleteObjectsResponse
-	31, // 29: cellindex.v1.Response.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsResponse
-	32, // 30: cellindex.v1.Response.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingResponse
-	33, // 31: cellindex.v1.Response.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingResponse
-	34, // 32: cellindex.v1.Response.create_bucket:type_name -> cellindex.v1.CreateBucketResponse
-	35, // 33: cellindex.v1.Response.delete_bucket:type_name -> cellindex.v1.DeleteBucketResponse
-	36, // 34: cellindex.v1.Response.get_bucket:type_name -> cellindex.v1.GetBucketResponse
-	37, // 35: cellindex.v1.Response.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningResponse
-	38, // 36: cellindex.v1.Response.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageResponse
-	39, // 37: cellindex.v1.Response.list_buckets:type_name -> cellindex.v1.ListBucketsResponse
-	40, // 38: cellindex.v1.Response.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadResponse
-	41, // 39: cellindex.v1.Response.upload_part:type_name -> cellindex.v1.UploadPartResponse
-	42, // 40: cellindex.v1.Response.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadResponse
-	43, // 41: cellindex.v1.Response.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadResponse
-	44, // 42: cellindex.v1.Response.list_parts:type_name -> cellindex.v1.ListPartsResponse
-	45, // 43: cellindex.v1.Response.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsResponse
-	46, // 44: cellindex.v1.Response.fetch_garbage:type_name -> cellindex.v1.FetchGarbageResponse
-	47, // 45: cellindex.v1.Response.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageResponse
-	48, // 46: cellindex.v1.Response.resolve_location:type_name -> cellindex.v1.ResolveLocationResponse
-	49, // 47: cellindex.v1.Response.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationResponse
-	2,  // 48: cellindex.v1.IndexService.GetObject:input_type -> cellindex.v1.GetObjectRequest
-	3,  // 49: cellindex.v1.IndexService.PutObject:input_type -> cellindex.v1.PutObjectRequest
-	4,  // 50: cellindex.v1.IndexService.DeleteObject:input_type -> cellindex.v1.DeleteObjectRequest
-	5,  // 51: cellindex.v1.IndexService.ListObjects:input_type -> cellindex.v1.ListObjectsRequest
-	6,  // 52: cellindex.v1.IndexService.DeleteObjects:input_type -> cellindex.v1.DeleteObjectsRequest
-	7,  // 53: cellindex.v1.IndexService.ListObjectVersions:input_type -> cellindex.v1.ListObjectVersionsRequest
-	8,  // 54: cellindex.v1.IndexService.PutObjectTagging:input_type -> cellindex.v1.PutObjectTaggingRequest
-	9,  // 55: cellindex.v1.IndexService.GetObjectTagging:input_type -> cellindex.v1.GetObjectTaggingRequest
-	25, // 56: cellindex.v1.IndexService.UpdateObjectLocation:input_type -> cellindex.v1.UpdateObjectLocationRequest
-	10, // 57: cellindex.v1.IndexService.CreateBucket:input_type -> cellindex.v1.CreateBucketRequest
-	11, // 58: cellindex.v1.IndexService.DeleteBucket:input_type -> cellindex.v1.DeleteBucketRequest
-	12, // 59: cellindex.v1.IndexService.GetBucket:input_type -> cellindex.v1.GetBucketRequest
-	13, // 60: cellindex.v1.IndexService.PutBucketVersioning:input_type -> cellindex.v1.PutBucketVersioningRequest
-	14, // 61: cellindex.v1.IndexService.GetBucketUsage:input_type -> cellindex.v1.GetBucketUsageRequest
-	15, // 62: cellindex.v1.IndexService.ListBuckets:input_type -> cellindex.v1.ListBucketsRequest
-	16, // 63: cellindex.v1.IndexService.CreateMultipartUpload:input_type -> cellindex.v1.CreateMultipartUploadRequest
-	17, // 64: cellindex.v1.IndexService.UploadPart:input_type -> cellindex.v1.UploadPartRequest
-	18, // 65: cellindex.v1.IndexService.CompleteMultipartUpload:input_type -> cellindex.v1.CompleteMultipartUploadRequest
-	19, // 66: cellindex.v1.IndexService.AbortMultipartUpload:input_type -> cellindex.v1.AbortMultipartUploadRequest
-	20, // 67: cellindex.v1.IndexService.ListParts:input_type -> cellindex.v1.ListPartsRequest
-	21, // 68: cellindex.v1.IndexService.ListMultipartUploads:input_type -> cellindex.v1.ListMultipartUploadsRequest
-	22, // 69: cellindex.v1.IndexService.FetchGarbage:input_type -> cellindex.v1.FetchGarbageRequest
-	23, // 70: cellindex.v1.IndexService.AcknowledgeGarbage:input_type -> cellindex.v1.AcknowledgeGarbageRequest
-	24, // 71: cellindex.v1.IndexService.ResolveLocation:input_type -> cellindex.v1.ResolveLocationRequest
-	26, // 72: cellindex.v1.IndexService.GetObject:output_type -> cellindex.v1.GetObjectResponse
-	27, // 73: cellindex.v1.IndexService.PutObject:output_type -> cellindex.v1.PutObjectResponse
-	28, // 74: cellindex.v1.IndexService.DeleteObject:output_type -> cellindex.v1.DeleteObjectResponse
-	29, // 75: cellindex.v1.IndexService.ListObjects:output_type -> cellindex.v1.ListObjectsResponse
-	30, // 76: cellindex.v1.IndexService.DeleteObjects:output_type -> cellindex.v1.DeleteObjectsResponse
-	31, // 77: cellindex.v1.IndexService.ListObjectVersions:output_type -> cellindex.v1.ListObjectVersionsResponse
-	32, // 78: cellindex.v1.IndexService.PutObjectTagging:output_type -> cellindex.v1.PutObjectTaggingResponse
-	33, // 79: cellindex.v1.IndexService.GetObjectTagging:output_type -> cellindex.v1.GetObjectTaggingResponse
-	49, // 80: cellindex.v1.IndexService.UpdateObjectLocation:output_type -> cellindex.v1.UpdateObjectLocationResponse
-	34, // 81: cellindex.v1.IndexService.CreateBucket:output_type -> cellindex.v1.CreateBucketResponse
-	35, // 82: cellindex.v1.IndexService.DeleteBucket:output_type -> cellindex.v1.DeleteBucketResponse
-	36, // 83: cellindex.v1.IndexService.GetBucket:output_type -> cellindex.v1.GetBucketResponse
-	37, // 84: cellindex.v1.IndexService.PutBucketVersioning:output_type -> cellindex.v1.PutBucketVersioningResponse
-	38, // 85: cellindex.v1.IndexService.GetBucketUsage:output_type -> cellindex.v1.GetBucketUsageResponse
-	39, // 86: cellindex.v1.IndexService.ListBuckets:output_type -> cellindex.v1.ListBucketsResponse
-	40, // 87: cellindex.v1.IndexService.CreateMultipartUpload:output_type -> cellindex.v1.CreateMultipartUploadResponse
-	41, // 88: cellindex.v1.IndexService.UploadPart:output_type -> cellindex.v1.UploadPartResponse
-	42, // 89: cellindex.v1.IndexService.CompleteMultipartUpload:output_type -> cellindex.v1.CompleteMultipartUploadResponse
-	43, // 90: cellindex.v1.IndexService.AbortMultipartUpload:output_type -> cellindex.v1.AbortMultipartUploadResponse
-	44, // 91: cellindex.v1.IndexService.ListParts:output_type -> cellindex.v1.ListPartsResponse
-	45, // 92: cellindex.v1.IndexService.ListMultipartUploads:output_type -> cellindex.v1.ListMultipartUploadsResponse
-	46, // 93: cellindex.v1.IndexService.FetchGarbage:output_type -> cellindex.v1.FetchGarbageResponse
-	47, // 94: cellindex.v1.IndexService.AcknowledgeGarbage:output_type -> cellindex.v1.AcknowledgeGarbageResponse
-	48, // 95: cellindex.v1.IndexService.ResolveLocation:output_type -> cellindex.v1.ResolveLocationResponse
-	72, // [72:96] is the sub-list for method output_type
-	48, // [48:72] is the sub-list for method input_type
-	48, // [48:48] is the sub-list for extension type_name
-	48, // [48:48] is the sub-list for extension extendee
-	0,  // [0:48] is the sub-list for field type_name
+	26, // 24: cellindex.v1.Request.put_object_lock_configuration:type_name -> cellindex.v1.PutObjectLockConfigurationRequest
+	27, // 25: cellindex.v1.Request.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationRequest
+	28, // 26: cellindex.v1.Request.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionRequest
+	29, // 27: cellindex.v1.Request.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldRequest
+	30, // 28: cellindex.v1.Response.get_object:type_name -> cellindex.v1.GetObjectResponse
+	31, // 29: cellindex.v1.Response.put_object:type_name -> cellindex.v1.PutObjectResponse
+	32, // 30: cellindex.v1.Response.delete_object:type_name -> cellindex.v1.DeleteObjectResponse
+	33, // 31: cellindex.v1.Response.list_objects:type_name -> cellindex.v1.ListObjectsResponse
+	34, // 32: cellindex.v1.Response.delete_objects:type_name -> cellindex.v1.DeleteObjectsResponse
+	35, // 33: cellindex.v1.Response.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsResponse
+	36, // 34: cellindex.v1.Response.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingResponse
+	37, // 35: cellindex.v1.Response.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingResponse
+	38, // 36: cellindex.v1.Response.create_bucket:type_name -> cellindex.v1.CreateBucketResponse
+	39, // 37: cellindex.v1.Response.delete_bucket:type_name -> cellindex.v1.DeleteBucketResponse
+	40, // 38: cellindex.v1.Response.get_bucket:type_name -> cellindex.v1.GetBucketResponse
+	41, // 39: cellindex.v1.Response.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningResponse
+	42, // 40: cellindex.v1.Response.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageResponse
+	43, // 41: cellindex.v1.Response.list_buckets:type_name -> cellindex.v1.ListBucketsResponse
+	44, // 42: cellindex.v1.Response.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadResponse
+	45, // 43: cellindex.v1.Response.upload_part:type_name -> cellindex.v1.UploadPartResponse
+	46, // 44: cellindex.v1.Response.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadResponse
+	47, // 45: cellindex.v1.Response.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadResponse
+	48, // 46: cellindex.v1.Response.list_parts:type_name -> cellindex.v1.ListPartsResponse
+	49, // 47: cellindex.v1.Response.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsResponse
+	50, // 48: cellindex.v1.Response.fetch_garbage:type_name -> cellindex.v1.FetchGarbageResponse
+	51, // 49: cellindex.v1.Response.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageResponse
+	52, // 50: cellindex.v1.Response.resolve_location:type_name -> cellindex.v1.ResolveLocationResponse
+	53, // 51: cellindex.v1.Response.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationResponse
+	54, // 52: cellindex.v1.Response.put_object_lock_configuration:type_name -> cellindex.v1.PutObjectLockConfigurationResponse
+	55, // 53: cellindex.v1.Response.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationResponse
+	56, // 54: cellindex.v1.Response.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionResponse
+	57, // 55: cellindex.v1.Response.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldResponse
+	2,  // 56: cellindex.v1.IndexService.GetObject:input_type -> cellindex.v1.GetObjectRequest
+	3,  // 57: cellindex.v1.IndexService.PutObject:input_type -> cellindex.v1.PutObjectRequest
+	4,  // 58: cellindex.v1.IndexService.DeleteObject:input_type -> cellindex.v1.DeleteObjectRequest
+	5,  // 59: cellindex.v1.IndexService.ListObjects:input_type -> cellindex.v1.ListObjectsRequest
+	6,  // 60: cellindex.v1.IndexService.DeleteObjects:input_type -> cellindex.v1.DeleteObjectsRequest
+	7,  // 61: cellindex.v1.IndexService.ListObjectVersions:input_type -> cellindex.v1.ListObjectVersionsRequest
+	8,  // 62: cellindex.v1.IndexService.PutObjectTagging:input_type -> cellindex.v1.PutObjectTaggingRequest
+	9,  // 63: cellindex.v1.IndexService.GetObjectTagging:input_type -> cellindex.v1.GetObjectTaggingRequest
+	25, // 64: cellindex.v1.IndexService.UpdateObjectLocation:input_type -> cellindex.v1.UpdateObjectLocationRequest
+	10, // 65: cellindex.v1.IndexService.CreateBucket:input_type -> cellindex.v1.CreateBucketRequest
+	11, // 66: cellindex.v1.IndexService.DeleteBucket:input_type -> cellindex.v1.DeleteBucketRequest
+	12, // 67: cellindex.v1.IndexService.GetBucket:input_type -> cellindex.v1.GetBucketRequest
+	13, // 68: cellindex.v1.IndexService.PutBucketVersioning:input_type -> cellindex.v1.PutBucketVersioningRequest
+	14, // 69: cellindex.v1.IndexService.GetBucketUsage:input_type -> cellindex.v1.GetBucketUsageRequest
+	15, // 70: cellindex.v1.IndexService.ListBuckets:input_type -> cellindex.v1.ListBucketsRequest
+	26, // 71: cellindex.v1.IndexService.PutObjectLockConfiguration:input_type -> cellindex.v1.PutObjectLockConfigurationRequest
+	27, // 72: cellindex.v1.IndexService.GetObjectLockConfiguration:input_type -> cellindex.v1.GetObjectLockConfigurationRequest
+	28, // 73: cellindex.v1.IndexService.PutObjectRetention:input_type -> cellindex.v1.PutObjectRetentionRequest
+	29, // 74: cellindex.v1.IndexService.PutObjectLegalHold:input_type -> cellindex.v1.PutObjectLegalHoldRequest
+	16, // 75: cellindex.v1.IndexService.CreateMultipartUpload:input_type -> cellindex.v1.CreateMultipartUploadRequest
+	17, // 76: cellindex.v1.IndexService.UploadPart:input_type -> cellindex.v1.UploadPartRequest
+	18, // 77: cellindex.v1.IndexService.CompleteMultipartUpload:input_type -> cellindex.v1.CompleteMultipartUploadRequest
+	19, // 78: cellindex.v1.IndexService.AbortMultipartUpload:input_type -> cellindex.v1.AbortMultipartUploadRequest
+	20, // 79: cellindex.v1.IndexService.ListParts:input_type -> cellindex.v1.ListPartsRequest
+	21, // 80: cellindex.v1.IndexService.ListMultipartUploads:input_type -> cellindex.v1.ListMultipartUploadsRequest
+	22, // 81: cellindex.v1.IndexService.FetchGarbage:input_type -> cellindex.v1.FetchGarbageRequest
+	23, // 82: cellindex.v1.IndexService.AcknowledgeGarbage:input_type -> cellindex.v1.AcknowledgeGarbageRequest
+	24, // 83: cellindex.v1.IndexService.ResolveLocation:input_type -> cellindex.v1.ResolveLocationRequest
+	30, // 84: cellindex.v1.IndexService.GetObject:output_type -> cellindex.v1.GetObjectResponse
+	31, // 85: cellindex.v1.IndexService.PutObject:output_type -> cellindex.v1.PutObjectResponse
+	32, // 86: cellindex.v1.IndexService.DeleteObject:output_type -> cellindex.v1.DeleteObjectResponse
+	33, // 87: cellindex.v1.IndexService.ListObjects:output_type -> cellindex.v1.ListObjectsResponse
+	34, // 88: cellindex.v1.IndexService.DeleteObjects:output_type -> cellindex.v1.DeleteObjectsResponse
+	35, // 89: cellindex.v1.IndexService.ListObjectVersions:output_type -> cellindex.v1.ListObjectVersionsResponse
+	36, // 90: cellindex.v1.IndexService.PutObjectTagging:output_type -> cellindex.v1.PutObjectTaggingResponse
+	37, // 91: cellindex.v1.IndexService.GetObjectTagging:output_type -> cellindex.v1.GetObjectTaggingResponse
+	53, // 92: cellindex.v1.IndexService.UpdateObjectLocation:output_type -> cellindex.v1.UpdateObjectLocationResponse
+	38, // 93: cellindex.v1.IndexService.CreateBucket:output_type -> cellindex.v1.CreateBucketResponse
+	39, // 94: cellindex.v1.IndexService.DeleteBucket:output_type -> cellindex.v1.DeleteBucketResponse
+	40, // 95: cellindex.v1.IndexService.GetBucket:output_type -> cellindex.v1.GetBucketResponse
+	41, // 96: cellindex.v1.IndexService.PutBucketVersioning:output_type -> cellindex.v1.PutBucketVersioningResponse
+	42, // 97: cellindex.v1.IndexService.GetBucketUsage:output_type -> cellindex.v1.GetBucketUsageResponse
+	43, // 98: cellindex.v1.IndexService.ListBuckets:output_type -> cellindex.v1.ListBucketsResponse
+	54, // 99: cellindex.v1.IndexService.PutObjectLockConfiguration:output_type -> cellindex.v1.PutObjectLockConfigurationResponse
+	55, // 100: cellindex.v1.IndexService.GetObjectLockConfiguration:output_type -> cellindex.v1.GetObjectLockConfigurationResponse
+	56, // 101: cellindex.v1.IndexService.PutObjectRetention:output_type -> cellindex.v1.PutObjectRetentionResponse
+	57, // 102: cellindex.v1.IndexService.PutObjectLegalHold:output_type -> cellindex.v1.PutObjectLegalHoldResponse
+	44, // 103: cellindex.v1.IndexService.CreateMultipartUpload:output_type -> cellindex.v1.CreateMultipartUploadResponse
+	45, // 104: cellindex.v1.IndexService.UploadPart:output_type -> cellindex.v1.UploadPartResponse
+	46, // 105: cellindex.v1.IndexService.CompleteMultipartUpload:output_type -> cellindex.v1.CompleteMultipartUploadResponse
+	47, // 106: cellindex.v1.IndexService.AbortMultipartUpload:output_type -> cellindex.v1.AbortMultipartUploadResponse
+	48, // 107: cellindex.v1.IndexService.ListParts:output_type -> cellindex.v1.ListPartsResponse
+	49, // 108: cellindex.v1.IndexService.ListMultipartUploads:output_type -> cellindex.v1.ListMultipartUploadsResponse
+	50, // 109: cellindex.v1.IndexService.FetchGarbage:output_type -> cellindex.v1.FetchGarbageResponse
+	51, // 110: cellindex.v1.IndexService.AcknowledgeGarbage:output_type -> cellindex.v1.AcknowledgeGarbageResponse
+	52, // 111: cellindex.v1.IndexService.ResolveLocation:output_type -> cellindex.v1.ResolveLocationResponse
+	84, // [84:112] is the sub-list for method output_type
+	56, // [56:84] is the sub-list for method input_type
+	56, // [56:56] is the sub-list for extension type_name
+	56, // [56:56] is the sub-list for extension extendee
+	0,  // [0:56] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_index_proto_init() }
@@ -1165,6 +1329,7 @@ func file_api_cellindex_v1_index_proto_init() {
 	file_api_cellindex_v1_garbage_proto_init()
 	file_api_cellindex_v1_multipart_proto_init()
 	file_api_cellindex_v1_object_proto_init()
+	file_api_cellindex_v1_object_lock_proto_init()
 	file_api_cellindex_v1_index_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_GetObject)(nil),
 		(*Request_PutObject)(nil),
@@ -1190,6 +1355,10 @@ func file_api_cellindex_v1_index_proto_init() {
 		(*Request_AcknowledgeGarbage)(nil),
 		(*Request_ResolveLocation)(nil),
 		(*Request_UpdateObjectLocation)(nil),
+		(*Request_PutObjectLockConfiguration)(nil),
+		(*Request_GetObjectLockConfiguration)(nil),
+		(*Request_PutObjectRetention)(nil),
+		(*Request_PutObjectLegalHold)(nil),
 	}
 	file_api_cellindex_v1_index_proto_msgTypes[1].OneofWrappers = []any{
 		(*Response_GetObject)(nil),
@@ -1216,6 +1385,10 @@ func file_api_cellindex_v1_index_proto_init() {
 		(*Response_AcknowledgeGarbage)(nil),
 		(*Response_ResolveLocation)(nil),
 		(*Response_UpdateObjectLocation)(nil),
+		(*Response_PutObjectLockConfiguration)(nil),
+		(*Response_GetObjectLockConfiguration)(nil),
+		(*Response_PutObjectRetention)(nil),
+		(*Response_PutObjectLegalHold)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -19,30 +19,34 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	IndexService_GetObject_FullMethodName               = "/cellindex.v1.IndexService/GetObject"
-	IndexService_PutObject_FullMethodName               = "/cellindex.v1.IndexService/PutObject"
-	IndexService_DeleteObject_FullMethodName            = "/cellindex.v1.IndexService/DeleteObject"
-	IndexService_ListObjects_FullMethodName             = "/cellindex.v1.IndexService/ListObjects"
-	IndexService_DeleteObjects_FullMethodName           = "/cellindex.v1.IndexService/DeleteObjects"
-	IndexService_ListObjectVersions_FullMethodName      = "/cellindex.v1.IndexService/ListObjectVersions"
-	IndexService_PutObjectTagging_FullMethodName        = "/cellindex.v1.IndexService/PutObjectTagging"
-	IndexService_GetObjectTagging_FullMethodName        = "/cellindex.v1.IndexService/GetObjectTagging"
-	IndexService_UpdateObjectLocation_FullMethodName    = "/cellindex.v1.IndexService/UpdateObjectLocation"
-	IndexService_CreateBucket_FullMethodName            = "/cellindex.v1.IndexService/CreateBucket"
-	IndexService_DeleteBucket_FullMethodName            = "/cellindex.v1.IndexService/DeleteBucket"
-	IndexService_GetBucket_FullMethodName               = "/cellindex.v1.IndexService/GetBucket"
-	IndexService_PutBucketVersioning_FullMethodName     = "/cellindex.v1.IndexService/PutBucketVersioning"
-	IndexService_GetBucketUsage_FullMethodName          = "/cellindex.v1.IndexService/GetBucketUsage"
-	IndexService_ListBuckets_FullMethodName             = "/cellindex.v1.IndexService/ListBuckets"
-	IndexService_CreateMultipartUpload_FullMethodName   = "/cellindex.v1.IndexService/CreateMultipartUpload"
-	IndexService_UploadPart_FullMethodName              = "/cellindex.v1.IndexService/UploadPart"
-	IndexService_CompleteMultipartUpload_FullMethodName = "/cellindex.v1.IndexService/CompleteMultipartUpload"
-	IndexService_AbortMultipartUpload_FullMethodName    = "/cellindex.v1.IndexService/AbortMultipartUpload"
-	IndexService_ListParts_FullMethodName               = "/cellindex.v1.IndexService/ListParts"
-	IndexService_ListMultipartUploads_FullMethodName    = "/cellindex.v1.IndexService/ListMultipartUploads"
-	IndexService_FetchGarbage_FullMethodName            = "/cellindex.v1.IndexService/FetchGarbage"
-	IndexService_AcknowledgeGarbage_FullMethodName      = "/cellindex.v1.IndexService/AcknowledgeGarbage"
-	IndexService_ResolveLocation_FullMethodName         = "/cellindex.v1.IndexService/ResolveLocation"
+	IndexService_GetObject_FullMethodName                  = "/cellindex.v1.IndexService/GetObject"
+	IndexService_PutObject_FullMethodName                  = "/cellindex.v1.IndexService/PutObject"
+	IndexService_DeleteObject_FullMethodName               = "/cellindex.v1.IndexService/DeleteObject"
+	IndexService_ListObjects_FullMethodName                = "/cellindex.v1.IndexService/ListObjects"
+	IndexService_DeleteObjects_FullMethodName              = "/cellindex.v1.IndexService/DeleteObjects"
+	IndexService_ListObjectVersions_FullMethodName         = "/cellindex.v1.IndexService/ListObjectVersions"
+	IndexService_PutObjectTagging_FullMethodName           = "/cellindex.v1.IndexService/PutObjectTagging"
+	IndexService_GetObjectTagging_FullMethodName           = "/cellindex.v1.IndexService/GetObjectTagging"
+	IndexService_UpdateObjectLocation_FullMethodName       = "/cellindex.v1.IndexService/UpdateObjectLocation"
+	IndexService_CreateBucket_FullMethodName               = "/cellindex.v1.IndexService/CreateBucket"
+	IndexService_DeleteBucket_FullMethodName               = "/cellindex.v1.IndexService/DeleteBucket"
+	IndexService_GetBucket_FullMethodName                  = "/cellindex.v1.IndexService/GetBucket"
+	IndexService_PutBucketVersioning_FullMethodName        = "/cellindex.v1.IndexService/PutBucketVersioning"
+	IndexService_GetBucketUsage_FullMethodName             = "/cellindex.v1.IndexService/GetBucketUsage"
+	IndexService_ListBuckets_FullMethodName                = "/cellindex.v1.IndexService/ListBuckets"
+	IndexService_PutObjectLockConfiguration_FullMethodName = "/cellindex.v1.IndexService/PutObjectLockConfiguration"
+	IndexService_GetObjectLockConfiguration_FullMethodName = "/cellindex.v1.IndexService/GetObjectLockConfiguration"
+	IndexService_PutObjectRetention_FullMethodName         = "/cellindex.v1.IndexService/PutObjectRetention"
+	IndexService_PutObjectLegalHold_FullMethodName         = "/cellindex.v1.IndexService/PutObjectLegalHold"
+	IndexService_CreateMultipartUpload_FullMethodName      = "/cellindex.v1.IndexService/CreateMultipartUpload"
+	IndexService_UploadPart_FullMethodName                 = "/cellindex.v1.IndexService/UploadPart"
+	IndexService_CompleteMultipartUpload_FullMethodName    = "/cellindex.v1.IndexService/CompleteMultipartUpload"
+	IndexService_AbortMultipartUpload_FullMethodName       = "/cellindex.v1.IndexService/AbortMultipartUpload"
+	IndexService_ListParts_FullMethodName                  = "/cellindex.v1.IndexService/ListParts"
+	IndexService_ListMultipartUploads_FullMethodName       = "/cellindex.v1.IndexService/ListMultipartUploads"
+	IndexService_FetchGarbage_FullMethodName               = "/cellindex.v1.IndexService/FetchGarbage"
+	IndexService_AcknowledgeGarbage_FullMethodName         = "/cellindex.v1.IndexService/AcknowledgeGarbage"
+	IndexService_ResolveLocation_FullMethodName            = "/cellindex.v1.IndexService/ResolveLocation"
 )
 
 // IndexServiceClient is the client API for IndexService service.
@@ -88,7 +92,7 @@ type IndexServiceClient interface {
 	// Replaces the location of a version, or of one of its parts, after the data
 	// plane has copied the bytes. The version keeps its IDs, ETag and time.
 	UpdateObjectLocation(ctx context.Context, in *UpdateObjectLocationRequest, opts ...grpc.CallOption) (*UpdateObjectLocationResponse, error)
-	// Creates an empty, unversioned bucket.
+	// Creates an empty bucket, which is unversioned unless it has Object Lock.
 	CreateBucket(ctx context.Context, in *CreateBucketRequest, opts ...grpc.CallOption) (*CreateBucketResponse, error)
 	// Deletes a bucket that has no version or delete marker, and aborts its uploads.
 	DeleteBucket(ctx context.Context, in *DeleteBucketRequest, opts ...grpc.CallOption) (*DeleteBucketResponse, error)
@@ -100,6 +104,14 @@ type IndexServiceClient interface {
 	GetBucketUsage(ctx context.Context, in *GetBucketUsageRequest, opts ...grpc.CallOption) (*GetBucketUsageResponse, error)
 	// Returns a page of one account's buckets.
 	ListBuckets(ctx context.Context, in *ListBucketsRequest, opts ...grpc.CallOption) (*ListBucketsResponse, error)
+	// Enables Object Lock for good, and sets the default retention. Versioning must be enabled.
+	PutObjectLockConfiguration(ctx context.Context, in *PutObjectLockConfigurationRequest, opts ...grpc.CallOption) (*PutObjectLockConfigurationResponse, error)
+	// Reports whether a bucket has Object Lock, and its default retention.
+	GetObjectLockConfiguration(ctx context.Context, in *GetObjectLockConfigurationRequest, opts ...grpc.CallOption) (*GetObjectLockConfigurationResponse, error)
+	// Replaces the retention of one version. GetObject returns it.
+	PutObjectRetention(ctx context.Context, in *PutObjectRetentionRequest, opts ...grpc.CallOption) (*PutObjectRetentionResponse, error)
+	// Sets or releases the legal hold of one version. GetObject returns it.
+	PutObjectLegalHold(ctx context.Context, in *PutObjectLegalHoldRequest, opts ...grpc.CallOption) (*PutObjectLegalHoldResponse, error)
 	// Opens an upload, which GetObject and the object listings do not see.
 	CreateMultipartUpload(ctx context.Context, in *CreateMultipartUploadRequest, opts ...grpc.CallOption) (*CreateMultipartUploadResponse, error)
 	// Adds or replaces one part of an open upload.
@@ -279,6 +291,46 @@ func (c *indexServiceClient) ListBuckets(ctx context.Context, in *ListBucketsReq
 	return out, nil
 }
 
+func (c *indexServiceClient) PutObjectLockConfiguration(ctx context.Context, in *PutObjectLockConfigurationRequest, opts ...grpc.CallOption) (*PutObjectLockConfigurationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PutObjectLockConfigurationResponse)
+	err := c.cc.Invoke(ctx, IndexService_PutObjectLockConfiguration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *indexServiceClient) GetObjectLockConfiguration(ctx context.Context, in *GetObjectLockConfigurationRequest, opts ...grpc.CallOption) (*GetObjectLockConfigurationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetObjectLockConfigurationResponse)
+	err := c.cc.Invoke(ctx, IndexService_GetObjectLockConfiguration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *indexServiceClient) PutObjectRetention(ctx context.Context, in *PutObjectRetentionRequest, opts ...grpc.CallOption) (*PutObjectRetentionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PutObjectRetentionResponse)
+	err := c.cc.Invoke(ctx, IndexService_PutObjectRetention_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *indexServiceClient) PutObjectLegalHold(ctx context.Context, in *PutObjectLegalHoldRequest, opts ...grpc.CallOption) (*PutObjectLegalHoldResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PutObjectLegalHoldResponse)
+	err := c.cc.Invoke(ctx, IndexService_PutObjectLegalHold_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *indexServiceClient) CreateMultipartUpload(ctx context.Context, in *CreateMultipartUploadRequest, opts ...grpc.CallOption) (*CreateMultipartUploadResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateMultipartUploadResponse)
@@ -412,7 +464,7 @@ type IndexServiceServer interface {
 	// Replaces the location of a version, or of one of its parts, after the data
 	// plane has copied the bytes. The version keeps its IDs, ETag and time.
 	UpdateObjectLocation(context.Context, *UpdateObjectLocationRequest) (*UpdateObjectLocationResponse, error)
-	// Creates an empty, unversioned bucket.
+	// Creates an empty bucket, which is unversioned unless it has Object Lock.
 	CreateBucket(context.Context, *CreateBucketRequest) (*CreateBucketResponse, error)
 	// Deletes a bucket that has no version or delete marker, and aborts its uploads.
 	DeleteBucket(context.Context, *DeleteBucketRequest) (*DeleteBucketResponse, error)
@@ -424,6 +476,14 @@ type IndexServiceServer interface {
 	GetBucketUsage(context.Context, *GetBucketUsageRequest) (*GetBucketUsageResponse, error)
 	// Returns a page of one account's buckets.
 	ListBuckets(context.Context, *ListBucketsRequest) (*ListBucketsResponse, error)
+	// Enables Object Lock for good, and sets the default retention. Versioning must be enabled.
+	PutObjectLockConfiguration(context.Context, *PutObjectLockConfigurationRequest) (*PutObjectLockConfigurationResponse, error)
+	// Reports whether a bucket has Object Lock, and its default retention.
+	GetObjectLockConfiguration(context.Context, *GetObjectLockConfigurationRequest) (*GetObjectLockConfigurationResponse, error)
+	// Replaces the retention of one version. GetObject returns it.
+	PutObjectRetention(context.Context, *PutObjectRetentionRequest) (*PutObjectRetentionResponse, error)
+	// Sets or releases the legal hold of one version. GetObject returns it.
+	PutObjectLegalHold(context.Context, *PutObjectLegalHoldRequest) (*PutObjectLegalHoldResponse, error)
 	// Opens an upload, which GetObject and the object listings do not see.
 	CreateMultipartUpload(context.Context, *CreateMultipartUploadRequest) (*CreateMultipartUploadResponse, error)
 	// Adds or replaces one part of an open upload.
@@ -497,6 +557,18 @@ func (UnimplementedIndexServiceServer) GetBucketUsage(context.Context, *GetBucke
 }
 func (UnimplementedIndexServiceServer) ListBuckets(context.Context, *ListBucketsRequest) (*ListBucketsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListBuckets not implemented")
+}
+func (UnimplementedIndexServiceServer) PutObjectLockConfiguration(context.Context, *PutObjectLockConfigurationRequest) (*PutObjectLockConfigurationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutObjectLockConfiguration not implemented")
+}
+func (UnimplementedIndexServiceServer) GetObjectLockConfiguration(context.Context, *GetObjectLockConfigurationRequest) (*GetObjectLockConfigurationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetObjectLockConfiguration not implemented")
+}
+func (UnimplementedIndexServiceServer) PutObjectRetention(context.Context, *PutObjectRetentionRequest) (*PutObjectRetentionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutObjectRetention not implemented")
+}
+func (UnimplementedIndexServiceServer) PutObjectLegalHold(context.Context, *PutObjectLegalHoldRequest) (*PutObjectLegalHoldResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutObjectLegalHold not implemented")
 }
 func (UnimplementedIndexServiceServer) CreateMultipartUpload(context.Context, *CreateMultipartUploadRequest) (*CreateMultipartUploadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateMultipartUpload not implemented")
@@ -816,6 +888,78 @@ func _IndexService_ListBuckets_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _IndexService_PutObjectLockConfiguration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutObjectLockConfigurationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).PutObjectLockConfiguration(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_PutObjectLockConfiguration_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).PutObjectLockConfiguration(ctx, req.(*PutObjectLockConfigurationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _IndexService_GetObjectLockConfiguration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetObjectLockConfigurationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).GetObjectLockConfiguration(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_GetObjectLockConfiguration_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).GetObjectLockConfiguration(ctx, req.(*GetObjectLockConfigurationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _IndexService_PutObjectRetention_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutObjectRetentionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).PutObjectRetention(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_PutObjectRetention_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).PutObjectRetention(ctx, req.(*PutObjectRetentionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _IndexService_PutObjectLegalHold_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutObjectLegalHoldRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).PutObjectLegalHold(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_PutObjectLegalHold_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).PutObjectLegalHold(ctx, req.(*PutObjectLegalHoldRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _IndexService_CreateMultipartUpload_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateMultipartUploadRequest)
 	if err := dec(in); err != nil {
@@ -1044,6 +1188,22 @@ var IndexService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListBuckets",
 			Handler:    _IndexService_ListBuckets_Handler,
+		},
+		{
+			MethodName: "PutObjectLockConfiguration",
+			Handler:    _IndexService_PutObjectLockConfiguration_Handler,
+		},
+		{
+			MethodName: "GetObjectLockConfiguration",
+			Handler:    _IndexService_GetObjectLockConfiguration_Handler,
+		},
+		{
+			MethodName: "PutObjectRetention",
+			Handler:    _IndexService_PutObjectRetention_Handler,
+		},
+		{
+			MethodName: "PutObjectLegalHold",
+			Handler:    _IndexService_PutObjectLegalHold_Handler,
 		},
 		{
 			MethodName: "CreateMultipartUpload",

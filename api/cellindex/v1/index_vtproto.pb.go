@@ -254,6 +254,42 @@ func (m *Request_UpdateObjectLocation) CloneVT() isRequest_Body {
 	return r
 }
 
+func (m *Request_PutObjectLockConfiguration) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_PutObjectLockConfiguration)(nil)
+	}
+	r := new(Request_PutObjectLockConfiguration)
+	r.PutObjectLockConfiguration = m.PutObjectLockConfiguration.CloneVT()
+	return r
+}
+
+func (m *Request_GetObjectLockConfiguration) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_GetObjectLockConfiguration)(nil)
+	}
+	r := new(Request_GetObjectLockConfiguration)
+	r.GetObjectLockConfiguration = m.GetObjectLockConfiguration.CloneVT()
+	return r
+}
+
+func (m *Request_PutObjectRetention) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_PutObjectRetention)(nil)
+	}
+	r := new(Request_PutObjectRetention)
+	r.PutObjectRetention = m.PutObjectRetention.CloneVT()
+	return r
+}
+
+func (m *Request_PutObjectLegalHold) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_PutObjectLegalHold)(nil)
+	}
+	r := new(Request_PutObjectLegalHold)
+	r.PutObjectLegalHold = m.PutObjectLegalHold.CloneVT()
+	return r
+}
+
 func (m *Response) CloneVT() *Response {
 	if m == nil {
 		return (*Response)(nil)
@@ -486,6 +522,42 @@ func (m *Response_UpdateObjectLocation) CloneVT() isResponse_Body {
 	}
 	r := new(Response_UpdateObjectLocation)
 	r.UpdateObjectLocation = m.UpdateObjectLocation.CloneVT()
+	return r
+}
+
+func (m *Response_PutObjectLockConfiguration) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_PutObjectLockConfiguration)(nil)
+	}
+	r := new(Response_PutObjectLockConfiguration)
+	r.PutObjectLockConfiguration = m.PutObjectLockConfiguration.CloneVT()
+	return r
+}
+
+func (m *Response_GetObjectLockConfiguration) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_GetObjectLockConfiguration)(nil)
+	}
+	r := new(Response_GetObjectLockConfiguration)
+	r.GetObjectLockConfiguration = m.GetObjectLockConfiguration.CloneVT()
+	return r
+}
+
+func (m *Response_PutObjectRetention) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_PutObjectRetention)(nil)
+	}
+	r := new(Response_PutObjectRetention)
+	r.PutObjectRetention = m.PutObjectRetention.CloneVT()
+	return r
+}
+
+func (m *Response_PutObjectLegalHold) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_PutObjectLegalHold)(nil)
+	}
+	r := new(Response_PutObjectLegalHold)
+	r.PutObjectLegalHold = m.PutObjectLegalHold.CloneVT()
 	return r
 }
 
@@ -1107,6 +1179,106 @@ func (this *Request_UpdateObjectLocation) EqualVT(thatIface isRequest_Body) bool
 		}
 		if q == nil {
 			q = &UpdateObjectLocationRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_PutObjectLockConfiguration) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_PutObjectLockConfiguration)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutObjectLockConfiguration, that.PutObjectLockConfiguration; p != q {
+		if p == nil {
+			p = &PutObjectLockConfigurationRequest{}
+		}
+		if q == nil {
+			q = &PutObjectLockConfigurationRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_GetObjectLockConfiguration) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_GetObjectLockConfiguration)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.GetObjectLockConfiguration, that.GetObjectLockConfiguration; p != q {
+		if p == nil {
+			p = &GetObjectLockConfigurationRequest{}
+		}
+		if q == nil {
+			q = &GetObjectLockConfigurationRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_PutObjectRetention) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_PutObjectRetention)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutObjectRetention, that.PutObjectRetention; p != q {
+		if p == nil {
+			p = &PutObjectRetentionRequest{}
+		}
+		if q == nil {
+			q = &PutObjectRetentionRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_PutObjectLegalHold) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_PutObjectLegalHold)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutObjectLegalHold, that.PutObjectLegalHold; p != q {
+		if p == nil {
+			p = &PutObjectLegalHoldRequest{}
+		}
+		if q == nil {
+			q = &PutObjectLegalHoldRequest{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -1741,6 +1913,106 @@ func (this *Response_UpdateObjectLocation) EqualVT(thatIface isResponse_Body) bo
 	return true
 }
 
+func (this *Response_PutObjectLockConfiguration) EqualVT(thatIface isResponse_Body) bool {
+	that, ok := thatIface.(*Response_PutObjectLockConfiguration)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutObjectLockConfiguration, that.PutObjectLockConfiguration; p != q {
+		if p == nil {
+			p = &PutObjectLockConfigurationResponse{}
+		}
+		if q == nil {
+			q = &PutObjectLockConfigurationResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response_GetObjectLockConfiguration) EqualVT(thatIface isResponse_Body) bool {
+	that, ok := thatIface.(*Response_GetObjectLockConfiguration)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.GetObjectLockConfiguration, that.GetObjectLockConfiguration; p != q {
+		if p == nil {
+			p = &GetObjectLockConfigurationResponse{}
+		}
+		if q == nil {
+			q = &GetObjectLockConfigurationResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response_PutObjectRetention) EqualVT(thatIface isResponse_Body) bool {
+	that, ok := thatIface.(*Response_PutObjectRetention)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutObjectRetention, that.PutObjectRetention; p != q {
+		if p == nil {
+			p = &PutObjectRetentionResponse{}
+		}
+		if q == nil {
+			q = &PutObjectRetentionResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response_PutObjectLegalHold) EqualVT(thatIface isResponse_Body) bool {
+	that, ok := thatIface.(*Response_PutObjectLegalHold)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutObjectLegalHold, that.PutObjectLegalHold; p != q {
+		if p == nil {
+			p = &PutObjectLegalHoldResponse{}
+		}
+		if q == nil {
+			q = &PutObjectLegalHoldResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (m *Request) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2254,6 +2526,90 @@ func (m *Request_UpdateObjectLocation) MarshalToSizedBufferVT(dAtA []byte) (int,
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xc2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_PutObjectLockConfiguration) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_PutObjectLockConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutObjectLockConfiguration != nil {
+		size, err := m.PutObjectLockConfiguration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_GetObjectLockConfiguration) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_GetObjectLockConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetObjectLockConfiguration != nil {
+		size, err := m.GetObjectLockConfiguration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_PutObjectRetention) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_PutObjectRetention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutObjectRetention != nil {
+		size, err := m.PutObjectRetention.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_PutObjectLegalHold) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_PutObjectLegalHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutObjectLegalHold != nil {
+		size, err := m.PutObjectLegalHold.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe2
 	}
 	return len(dAtA) - i, nil
 }
@@ -2773,6 +3129,90 @@ func (m *Response_UpdateObjectLocation) MarshalToSizedBufferVT(dAtA []byte) (int
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Response_PutObjectLockConfiguration) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_PutObjectLockConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutObjectLockConfiguration != nil {
+		size, err := m.PutObjectLockConfiguration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xca
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_GetObjectLockConfiguration) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_GetObjectLockConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetObjectLockConfiguration != nil {
+		size, err := m.GetObjectLockConfiguration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xd2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_PutObjectRetention) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_PutObjectRetention) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutObjectRetention != nil {
+		size, err := m.PutObjectRetention.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xda
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_PutObjectLegalHold) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_PutObjectLegalHold) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutObjectLegalHold != nil {
+		size, err := m.PutObjectLegalHold.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3074,6 +3514,54 @@ func (m *Request_UpdateObjectLocation) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_PutObjectLockConfiguration) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutObjectLockConfiguration != nil {
+		l = m.PutObjectLockConfiguration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_GetObjectLockConfiguration) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetObjectLockConfiguration != nil {
+		l = m.GetObjectLockConfiguration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_PutObjectRetention) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutObjectRetention != nil {
+		l = m.PutObjectRetention.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_PutObjectLegalHold) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutObjectLegalHold != nil {
+		l = m.PutObjectLegalHold.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Response) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3371,6 +3859,54 @@ func (m *Response_UpdateObjectLocation) SizeVT() (n int) {
 	_ = l
 	if m.UpdateObjectLocation != nil {
 		l = m.UpdateObjectLocation.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_PutObjectLockConfiguration) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutObjectLockConfiguration != nil {
+		l = m.PutObjectLockConfiguration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_GetObjectLockConfiguration) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetObjectLockConfiguration != nil {
+		l = m.GetObjectLockConfiguration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_PutObjectRetention) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutObjectRetention != nil {
+		l = m.PutObjectRetention.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_PutObjectLegalHold) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutObjectLegalHold != nil {
+		l = m.PutObjectLegalHold.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -4386,6 +4922,170 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Request_UpdateObjectLocation{UpdateObjectLocation: v}
+			}
+			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutObjectLockConfiguration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_PutObjectLockConfiguration); ok {
+				if err := oneof.PutObjectLockConfiguration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutObjectLockConfigurationRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_PutObjectLockConfiguration{PutObjectLockConfiguration: v}
+			}
+			iNdEx = postIndex
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetObjectLockConfiguration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_GetObjectLockConfiguration); ok {
+				if err := oneof.GetObjectLockConfiguration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetObjectLockConfigurationRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_GetObjectLockConfiguration{GetObjectLockConfiguration: v}
+			}
+			iNdEx = postIndex
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutObjectRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_PutObjectRetention); ok {
+				if err := oneof.PutObjectRetention.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutObjectRetentionRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_PutObjectRetention{PutObjectRetention: v}
+			}
+			iNdEx = postIndex
+		case 28:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutObjectLegalHold", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_PutObjectLegalHold); ok {
+				if err := oneof.PutObjectLegalHold.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutObjectLegalHoldRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_PutObjectLegalHold{PutObjectLegalHold: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -5421,6 +6121,170 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Response_UpdateObjectLocation{UpdateObjectLocation: v}
+			}
+			iNdEx = postIndex
+		case 25:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutObjectLockConfiguration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_PutObjectLockConfiguration); ok {
+				if err := oneof.PutObjectLockConfiguration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutObjectLockConfigurationResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_PutObjectLockConfiguration{PutObjectLockConfiguration: v}
+			}
+			iNdEx = postIndex
+		case 26:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetObjectLockConfiguration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_GetObjectLockConfiguration); ok {
+				if err := oneof.GetObjectLockConfiguration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetObjectLockConfigurationResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_GetObjectLockConfiguration{GetObjectLockConfiguration: v}
+			}
+			iNdEx = postIndex
+		case 27:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutObjectRetention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_PutObjectRetention); ok {
+				if err := oneof.PutObjectRetention.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutObjectRetentionResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_PutObjectRetention{PutObjectRetention: v}
+			}
+			iNdEx = postIndex
+		case 28:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutObjectLegalHold", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_PutObjectLegalHold); ok {
+				if err := oneof.PutObjectLegalHold.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutObjectLegalHoldResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_PutObjectLegalHold{PutObjectLegalHold: v}
 			}
 			iNdEx = postIndex
 		default:

@@ -35,8 +35,11 @@ type CreateMultipartUploadRequest struct {
 	SystemMetadata *SystemMetadata   `protobuf:"bytes,8,opt,name=system_metadata,json=systemMetadata,proto3" json:"system_metadata,omitempty"`
 	UserMetadata   map[string]string `protobuf:"bytes,9,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Tags           []*Tag            `protobuf:"bytes,10,rep,name=tags,proto3" json:"tags,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in PutObjectRequest. A default retention counts from the completion.
+	Retention     *ObjectRetention `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
+	LegalHold     bool             `protobuf:"varint,12,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *CreateMultipartUploadRequest) Reset() {
@@ -144,6 +147,20 @@ func (x *CreateMultipartUploadRequest) GetTags() []*Tag {
 		return x.Tags
 	}
 	return nil
+}
+
+func (x *CreateMultipartUploadRequest) GetRetention() *ObjectRetention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *CreateMultipartUploadRequest) GetLegalHold() bool {
+	if x != nil {
+		return x.LegalHold
+	}
+	return false
 }
 
 type CreateMultipartUploadResponse struct {
@@ -1169,7 +1186,7 @@ var File_api_cellindex_v1_multipart_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\n" +
-	" api/cellindex/v1/multipart.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/object.proto\"\x9b\x04\n" +
+	" api/cellindex/v1/multipart.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\"\xf7\x04\n" +
 	"\x1cCreateMultipartUploadRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -1184,7 +1201,10 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\x0fsystem_metadata\x18\b \x01(\v2\x1c.cellindex.v1.SystemMetadataR\x0esystemMetadata\x12a\n" +
 	"\ruser_metadata\x18\t \x03(\v2<.cellindex.v1.CreateMultipartUploadRequest.UserMetadataEntryR\fuserMetadata\x12%\n" +
 	"\x04tags\x18\n" +
-	" \x03(\v2\x11.cellindex.v1.TagR\x04tags\x1a?\n" +
+	" \x03(\v2\x11.cellindex.v1.TagR\x04tags\x12;\n" +
+	"\tretention\x18\v \x01(\v2\x1d.cellindex.v1.ObjectRetentionR\tretention\x12\x1d\n" +
+	"\n" +
+	"legal_hold\x18\f \x01(\bR\tlegalHold\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"<\n" +
@@ -1316,20 +1336,22 @@ var file_api_cellindex_v1_multipart_proto_goTypes = []any{
 	nil,                                     // 14: cellindex.v1.CreateMultipartUploadRequest.UserMetadataEntry
 	(*SystemMetadata)(nil),                  // 15: cellindex.v1.SystemMetadata
 	(*Tag)(nil),                             // 16: cellindex.v1.Tag
-	(*Part)(nil),                            // 17: cellindex.v1.Part
+	(*ObjectRetention)(nil),                 // 17: cellindex.v1.ObjectRetention
+	(*Part)(nil),                            // 18: cellindex.v1.Part
 }
 var file_api_cellindex_v1_multipart_proto_depIdxs = []int32{
 	15, // 0: cellindex.v1.CreateMultipartUploadRequest.system_metadata:type_name -> cellindex.v1.SystemMetadata
 	14, // 1: cellindex.v1.CreateMultipartUploadRequest.user_metadata:type_name -> cellindex.v1.CreateMultipartUploadRequest.UserMetadataEntry
 	16, // 2: cellindex.v1.CreateMultipartUploadRequest.tags:type_name -> cellindex.v1.Tag
-	4,  // 3: cellindex.v1.CompleteMultipartUploadRequest.parts:type_name -> cellindex.v1.CompletedPart
-	17, // 4: cellindex.v1.ListPartsResponse.parts:type_name -> cellindex.v1.Part
-	11, // 5: cellindex.v1.ListMultipartUploadsResponse.uploads:type_name -> cellindex.v1.MultipartUpload
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	17, // 3: cellindex.v1.CreateMultipartUploadRequest.retention:type_name -> cellindex.v1.ObjectRetention
+	4,  // 4: cellindex.v1.CompleteMultipartUploadRequest.parts:type_name -> cellindex.v1.CompletedPart
+	18, // 5: cellindex.v1.ListPartsResponse.parts:type_name -> cellindex.v1.Part
+	11, // 6: cellindex.v1.ListMultipartUploadsResponse.uploads:type_name -> cellindex.v1.MultipartUpload
+	7,  // [7:7] is the sub-list for method output_type
+	7,  // [7:7] is the sub-list for method input_type
+	7,  // [7:7] is the sub-list for extension type_name
+	7,  // [7:7] is the sub-list for extension extendee
+	0,  // [0:7] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_multipart_proto_init() }
@@ -1338,6 +1360,7 @@ func file_api_cellindex_v1_multipart_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_object_proto_init()
+	file_api_cellindex_v1_object_lock_proto_init()
 	file_api_cellindex_v1_multipart_proto_msgTypes[9].OneofWrappers = []any{}
 	file_api_cellindex_v1_multipart_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}

@@ -42,7 +42,10 @@ type Object struct {
 	PartCount int32 `protobuf:"varint,11,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
 	// Identifies the write that created this version among all writes of its key,
 	// also in an unversioned bucket. Tagging and UpdateObjectLocation keep it.
-	WriteId       int64 `protobuf:"varint,12,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	WriteId int64 `protobuf:"varint,12,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// Only a bucket with Object Lock has these. A retention stays after its end.
+	Retention     *ObjectRetention `protobuf:"bytes,13,opt,name=retention,proto3" json:"retention,omitempty"`
+	LegalHold     bool             `protobuf:"varint,14,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -159,6 +162,20 @@ func (x *Object) GetWriteId() int64 {
 		return x.WriteId
 	}
 	return 0
+}
+
+func (x *Object) GetRetention() *ObjectRetention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *Object) GetLegalHold() bool {
+	if x != nil {
+		return x.LegalHold
+	}
+	return false
 }
 
 // SystemMetadata holds the attributes that most objects leave unset. The index
@@ -557,8 +574,11 @@ type PutObjectRequest struct {
 	IfMatchTags    *TagList `protobuf:"bytes,17,opt,name=if_match_tags,json=ifMatchTags,proto3" json:"if_match_tags,omitempty"`
 	// If set, those two conditions compare this version, and fail with NO_SUCH_VERSION if it is gone.
 	ComparedVersionId string `protobuf:"bytes,18,opt,name=compared_version_id,json=comparedVersionId,proto3" json:"compared_version_id,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// These need Object Lock. Without a retention, the version gets the default of the bucket.
+	Retention     *ObjectRetention `protobuf:"bytes,19,opt,name=retention,proto3" json:"retention,omitempty"`
+	LegalHold     bool             `protobuf:"varint,20,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PutObjectRequest) Reset() {
@@ -722,6 +742,20 @@ func (x *PutObjectRequest) GetComparedVersionId() string {
 		return x.ComparedVersionId
 	}
 	return ""
+}
+
+func (x *PutObjectRequest) GetRetention() *ObjectRetention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *PutObjectRequest) GetLegalHold() bool {
+	if x != nil {
+		return x.LegalHold
+	}
+	return false
 }
 
 // TagList is the tags of a version, in their stored order.
@@ -1057,8 +1091,10 @@ type DeleteObjectRequest struct {
 	IfMatchSize           *int64 `protobuf:"varint,9,opt,name=if_match_size,json=ifMatchSize,proto3,oneof" json:"if_match_size,omitempty"`
 	IfMatchLastModifiedMs *int64 `protobuf:"varint,10,opt,name=if_match_last_modified_ms,json=ifMatchLastModifiedMs,proto3,oneof" json:"if_match_last_modified_ms,omitempty"`
 	IfMatchWriteId        *int64 `protobuf:"varint,11,opt,name=if_match_write_id,json=ifMatchWriteId,proto3,oneof" json:"if_match_write_id,omitempty"`
-	unknownFields         protoimpl.UnknownFields
-	sizeCache             protoimpl.SizeCache
+	// Ignores a GOVERNANCE retention, but no legal hold.
+	BypassGovernance bool `protobuf:"varint,12,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DeleteObjectRequest) Reset() {
@@ -1175,6 +1211,13 @@ func (x *DeleteObjectRequest) GetIfMatchWriteId() int64 {
 	return 0
 }
 
+func (x *DeleteObjectRequest) GetBypassGovernance() bool {
+	if x != nil {
+		return x.BypassGovernance
+	}
+	return false
+}
+
 type DeleteObjectResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The delete marker that was added, or the version_id of the request.
@@ -1243,9 +1286,11 @@ type DeleteObjectsRequest struct {
 	Quiet bool `protobuf:"varint,7,opt,name=quiet,proto3" json:"quiet,omitempty"`
 	// Selects the partition of a split bucket, instead of the first entry's key. The Go client and the router
 	// send the whole request to each partition, with one request_id.
-	PartitionKey  string `protobuf:"bytes,20,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartitionKey string `protobuf:"bytes,20,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	// As in DeleteObjectRequest.
+	BypassGovernance bool `protobuf:"varint,8,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *DeleteObjectsRequest) Reset() {
@@ -1339,6 +1384,13 @@ func (x *DeleteObjectsRequest) GetPartitionKey() string {
 		return x.PartitionKey
 	}
 	return ""
+}
+
+func (x *DeleteObjectsRequest) GetBypassGovernance() bool {
+	if x != nil {
+		return x.BypassGovernance
+	}
+	return false
 }
 
 type ObjectIdentifier struct {
@@ -2400,7 +2452,7 @@ var File_api_cellindex_v1_object_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/object.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\"\x80\x04\n" +
+	"\x1dapi/cellindex/v1/object.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\x1a\"api/cellindex/v1/object_lock.proto\"\xdc\x04\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2416,7 +2468,10 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	" \x03(\v2\x11.cellindex.v1.TagR\x04tags\x12\x1d\n" +
 	"\n" +
 	"part_count\x18\v \x01(\x05R\tpartCount\x12\x19\n" +
-	"\bwrite_id\x18\f \x01(\x03R\awriteId\x1a?\n" +
+	"\bwrite_id\x18\f \x01(\x03R\awriteId\x12;\n" +
+	"\tretention\x18\r \x01(\v2\x1d.cellindex.v1.ObjectRetentionR\tretention\x12\x1d\n" +
+	"\n" +
+	"legal_hold\x18\x0e \x01(\bR\tlegalHold\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x02\n" +
@@ -2453,7 +2508,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\tis_latest\x18\b \x01(\bR\bisLatest\x12#\n" +
 	"\rdelete_marker\x18\t \x01(\bR\fdeleteMarker\x12\x19\n" +
 	"\bwrite_id\x18\n" +
-	" \x01(\x03R\awriteId\"\xb7\x06\n" +
+	" \x01(\x03R\awriteId\"\x93\a\n" +
 	"\x10PutObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2476,7 +2531,10 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x04tags\x18\x0f \x03(\v2\x11.cellindex.v1.TagR\x04tags\x12.\n" +
 	"\x11if_match_write_id\x18\x10 \x01(\x03H\x00R\x0eifMatchWriteId\x88\x01\x01\x129\n" +
 	"\rif_match_tags\x18\x11 \x01(\v2\x15.cellindex.v1.TagListR\vifMatchTags\x12.\n" +
-	"\x13compared_version_id\x18\x12 \x01(\tR\x11comparedVersionId\x1a?\n" +
+	"\x13compared_version_id\x18\x12 \x01(\tR\x11comparedVersionId\x12;\n" +
+	"\tretention\x18\x13 \x01(\v2\x1d.cellindex.v1.ObjectRetentionR\tretention\x12\x1d\n" +
+	"\n" +
+	"legal_hold\x18\x14 \x01(\bR\tlegalHold\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x14\n" +
@@ -2504,7 +2562,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x05range\x18\b \x01(\v2\x17.cellindex.v1.ByteRangeR\x05range\"k\n" +
 	"\x11GetObjectResponse\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.cellindex.v1.ObjectR\x06object\x12(\n" +
-	"\x05parts\x18\x02 \x03(\v2\x12.cellindex.v1.PartR\x05parts\"\xf5\x03\n" +
+	"\x05parts\x18\x02 \x03(\v2\x12.cellindex.v1.PartR\x05parts\"\xa2\x04\n" +
 	"\x13DeleteObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2521,14 +2579,15 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\rif_match_size\x18\t \x01(\x03H\x00R\vifMatchSize\x88\x01\x01\x12=\n" +
 	"\x19if_match_last_modified_ms\x18\n" +
 	" \x01(\x03H\x01R\x15ifMatchLastModifiedMs\x88\x01\x01\x12.\n" +
-	"\x11if_match_write_id\x18\v \x01(\x03H\x02R\x0eifMatchWriteId\x88\x01\x01B\x10\n" +
+	"\x11if_match_write_id\x18\v \x01(\x03H\x02R\x0eifMatchWriteId\x88\x01\x01\x12+\n" +
+	"\x11bypass_governance\x18\f \x01(\bR\x10bypassGovernanceB\x10\n" +
 	"\x0e_if_match_sizeB\x1c\n" +
 	"\x1a_if_match_last_modified_msB\x14\n" +
 	"\x12_if_match_write_id\"Z\n" +
 	"\x14DeleteObjectResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12#\n" +
-	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\"\xc1\x02\n" +
+	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\"\xee\x02\n" +
 	"\x14DeleteObjectsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2540,7 +2599,8 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x128\n" +
 	"\aobjects\x18\x06 \x03(\v2\x1e.cellindex.v1.ObjectIdentifierR\aobjects\x12\x14\n" +
 	"\x05quiet\x18\a \x01(\bR\x05quiet\x12#\n" +
-	"\rpartition_key\x18\x14 \x01(\tR\fpartitionKey\"\xbc\x02\n" +
+	"\rpartition_key\x18\x14 \x01(\tR\fpartitionKey\x12+\n" +
+	"\x11bypass_governance\x18\b \x01(\bR\x10bypassGovernance\"\xbc\x02\n" +
 	"\x10ObjectIdentifier\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2690,34 +2750,37 @@ var file_api_cellindex_v1_object_proto_goTypes = []any{
 	(*ListObjectVersionsResponse)(nil),   // 26: cellindex.v1.ListObjectVersionsResponse
 	nil,                                  // 27: cellindex.v1.Object.UserMetadataEntry
 	nil,                                  // 28: cellindex.v1.PutObjectRequest.UserMetadataEntry
-	(*KeyRange)(nil),                     // 29: cellindex.v1.KeyRange
-	(*Error)(nil),                        // 30: cellindex.v1.Error
+	(*ObjectRetention)(nil),              // 29: cellindex.v1.ObjectRetention
+	(*KeyRange)(nil),                     // 30: cellindex.v1.KeyRange
+	(*Error)(nil),                        // 31: cellindex.v1.Error
 }
 var file_api_cellindex_v1_object_proto_depIdxs = []int32{
 	1,  // 0: cellindex.v1.Object.system_metadata:type_name -> cellindex.v1.SystemMetadata
 	27, // 1: cellindex.v1.Object.user_metadata:type_name -> cellindex.v1.Object.UserMetadataEntry
 	2,  // 2: cellindex.v1.Object.tags:type_name -> cellindex.v1.Tag
-	1,  // 3: cellindex.v1.PutObjectRequest.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	28, // 4: cellindex.v1.PutObjectRequest.user_metadata:type_name -> cellindex.v1.PutObjectRequest.UserMetadataEntry
-	2,  // 5: cellindex.v1.PutObjectRequest.tags:type_name -> cellindex.v1.Tag
-	6,  // 6: cellindex.v1.PutObjectRequest.if_match_tags:type_name -> cellindex.v1.TagList
-	2,  // 7: cellindex.v1.TagList.tags:type_name -> cellindex.v1.Tag
-	8,  // 8: cellindex.v1.GetObjectRequest.range:type_name -> cellindex.v1.ByteRange
-	0,  // 9: cellindex.v1.GetObjectResponse.object:type_name -> cellindex.v1.Object
-	3,  // 10: cellindex.v1.GetObjectResponse.parts:type_name -> cellindex.v1.Part
-	14, // 11: cellindex.v1.DeleteObjectsRequest.objects:type_name -> cellindex.v1.ObjectIdentifier
-	16, // 12: cellindex.v1.DeleteObjectsResponse.results:type_name -> cellindex.v1.DeleteResult
-	29, // 13: cellindex.v1.DeleteObjectsResponse.covered:type_name -> cellindex.v1.KeyRange
-	30, // 14: cellindex.v1.DeleteResult.error:type_name -> cellindex.v1.Error
-	2,  // 15: cellindex.v1.PutObjectTaggingRequest.tags:type_name -> cellindex.v1.Tag
-	2,  // 16: cellindex.v1.GetObjectTaggingResponse.tags:type_name -> cellindex.v1.Tag
-	4,  // 17: cellindex.v1.ListObjectsResponse.objects:type_name -> cellindex.v1.ObjectSummary
-	4,  // 18: cellindex.v1.ListObjectVersionsResponse.versions:type_name -> cellindex.v1.ObjectSummary
-	19, // [19:19] is the sub-list for method output_type
-	19, // [19:19] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	29, // 3: cellindex.v1.Object.retention:type_name -> cellindex.v1.ObjectRetention
+	1,  // 4: cellindex.v1.PutObjectRequest.system_metadata:type_name -> cellindex.v1.SystemMetadata
+	28, // 5: cellindex.v1.PutObjectRequest.user_metadata:type_name -> cellindex.v1.PutObjectRequest.UserMetadataEntry
+	2,  // 6: cellindex.v1.PutObjectRequest.tags:type_name -> cellindex.v1.Tag
+	6,  // 7: cellindex.v1.PutObjectRequest.if_match_tags:type_name -> cellindex.v1.TagList
+	29, // 8: cellindex.v1.PutObjectRequest.retention:type_name -> cellindex.v1.ObjectRetention
+	2,  // 9: cellindex.v1.TagList.tags:type_name -> cellindex.v1.Tag
+	8,  // 10: cellindex.v1.GetObjectRequest.range:type_name -> cellindex.v1.ByteRange
+	0,  // 11: cellindex.v1.GetObjectResponse.object:type_name -> cellindex.v1.Object
+	3,  // 12: cellindex.v1.GetObjectResponse.parts:type_name -> cellindex.v1.Part
+	14, // 13: cellindex.v1.DeleteObjectsRequest.objects:type_name -> cellindex.v1.ObjectIdentifier
+	16, // 14: cellindex.v1.DeleteObjectsResponse.results:type_name -> cellindex.v1.DeleteResult
+	30, // 15: cellindex.v1.DeleteObjectsResponse.covered:type_name -> cellindex.v1.KeyRange
+	31, // 16: cellindex.v1.DeleteResult.error:type_name -> cellindex.v1.Error
+	2,  // 17: cellindex.v1.PutObjectTaggingRequest.tags:type_name -> cellindex.v1.Tag
+	2,  // 18: cellindex.v1.GetObjectTaggingResponse.tags:type_name -> cellindex.v1.Tag
+	4,  // 19: cellindex.v1.ListObjectsResponse.objects:type_name -> cellindex.v1.ObjectSummary
+	4,  // 20: cellindex.v1.ListObjectVersionsResponse.versions:type_name -> cellindex.v1.ObjectSummary
+	21, // [21:21] is the sub-list for method output_type
+	21, // [21:21] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_object_proto_init() }
@@ -2727,6 +2790,7 @@ func file_api_cellindex_v1_object_proto_init() {
 	}
 	file_api_cellindex_v1_bucket_proto_init()
 	file_api_cellindex_v1_error_proto_init()
+	file_api_cellindex_v1_object_lock_proto_init()
 	file_api_cellindex_v1_object_proto_msgTypes[5].OneofWrappers = []any{}
 	file_api_cellindex_v1_object_proto_msgTypes[11].OneofWrappers = []any{}
 	file_api_cellindex_v1_object_proto_msgTypes[14].OneofWrappers = []any{}

@@ -34,6 +34,8 @@ func (m *Object) CloneVT() *Object {
 	r.SystemMetadata = m.SystemMetadata.CloneVT()
 	r.PartCount = m.PartCount
 	r.WriteId = m.WriteId
+	r.Retention = m.Retention.CloneVT()
+	r.LegalHold = m.LegalHold
 	if rhs := m.Location; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -179,6 +181,8 @@ func (m *PutObjectRequest) CloneVT() *PutObjectRequest {
 	r.SystemMetadata = m.SystemMetadata.CloneVT()
 	r.IfMatchTags = m.IfMatchTags.CloneVT()
 	r.ComparedVersionId = m.ComparedVersionId
+	r.Retention = m.Retention.CloneVT()
+	r.LegalHold = m.LegalHold
 	if rhs := m.Location; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -335,6 +339,7 @@ func (m *DeleteObjectRequest) CloneVT() *DeleteObjectRequest {
 	r.Key = m.Key
 	r.VersionId = m.VersionId
 	r.IfMatch = m.IfMatch
+	r.BypassGovernance = m.BypassGovernance
 	if rhs := m.IfMatchSize; rhs != nil {
 		tmpVal := *rhs
 		r.IfMatchSize = &tmpVal
@@ -389,6 +394,7 @@ func (m *DeleteObjectsRequest) CloneVT() *DeleteObjectsRequest {
 	r.BucketId = m.BucketId
 	r.Quiet = m.Quiet
 	r.PartitionKey = m.PartitionKey
+	r.BypassGovernance = m.BypassGovernance
 	if rhs := m.Objects; rhs != nil {
 		tmpContainer := make([]*ObjectIdentifier, len(rhs))
 		for k, v := range rhs {
@@ -811,6 +817,12 @@ func (this *Object) EqualVT(that *Object) bool {
 	if this.WriteId != that.WriteId {
 		return false
 	}
+	if !this.Retention.EqualVT(that.Retention) {
+		return false
+	}
+	if this.LegalHold != that.LegalHold {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1049,6 +1061,12 @@ func (this *PutObjectRequest) EqualVT(that *PutObjectRequest) bool {
 	if this.ComparedVersionId != that.ComparedVersionId {
 		return false
 	}
+	if !this.Retention.EqualVT(that.Retention) {
+		return false
+	}
+	if this.LegalHold != that.LegalHold {
+		return false
+	}
 	if this.HistoryId != that.HistoryId {
 		return false
 	}
@@ -1257,6 +1275,9 @@ func (this *DeleteObjectRequest) EqualVT(that *DeleteObjectRequest) bool {
 	if p, q := this.IfMatchWriteId, that.IfMatchWriteId; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.BypassGovernance != that.BypassGovernance {
+		return false
+	}
 	if this.HistoryId != that.HistoryId {
 		return false
 	}
@@ -1331,6 +1352,9 @@ func (this *DeleteObjectsRequest) EqualVT(that *DeleteObjectsRequest) bool {
 		}
 	}
 	if this.Quiet != that.Quiet {
+		return false
+	}
+	if this.BypassGovernance != that.BypassGovernance {
 		return false
 	}
 	if this.PartitionKey != that.PartitionKey {
@@ -1879,6 +1903,26 @@ func (m *Object) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.LegalHold {
+		i--
+		if m.LegalHold {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x70
+	}
+	if m.Retention != nil {
+		size, err := m.Retention.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x6a
+	}
 	if m.WriteId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteId))
 		i--
@@ -2328,6 +2372,30 @@ func (m *PutObjectRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf1
+	}
+	if m.LegalHold {
+		i--
+		if m.LegalHold {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
+	}
+	if m.Retention != nil {
+		size, err := m.Retention.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9a
 	}
 	if len(m.ComparedVersionId) > 0 {
 		i -= len(m.ComparedVersionId)
@@ -2802,6 +2870,16 @@ func (m *DeleteObjectRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
+	if m.BypassGovernance {
+		i--
+		if m.BypassGovernance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x60
+	}
 	if m.IfMatchWriteId != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfMatchWriteId))
 		i--
@@ -2970,6 +3048,16 @@ func (m *DeleteObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xa2
+	}
+	if m.BypassGovernance {
+		i--
+		if m.BypassGovernance {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.Quiet {
 		i--
@@ -4034,6 +4122,13 @@ func (m *Object) SizeVT() (n int) {
 	if m.WriteId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteId))
 	}
+	if m.Retention != nil {
+		l = m.Retention.SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LegalHold {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4258,6 +4353,13 @@ func (m *PutObjectRequest) SizeVT() (n int) {
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.Retention != nil {
+		l = m.Retention.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LegalHold {
+		n += 3
+	}
 	if m.HistoryId != 0 {
 		n += 10
 	}
@@ -4424,6 +4526,9 @@ func (m *DeleteObjectRequest) SizeVT() (n int) {
 	if m.IfMatchWriteId != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfMatchWriteId))
 	}
+	if m.BypassGovernance {
+		n += 2
+	}
 	if m.HistoryId != 0 {
 		n += 10
 	}
@@ -4480,6 +4585,9 @@ func (m *DeleteObjectsRequest) SizeVT() (n int) {
 		}
 	}
 	if m.Quiet {
+		n += 2
+	}
+	if m.BypassGovernance {
 		n += 2
 	}
 	l = len(m.PartitionKey)
@@ -5368,6 +5476,62 @@ func (m *Object) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Retention == nil {
+				m.Retention = &ObjectRetention{}
+			}
+			if err := m.Retention.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LegalHold", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LegalHold = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -7019,6 +7183,62 @@ func (m *PutObjectRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ComparedVersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Retention == nil {
+				m.Retention = &ObjectRetention{}
+			}
+			if err := m.Retention.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LegalHold", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LegalHold = bool(v != 0)
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
@@ -8097,6 +8317,26 @@ func (m *DeleteObjectRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfMatchWriteId = &v
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BypassGovernance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BypassGovernance = bool(v != 0)
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
@@ -8462,6 +8702,26 @@ func (m *DeleteObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Quiet = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field BypassGovernance", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.BypassGovernance = bool(v != 0)
 		case 20:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field PartitionKey", wireType)

@@ -173,6 +173,50 @@ func (x *ProbeReplicaResponse) GetSnapshotSourceId() uint64 {
 	return 0
 }
 
+type ReadWallClockResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	UnixTimeMs    int64                  `protobuf:"varint,1,opt,name=unix_time_ms,json=unixTimeMs,proto3" json:"unix_time_ms,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReadWallClockResponse) Reset() {
+	*x = ReadWallClockResponse{}
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReadWallClockResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReadWallClockResponse) ProtoMessage() {}
+
+func (x *ReadWallClockResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReadWallClockResponse.ProtoReflect.Descriptor instead.
+func (*ReadWallClockResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ReadWallClockResponse) GetUnixTimeMs() int64 {
+	if x != nil {
+		return x.UnixTimeMs
+	}
+	return 0
+}
+
 type PrepareProtocolRequest struct {
 	state           protoimpl.MessageState `protogen:"open.v1"`
 	Target          *HostTarget            `protobuf:"bytes,1,opt,name=target,proto3" json:"target,omitempty"`
@@ -183,7 +227,7 @@ type PrepareProtocolRequest struct {
 
 func (x *PrepareProtocolRequest) Reset() {
 	*x = PrepareProtocolRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +239,7 @@ func (x *PrepareProtocolRequest) String() string {
 func (*PrepareProtocolRequest) ProtoMessage() {}
 
 func (x *PrepareProtocolRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[2]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +252,7 @@ func (x *PrepareProtocolRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareProtocolRequest.ProtoReflect.Descriptor instead.
 func (*PrepareProtocolRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{2}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *PrepareProtocolRequest) GetTarget() *HostTarget {
@@ -233,7 +277,7 @@ type PrepareProtocolResponse struct {
 
 func (x *PrepareProtocolResponse) Reset() {
 	*x = PrepareProtocolResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -245,7 +289,7 @@ func (x *PrepareProtocolResponse) String() string {
 func (*PrepareProtocolResponse) ProtoMessage() {}
 
 func (x *PrepareProtocolResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -258,7 +302,7 @@ func (x *PrepareProtocolResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PrepareProtocolResponse.ProtoReflect.Descriptor instead.
 func (*PrepareProtocolResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{4}
 }
 
 type CreateLearnerRequest struct {
@@ -274,7 +318,7 @@ type CreateLearnerRequest struct {
 
 func (x *CreateLearnerRequest) Reset() {
 	*x = CreateLearnerRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -286,7 +330,7 @@ func (x *CreateLearnerRequest) String() string {
 func (*CreateLearnerRequest) ProtoMessage() {}
 
 func (x *CreateLearnerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -299,7 +343,7 @@ func (x *CreateLearnerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLearnerRequest.ProtoReflect.Descriptor instead.
 func (*CreateLearnerRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateLearnerRequest) GetTarget() *HostTarget {
@@ -338,7 +382,7 @@ type CreateLearnerResponse struct {
 
 func (x *CreateLearnerResponse) Reset() {
 	*x = CreateLearnerResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -350,7 +394,7 @@ func (x *CreateLearnerResponse) String() string {
 func (*CreateLearnerResponse) ProtoMessage() {}
 
 func (x *CreateLearnerResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -363,7 +407,7 @@ func (x *CreateLearnerResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateLearnerResponse.ProtoReflect.Descriptor instead.
 func (*CreateLearnerResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{6}
 }
 
 type SnapshotOffer struct {
@@ -377,7 +421,7 @@ type SnapshotOffer struct {
 
 func (x *SnapshotOffer) Reset() {
 	*x = SnapshotOffer{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -389,7 +433,7 @@ func (x *SnapshotOffer) String() string {
 func (*SnapshotOffer) ProtoMessage() {}
 
 func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[6]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -402,7 +446,7 @@ func (x *SnapshotOffer) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotOffer.ProtoReflect.Descriptor instead.
 func (*SnapshotOffer) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{6}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *SnapshotOffer) GetTarget() *HostTarget {
@@ -442,7 +486,7 @@ type SnapshotFiles struct {
 
 func (x *SnapshotFiles) Reset() {
 	*x = SnapshotFiles{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -454,7 +498,7 @@ func (x *SnapshotFiles) String() string {
 func (*SnapshotFiles) ProtoMessage() {}
 
 func (x *SnapshotFiles) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[7]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -467,7 +511,7 @@ func (x *SnapshotFiles) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFiles.ProtoReflect.Descriptor instead.
 func (*SnapshotFiles) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{7}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *SnapshotFiles) GetAddress() string {
@@ -519,7 +563,7 @@ type DelegateSnapshotRequest struct {
 
 func (x *DelegateSnapshotRequest) Reset() {
 	*x = DelegateSnapshotRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -531,7 +575,7 @@ func (x *DelegateSnapshotRequest) String() string {
 func (*DelegateSnapshotRequest) ProtoMessage() {}
 
 func (x *DelegateSnapshotRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[8]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -544,7 +588,7 @@ func (x *DelegateSnapshotRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegateSnapshotRequest.ProtoReflect.Descriptor instead.
 func (*DelegateSnapshotRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{8}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DelegateSnapshotRequest) GetTarget() *HostTarget {
@@ -583,7 +627,7 @@ type DelegateSnapshotResponse struct {
 
 func (x *DelegateSnapshotResponse) Reset() {
 	*x = DelegateSnapshotResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +639,7 @@ func (x *DelegateSnapshotResponse) String() string {
 func (*DelegateSnapshotResponse) ProtoMessage() {}
 
 func (x *DelegateSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[9]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +652,7 @@ func (x *DelegateSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DelegateSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*DelegateSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{9}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{10}
 }
 
 type SendSnapshotResponse struct {
@@ -619,7 +663,7 @@ type SendSnapshotResponse struct {
 
 func (x *SendSnapshotResponse) Reset() {
 	*x = SendSnapshotResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -631,7 +675,7 @@ func (x *SendSnapshotResponse) String() string {
 func (*SendSnapshotResponse) ProtoMessage() {}
 
 func (x *SendSnapshotResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[10]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -644,7 +688,7 @@ func (x *SendSnapshotResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SendSnapshotResponse.ProtoReflect.Descriptor instead.
 func (*SendSnapshotResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{10}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{11}
 }
 
 type ReportDivergenceRequest struct {
@@ -660,7 +704,7 @@ type ReportDivergenceRequest struct {
 
 func (x *ReportDivergenceRequest) Reset() {
 	*x = ReportDivergenceRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -672,7 +716,7 @@ func (x *ReportDivergenceRequest) String() string {
 func (*ReportDivergenceRequest) ProtoMessage() {}
 
 func (x *ReportDivergenceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[11]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -685,7 +729,7 @@ func (x *ReportDivergenceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDivergenceRequest.ProtoReflect.Descriptor instead.
 func (*ReportDivergenceRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{11}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *ReportDivergenceRequest) GetTarget() *HostTarget {
@@ -724,7 +768,7 @@ type ReportDivergenceResponse struct {
 
 func (x *ReportDivergenceResponse) Reset() {
 	*x = ReportDivergenceResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -736,7 +780,7 @@ func (x *ReportDivergenceResponse) String() string {
 func (*ReportDivergenceResponse) ProtoMessage() {}
 
 func (x *ReportDivergenceResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[12]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -749,7 +793,7 @@ func (x *ReportDivergenceResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportDivergenceResponse.ProtoReflect.Descriptor instead.
 func (*ReportDivergenceResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{12}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{13}
 }
 
 type InspectReplicasResponse struct {
@@ -765,7 +809,7 @@ type InspectReplicasResponse struct {
 
 func (x *InspectReplicasResponse) Reset() {
 	*x = InspectReplicasResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -777,7 +821,7 @@ func (x *InspectReplicasResponse) String() string {
 func (*InspectReplicasResponse) ProtoMessage() {}
 
 func (x *InspectReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[13]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -790,7 +834,7 @@ func (x *InspectReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectReplicasResponse.ProtoReflect.Descriptor instead.
 func (*InspectReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{13}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *InspectReplicasResponse) GetReplicas() []*ReplicaInspection {
@@ -827,7 +871,7 @@ type TermStart struct {
 
 func (x *TermStart) Reset() {
 	*x = TermStart{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -839,7 +883,7 @@ func (x *TermStart) String() string {
 func (*TermStart) ProtoMessage() {}
 
 func (x *TermStart) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[14]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -852,7 +896,7 @@ func (x *TermStart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStart.ProtoReflect.Descriptor instead.
 func (*TermStart) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{14}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *TermStart) GetCellId() uint32 {
@@ -893,7 +937,7 @@ type TermStartTable struct {
 
 func (x *TermStartTable) Reset() {
 	*x = TermStartTable{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -905,7 +949,7 @@ func (x *TermStartTable) String() string {
 func (*TermStartTable) ProtoMessage() {}
 
 func (x *TermStartTable) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[15]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -918,7 +962,7 @@ func (x *TermStartTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TermStartTable.ProtoReflect.Descriptor instead.
 func (*TermStartTable) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{15}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *TermStartTable) GetTermStarts() []*TermStart {
@@ -938,7 +982,7 @@ type StoreTermStartRequest struct {
 
 func (x *StoreTermStartRequest) Reset() {
 	*x = StoreTermStartRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +994,7 @@ func (x *StoreTermStartRequest) String() string {
 func (*StoreTermStartRequest) ProtoMessage() {}
 
 func (x *StoreTermStartRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1007,7 @@ func (x *StoreTermStartRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTermStartRequest.ProtoReflect.Descriptor instead.
 func (*StoreTermStartRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *StoreTermStartRequest) GetTarget() *HostTarget {
@@ -988,7 +1032,7 @@ type StoreTermStartResponse struct {
 
 func (x *StoreTermStartResponse) Reset() {
 	*x = StoreTermStartResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1044,7 @@ func (x *StoreTermStartResponse) String() string {
 func (*StoreTermStartResponse) ProtoMessage() {}
 
 func (x *StoreTermStartResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1057,7 @@ func (x *StoreTermStartResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreTermStartResponse.ProtoReflect.Descriptor instead.
 func (*StoreTermStartResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
 }
 
 type ReplicaInspection struct {
@@ -1043,7 +1087,7 @@ type ReplicaInspection struct {
 
 func (x *ReplicaInspection) Reset() {
 	*x = ReplicaInspection{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1055,7 +1099,7 @@ func (x *ReplicaInspection) String() string {
 func (*ReplicaInspection) ProtoMessage() {}
 
 func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1068,7 +1112,7 @@ func (x *ReplicaInspection) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaInspection.ProtoReflect.Descriptor instead.
 func (*ReplicaInspection) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ReplicaInspection) GetSequence() uint64 {
@@ -1156,7 +1200,7 @@ type ArchiveReplicasResponse struct {
 
 func (x *ArchiveReplicasResponse) Reset() {
 	*x = ArchiveReplicasResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1168,7 +1212,7 @@ func (x *ArchiveReplicasResponse) String() string {
 func (*ArchiveReplicasResponse) ProtoMessage() {}
 
 func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1181,7 +1225,7 @@ func (x *ArchiveReplicasResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ArchiveReplicasResponse.ProtoReflect.Descriptor instead.
 func (*ArchiveReplicasResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
 }
 
 type CheckStoppedRequest struct {
@@ -1193,7 +1237,7 @@ type CheckStoppedRequest struct {
 
 func (x *CheckStoppedRequest) Reset() {
 	*x = CheckStoppedRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1205,7 +1249,7 @@ func (x *CheckStoppedRequest) String() string {
 func (*CheckStoppedRequest) ProtoMessage() {}
 
 func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[20]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1218,7 +1262,7 @@ func (x *CheckStoppedRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedRequest.ProtoReflect.Descriptor instead.
 func (*CheckStoppedRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{20}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *CheckStoppedRequest) GetNodes() []*v1.RoutingNode {
@@ -1240,7 +1284,7 @@ type CheckStoppedResponse struct {
 
 func (x *CheckStoppedResponse) Reset() {
 	*x = CheckStoppedResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1252,7 +1296,7 @@ func (x *CheckStoppedResponse) String() string {
 func (*CheckStoppedResponse) ProtoMessage() {}
 
 func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[21]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1265,7 +1309,7 @@ func (x *CheckStoppedResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CheckStoppedResponse.ProtoReflect.Descriptor instead.
 func (*CheckStoppedResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{21}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *CheckStoppedResponse) GetObjection() string {
@@ -1290,7 +1334,7 @@ type ProbeDiskRequest struct {
 
 func (x *ProbeDiskRequest) Reset() {
 	*x = ProbeDiskRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1346,7 @@ func (x *ProbeDiskRequest) String() string {
 func (*ProbeDiskRequest) ProtoMessage() {}
 
 func (x *ProbeDiskRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[22]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1359,7 @@ func (x *ProbeDiskRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDiskRequest.ProtoReflect.Descriptor instead.
 func (*ProbeDiskRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{22}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
 }
 
 type ProbeDiskResponse struct {
@@ -1326,7 +1370,7 @@ type ProbeDiskResponse struct {
 
 func (x *ProbeDiskResponse) Reset() {
 	*x = ProbeDiskResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1338,7 +1382,7 @@ func (x *ProbeDiskResponse) String() string {
 func (*ProbeDiskResponse) ProtoMessage() {}
 
 func (x *ProbeDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[23]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1351,7 +1395,7 @@ func (x *ProbeDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbeDiskResponse.ProtoReflect.Descriptor instead.
 func (*ProbeDiskResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{23}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{24}
 }
 
 type ProbePeersRequest struct {
@@ -1363,7 +1407,7 @@ type ProbePeersRequest struct {
 
 func (x *ProbePeersRequest) Reset() {
 	*x = ProbePeersRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1375,7 +1419,7 @@ func (x *ProbePeersRequest) String() string {
 func (*ProbePeersRequest) ProtoMessage() {}
 
 func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[24]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1388,7 +1432,7 @@ func (x *ProbePeersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersRequest.ProtoReflect.Descriptor instead.
 func (*ProbePeersRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{24}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ProbePeersRequest) GetNodes() []*v1.RoutingNode {
@@ -1408,7 +1452,7 @@ type ProbePeersResponse struct {
 
 func (x *ProbePeersResponse) Reset() {
 	*x = ProbePeersResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1464,7 @@ func (x *ProbePeersResponse) String() string {
 func (*ProbePeersResponse) ProtoMessage() {}
 
 func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[25]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1477,7 @@ func (x *ProbePeersResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ProbePeersResponse.ProtoReflect.Descriptor instead.
 func (*ProbePeersResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{25}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *ProbePeersResponse) GetReachableNodes() []string {
@@ -1462,7 +1506,7 @@ type RecoverReplicaRequest struct {
 
 func (x *RecoverReplicaRequest) Reset() {
 	*x = RecoverReplicaRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1474,7 +1518,7 @@ func (x *RecoverReplicaRequest) String() string {
 func (*RecoverReplicaRequest) ProtoMessage() {}
 
 func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[26]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1487,7 +1531,7 @@ func (x *RecoverReplicaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaRequest.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{26}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *RecoverReplicaRequest) GetTarget() *HostTarget {
@@ -1547,7 +1591,7 @@ type RecoverReplicaResponse struct {
 
 func (x *RecoverReplicaResponse) Reset() {
 	*x = RecoverReplicaResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1559,7 +1603,7 @@ func (x *RecoverReplicaResponse) String() string {
 func (*RecoverReplicaResponse) ProtoMessage() {}
 
 func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[27]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1572,7 +1616,7 @@ func (x *RecoverReplicaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverReplicaResponse.ProtoReflect.Descriptor instead.
 func (*RecoverReplicaResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{27}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{28}
 }
 
 // ReplicaManifest is the content of the file "manifest" in a replica's directory.
@@ -1592,7 +1636,7 @@ type ReplicaManifest struct {
 
 func (x *ReplicaManifest) Reset() {
 	*x = ReplicaManifest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1604,7 +1648,7 @@ func (x *ReplicaManifest) String() string {
 func (*ReplicaManifest) ProtoMessage() {}
 
 func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[28]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1617,7 +1661,7 @@ func (x *ReplicaManifest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaManifest.ProtoReflect.Descriptor instead.
 func (*ReplicaManifest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{28}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReplicaManifest) GetReplicaId() uint64 {
@@ -1668,7 +1712,7 @@ type Suspicion struct {
 
 func (x *Suspicion) Reset() {
 	*x = Suspicion{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1680,7 +1724,7 @@ func (x *Suspicion) String() string {
 func (*Suspicion) ProtoMessage() {}
 
 func (x *Suspicion) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[29]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1693,7 +1737,7 @@ func (x *Suspicion) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Suspicion.ProtoReflect.Descriptor instead.
 func (*Suspicion) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{29}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *Suspicion) GetReason() string {
@@ -1731,7 +1775,7 @@ type LogMark struct {
 
 func (x *LogMark) Reset() {
 	*x = LogMark{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1743,7 +1787,7 @@ func (x *LogMark) String() string {
 func (*LogMark) ProtoMessage() {}
 
 func (x *LogMark) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[30]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1756,7 +1800,7 @@ func (x *LogMark) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LogMark.ProtoReflect.Descriptor instead.
 func (*LogMark) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{30}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *LogMark) GetIncarnation() uint64 {
@@ -1797,7 +1841,7 @@ type ExchangeMarksRequest struct {
 
 func (x *ExchangeMarksRequest) Reset() {
 	*x = ExchangeMarksRequest{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1809,7 +1853,7 @@ func (x *ExchangeMarksRequest) String() string {
 func (*ExchangeMarksRequest) ProtoMessage() {}
 
 func (x *ExchangeMarksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[31]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1822,7 +1866,7 @@ func (x *ExchangeMarksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeMarksRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeMarksRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{31}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ExchangeMarksRequest) GetTarget() *HostTarget {
@@ -1848,7 +1892,7 @@ type ExchangeMarksResponse struct {
 
 func (x *ExchangeMarksResponse) Reset() {
 	*x = ExchangeMarksResponse{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1860,7 +1904,7 @@ func (x *ExchangeMarksResponse) String() string {
 func (*ExchangeMarksResponse) ProtoMessage() {}
 
 func (x *ExchangeMarksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[32]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1873,7 +1917,7 @@ func (x *ExchangeMarksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeMarksResponse.ProtoReflect.Descriptor instead.
 func (*ExchangeMarksResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{32}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *ExchangeMarksResponse) GetMarks() []*LogMark {
@@ -1893,7 +1937,7 @@ type SnapshotFiles_File struct {
 
 func (x *SnapshotFiles_File) Reset() {
 	*x = SnapshotFiles_File{}
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1905,7 +1949,7 @@ func (x *SnapshotFiles_File) String() string {
 func (*SnapshotFiles_File) ProtoMessage() {}
 
 func (x *SnapshotFiles_File) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_host_proto_msgTypes[33]
+	mi := &file_internal_base_peerpb_host_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1918,7 +1962,7 @@ func (x *SnapshotFiles_File) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SnapshotFiles_File.ProtoReflect.Descriptor instead.
 func (*SnapshotFiles_File) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{7, 0}
+	return file_internal_base_peerpb_host_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *SnapshotFiles_File) GetName() string {
@@ -1952,7 +1996,10 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\aboot_id\x18\x01 \x01(\x06R\x06bootId\x12:\n" +
 	"\areplica\x18\x02 \x01(\v2 .cellindex.peer.v1.ReplicaReportR\areplica\x12)\n" +
 	"\x10protocol_version\x18\x03 \x01(\rR\x0fprotocolVersion\x12,\n" +
-	"\x12snapshot_source_id\x18\x04 \x01(\x04R\x10snapshotSourceId\"z\n" +
+	"\x12snapshot_source_id\x18\x04 \x01(\x04R\x10snapshotSourceId\"9\n" +
+	"\x15ReadWallClockResponse\x12 \n" +
+	"\funix_time_ms\x18\x01 \x01(\x03R\n" +
+	"unixTimeMs\"z\n" +
 	"\x16PrepareProtocolRequest\x125\n" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x12)\n" +
 	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\"\x19\n" +
@@ -2073,7 +2120,7 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\x06target\x18\x01 \x01(\v2\x1d.cellindex.peer.v1.HostTargetR\x06target\x120\n" +
 	"\x05marks\x18\x02 \x03(\v2\x1a.cellindex.peer.v1.LogMarkR\x05marks\"I\n" +
 	"\x15ExchangeMarksResponse\x120\n" +
-	"\x05marks\x18\x01 \x03(\v2\x1a.cellindex.peer.v1.LogMarkR\x05marks2\xce\v\n" +
+	"\x05marks\x18\x01 \x03(\v2\x1a.cellindex.peer.v1.LogMarkR\x05marks2\xa8\f\n" +
 	"\vHostService\x12V\n" +
 	"\fProbeReplica\x12\x1d.cellindex.peer.v1.HostTarget\x1a'.cellindex.peer.v1.ProbeReplicaResponse\x12b\n" +
 	"\rExchangeMarks\x12'.cellindex.peer.v1.ExchangeMarksRequest\x1a(.cellindex.peer.v1.ExchangeMarksResponse\x12b\n" +
@@ -2089,7 +2136,8 @@ const file_internal_base_peerpb_host_proto_rawDesc = "" +
 	"\n" +
 	"ProbePeers\x12$.cellindex.peer.v1.ProbePeersRequest\x1a%.cellindex.peer.v1.ProbePeersResponse\x12V\n" +
 	"\tProbeDisk\x12#.cellindex.peer.v1.ProbeDiskRequest\x1a$.cellindex.peer.v1.ProbeDiskResponse\x12h\n" +
-	"\x0fPrepareProtocol\x12).cellindex.peer.v1.PrepareProtocolRequest\x1a*.cellindex.peer.v1.PrepareProtocolResponse\x12e\n" +
+	"\x0fPrepareProtocol\x12).cellindex.peer.v1.PrepareProtocolRequest\x1a*.cellindex.peer.v1.PrepareProtocolResponse\x12X\n" +
+	"\rReadWallClock\x12\x1d.cellindex.peer.v1.HostTarget\x1a(.cellindex.peer.v1.ReadWallClockResponse\x12e\n" +
 	"\x0eRecoverReplica\x12(.cellindex.peer.v1.RecoverReplicaRequest\x1a).cellindex.peer.v1.RecoverReplicaResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
@@ -2104,117 +2152,120 @@ func file_internal_base_peerpb_host_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_host_proto_rawDescData
 }
 
-var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 35)
+var file_internal_base_peerpb_host_proto_msgTypes = make([]protoimpl.MessageInfo, 36)
 var file_internal_base_peerpb_host_proto_goTypes = []any{
 	(*HostTarget)(nil),               // 0: cellindex.peer.v1.HostTarget
 	(*ProbeReplicaResponse)(nil),     // 1: cellindex.peer.v1.ProbeReplicaResponse
-	(*PrepareProtocolRequest)(nil),   // 2: cellindex.peer.v1.PrepareProtocolRequest
-	(*PrepareProtocolResponse)(nil),  // 3: cellindex.peer.v1.PrepareProtocolResponse
-	(*CreateLearnerRequest)(nil),     // 4: cellindex.peer.v1.CreateLearnerRequest
-	(*CreateLearnerResponse)(nil),    // 5: cellindex.peer.v1.CreateLearnerResponse
-	(*SnapshotOffer)(nil),            // 6: cellindex.peer.v1.SnapshotOffer
-	(*SnapshotFiles)(nil),            // 7: cellindex.peer.v1.SnapshotFiles
-	(*DelegateSnapshotRequest)(nil),  // 8: cellindex.peer.v1.DelegateSnapshotRequest
-	(*DelegateSnapshotResponse)(nil), // 9: cellindex.peer.v1.DelegateSnapshotResponse
-	(*SendSnapshotResponse)(nil),     // 10: cellindex.peer.v1.SendSnapshotResponse
-	(*ReportDivergenceRequest)(nil),  // 11: cellindex.peer.v1.ReportDivergenceRequest
-	(*ReportDivergenceResponse)(nil), // 12: cellindex.peer.v1.ReportDivergenceResponse
-	(*InspectReplicasResponse)(nil),  // 13: cellindex.peer.v1.InspectReplicasResponse
-	(*TermStart)(nil),                // 14: cellindex.peer.v1.TermStart
-	(*TermStartTable)(nil),           // 15: cellindex.peer.v1.TermStartTable
-	(*StoreTermStartRequest)(nil),    // 16: cellindex.peer.v1.StoreTermStartRequest
-	(*StoreTermStartResponse)(nil),   // 17: cellindex.peer.v1.StoreTermStartResponse
-	(*ReplicaInspection)(nil),        // 18: cellindex.peer.v1.ReplicaInspection
-	(*ArchiveReplicasResponse)(nil),  // 19: cellindex.peer.v1.ArchiveReplicasResponse
-	(*CheckStoppedRequest)(nil),      // 20: cellindex.peer.v1.CheckStoppedRequest
-	(*CheckStoppedResponse)(nil),     // 21: cellindex.peer.v1.CheckStoppedResponse
-	(*ProbeDiskRequest)(nil),         // 22: cellindex.peer.v1.ProbeDiskRequest
-	(*ProbeDiskResponse)(nil),        // 23: cellindex.peer.v1.ProbeDiskResponse
-	(*ProbePeersRequest)(nil),        // 24: cellindex.peer.v1.ProbePeersRequest
-	(*ProbePeersResponse)(nil),       // 25: cellindex.peer.v1.ProbePeersResponse
-	(*RecoverReplicaRequest)(nil),    // 26: cellindex.peer.v1.RecoverReplicaRequest
-	(*RecoverReplicaResponse)(nil),   // 27: cellindex.peer.v1.RecoverReplicaResponse
-	(*ReplicaManifest)(nil),          // 28: cellindex.peer.v1.ReplicaManifest
-	(*Suspicion)(nil),                // 29: cellindex.peer.v1.Suspicion
-	(*LogMark)(nil),                  // 30: cellindex.peer.v1.LogMark
-	(*ExchangeMarksRequest)(nil),     // 31: cellindex.peer.v1.ExchangeMarksRequest
-	(*ExchangeMarksResponse)(nil),    // 32: cellindex.peer.v1.ExchangeMarksResponse
-	(*SnapshotFiles_File)(nil),       // 33: cellindex.peer.v1.SnapshotFiles.File
-	nil,                              // 34: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	(*v1.Span)(nil),                  // 35: cellindex.v1.Span
-	(*ReplicaReport)(nil),            // 36: cellindex.peer.v1.ReplicaReport
-	(*CellDescriptor)(nil),           // 37: cellindex.peer.v1.CellDescriptor
-	(*SnapshotHeader)(nil),           // 38: cellindex.peer.v1.SnapshotHeader
-	(*v1.AffectedBuckets)(nil),       // 39: cellindex.v1.AffectedBuckets
-	(*v1.UncommittedWrites)(nil),     // 40: cellindex.v1.UncommittedWrites
-	(*v1.RoutingNode)(nil),           // 41: cellindex.v1.RoutingNode
+	(*ReadWallClockResponse)(nil),    // 2: cellindex.peer.v1.ReadWallClockResponse
+	(*PrepareProtocolRequest)(nil),   // 3: cellindex.peer.v1.PrepareProtocolRequest
+	(*PrepareProtocolResponse)(nil),  // 4: cellindex.peer.v1.PrepareProtocolResponse
+	(*CreateLearnerRequest)(nil),     // 5: cellindex.peer.v1.CreateLearnerRequest
+	(*CreateLearnerResponse)(nil),    // 6: cellindex.peer.v1.CreateLearnerResponse
+	(*SnapshotOffer)(nil),            // 7: cellindex.peer.v1.SnapshotOffer
+	(*SnapshotFiles)(nil),            // 8: cellindex.peer.v1.SnapshotFiles
+	(*DelegateSnapshotRequest)(nil),  // 9: cellindex.peer.v1.DelegateSnapshotRequest
+	(*DelegateSnapshotResponse)(nil), // 10: cellindex.peer.v1.DelegateSnapshotResponse
+	(*SendSnapshotResponse)(nil),     // 11: cellindex.peer.v1.SendSnapshotResponse
+	(*ReportDivergenceRequest)(nil),  // 12: cellindex.peer.v1.ReportDivergenceRequest
+	(*ReportDivergenceResponse)(nil), // 13: cellindex.peer.v1.ReportDivergenceResponse
+	(*InspectReplicasResponse)(nil),  // 14: cellindex.peer.v1.InspectReplicasResponse
+	(*TermStart)(nil),                // 15: cellindex.peer.v1.TermStart
+	(*TermStartTable)(nil),           // 16: cellindex.peer.v1.TermStartTable
+	(*StoreTermStartRequest)(nil),    // 17: cellindex.peer.v1.StoreTermStartRequest
+	(*StoreTermStartResponse)(nil),   // 18: cellindex.peer.v1.StoreTermStartResponse
+	(*ReplicaInspection)(nil),        // 19: cellindex.peer.v1.ReplicaInspection
+	(*ArchiveReplicasResponse)(nil),  // 20: cellindex.peer.v1.ArchiveReplicasResponse
+	(*CheckStoppedRequest)(nil),      // 21: cellindex.peer.v1.CheckStoppedRequest
+	(*CheckStoppedResponse)(nil),     // 22: cellindex.peer.v1.CheckStoppedResponse
+	(*ProbeDiskRequest)(nil),         // 23: cellindex.peer.v1.ProbeDiskRequest
+	(*ProbeDiskResponse)(nil),        // 24: cellindex.peer.v1.ProbeDiskResponse
+	(*ProbePeersRequest)(nil),        // 25: cellindex.peer.v1.ProbePeersRequest
+	(*ProbePeersResponse)(nil),       // 26: cellindex.peer.v1.ProbePeersResponse
+	(*RecoverReplicaRequest)(nil),    // 27: cellindex.peer.v1.RecoverReplicaRequest
+	(*RecoverReplicaResponse)(nil),   // 28: cellindex.peer.v1.RecoverReplicaResponse
+	(*ReplicaManifest)(nil),          // 29: cellindex.peer.v1.ReplicaManifest
+	(*Suspicion)(nil),                // 30: cellindex.peer.v1.Suspicion
+	(*LogMark)(nil),                  // 31: cellindex.peer.v1.LogMark
+	(*ExchangeMarksRequest)(nil),     // 32: cellindex.peer.v1.ExchangeMarksRequest
+	(*ExchangeMarksResponse)(nil),    // 33: cellindex.peer.v1.ExchangeMarksResponse
+	(*SnapshotFiles_File)(nil),       // 34: cellindex.peer.v1.SnapshotFiles.File
+	nil,                              // 35: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	(*v1.Span)(nil),                  // 36: cellindex.v1.Span
+	(*ReplicaReport)(nil),            // 37: cellindex.peer.v1.ReplicaReport
+	(*CellDescriptor)(nil),           // 38: cellindex.peer.v1.CellDescriptor
+	(*SnapshotHeader)(nil),           // 39: cellindex.peer.v1.SnapshotHeader
+	(*v1.AffectedBuckets)(nil),       // 40: cellindex.v1.AffectedBuckets
+	(*v1.UncommittedWrites)(nil),     // 41: cellindex.v1.UncommittedWrites
+	(*v1.RoutingNode)(nil),           // 42: cellindex.v1.RoutingNode
 }
 var file_internal_base_peerpb_host_proto_depIdxs = []int32{
-	35, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
-	14, // 1: cellindex.peer.v1.HostTarget.term_starts:type_name -> cellindex.peer.v1.TermStart
-	36, // 2: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
+	36, // 0: cellindex.peer.v1.HostTarget.content_span:type_name -> cellindex.v1.Span
+	15, // 1: cellindex.peer.v1.HostTarget.term_starts:type_name -> cellindex.peer.v1.TermStart
+	37, // 2: cellindex.peer.v1.ProbeReplicaResponse.replica:type_name -> cellindex.peer.v1.ReplicaReport
 	0,  // 3: cellindex.peer.v1.PrepareProtocolRequest.target:type_name -> cellindex.peer.v1.HostTarget
 	0,  // 4: cellindex.peer.v1.CreateLearnerRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	37, // 5: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	38, // 5: cellindex.peer.v1.CreateLearnerRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
 	0,  // 6: cellindex.peer.v1.SnapshotOffer.target:type_name -> cellindex.peer.v1.HostTarget
-	38, // 7: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
-	7,  // 8: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
-	33, // 9: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
+	39, // 7: cellindex.peer.v1.SnapshotOffer.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	8,  // 8: cellindex.peer.v1.SnapshotOffer.files:type_name -> cellindex.peer.v1.SnapshotFiles
+	34, // 9: cellindex.peer.v1.SnapshotFiles.files:type_name -> cellindex.peer.v1.SnapshotFiles.File
 	0,  // 10: cellindex.peer.v1.DelegateSnapshotRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	38, // 11: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
+	39, // 11: cellindex.peer.v1.DelegateSnapshotRequest.header:type_name -> cellindex.peer.v1.SnapshotHeader
 	0,  // 12: cellindex.peer.v1.ReportDivergenceRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	18, // 13: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
-	14, // 14: cellindex.peer.v1.InspectReplicasResponse.term_starts:type_name -> cellindex.peer.v1.TermStart
-	14, // 15: cellindex.peer.v1.TermStartTable.term_starts:type_name -> cellindex.peer.v1.TermStart
+	19, // 13: cellindex.peer.v1.InspectReplicasResponse.replicas:type_name -> cellindex.peer.v1.ReplicaInspection
+	15, // 14: cellindex.peer.v1.InspectReplicasResponse.term_starts:type_name -> cellindex.peer.v1.TermStart
+	15, // 15: cellindex.peer.v1.TermStartTable.term_starts:type_name -> cellindex.peer.v1.TermStart
 	0,  // 16: cellindex.peer.v1.StoreTermStartRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	14, // 17: cellindex.peer.v1.StoreTermStartRequest.term_start:type_name -> cellindex.peer.v1.TermStart
-	28, // 18: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
-	39, // 19: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
-	40, // 20: cellindex.peer.v1.ReplicaInspection.uncommitted_writes:type_name -> cellindex.v1.UncommittedWrites
-	41, // 21: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
-	34, // 22: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
-	41, // 23: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	15, // 17: cellindex.peer.v1.StoreTermStartRequest.term_start:type_name -> cellindex.peer.v1.TermStart
+	29, // 18: cellindex.peer.v1.ReplicaInspection.manifest:type_name -> cellindex.peer.v1.ReplicaManifest
+	40, // 19: cellindex.peer.v1.ReplicaInspection.content:type_name -> cellindex.v1.AffectedBuckets
+	41, // 20: cellindex.peer.v1.ReplicaInspection.uncommitted_writes:type_name -> cellindex.v1.UncommittedWrites
+	42, // 21: cellindex.peer.v1.CheckStoppedRequest.nodes:type_name -> cellindex.v1.RoutingNode
+	35, // 22: cellindex.peer.v1.CheckStoppedResponse.control_replicas:type_name -> cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry
+	42, // 23: cellindex.peer.v1.ProbePeersRequest.nodes:type_name -> cellindex.v1.RoutingNode
 	0,  // 24: cellindex.peer.v1.RecoverReplicaRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	37, // 25: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	37, // 26: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
-	29, // 27: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
+	38, // 25: cellindex.peer.v1.RecoverReplicaRequest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	38, // 26: cellindex.peer.v1.ReplicaManifest.cell:type_name -> cellindex.peer.v1.CellDescriptor
+	30, // 27: cellindex.peer.v1.ReplicaManifest.suspicion:type_name -> cellindex.peer.v1.Suspicion
 	0,  // 28: cellindex.peer.v1.ReplicaManifest.owner:type_name -> cellindex.peer.v1.HostTarget
 	0,  // 29: cellindex.peer.v1.ExchangeMarksRequest.target:type_name -> cellindex.peer.v1.HostTarget
-	30, // 30: cellindex.peer.v1.ExchangeMarksRequest.marks:type_name -> cellindex.peer.v1.LogMark
-	30, // 31: cellindex.peer.v1.ExchangeMarksResponse.marks:type_name -> cellindex.peer.v1.LogMark
-	36, // 32: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
+	31, // 30: cellindex.peer.v1.ExchangeMarksRequest.marks:type_name -> cellindex.peer.v1.LogMark
+	31, // 31: cellindex.peer.v1.ExchangeMarksResponse.marks:type_name -> cellindex.peer.v1.LogMark
+	37, // 32: cellindex.peer.v1.CheckStoppedResponse.ControlReplicasEntry.value:type_name -> cellindex.peer.v1.ReplicaReport
 	0,  // 33: cellindex.peer.v1.HostService.ProbeReplica:input_type -> cellindex.peer.v1.HostTarget
-	31, // 34: cellindex.peer.v1.HostService.ExchangeMarks:input_type -> cellindex.peer.v1.ExchangeMarksRequest
-	4,  // 35: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
-	6,  // 36: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
-	8,  // 37: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
-	11, // 38: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
+	32, // 34: cellindex.peer.v1.HostService.ExchangeMarks:input_type -> cellindex.peer.v1.ExchangeMarksRequest
+	5,  // 35: cellindex.peer.v1.HostService.CreateLearner:input_type -> cellindex.peer.v1.CreateLearnerRequest
+	7,  // 36: cellindex.peer.v1.HostService.SendSnapshot:input_type -> cellindex.peer.v1.SnapshotOffer
+	9,  // 37: cellindex.peer.v1.HostService.DelegateSnapshot:input_type -> cellindex.peer.v1.DelegateSnapshotRequest
+	12, // 38: cellindex.peer.v1.HostService.ReportDivergence:input_type -> cellindex.peer.v1.ReportDivergenceRequest
 	0,  // 39: cellindex.peer.v1.HostService.InspectReplicas:input_type -> cellindex.peer.v1.HostTarget
 	0,  // 40: cellindex.peer.v1.HostService.InspectArchives:input_type -> cellindex.peer.v1.HostTarget
 	0,  // 41: cellindex.peer.v1.HostService.ArchiveReplicas:input_type -> cellindex.peer.v1.HostTarget
-	16, // 42: cellindex.peer.v1.HostService.StoreTermStart:input_type -> cellindex.peer.v1.StoreTermStartRequest
-	20, // 43: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
-	24, // 44: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
-	22, // 45: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
-	2,  // 46: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
-	26, // 47: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
-	1,  // 48: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
-	32, // 49: cellindex.peer.v1.HostService.ExchangeMarks:output_type -> cellindex.peer.v1.ExchangeMarksResponse
-	5,  // 50: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
-	10, // 51: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
-	9,  // 52: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
-	12, // 53: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
-	13, // 54: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	13, // 55: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
-	19, // 56: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
-	17, // 57: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
-	21, // 58: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
-	25, // 59: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
-	23, // 60: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
-	3,  // 61: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
-	27, // 62: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
-	48, // [48:63] is the sub-list for method output_type
-	33, // [33:48] is the sub-list for method input_type
+	17, // 42: cellindex.peer.v1.HostService.StoreTermStart:input_type -> cellindex.peer.v1.StoreTermStartRequest
+	21, // 43: cellindex.peer.v1.HostService.CheckStopped:input_type -> cellindex.peer.v1.CheckStoppedRequest
+	25, // 44: cellindex.peer.v1.HostService.ProbePeers:input_type -> cellindex.peer.v1.ProbePeersRequest
+	23, // 45: cellindex.peer.v1.HostService.ProbeDisk:input_type -> cellindex.peer.v1.ProbeDiskRequest
+	3,  // 46: cellindex.peer.v1.HostService.PrepareProtocol:input_type -> cellindex.peer.v1.PrepareProtocolRequest
+	0,  // 47: cellindex.peer.v1.HostService.ReadWallClock:input_type -> cellindex.peer.v1.HostTarget
+	27, // 48: cellindex.peer.v1.HostService.RecoverReplica:input_type -> cellindex.peer.v1.RecoverReplicaRequest
+	1,  // 49: cellindex.peer.v1.HostService.ProbeReplica:output_type -> cellindex.peer.v1.ProbeReplicaResponse
+	33, // 50: cellindex.peer.v1.HostService.ExchangeMarks:output_type -> cellindex.peer.v1.ExchangeMarksResponse
+	6,  // 51: cellindex.peer.v1.HostService.CreateLearner:output_type -> cellindex.peer.v1.CreateLearnerResponse
+	11, // 52: cellindex.peer.v1.HostService.SendSnapshot:output_type -> cellindex.peer.v1.SendSnapshotResponse
+	10, // 53: cellindex.peer.v1.HostService.DelegateSnapshot:output_type -> cellindex.peer.v1.DelegateSnapshotResponse
+	13, // 54: cellindex.peer.v1.HostService.ReportDivergence:output_type -> cellindex.peer.v1.ReportDivergenceResponse
+	14, // 55: cellindex.peer.v1.HostService.InspectReplicas:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	14, // 56: cellindex.peer.v1.HostService.InspectArchives:output_type -> cellindex.peer.v1.InspectReplicasResponse
+	20, // 57: cellindex.peer.v1.HostService.ArchiveReplicas:output_type -> cellindex.peer.v1.ArchiveReplicasResponse
+	18, // 58: cellindex.peer.v1.HostService.StoreTermStart:output_type -> cellindex.peer.v1.StoreTermStartResponse
+	22, // 59: cellindex.peer.v1.HostService.CheckStopped:output_type -> cellindex.peer.v1.CheckStoppedResponse
+	26, // 60: cellindex.peer.v1.HostService.ProbePeers:output_type -> cellindex.peer.v1.ProbePeersResponse
+	24, // 61: cellindex.peer.v1.HostService.ProbeDisk:output_type -> cellindex.peer.v1.ProbeDiskResponse
+	4,  // 62: cellindex.peer.v1.HostService.PrepareProtocol:output_type -> cellindex.peer.v1.PrepareProtocolResponse
+	2,  // 63: cellindex.peer.v1.HostService.ReadWallClock:output_type -> cellindex.peer.v1.ReadWallClockResponse
+	28, // 64: cellindex.peer.v1.HostService.RecoverReplica:output_type -> cellindex.peer.v1.RecoverReplicaResponse
+	49, // [49:65] is the sub-list for method output_type
+	33, // [33:49] is the sub-list for method input_type
 	33, // [33:33] is the sub-list for extension type_name
 	33, // [33:33] is the sub-list for extension extendee
 	0,  // [0:33] is the sub-list for field type_name
@@ -2227,14 +2278,14 @@ func file_internal_base_peerpb_host_proto_init() {
 	}
 	file_internal_base_peerpb_node_proto_init()
 	file_internal_base_peerpb_replica_proto_init()
-	file_internal_base_peerpb_host_proto_msgTypes[28].OneofWrappers = []any{}
+	file_internal_base_peerpb_host_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_host_proto_rawDesc), len(file_internal_base_peerpb_host_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   35,
+			NumMessages:   36,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

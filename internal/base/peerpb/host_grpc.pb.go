@@ -33,6 +33,7 @@ const (
 	HostService_ProbePeers_FullMethodName       = "/cellindex.peer.v1.HostService/ProbePeers"
 	HostService_ProbeDisk_FullMethodName        = "/cellindex.peer.v1.HostService/ProbeDisk"
 	HostService_PrepareProtocol_FullMethodName  = "/cellindex.peer.v1.HostService/PrepareProtocol"
+	HostService_ReadWallClock_FullMethodName    = "/cellindex.peer.v1.HostService/ReadWallClock"
 	HostService_RecoverReplica_FullMethodName   = "/cellindex.peer.v1.HostService/RecoverReplica"
 )
 
@@ -72,6 +73,8 @@ type HostServiceClient interface {
 	// PrepareProtocol durably makes the releases that lack a protocol version refuse the node's
 	// data directory. It needs protocol version 4.
 	PrepareProtocol(ctx context.Context, in *PrepareProtocolRequest, opts ...grpc.CallOption) (*PrepareProtocolResponse, error)
+	// ReadWallClock returns the time by which the node ends retentions. It needs protocol version 5.
+	ReadWallClock(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*ReadWallClockResponse, error)
 	// RecoverReplica makes a replica the only voter of a new incarnation of its cell.
 	RecoverReplica(ctx context.Context, in *RecoverReplicaRequest, opts ...grpc.CallOption) (*RecoverReplicaResponse, error)
 }
@@ -236,6 +239,16 @@ func (c *hostServiceClient) PrepareProtocol(ctx context.Context, in *PrepareProt
 	return out, nil
 }
 
+func (c *hostServiceClient) ReadWallClock(ctx context.Context, in *HostTarget, opts ...grpc.CallOption) (*ReadWallClockResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadWallClockResponse)
+	err := c.cc.Invoke(ctx, HostService_ReadWallClock_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *hostServiceClient) RecoverReplica(ctx context.Context, in *RecoverReplicaRequest, opts ...grpc.CallOption) (*RecoverReplicaResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(RecoverReplicaResponse)
@@ -282,6 +295,8 @@ type HostServiceServer interface {
 	// PrepareProtocol durably makes the releases that lack a protocol version refuse the node's
 	// data directory. It needs protocol version 4.
 	PrepareProtocol(context.Context, *PrepareProtocolRequest) (*PrepareProtocolResponse, error)
+	// ReadWallClock returns the time by which the node ends retentions. It needs protocol version 5.
+	ReadWallClock(context.Context, *HostTarget) (*ReadWallClockResponse, error)
 	// RecoverReplica makes a replica the only voter of a new incarnation of its cell.
 	RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error)
 	mustEmbedUnimplementedHostServiceServer()
@@ -335,6 +350,9 @@ func (UnimplementedHostServiceServer) ProbeDisk(context.Context, *ProbeDiskReque
 }
 func (UnimplementedHostServiceServer) PrepareProtocol(context.Context, *PrepareProtocolRequest) (*PrepareProtocolResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PrepareProtocol not implemented")
+}
+func (UnimplementedHostServiceServer) ReadWallClock(context.Context, *HostTarget) (*ReadWallClockResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadWallClock not implemented")
 }
 func (UnimplementedHostServiceServer) RecoverReplica(context.Context, *RecoverReplicaRequest) (*RecoverReplicaResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method RecoverReplica not implemented")
@@ -594,6 +612,24 @@ func _HostService_PrepareProtocol_Handler(srv interface{}, ctx context.Context, 
 	return interceptor(ctx, in, info, handler)
 }
 
+func _HostService_ReadWallClock_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(HostTarget)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(HostServiceServer).ReadWallClock(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: HostService_ReadWallClock_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(HostServiceServer).ReadWallClock(ctx, req.(*HostTarget))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _HostService_RecoverReplica_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(RecoverReplicaRequest)
 	if err := dec(in); err != nil {
@@ -666,6 +702,10 @@ var HostService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PrepareProtocol",
 			Handler:    _HostService_PrepareProtocol_Handler,
+		},
+		{
+			MethodName: "ReadWallClock",
+			Handler:    _HostService_ReadWallClock_Handler,
 		},
 		{
 			MethodName: "RecoverReplica",

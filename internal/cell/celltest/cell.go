@@ -101,6 +101,7 @@ func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *ce
 	if options.WallClock != nil {
 		config.WallClock = options.WallClock
 	}
+	config.ReadWallClock = func(context.Context, *peerpb.Member) (time.Time, error) { return config.WallClock(), nil }
 	config.Lead = func(ctx context.Context, leader *cell.Leader) {
 		if !options.HoldsGarbage {
 			leader.Limiter.Grant(&peerpb.ReleaseLimit{ControlEpoch: 1, CellTime: new(int64(distantCellTime))})

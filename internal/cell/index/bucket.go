@@ -4,7 +4,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-func (b *bucketWriter) createBucket() (*cellindexv1.Response, error) {
+func (b *bucketWriter) createBucket(request *cellindexv1.CreateBucketRequest) (*cellindexv1.Response, error) {
 	if b.exists {
 		return nil, cellindexv1.Errorf(
 			cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU,
@@ -16,7 +16,15 @@ func (b *bucketWriter) createBucket() (*cellindexv1.Response, error) {
 	if err := b.checkNoIncompleteImport(); err != nil {
 		return nil, err
 	}
+	if request.ObjectLockEnabled && b.protocolVersion < objectLockProtocolVersion {
+		return nil, newProtocolVersionError("object_lock_enabled", objectLockProtocolVersion)
+	}
 	b.beginGeneration()
+	if request.ObjectLockEnabled {
+		if err := b.enableObjectLock(nil); err != nil {
+			return nil, err
+		}
+	}
 	return (&cellindexv1.CreateBucketResponse{BucketId: b.id().String()}).Envelope(), nil
 }
 
@@ -26,9 +34,9 @@ func (b *bucketWriter) beginGeneration() {
 	b.generation, b.creationTimeMs = allocateIdentifier(b.generation, b.minIdentifier, b.identifierClass), b.wallTimeMs
 }
 
-// markExisting also resets the versioning, which a deleted bucket keeps.
+// markExisting also resets the copies from the configuration, which a deleted bucket keeps.
 func (b *bucketWriter) markExisting() {
-	b.exists, b.versioning, b.modified = true, cellindexv1.Bucket_UNVERSIONED, true
+	b.exists, b.versioning, b.hasObjectLock, b.modified = true, cellindexv1.Bucket_UNVERSIONED, false, true
 }
 
 func (b *bucketReader) getBucket(scope Scope) *cellindexv1.Response {

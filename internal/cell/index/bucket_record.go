@@ -17,8 +17,9 @@ import (
 type bucketRecord struct {
 	account, name []byte
 	exists        bool
-	// versioning is a copy from the configuration.
+	// versioning and hasObjectLock are copies from the configuration.
 	versioning     cellindexv1.Bucket_Versioning
+	hasObjectLock  bool
 	generation     uint64
 	creationTimeMs int64
 	lastSequence   sequence
@@ -81,10 +82,17 @@ func (r *bucketRecord) encodeProtocolV4Fields(buffer []byte) []byte {
 	return appendInteger(appendInteger(r.delivered.encode(buffer), r.collectedTimeMs), r.identifierOffset)
 }
 
+// These flags share a byte of the header.
+const (
+	existsFlag     = 1 << 0
+	objectLockFlag = 1 << 1
+)
+
 // encodeHeader appends the fields that no mutation of an object changes.
 func (r *bucketRecord) encodeHeader(buffer []byte) []byte {
 	buffer = appendField(appendField(buffer, r.account), r.name)
-	buffer = append(buffer, selectFlag(r.exists, 1), byte(r.versioning))
+	flags := selectFlag(r.exists, existsFlag) | selectFlag(r.hasObjectLock, objectLockFlag)
+	buffer = append(buffer, flags, byte(r.versioning))
 	return appendInteger(appendInteger(buffer, r.generation), r.creationTimeMs)
 }
 
@@ -123,7 +131,9 @@ func (r *bucketRecord) decodeHeader(encoded []byte) error {
 
 func (r *bucketRecord) readHeader(d *decoder) {
 	r.account, r.name = d.readField(), d.readField()
-	r.exists, r.versioning = d.readByte() != 0, cellindexv1.Bucket_Versioning(d.readByte())
+	flags := d.readByte()
+	r.exists, r.hasObjectLock = flags&existsFlag != 0, flags&objectLockFlag != 0
+	r.versioning = cellindexv1.Bucket_Versioning(d.readByte())
 	r.generation, r.creationTimeMs = d.readUnsigned(), d.readInteger()
 }
 

@@ -14,8 +14,8 @@ const configurationProtocolVersion = peerpb.ProtocolV5
 
 // readConfiguration returns revision 0 if the settings have not changed since configurationProtocolVersion.
 //
-// Invariant: bucketRecord.versioning equals the result's, so that a write of an object reads one record and not two.
-// updateConfiguration maintains it.
+// Invariant: versioning and hasObjectLock of the bucketRecord equal the result's, so that a write of an object
+// reads one record and not two. updateConfiguration maintains it.
 func (b *bucketReader) readConfiguration() (*cellindexv1.BucketConfiguration, error) {
 	encoded, found, err := b.reader.Get(configurationLayout.encodeKey(b.routingKey))
 	if !found {
@@ -39,10 +39,11 @@ func (b *bucketWriter) updateConfiguration(update configurationUpdate) error {
 		return err
 	}
 	next := update(stored.CloneVT())
+	keepObjectLock(stored, next)
 	if next.Revision = stored.Revision; next.EqualVT(stored) {
 		return nil
 	}
-	b.versioning, b.modified = next.Versioning, true
+	b.versioning, b.hasObjectLock, b.modified = next.Versioning, next.ObjectLock.GetEnabled(), true
 	if stored.Revision == 0 && b.protocolVersion < configurationProtocolVersion {
 		return nil
 	}
@@ -55,6 +56,9 @@ func (b *bucketWriter) updateConfiguration(update configurationUpdate) error {
 func (b *bucketWriter) putBucketVersioning(
 	request *cellindexv1.PutBucketVersioningRequest,
 ) (*cellindexv1.Response, error) {
+	if b.hasObjectLock && !request.Enabled {
+		return nil, newInvalidBucketState("bucket %q has Object Lock, so its versioning cannot be suspended", b.name)
+	}
 	err := b.updateConfiguration(func(next *cellindexv1.BucketConfiguration) *cellindexv1.BucketConfiguration {
 		next.Versioning = cellindexv1.Bucket_SUSPENDED
 		if request.Enabled {
@@ -115,14 +119,16 @@ func ValidateConfiguration(imported *cellindexv1.BucketConfiguration, versioning
 	if stated := imported.GetVersioning(); stated != cellindexv1.Bucket_UNVERSIONED && stated != versioning {
 		return newInvalidArgument("configuration.versioning is %v, expected the versioning %v", stated, versioning)
 	}
-	return checkNestedFields("configuration", imported)
+	return cmp.Or(checkNestedFields("configuration", imported), checkImportedObjectLock(imported, versioning))
 }
 
 func (b *bucketReader) verifyConfiguration(*usage) error {
 	stored, err := b.readConfiguration()
-	if err == nil && stored.Versioning != b.versioning {
-		return fmt.Errorf("%w: the configuration of bucket %q of account %q has versioning %v, expected %v",
-			kv.ErrCorruption, b.name, b.account, stored.Versioning, b.versioning)
+	if hasLock := stored.GetObjectLock().GetEnabled(); err == nil &&
+		(stored.Versioning != b.versioning || hasLock != b.hasObjectLock) {
+		return fmt.Errorf(
+			"%w: the configuration of bucket %q of account %q has versioning %v and Object Lock %t, expected %v and %t",
+			kv.ErrCorruption, b.name, b.account, stored.Versioning, hasLock, b.versioning, b.hasObjectLock)
 	}
 	return err
 }

@@ -11,14 +11,19 @@ type deletion struct {
 	key, versionID, ifMatch string
 	// Each of these conditions is nil unless the request sets it.
 	ifSize, ifLastModifiedMs, ifWriteID *int64
+	bypassesGovernance                  bool
 }
 
 func convertDeleteRequest(m *cellindexv1.DeleteObjectRequest) deletion {
-	return deletion{m.Key, m.VersionId, m.IfMatch, m.IfMatchSize, m.IfMatchLastModifiedMs, m.IfMatchWriteId}
+	return deletion{
+		m.Key, m.VersionId, m.IfMatch, m.IfMatchSize, m.IfMatchLastModifiedMs, m.IfMatchWriteId, m.BypassGovernance,
+	}
 }
 
-func convertDeleteEntry(m *cellindexv1.ObjectIdentifier) deletion {
-	return deletion{m.Key, m.VersionId, m.IfMatch, m.IfMatchSize, m.IfMatchLastModifiedMs, m.IfMatchWriteId}
+func convertDeleteEntry(batch *cellindexv1.DeleteObjectsRequest, m *cellindexv1.ObjectIdentifier) deletion {
+	return deletion{
+		m.Key, m.VersionId, m.IfMatch, m.IfMatchSize, m.IfMatchLastModifiedMs, m.IfMatchWriteId, batch.BypassGovernance,
+	}
 }
 
 func (b *bucketWriter) deleteObject(request *cellindexv1.DeleteObjectRequest) (*cellindexv1.Response, error) {
@@ -34,6 +39,9 @@ func (b *bucketWriter) deleteObject(request *cellindexv1.DeleteObjectRequest) (*
 }
 
 func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) (*cellindexv1.Response, error) {
+	if err := b.prepareBatchLockChecks(request); err != nil {
+		return nil, err
+	}
 	response := &cellindexv1.DeleteObjectsResponse{}
 	var results []cellindexv1.DeleteResult // One allocation holds the elements of response.Results.
 	if count := len(request.Objects); !request.Quiet {
@@ -41,7 +49,7 @@ func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) 
 		response.Results = make([]*cellindexv1.DeleteResult, 0, count)
 	}
 	for _, object := range request.Objects {
-		markerID, err := b.applyDeletion(convertDeleteEntry(object))
+		markerID, err := b.applyDeletion(convertDeleteEntry(request, object))
 		rejection, rejected := errors.AsType[*cellindexv1.Error](err)
 		if err != nil && !rejected {
 			return nil, err
@@ -88,5 +96,5 @@ func (b *bucketWriter) applyDeletion(requested deletion) (markerID string, err e
 	if target.isDeleteMarker {
 		markerID = versionID
 	}
-	return markerID, b.removeVersion(key, &target)
+	return markerID, b.removeVersion(&requested, &target)
 }

@@ -32,8 +32,8 @@ type Evaluator struct {
 // are complete only after Flush.
 //
 // A rejection, of type *cellindexv1.Error, can have effects too: the offered
-// location becomes garbage. A *LongScanError has none. After any other error the caller
-// must discard the batch's writes and call Reset.
+// location becomes garbage. A *LongScanError and ErrNeedsClocks have none. After any other
+// error the caller must discard the batch's writes and call Reset.
 func (e *Evaluator) Evaluate(
 	transaction kv.Transaction,
 	scope Scope,
@@ -134,7 +134,7 @@ func (e *Evaluator) loadBucket(transaction kv.Transaction, routingKey routing.Ke
 
 // bucketWriter evaluates one batch's mutations of a routing key.
 //
-// Invariant: a method that rejects a request, or returns kv.ErrScanLimit, does so before
+// Invariant: a method that rejects a request, or returns kv.ErrScanLimit or ErrNeedsClocks, does so before
 // its first write, so there is nothing to roll back.
 type bucketWriter struct {
 	bucketReader
@@ -147,6 +147,7 @@ type bucketWriter struct {
 	protocolVersion  uint32
 	isRegionUpgraded bool
 	offers           *OfferLog
+	clocks           VoterClocks
 	// Evaluate sets lookahead, which is then not nil, and for a deletion also histories.
 	lookahead *Lookahead
 	histories historyListing
@@ -166,7 +167,7 @@ type bucketWriter struct {
 }
 
 func (b *bucketWriter) setScope(scope Scope) {
-	b.offers, b.histories = scope.Offers, nil
+	b.offers, b.clocks, b.histories = scope.Offers, scope.Clocks, nil
 	b.spanTime = scope.Time - scope.SkippedTime
 	b.wallTimeMs, b.minIdentifier = scope.WallTime.UnixMilli(), scope.MinIdentifier
 	b.identifierClass, b.protocolVersion = scope.IdentifierClass, scope.ProtocolVersion
@@ -187,15 +188,6 @@ func (b *bucketWriter) evaluateRequest(request *cellindexv1.Request) (*cellindex
 		return nil, err
 	}
 	return findMethod(request).evaluate(b, request)
-}
-
-// withoutFailure adapts a handler that rejects no request.
-func withoutFailure[M cellindexv1.RequestBody](evaluate func(*bucketWriter, M) *cellindexv1.Response) evaluateFunc[M] {
-	return func(b *bucketWriter, request M) (*cellindexv1.Response, error) { return evaluate(b, request), nil }
-}
-
-func evaluateCreateBucket(b *bucketWriter, _ *cellindexv1.CreateBucketRequest) (*cellindexv1.Response, error) {
-	return b.createBucket()
 }
 
 func evaluateDeleteBucket(b *bucketWriter, _ *cellindexv1.DeleteBucketRequest) (*cellindexv1.Response, error) {

@@ -113,5 +113,6 @@ func (v *version) describeObject(key string, object *cellindexv1.Object) error {
 	object.SystemMetadata = decoded.system
 	object.UserMetadata = decoded.user
 	object.Tags = decoded.tags
+	object.Retention, object.LegalHold = decoded.extended.GetRetention(), decoded.extended.GetLegalHold()
 	return err
 }

@@ -157,8 +157,9 @@ func (b *bucketWriter) addVersion(cause changeCause, key string, latest, next *e
 }
 
 // removeVersion permanently removes an entry. If that is the latest, the next older entry takes its role.
-func (b *bucketWriter) removeVersion(key string, removed *entry) error {
-	removal := versionChange{cause: causeDelete, before: removed}
+func (b *bucketWriter) removeVersion(requested *deletion, removed *entry) error {
+	key := requested.key
+	removal := versionChange{cause: causeDelete, before: removed, bypassesGovernance: requested.bypassesGovernance}
 	if !removed.isLatest {
 		return b.applyVersionChanges(key, removal)
 	}

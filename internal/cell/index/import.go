@@ -149,7 +149,7 @@ func (i *BucketImport) AddSegment(ctx context.Context, view kv.Reader, segment *
 	if ExtractFurtherSettings(i.configuration) != nil && i.protocolVersion < configurationProtocolVersion {
 		return newProtocolVersionError("configuration", configurationProtocolVersion)
 	}
-	if err := i.tally.CheckCompleteness(segment.Options); err != nil {
+	if err := cmp.Or(i.tally.CheckCompleteness(segment.Options), i.tally.CheckLocks(i.configuration)); err != nil {
 		return err
 	}
 	return i.claims.checkClaims(ctx)

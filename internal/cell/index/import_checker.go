@@ -13,6 +13,8 @@ type ImportChecker struct {
 	// statedCount is the sum of bucket_version_count, so that exports can be concatenated.
 	statedCount    int64
 	hasStatedCount bool
+	// hasLockedVersion means that a version has a retention or a legal hold.
+	hasLockedVersion bool
 }
 
 // AddVersion checks the version that follows one of previousKey.
@@ -25,6 +27,7 @@ func (c *ImportChecker) AddVersion(
 		c.newerCount = 0
 	}
 	c.AddStatedCount(imported)
+	c.hasLockedVersion = c.hasLockedVersion || hasLock(imported.ExtendedAttributes)
 	if imported.Size > 0 && !hasLocation(imported) && !options.GetAllowMissingLocations() {
 		return newInvalidArgument("size is %d, but key %s has no location and no parts. "+
 			"Pass --allow-missing-locations only if the data plane needs none", imported.Size, quoteValue(imported.Key))
@@ -113,10 +116,13 @@ type importTally struct {
 	claimCount int64
 }
 
+// lockedVersionFlag is in a byte whose lowest bit is reserved.
+const lockedVersionFlag = 1 << 1
+
 func (t *importTally) encode(buffer []byte) []byte {
 	buffer = appendInteger(appendInteger(appendInteger(buffer, t.VersionCount), t.newerCount), t.statedCount)
-	const reservedByte = 0
-	return appendInteger(append(buffer, selectFlag(t.hasStatedCount, 1), reservedByte), t.claimCount)
+	buffer = append(buffer, selectFlag(t.hasStatedCount, 1), selectFlag(t.hasLockedVersion, lockedVersionFlag))
+	return appendInteger(buffer, t.claimCount)
 }
 
 func (b *bucketReader) readImportTally(record importRecord) (tally importTally, _ error) {
@@ -127,8 +133,9 @@ func (b *bucketReader) readImportTally(record importRecord) (tally importTally, 
 	encoded, found, err := b.reader.Get(importTallyLayout.encodeKey(b.routingKey))
 	if found {
 		d := decoder{remaining: encoded}
-		tally.ImportChecker = ImportChecker{d.readInteger(), d.readInteger(), d.readInteger(), d.readByte() != 0}
-		d.readByte() // Reserved.
+		tally.ImportChecker = ImportChecker{
+			d.readInteger(), d.readInteger(), d.readInteger(), d.readByte() != 0, d.readByte()&lockedVersionFlag != 0,
+		}
 		tally.claimCount = d.readInteger()
 		err = d.finish("import tally", encoded)
 	}

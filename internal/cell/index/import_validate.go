@@ -102,8 +102,10 @@ func newWriteOrderError(older *cellindexv1.ObjectVersion, newerWriteID int64) er
 
 func checkMarkerHasNoContent(marker *cellindexv1.ObjectVersion) error {
 	if marker.Size != 0 || marker.Etag != "" || marker.ContentType != "" || marker.SystemMetadata != nil ||
+		hasLock(marker.ExtendedAttributes) ||
 		len(marker.Location)+len(marker.UserMetadata)+len(marker.Tags)+len(marker.Parts) > 0 {
-		return newInvalidArgument("delete_marker is set together with a size, ETag, location, metadata, tag or part")
+		return newInvalidArgument(
+			"delete_marker is set together with a size, ETag, location, metadata, tag, lock or part")
 	}
 	return nil
 }

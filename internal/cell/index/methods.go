@@ -14,6 +14,7 @@ func init() {
 	defineRead(checkGetObjectTagging, estimateLookupCost, CurrentTime, fromBucket(answerGetObjectTagging))
 	defineRead(checkNamesOnly, estimateLookupCost, LoggedTime, fromBucket(answerGetBucket))
 	defineRead(checkNamesOnly, estimateLookupCost, CurrentTime, fromBucket(answerGetBucketUsage))
+	defineRead(checkNamesOnly, estimateLookupCost, CurrentTime, fromBucket(answerGetObjectLockConfiguration))
 	defineRead(checkListBuckets, estimateFullPageCost, CurrentTime, fromView(listBuckets))
 	defineRead(checkListParts, estimateFullPageCost, CurrentTime, fromBucket(answerListParts))
 	defineRead(checkListMultipartUploads, estimateFullPageCost, CurrentTime, fromBucket(answerListMultipartUploads))
@@ -27,23 +28,29 @@ func init() {
 	defineMutation(checkDeleteObjects, estimateDeleteObjectsCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchDeleteObjects, (*bucketWriter).deleteObjects)
 	defineMutation(checkPutObjectTagging, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
-		findNoOffer, prefetchPutObjectTagging, (*bucketWriter).putObjectTagging)
+		findNoOffer, prefetchAddressedVersion, (*bucketWriter).putObjectTagging)
 	defineMutation(checkUpdateObjectLocation, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		findUpdateOffer, prefetchUpdateObjectLocation, (*bucketWriter).updateObjectLocation)
 	defineMutation(checkCreateBucket, estimateLookupCost, refusedOnFullDisk, changesBucketList,
-		findNoOffer, prefetchBucketOnly, evaluateCreateBucket)
+		findNoOffer, prefetchBucketOnly, (*bucketWriter).createBucket)
 	defineMutation(checkNamesOnly, estimateLookupCost, admittedOnFullDisk, changesBucketList,
 		findNoOffer, prefetchBucketOnly, evaluateDeleteBucket)
 	defineMutation(checkNamesOnly, estimateLookupCost, admittedOnFullDisk, changesBucketList,
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketVersioning)
 	defineMutation(checkCreateMultipartUpload, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
-		findNoOffer, prefetchBucketOnly, withoutFailure((*bucketWriter).createMultipartUpload))
+		findNoOffer, prefetchBucketOnly, (*bucketWriter).createMultipartUpload)
 	defineMutation(checkUploadPart, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
 		findPartOffer, prefetchUploadPart, (*bucketWriter).uploadPart)
 	defineMutation(checkCompleteMultipartUpload, estimateCompletionCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchCompleteMultipartUpload, (*bucketWriter).completeMultipartUpload)
 	defineMutation(checkAbortMultipartUpload, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchAbortMultipartUpload, (*bucketWriter).abortMultipartUpload)
+	defineMutation(checkPutObjectLockConfiguration, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchBucketOnly, (*bucketWriter).putObjectLockConfiguration)
+	defineMutation(checkPutObjectRetention, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchAddressedVersion, (*bucketWriter).putObjectRetention)
+	defineMutation(checkPutObjectLegalHold, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchAddressedVersion, (*bucketWriter).putObjectLegalHold)
 
 	defineSpanMutation(checkAcknowledgeGarbage, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		prefetchChunks, (*Evaluator).acknowledgeGarbage)

@@ -20,6 +20,7 @@ type model struct {
 	// ordinals gives the order of creation of every version ID, also of removed ones.
 	ordinals    map[string]int
 	lastOrdinal int
+	lockModel
 }
 
 // modelEntry is a version, a delete marker or an open upload.
@@ -28,6 +29,8 @@ type modelEntry struct {
 	ordinal        int
 	isDeleteMarker bool
 	tags           []*pb.Tag
+	retention      *pb.ObjectRetention
+	hasLegalHold   bool
 	// extents has the key 0 for an object written by a PUT, and part numbers otherwise.
 	extents map[int32]extent
 }
@@ -83,6 +86,7 @@ func (m *model) addEntry(added *modelEntry) {
 		m.removeEntry(added.key, "null")
 	}
 	added.ordinal = m.allocateOrdinal()
+	m.addDefaultRetention(added)
 	m.ordinals[added.id] = added.ordinal
 	m.histories[added.key] = slices.Insert(m.histories[added.key], 0, added)
 }

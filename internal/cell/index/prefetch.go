@@ -97,8 +97,13 @@ func prefetchDeleteObjects(bucket bucketReader, request *cellindexv1.DeleteObjec
 	}
 }
 
-func prefetchPutObjectTagging(bucket bucketReader, request *cellindexv1.PutObjectTaggingRequest) {
-	bucket.prefetchEntry(request.Key, request.VersionId)
+type versionRequest interface {
+	GetKey() string
+	GetVersionId() string
+}
+
+func prefetchAddressedVersion[M versionRequest](bucket bucketReader, request M) {
+	bucket.prefetchEntry(request.GetKey(), request.GetVersionId())
 }
 
 func prefetchUpdateObjectLocation(bucket bucketReader, request *cellindexv1.UpdateObjectLocationRequest) {

@@ -21,6 +21,7 @@ func TestIndexMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		c := &comparison{fixture: drawFixture(t), model: newModel()}
 		c.keys = rapid.SliceOfN(generateText(1, 4), 1, 6).Draw(t, "keys")
+		c.usesLocks = rapid.IntRange(0, 2).Draw(t, "kind of bucket") == 2
 		t.Repeat(map[string]func(*rapid.T){
 			"mutate":        c.compareMutations,
 			"get":           c.compareGet,
@@ -117,6 +118,9 @@ func (c *comparison) compareMutations(t *rapid.T) {
 	if c.scope.ProtocolVersion == peerpb.ProtocolV5 || c.lastOrdinal > 5 { // Legacy rows must accumulate first.
 		mutations = append(mutations, c.advanceMigration, c.advanceMigration)
 	}
+	if c.usesLocks {
+		mutations = append(mutations, c.listLockMutations()...)
+	}
 	for range rapid.IntRange(1, 8).Draw(t, "batch size") {
 		mutations[rapid.IntRange(0, len(mutations)-1).Draw(t, "mutation")](t)
 	}
@@ -177,11 +181,17 @@ func (c *comparison) recordEntry(added *modelEntry) {
 }
 
 func (c *comparison) changeVersioning(t *rapid.T) {
-	c.versioning = rapid.SampledFrom([]pb.Bucket_Versioning{
+	versioning := rapid.SampledFrom([]pb.Bucket_Versioning{
 		pb.Bucket_ENABLED,
 		pb.Bucket_SUSPENDED,
 	}).Draw(t, "versioning")
-	c.executeRequest(&pb.PutBucketVersioningRequest{Enabled: c.versioning == pb.Bucket_ENABLED})
+	request := &pb.PutBucketVersioningRequest{Enabled: versioning == pb.Bucket_ENABLED}
+	if c.hasObjectLock && !request.Enabled {
+		c.requireRejection(pb.Error_INVALID_BUCKET_STATE, request)
+		return
+	}
+	c.versioning = versioning
+	c.executeRequest(request)
 }
 
 func (c *comparison) comparePut(t *rapid.T) {
@@ -215,10 +225,15 @@ func (c *comparison) compareDelete(t *rapid.T) {
 	if !isVersioned && id != "" && id != "null" {
 		expected = pb.Error_INVALID_ARGUMENT
 	}
+	bypassesGovernance := c.hasObjectLock && rapid.Bool().Draw(t, "bypass")
+	if expected == accepted && id != "" && c.isProtected(c.findEntry(key, id), bypassesGovernance) {
+		expected = pb.Error_OBJECT_LOCKED
+	}
 	actual := c.requireOutcome(expected, &pb.DeleteObjectRequest{
-		Key:       key,
-		VersionId: id,
-		IfMatch:   ifMatch,
+		Key:              key,
+		VersionId:        id,
+		IfMatch:          ifMatch,
+		BypassGovernance: bypassesGovernance,
 	}).GetDeleteObject()
 	switch {
 	case actual == nil:
@@ -321,6 +336,8 @@ func (c *comparison) compareGet(t *rapid.T) {
 		Etag:           target.etag,
 		Size:           target.sumSizes(),
 		Tags:           target.tags,
+		Retention:      target.retention,
+		LegalHold:      target.hasLegalHold,
 		WriteId:        actual.Object.WriteId,
 		Location:       []byte(target.extents[0].location),
 		PartCount:      int32(len(actual.Parts)),
@@ -455,6 +472,7 @@ func (c *comparison) compareGarbage(t *rapid.T) {
 // requireNoLeak empties and deletes the bucket. Every location must then be
 // garbage, and after its acknowledgement only the bucket record may remain.
 func (c *comparison) requireNoLeak(t *rapid.T) {
+	c.endAllLocks()
 	for _, remaining := range c.listVersions() {
 		c.deleteObject(remaining.key, remaining.id)
 		c.discardExtents(remaining.extents)

@@ -17,7 +17,10 @@ func (b *bucketWriter) putObject(request *cellindexv1.PutObjectRequest) (*cellin
 	if err := b.checkPutConditions(request, latest); err != nil {
 		return nil, err
 	}
-	requested := attributes{request.ContentType, request.SystemMetadata, request.UserMetadata, request.Tags, nil}
+	requested := getPutAttributes(request)
+	if err := b.checkIsStorable(requested.extended); err != nil {
+		return nil, err
+	}
 	encoded := requested.encode(b.attributeBuffer)
 	b.attributeBuffer = encoded[:0]
 	var next entry
@@ -31,4 +34,9 @@ func (b *bucketWriter) putObject(request *cellindexv1.PutObjectRequest) (*cellin
 	reply.response.VersionId, reply.response.LastModifiedMs = next.formatID(), next.lastModifiedMs
 	reply.response.WriteId = int64(next.writeID())
 	return &reply.envelope, nil
+}
+
+func getPutAttributes(m *cellindexv1.PutObjectRequest) attributes {
+	extended := newExtendedAttributes(m.Retention, m.LegalHold)
+	return attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags, extended}
 }

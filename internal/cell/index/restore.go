@@ -19,6 +19,8 @@ import (
 // garbage records are therefore right after each step, and other writes can interleave.
 type BucketRestore struct {
 	RestoreOrder
+	// MajorityTime is that of the attempt's start. With the zero value, no retention has ended.
+	MajorityTime MajorityTime
 
 	earlier bucketReader
 	copies  []recordCopy
@@ -33,6 +35,8 @@ type VersionRestore struct {
 	parts kv.Batch
 	// IsRemoval means that the bucket had a version with the ID when the change was found.
 	IsRemoval bool
+	// IsLocked means that Object Lock prevents the change. ScanChanges predicts it, and ApplyRestore decides it.
+	IsLocked bool
 }
 
 // IsInsertion reports whether the change writes a version of the earlier state.
@@ -89,6 +93,9 @@ func (r *BucketRestore) ScanChanges(ctx context.Context, view kv.Reader, visit f
 	var current bucketReader
 	if err := cmp.Or(current.load(view, r.Key), r.checkBucket(&current)); err != nil {
 		return err
+	}
+	if current.hasObjectLock {
+		visit = current.predictLocks(r.MajorityTime, visit)
 	}
 	for _, kind := range recordKinds {
 		if !kind.onRestore.hasVersions {
@@ -224,6 +231,7 @@ func (e *Evaluator) ApplyRestore(
 		return err
 	}
 	*e.rewrites.getCounter(scope.Key)++
+	scope.Clocks = restore.MajorityTime
 	bucket.setScope(scope)
 	for _, copyRecords := range restore.copies {
 		if err := copyRecords(bucket); err != nil {

@@ -134,7 +134,11 @@ func (r *RestoreRecord) encode(buffer []byte) []byte {
 	if r.Result == nil {
 		return buffer
 	}
-	return appendInteger(appendInteger(buffer, r.Result.RestoredVersionCount), r.Result.RemovedVersionCount)
+	buffer = appendInteger(appendInteger(buffer, r.Result.RestoredVersionCount), r.Result.RemovedVersionCount)
+	if r.Result.LockedVersionCount == 0 {
+		return buffer
+	}
+	return appendInteger(buffer, r.Result.LockedVersionCount)
 }
 
 func readRestoreRecord(reader kv.Reader, routingKey routing.Key) (RestoreRecord, error) {
@@ -153,6 +157,9 @@ func readRestoreRecord(reader kv.Reader, routingKey routing.Key) (RestoreRecord,
 		record.Result = &cellindexv1.BucketRestorePlan{
 			RestoredVersionCount: d.readInteger(), RemovedVersionCount: d.readInteger(), Applied: true,
 		}
+	}
+	if d.hasMore() {
+		record.Result.LockedVersionCount = d.readInteger()
 	}
 	return record, d.finish("restore record", encoded)
 }

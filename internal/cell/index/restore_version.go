@@ -9,25 +9,33 @@ import (
 )
 
 func (b *bucketWriter) restoreVersion(requested *VersionRestore) error {
-	existing, isRestored, err := b.findChangedEntry(requested)
-	if err != nil || isRestored || (!existing.found && requested.restored == nil) {
+	changes, err := b.planVersionRestore(requested)
+	if err == nil && len(changes) > 0 {
+		err = b.applyVersionChanges(requested.key, changes...)
+	}
+	if requested.IsLocked = errors.Is(err, cellindexv1.Error_OBJECT_LOCKED); requested.IsLocked {
+		return nil
+	}
+	if err != nil || len(changes) == 0 || requested.restored == nil || !b.isVersioned() {
 		return err
 	}
-	key := requested.key
+	return b.restoreAlias(requested.key, requested.restored)
+}
+
+// planVersionRestore returns no change if the version is as requested.
+func (b *bucketReader) planVersionRestore(requested *VersionRestore) ([]versionChange, error) {
+	existing, isRestored, err := b.findChangedEntry(requested)
+	if err != nil || isRestored || (!existing.found && requested.restored == nil) {
+		return nil, err
+	}
 	changes := []versionChange{{cause: causeRestore, before: existing.getIfFound(), restoredParts: requested.parts}}
 	if requested.restored != nil {
 		changes[0].after = &entry{version: *requested.restored, found: true, isLatest: true}
 	}
 	if !b.isVersioned() {
-		return b.applyVersionChanges(key, changes...)
+		return changes, nil
 	}
-	if changes, err = b.addHistoryChanges(key, changes); err != nil {
-		return err
-	}
-	if err := b.applyVersionChanges(key, changes...); err != nil || requested.restored == nil {
-		return err
-	}
-	return b.restoreAlias(key, requested.restored)
+	return b.addHistoryChanges(requested.key, changes)
 }
 
 // addHistoryChanges appends what the only element of changes implies for the other entries of key.

@@ -27,6 +27,8 @@ type Scope struct {
 	ForeignHistoryTime time.Duration
 	// WallTime is stored for display and decides no result. Reads ignore it.
 	WallTime time.Time
+	// Clocks decides when a retention starts and ends. Only a write to a bucket with Object Lock uses it.
+	Clocks VoterClocks
 	// MinIdentifier is the lowest number for a new version, upload, garbage record or
 	// bucket. A bucket's numbers increase with any value. One above those of lost writes
 	// also keeps a recovered bucket from reusing them.

@@ -2,7 +2,7 @@ package index
 
 import cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 
-func (b *bucketReader) findTaggedVersion(key, versionID string) (entry, attributes, error) {
+func (b *bucketReader) findAttributes(key, versionID string) (entry, attributes, error) {
 	target, err := b.findEntry(key, versionID)
 	if err == nil {
 		err = target.checkIsObject(key, versionID, cellindexv1.Error_METHOD_NOT_ALLOWED)
@@ -15,7 +15,7 @@ func (b *bucketReader) findTaggedVersion(key, versionID string) (entry, attribut
 }
 
 func (b *bucketReader) getObjectTagging(request *cellindexv1.GetObjectTaggingRequest) (*cellindexv1.Response, error) {
-	target, decoded, err := b.findTaggedVersion(request.Key, request.VersionId)
+	target, decoded, err := b.findAttributes(request.Key, request.VersionId)
 	if err != nil {
 		return nil, err
 	}
@@ -23,16 +23,30 @@ func (b *bucketReader) getObjectTagging(request *cellindexv1.GetObjectTaggingReq
 }
 
 func (b *bucketWriter) putObjectTagging(request *cellindexv1.PutObjectTaggingRequest) (*cellindexv1.Response, error) {
-	target, decoded, err := b.findTaggedVersion(request.Key, request.VersionId)
+	change := versionChange{cause: causeTagging}
+	versionID, err := b.updateAttributes(request.Key, request.VersionId, change, func(next *attributes) error {
+		next.tags = request.Tags
+		return nil
+	})
 	if err != nil {
 		return nil, err
 	}
-	decoded.tags = request.Tags
-	tagged := target
-	tagged.attributes = decoded.encode(nil)
-	change := versionChange{cause: causeTagging, before: &target, after: &tagged}
-	if err := b.applyVersionChanges(request.Key, change); err != nil {
-		return nil, err
+	return (&cellindexv1.PutObjectTaggingResponse{VersionId: versionID}).Envelope(), nil
+}
+
+// updateAttributes applies change, whose entries it sets, to the addressed version. It returns that version's ID.
+func (b *bucketWriter) updateAttributes(
+	key, versionID string, change versionChange, update func(*attributes) error,
+) (string, error) {
+	target, decoded, err := b.findAttributes(key, versionID)
+	if err == nil {
+		err = update(&decoded)
 	}
-	return (&cellindexv1.PutObjectTaggingResponse{VersionId: target.formatID()}).Envelope(), nil
+	if err != nil {
+		return "", err
+	}
+	updated := target
+	updated.attributes = decoded.encode(nil)
+	change.before, change.after = &target, &updated
+	return target.formatID(), b.applyVersionChanges(key, change)
 }

@@ -59,12 +59,22 @@ func (b *bucketWriter) closeUpload(key string, upload *uploadRecord) {
 	b.modified = true
 }
 
-func (b *bucketWriter) createMultipartUpload(request *cellindexv1.CreateMultipartUploadRequest) *cellindexv1.Response {
-	requested := attributes{request.ContentType, request.SystemMetadata, request.UserMetadata, request.Tags, nil}
+func getUploadAttributes(m *cellindexv1.CreateMultipartUploadRequest) attributes {
+	extended := newExtendedAttributes(m.Retention, m.LegalHold)
+	return attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags, extended}
+}
+
+func (b *bucketWriter) createMultipartUpload(
+	request *cellindexv1.CreateMultipartUploadRequest,
+) (*cellindexv1.Response, error) {
+	requested := getUploadAttributes(request)
+	if err := b.checkIsStorable(requested.extended); err != nil {
+		return nil, err
+	}
 	upload := uploadRecord{sequence: b.allocateSequence(), initiatedMs: b.wallTimeMs, attributes: requested.encode(nil)}
 	b.writeUpload(request.Key, &upload)
 	b.usage.uploadCount++
-	return (&cellindexv1.CreateMultipartUploadResponse{UploadId: upload.sequence.String()}).Envelope()
+	return (&cellindexv1.CreateMultipartUploadResponse{UploadId: upload.sequence.String()}).Envelope(), nil
 }
 
 func (b *bucketWriter) uploadPart(request *cellindexv1.UploadPartRequest) (*cellindexv1.Response, error) {

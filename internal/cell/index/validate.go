@@ -98,7 +98,7 @@ func checkPutObject(m *cellindexv1.PutObjectRequest) error {
 		checkContent(m.Size, m.Etag),
 		checkSize("location", len(m.Location), 0, maxLocationSize),
 		checkWriteConditions(m.IfMatch, m.IfNoneMatch),
-		checkAttributes(attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags, nil}),
+		checkAttributes(getPutAttributes(m)),
 		checkTagCondition(m.IfMatchTags),
 		checkComparedVersion(m),
 	)
@@ -117,8 +117,7 @@ func checkGetObjectTagging(m *cellindexv1.GetObjectTaggingRequest) error {
 }
 
 func checkCreateMultipartUpload(m *cellindexv1.CreateMultipartUploadRequest) error {
-	requested := attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags, nil}
-	return cmp.Or(checkKey(m.Key), checkAttributes(requested))
+	return cmp.Or(checkKey(m.Key), checkAttributes(getUploadAttributes(m)))
 }
 
 func checkUploadPart(m *cellindexv1.UploadPartRequest) error {

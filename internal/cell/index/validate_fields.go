@@ -173,6 +173,7 @@ func checkAttributes(requested attributes) error {
 		checkSystemMetadata(requested.contentType, requested.system),
 		checkUserMetadata(requested.user),
 		checkTags(requested.tags),
+		checkExtendedAttributes(requested.extended),
 	)
 }
 

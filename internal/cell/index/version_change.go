@@ -16,6 +16,8 @@ const (
 	causeCompletion
 	causeTagging
 	causeRelocation
+	// causeLockChange replaces the retention or the legal hold.
+	causeLockChange
 	causeRestore
 	// causeSupersession makes the latest entry noncurrent, and causePromotion makes a noncurrent one the latest.
 	// Each accompanies a change with another cause.
@@ -30,6 +32,8 @@ type versionChange struct {
 	cause changeCause
 	// before is nil for a new ID, and after for a removal. A write that replaces the null version has both.
 	before, after *entry
+	// bypassesGovernance is the request's bypass_governance.
+	bypassesGovernance bool
 
 	// With causeRelocation of a multipart version: the part before and after.
 	partBefore, partAfter *partRecord
@@ -46,6 +50,11 @@ type versionChange struct {
 // of this function can therefore reject them, which an Evaluator could not roll back later.
 // TestVersionChangesPrecedeEveryOtherWrite checks that, and each fixture fails if another path writes a version.
 func (b *bucketWriter) applyVersionChanges(key string, changes ...versionChange) error {
+	if b.hasObjectLock {
+		if err := b.enforceObjectLock(key, changes); err != nil {
+			return err
+		}
+	}
 	if changes[0].isNewWrite() {
 		b.assignWriteID(changes)
 	}
@@ -74,7 +83,20 @@ func (c *versionChange) overwritesWithSameLocation() bool {
 
 // isInPlace reports whether after has the storage key and the usage of before.
 func (c *versionChange) isInPlace() bool {
-	return c.cause == causeTagging || c.cause == causeRelocation
+	return c.cause == causeTagging || c.cause == causeLockChange || c.cause == causeRelocation
+}
+
+// keepsContent reports whether after is the version before, with all its locations.
+func (c *versionChange) keepsContent() bool {
+	switch c.cause {
+	case causeTagging, causeLockChange, causeSupersession, causePromotion:
+		return true
+	case causeRelocation:
+		return bytes.Equal(c.before.location, c.after.location) &&
+			(c.partBefore == nil || bytes.Equal(c.partBefore.location, c.partAfter.location))
+	default:
+		return false
+	}
 }
 
 // assignWriteID orders the new write, which is the first of changes, after the latest entry.
@@ -124,19 +146,16 @@ func isOverwritten(replaced *entry, changes []versionChange) bool {
 
 // releaseLocations creates garbage records for the references that change removes.
 func (b *bucketWriter) releaseLocations(key string, change *versionChange) {
-	before, after := change.before, change.after
-	switch {
-	case before == nil, change.cause == causeTagging, change.cause == causeSupersession, change.cause == causePromotion:
+	switch before := change.before; {
+	case before == nil, change.keepsContent():
 	case change.cause == causeRelocation:
-		released, size, next := before.location, before.size, after.location
+		released, size := before.location, before.size
 		if change.partBefore != nil {
-			released, size, next = change.partBefore.location, change.partBefore.size, change.partAfter.location
+			released, size = change.partBefore.location, change.partBefore.size
 		}
-		if !bytes.Equal(released, next) {
-			b.reserveWriteID(&before.version)
-			b.recordReleaseTime(&before.version)
-			b.discardLocation(key, released, size)
-		}
+		b.reserveWriteID(&before.version)
+		b.recordReleaseTime(&before.version)
+		b.discardLocation(key, released, size)
 	case !change.overwritesWithSameLocation():
 		b.reserveWriteID(&before.version)
 		b.discardVersion(key, &before.version)

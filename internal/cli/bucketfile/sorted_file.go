@@ -58,7 +58,7 @@ func (f *SortedFile) checkLines(ctx context.Context, options *cellindexv1.Import
 	}
 	f.VersionCount, f.Versioning = lines.versions.VersionCount, lines.getVersioning()
 	f.Configuration = lines.configurationLine.GetBucketConfiguration()
-	return lines.checkConfirmations()
+	return cmp.Or(lines.versions.CheckLocks(f.Configuration), lines.checkConfirmations())
 }
 
 // Versions is an iterator over the versions, by key and then newest first.

@@ -68,6 +68,13 @@ func (w *writer) writeObject(object *cellindexv1.Object) {
 	writeMessages(w, "tags", object.Tags, w.writeTag)
 	w.writeInt32("partCount", object.PartCount)
 	w.writeInt64("writeId", object.WriteId)
+	writeMessage(w, "retention", object.Retention, w.writeRetention)
+	w.writeBool("legalHold", object.LegalHold)
+}
+
+func (w *writer) writeRetention(retention *cellindexv1.ObjectRetention) {
+	w.writeEnum("mode", int32(retention.Mode), cellindexv1.ObjectRetention_Mode_name)
+	w.writeInt64("retainUntilMs", retention.RetainUntilMs)
 }
 
 func (w *writer) writeSystemMetadata(metadata *cellindexv1.SystemMetadata) {

@@ -83,6 +83,26 @@ func (s *server) ListBuckets(ctx context.Context, request *cellindexv1.ListBucke
 	return response.GetListBuckets(), err
 }
 
+func (s *server) PutObjectLockConfiguration(ctx context.Context, request *cellindexv1.PutObjectLockConfigurationRequest) (*cellindexv1.PutObjectLockConfigurationResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetPutObjectLockConfiguration(), err
+}
+
+func (s *server) GetObjectLockConfiguration(ctx context.Context, request *cellindexv1.GetObjectLockConfigurationRequest) (*cellindexv1.GetObjectLockConfigurationResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetGetObjectLockConfiguration(), err
+}
+
+func (s *server) PutObjectRetention(ctx context.Context, request *cellindexv1.PutObjectRetentionRequest) (*cellindexv1.PutObjectRetentionResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetPutObjectRetention(), err
+}
+
+func (s *server) PutObjectLegalHold(ctx context.Context, request *cellindexv1.PutObjectLegalHoldRequest) (*cellindexv1.PutObjectLegalHoldResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetPutObjectLegalHold(), err
+}
+
 func (s *server) CreateMultipartUpload(ctx context.Context, request *cellindexv1.CreateMultipartUploadRequest) (*cellindexv1.CreateMultipartUploadResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetCreateMultipartUpload(), err

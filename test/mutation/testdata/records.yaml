@@ -18,8 +18,8 @@ RestoreKeepsAVersionWithTheSameSequence:
 
 TaggingBypassesVersionChanges:
   package: internal/cell/index
-  original: 'change := versionChange{cause: causeTagging, before: &target, after: &tagged}'
+  original: 'change.before, change.after = &target, &updated'
   replacement: >-
-    b.set(b.encodeEntryKey(request.Key, &tagged), tagged.encode(b.valueBuffer));
-    change := versionChange{cause: causeTagging, before: &target, after: &tagged}
+    b.set(b.encodeEntryKey(key, &updated), updated.encode(b.valueBuffer));
+    change.before, change.after = &target, &updated
   tests: TestExtendedAttributesSurviveEveryChangeOfTheirVersion

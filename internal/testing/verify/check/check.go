@@ -37,6 +37,8 @@ const (
 	GarbageAccounting Guarantee = "garbage-accounting"
 	// ValidResults: results are well formed, and counters are exact.
 	ValidResults Guarantee = "valid-results"
+	// ObjectLock: no version is removed under an acknowledged retention or legal hold. Package locks checks it.
+	ObjectLock Guarantee = "object-lock"
 	// ReplicaEquality: the replicas of a cell have equal digests. It needs the running region.
 	ReplicaEquality Guarantee = "replica-equality"
 	// Conclusive: the history has writes to check, and the search for an order finished.

@@ -1,0 +1,213 @@
+package simulation
+
+import (
+	"context"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/testing/verify/locks"
+)
+
+const day, year = 24 * time.Hour, 365 * 24 * time.Hour
+
+func startLockLoad(region *Region) *locks.Load {
+	load, err := locks.Start(region.t.Context(), region.NewClient(ClientHosts[0]), region.config.Seed)
+	require.NoError(region.t, err)
+	region.t.Cleanup(load.Stop)
+	return load
+}
+
+func requireIntactLocks(region *Region, load *locks.Load) {
+	ctx, cancel := context.WithTimeout(region.t.Context(), RecoveryTimeout)
+	defer cancel()
+	violations, lockCount, err := load.Finish(ctx)
+	require.NoError(region.t, err)
+	region.requireNoViolation(violations)
+	require.Positive(region.t, lockCount)
+}
+
+func TestLocksHoldUnderRandomFaultsWithOneClockAYearOff(t *testing.T) {
+	runSeeds(t, regionShapes, func(_ *testing.T, region *Region) {
+		load := startLockLoad(region)
+		i := newInjector(region, []string{locks.Account + "/" + locks.Bucket})
+		i.omitFaultKinds("clock jump", "write burst")
+		stopMoves := i.moveBucket(nil)
+		for _, offset := range []time.Duration{year, -year} {
+			restoreClock := region.WaitForVoters(faultedCell)[0].StepClock(offset)
+			i.injectFaults(stepCount / 4)
+			restoreClock()
+			region.WaitUntilHealthy()
+		}
+		stopMoves()
+		i.waitForOperations()
+		requireIntactLocks(region, load)
+	})
+}
+
+// lockedBucket has a default retention of one day in compliance mode.
+type lockedBucket struct {
+	t *testing.T
+	*client.Client
+}
+
+func newLockedBucket(region *Region) lockedBucket {
+	b, ctx := lockedBucket{region.t, region.NewClient(ClientHosts[1])}, region.t.Context()
+	_, err := b.CreateBucket(ctx,
+		&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket, ObjectLockEnabled: true})
+	require.NoError(b.t, err)
+	_, err = b.PutObjectLockConfiguration(ctx, &cellindexv1.PutObjectLockConfigurationRequest{
+		Account: account, Bucket: bucket, Enabled: true,
+		DefaultRetention: &cellindexv1.DefaultRetention{Mode: cellindexv1.ObjectRetention_COMPLIANCE, Days: 1},
+	})
+	require.NoError(b.t, err)
+	return b
+}
+
+// putVersion uses the default retention if duration is 0.
+func (b lockedBucket) putVersion(duration time.Duration) *cellindexv1.Object {
+	request := &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: key}
+	if duration != 0 {
+		request.Retention = &cellindexv1.ObjectRetention{
+			Mode: cellindexv1.ObjectRetention_COMPLIANCE, RetainUntilMs: time.Now().Add(duration).UnixMilli(),
+		}
+	}
+	_, err := b.PutObject(b.t.Context(), request)
+	require.NoError(b.t, err)
+	response, err := b.GetObject(b.t.Context(),
+		&cellindexv1.GetObjectRequest{Account: account, Bucket: bucket, Key: key})
+	require.NoError(b.t, err)
+	return response.Object
+}
+
+func (b lockedBucket) deleteVersion(target *cellindexv1.Object) error {
+	_, err := b.DeleteObject(b.t.Context(),
+		&cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: key, VersionId: target.VersionId})
+	return err
+}
+
+func measureRemainingRetention(object *cellindexv1.Object) time.Duration {
+	return time.Until(time.UnixMilli(object.Retention.RetainUntilMs))
+}
+
+func TestOneWrongClockNeitherEndsNorShortensARetention(t *testing.T) {
+	const readingExpiry = 2 * time.Second
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		b, voters := newLockedBucket(region), region.WaitForVoters(faultedCell)
+		retained := b.putVersion(0)
+		for _, offset := range []time.Duration{year, -year} {
+			for _, wrong := range voters[:2] {
+				restoreClock := wrong.StepClock(offset)
+				expiring := b.putVersion(time.Second)
+				time.Sleep(readingExpiry)
+				require.ErrorIs(t, b.deleteVersion(retained), cellindexv1.Error_OBJECT_LOCKED)
+				require.NoError(t, b.deleteVersion(expiring))
+				require.InDelta(t, day, measureRemainingRetention(b.putVersion(0)), float64(time.Second))
+
+				voters[2].Kill() // No clock can now decide between the other two.
+				time.Sleep(readingExpiry)
+				require.ErrorIs(t, b.deleteVersion(retained), cellindexv1.Error_OBJECT_LOCKED)
+				require.Greater(t, measureRemainingRetention(b.putVersion(0)), day-time.Second)
+				voters[2].Start()
+				region.WaitUntilHealthy()
+				restoreClock()
+				time.Sleep(5 * readingExpiry) // The leader dials the restarted node after a backoff.
+			}
+		}
+		voters[1].StepClock(2 * day)
+		voters[2].StepClock(2 * day)
+		time.Sleep(readingExpiry)
+		require.NoError(t, b.deleteVersion(retained))
+	})
+}
+
+func restoreBucketTo(
+	region *Region, request *cellindexv1.RestoreBucketRequest,
+) (*cellindexv1.BucketRestorePlan, error) {
+	ctx, backups := region.t.Context(), cellindexv1.NewBackupServiceClient(region.Connect(region.ControlMachines()[0]))
+	allocated, err := backups.AllocateRestoreID(ctx,
+		&cellindexv1.AllocateRestoreIDRequest{Account: request.Account, Bucket: request.Bucket})
+	if err != nil {
+		return nil, err
+	}
+	request.RestoreId = allocated.RestoreId
+	return backups.RestoreBucket(ctx, request)
+}
+
+func TestBucketRestoreCountsTheLockedVersionsThatItKeeps(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		enableBackup(region)
+		b := newLockedBucket(region)
+		time.Sleep(time.Second)
+		request := &cellindexv1.RestoreBucketRequest{Account: account, Bucket: bucket, Time: timestamppb.Now()}
+		time.Sleep(time.Second)
+		retained := b.putVersion(0)
+		b.putVersion(time.Second)
+		time.Sleep(2 * time.Second)
+		for _, request.DryRun = range []bool{true, false} {
+			plan, err := restoreBucketTo(region, request)
+			require.NoError(t, err)
+			require.Equal(t, []int64{1, 1}, []int64{plan.RemovedVersionCount, plan.LockedVersionCount})
+		}
+		require.ErrorIs(t, b.deleteVersion(retained), cellindexv1.Error_OBJECT_LOCKED)
+	})
+}
+
+func TestLocksSurviveRacingRestoresFailoversAndTheLossOfEveryReplica(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		run := enableBackup(region)
+		load := startLockLoad(region)
+		var lockedCount int64
+		for range 4 {
+			time.Sleep(time.Second)
+			request := &cellindexv1.RestoreBucketRequest{
+				Account: locks.Account, Bucket: locks.Bucket, Time: timestamppb.Now(),
+			}
+			time.Sleep(2 * time.Second)
+			var restore sync.WaitGroup
+			restore.Go(func() {
+				plan, _ := restoreBucketTo(region, request) // The failover can interrupt it.
+				lockedCount += plan.GetLockedVersionCount()
+			})
+			run.sleepUpTo(500 * time.Millisecond)
+			leader := region.WaitForVoters(faultedCell)[0]
+			leader.Kill()
+			restore.Wait()
+			leader.Start()
+			region.WaitUntilHealthy()
+		}
+		require.Positive(t, lockedCount)
+		load.Stop()
+		run.waitForBackup()
+		for _, machine := range region.DataMachines() {
+			machine.WipeDisk()
+		}
+		run.recoverControl()
+		region.StartAll()
+		stopRestores := run.restoreLostCells()
+		region.WaitUntilHealthy()
+		stopRestores()
+		requireIntactLocks(region, load)
+	})
+}
+
+func TestObjectLockIsRefusedUntilTheCellIsUpgraded(t *testing.T) {
+	Run(t, Config{StartsAtProtocolV4: true}, func(t *testing.T, region *Region) {
+		connected := region.NewClient(ClientHosts[0])
+		createBucket := func() error {
+			_, err := connected.CreateBucket(t.Context(),
+				&cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket, ObjectLockEnabled: true})
+			return err
+		}
+		require.ErrorIs(t, createBucket(), cellindexv1.Error_NOT_IMPLEMENTED)
+		region.FinishUpgrade()
+		region.WaitUntil("the cell accepts Object Lock", func(*cellindexv1.RegionStatus) bool {
+			return createBucket() == nil
+		})
+	})
+}
