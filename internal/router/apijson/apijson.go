@@ -99,6 +99,7 @@ func (w *writer) writeObjectPage(page *cellindexv1.ListObjectsResponse) {
 	w.writeBool("isTruncated", page.IsTruncated)
 	w.writeString("nextContinuationToken", page.NextContinuationToken)
 	w.writeString("nextMarker", page.NextMarker)
+	w.writeString("nextPartitionKey", page.NextPartitionKey)
 }
 
 func (w *writer) writeVersionPage(page *cellindexv1.ListObjectVersionsResponse) {
@@ -107,6 +108,7 @@ func (w *writer) writeVersionPage(page *cellindexv1.ListObjectVersionsResponse) 
 	w.writeBool("isTruncated", page.IsTruncated)
 	w.writeString("nextKeyMarker", page.NextKeyMarker)
 	w.writeString("nextVersionIdMarker", page.NextVersionIdMarker)
+	w.writeString("nextPartitionKey", page.NextPartitionKey)
 }
 
 func (w *writer) writeSummary(summary *cellindexv1.ObjectSummary) {
@@ -128,6 +130,7 @@ func (w *writer) writeUploadPage(page *cellindexv1.ListMultipartUploadsResponse)
 	w.writeBool("isTruncated", page.IsTruncated)
 	w.writeString("nextKeyMarker", page.NextKeyMarker)
 	w.writeString("nextUploadIdMarker", page.NextUploadIdMarker)
+	w.writeString("nextPartitionKey", page.NextPartitionKey)
 }
 
 func (w *writer) writeUpload(upload *cellindexv1.MultipartUpload) {
