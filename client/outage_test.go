@@ -225,6 +225,19 @@ func TestClient_CompletesCallsOfAMovingBucketOnSlowCells(t *testing.T) {
 	}
 }
 
+func TestClient_KeepsASlowWriteInTheSourceOfAMove(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account := connectAndWrite(t, region, Config{})
+		route := routing.Route{Span: region.getSpan(account), Cell: 1, Epoch: 1, MoveDestination: 2}
+		region.publishChange(routing.Change{SetRoutes: []routing.Route{route}})
+		require.NoError(t, c.RefreshMap(t.Context()))
+		const commitDelay = 3 * time.Second
+		region.delayReplies(1, commitDelay)
+		region.delayReplies(2, commitDelay)
+		requirePut(t, c, account, 2)
+	})
+}
+
 func TestClient_AbandonsNoAttemptOnASlowCellForTheFormerOwner(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndMove(t, region, Config{})

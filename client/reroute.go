@@ -51,7 +51,7 @@ func (s *session) rerouteLocked(c *call) bool {
 	if !s.needsOwnerSearchLocked(min(s.progress.getWaitDuration(s.now), s.now-c.arrivalTime)) {
 		return false
 	}
-	c.cell = s.owners.chooseCell(s.client.routes, c)
+	c.cell = s.chooseCellLocked(c)
 	if c.cell == s.cell {
 		return false
 	}
@@ -61,13 +61,19 @@ func (s *session) rerouteLocked(c *call) bool {
 	return true
 }
 
-func (o *ownerSearch) chooseCell(routes *routeTable, c *call) CellID {
+func (s *session) chooseCellLocked(c *call) CellID {
+	o, routes := &s.owners, s.client.routes
 	if _, owner := routes.lookupOwner(c.key); owner != nil && owner != c.owner && owner.cell != o.cell {
 		c.owner = owner
 		return owner.cell
 	}
 	alternative := routes.findAlternative(c.key, c.chosenCell, o.cell)
 	if alternative.cell == o.cell || c.isInFlight() && !c.mayAbandonAttempt(alternative) {
+		return o.cell
+	}
+	// As the trial, this write would wait for a commit in the other cell, and then for another one here.
+	if c.isMutation && c.isInFlight() {
+		s.startRouteLookupLocked(c)
 		return o.cell
 	}
 	if !o.isForeignTrial(c) {

@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// minTableSize is the size of rows from which a file costs less than a log entry.
-	minTableSize = 128 << 10
+	// MinTableSize is the size of rows from which a file costs less than a log entry.
+	MinTableSize = 128 << 10
 	// maxTableSize bounds the memory of a keyspace. The tables of small versions are larger than their batch.
 	maxTableSize = 16 << 20
 )
@@ -29,7 +29,7 @@ type importedRows struct {
 }
 
 type keyspaceRows struct {
-	// sets holds the rows until they reach minTableSize, and table from then on.
+	// sets holds the rows until they reach MinTableSize, and table from then on.
 	sets  kv.Batch
 	table *storage.TableEncoder
 }
@@ -44,7 +44,7 @@ func (r *importedRows) Set(key, value []byte) {
 		return
 	}
 	rows.sets.Set(key, value)
-	if len(rows.sets) >= minTableSize {
+	if len(rows.sets) >= MinTableSize {
 		r.beginTable(rows)
 	}
 }

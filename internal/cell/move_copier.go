@@ -101,13 +101,40 @@ func (e *copier) copyRound() error {
 		case bounds.Start[0] == dedup.Keyspace:
 			return e.copyResults(bounds)
 		default:
-			return e.copyTable(bounds)
+			return e.copyIndexData(bounds)
 		}
 	}
 	if err := e.copyJournal(); err != nil {
 		return err
 	}
 	e.batch.To.Cursor = ownership.EndCursor
+	return e.flushBatch()
+}
+
+// copyIndexData sends a small range as changes, because a table stops the destination's writes for three syncs.
+func (e *copier) copyIndexData(bounds kv.Range) error {
+	var keys kv.Batch
+	cursor, err := e.scanKeys(bounds, min(e.limits.MinTableSize, e.limits.TableSize), func(key, value []byte) error {
+		keys.Set(key, value)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if cursor != string(bounds.End) {
+		return e.copyTable(bounds)
+	}
+	if err := e.copyJournal(); err != nil {
+		return err
+	}
+	for operation, err := range keys.All() {
+		if err != nil {
+			return err
+		}
+		e.digest.add(operation.Key, operation.Value)
+		e.batch.To.CopiedKeyCount++
+	}
+	e.batch.Changes, e.batch.CopiedSize, e.batch.To.Cursor = keys, len(keys), cursor
 	return e.flushBatch()
 }
 

@@ -50,6 +50,8 @@ type Batch struct {
 type CopyLimits struct {
 	// BatchSize limits each batch, and TableSize the table. Both are positive.
 	BatchSize, TableSize int
+	// A range that ends within MinTableSize is sent as changes.
+	MinTableSize int
 	// The retry results of entries after StartSequence belong to live writes. 0 means the view's sequence.
 	StartSequence ownership.Sequence
 }

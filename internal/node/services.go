@@ -10,6 +10,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/scheduling"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/bulk"
 	"github.com/vokara/cellindex/internal/cell/move"
 	"github.com/vokara/cellindex/internal/control"
@@ -48,6 +49,7 @@ func (n *Node) registerServices() error {
 		CollectEvidence:  n.collectDisputeEvidence,
 		Pool:             movePool,
 		Caller:           peer.NewCaller(movePool),
+		MinTableSize:     cell.MinTableSize,
 		WaitForBandwidth: func(ctx context.Context, size int) error { return n.shipping.WaitToSend(ctx, size) },
 		Logger:           n.config.Logger,
 	})

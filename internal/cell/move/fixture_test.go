@@ -61,7 +61,7 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 func startRegion(t *testing.T) *region { return startRegionAt(t, 0, 0) }
 
 // startRegionAt takes the protocol versions of cells 1 and 2, or 0 for the current one.
-func startRegionAt(t *testing.T, firstVersion, secondVersion uint32) *region {
+func startRegionAt(t *testing.T, firstVersion, secondVersion uint32, configure ...func(*Config)) *region {
 	nodeNames := []string{"node-1", "node-2", "node-3"}
 	r := &region{t: t, cells: map[routing.CellID]*celltest.ReplicatedCell{}, nodes: map[string]*fakeNode{}}
 	r.routingMap.Store(celltest.NewRoutingMap(t))
@@ -88,6 +88,9 @@ func startRegionAt(t *testing.T, firstVersion, secondVersion uint32) *region {
 			return ctx.Err()
 		},
 		Logger: slog.New(breakpointHandler{slog.NewTextHandler(t.Output(), nil), r}),
+	}
+	for _, change := range configure {
+		change(&r.config)
 	}
 
 	services := map[string]*Service{}

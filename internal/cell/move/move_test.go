@@ -4,14 +4,17 @@ import (
 	"bytes"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
@@ -169,6 +172,17 @@ func (r *region) replaceInValues(table []byte, original, replacement string) []b
 	require.NoError(r.t, encoder.AddKeys(sets))
 	require.NoError(r.t, encoder.Close())
 	return encoder.TakeOutput()
+}
+
+func TestSmallSpanMovesWithoutATable(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		r := startRegionAt(t, 0, 0, func(config *Config) { config.MinTableSize = cell.MinTableSize })
+		r.inspectBatch.Store(new(func(batch *peerpb.TransferBatch) { assert.Empty(t, batch.TableChunk) }))
+		w := r.startWriter(bucketKey)
+		r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
+		w.finish(2)
+	})
 }
 
 func TestCanceledMoveLeavesTheSourceServingAndCanBeRepeated(t *testing.T) {

@@ -207,7 +207,7 @@ func (s *sender) copyView() error {
 	}
 	// A round copies a second's worth of the rate limit, because it holds its view meanwhile.
 	limits := cell.CopyLimits{BatchSize: maxBatchSize, TableSize: int(min(s.limiter.Limit(), maxTableSize))}
-	limits.StartSequence = s.startSequence
+	limits.MinTableSize, limits.StartSequence = s.config.MinTableSize, s.startSequence
 	changeBatchCount := 0
 	err = view.CopyRound(s.stream.sent, limits, digest, func(batch cell.Batch) error {
 		if len(batch.Changes) > 0 {

@@ -35,6 +35,8 @@ type Config struct {
 	CollectEvidence func(context.Context) (ownership.Evidence, error)
 	Pool            *transport.Pool
 	Caller          *peer.Caller
+	// MinTableSize is that of cell.CopyLimits.
+	MinTableSize int
 	// WaitForBandwidth paces the copied bytes together with the node's other copies.
 	WaitForBandwidth func(ctx context.Context, size int) error
 	Logger           *slog.Logger
