@@ -45,6 +45,8 @@ type Leader struct {
 	loggedTime atomic.Int64
 	// isRecovering is true until finishRecovery has succeeded.
 	isRecovering atomic.Bool
+	// unfence is the last removal of a fence, until it completes.
+	unfence atomic.Pointer[Proposal]
 	// needsTimeJump means that the term began with recoveryKey.
 	needsTimeJump bool
 

@@ -110,6 +110,7 @@ func (p *proposalCommand) Complete(err error) {
 			p.leader.publishState(p.state, p.time)
 		}
 	}
+	p.leader.unfence.CompareAndSwap((*Proposal)(p), nil)
 	p.result <- err
 }
 

@@ -15,6 +15,7 @@ import (
 type Transitions struct {
 	config          *Config
 	proposeEntry    proposeFunc
+	proposeUnfence  proposeFunc
 	getReplica      func() *replica.Replica
 	getReleasedTime func() time.Duration
 }
@@ -31,7 +32,7 @@ func (t Transitions) Fence(move ownership.Move) *Proposal {
 
 // Unfence proposes ownership.State.Unfence.
 func (t Transitions) Unfence(move ownership.Move) *Proposal {
-	return t.proposeTransition(func(e *entry) (*ownership.State, error) { return e.state.Unfence(move) })
+	return t.proposeUnfence(evaluateTransition(func(e *entry) (*ownership.State, error) { return e.state.Unfence(move) }))
 }
 
 // HandOff proposes ownership.State.HandOff.
@@ -89,13 +90,17 @@ func (t Transitions) proposeWithReceipt(
 }
 
 func (t Transitions) proposeTransition(transition func(*entry) (*ownership.State, error)) *Proposal {
-	return t.proposeEntry(func(transaction kv.Transaction, e *entry) error {
+	return t.proposeEntry(evaluateTransition(transition))
+}
+
+func evaluateTransition(transition func(*entry) (*ownership.State, error)) func(kv.Transaction, *entry) error {
+	return func(transaction kv.Transaction, e *entry) error {
 		next, err := transition(e)
 		if err != nil {
 			return err
 		}
 		return e.setState(transaction, next)
-	})
+	}
 }
 
 // setState stores next, and deletes what belongs to the moves that it has ended.

@@ -1,7 +1,10 @@
 package cell
 
 import (
+	"slices"
+
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
@@ -14,19 +17,35 @@ type waitingCalls struct {
 	isClosed bool
 }
 
-// waitForFence submits call again once the fence of its key has ended.
+// waitForFence submits call again once the fence of its key has ended, or its removal is proposed.
 func (l *Leader) waitForFence(call *Call) {
-	l.waitWhile(call, func(state *ownership.State) bool { return isPartitionFenced(state, call.getPosition()) })
+	l.waitWhile(call, func(state *ownership.State) bool {
+		return l.unfence.Load() == nil && isPartitionFenced(state, call.getPosition())
+	})
 }
 
-// activateFor reports whether call proves the handoff of an incoming move. If
-// so, it activates the span and submits call again afterwards.
+// proposeUnfence submits the waiting calls behind its proposal, so that they do not wait for one more commit.
+func (l *Leader) proposeUnfence(evaluate func(kv.Transaction, *entry) error) *Proposal {
+	proposal := l.newProposal(evaluate)
+	l.unfence.Store(proposal)
+	l.getReplica().Propose((*proposalCommand)(proposal))
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.notifyLocked()
+	return proposal
+}
+
+// activateFor activates the span of an incoming move if call proves its handoff. It reports
+// whether call waits for that, which a mutation need not: it is evaluated after the activation.
 func (l *Leader) activateFor(call *Call) bool {
 	move, found := l.applied.Load().FindIncoming(call.getPosition())
 	if !found || ownership.CheckProof(move, call.HandoffProof) != nil {
 		return false
 	}
 	l.Transitions.Activate(move, call.HandoffProof)
+	if call.Request.IsMutation() {
+		return false
+	}
 	l.waitWhile(call, func(state *ownership.State) bool { return state.CheckIncoming(move) == nil })
 	return true
 }
@@ -56,11 +75,22 @@ func (l *Leader) runWaitingCalls() {
 	}()
 	for {
 		calls, changed := l.replaceWaitingCalls(waitingCalls{})
-		l.cell.Submit(calls...)
+		l.cell.Submit(slices.DeleteFunc(calls, l.redirectIfHandedOff)...)
 		if err := concurrent.WaitForClose(l.term, changed); err != nil {
 			return
 		}
 	}
+}
+
+// redirectIfHandedOff saves a fenced mutation another commit. Its first one has shown that it was not executed.
+func (l *Leader) redirectIfHandedOff(call *Call) bool {
+	state := l.applied.Load()
+	if call.result.Error != errFenced || state.FindOwned(call.getPosition()) != nil {
+		return false
+	}
+	call.result = l.cell.newRedirect(state, call.getPosition())
+	call.complete()
+	return true
 }
 
 func (l *Leader) replaceWaitingCalls(replacement waitingCalls) (calls []*Call, changed <-chan struct{}) {

@@ -174,6 +174,39 @@ func (r *region) replaceInValues(table []byte, original, replacement string) []b
 	return encoder.TakeOutput()
 }
 
+func TestWritesMeetTheirTimeoutWhenAllDisksSlowDownAtEachStep(t *testing.T) {
+	const syncDuration, maxWriteDelay = time.Second, 4500 * time.Millisecond
+	for _, step := range []string{"verified", "fenced", "prepared", "handed off"} {
+		t.Run(step, func(t *testing.T) {
+			runInRegion(t, func(t *testing.T, r *region) {
+				writers := []*writer{r.startWriter(bucketKey)}
+				// The writes to other buckets keep an entry in flight in the source.
+				writers = append(writers, r.startWriter(routing.Key{2}), r.startWriter(routing.Key{3}))
+				resume := r.startUntil(bucketMove, "move is "+step)
+				nodes := append(r.cells[1].Nodes(), r.cells[2].Nodes()...)
+				for _, node := range nodes {
+					// A log write is three file operations.
+					node.Disk().SetHook(func() error {
+						time.Sleep(syncDuration / 3)
+						return nil
+					})
+				}
+				time.Sleep(100 * time.Millisecond)
+				resume()
+				time.Sleep(10 * time.Second)
+				for _, node := range nodes {
+					node.Disk().SetHook(nil)
+				}
+				r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
+				for i, owner := range []routing.CellID{2, 1, 1} {
+					writers[i].finish(owner)
+					assert.Less(t, writers[i].longestDelay, maxWriteDelay)
+				}
+			})
+		})
+	}
+}
+
 func TestSmallSpanMovesWithoutATable(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {

@@ -149,7 +149,12 @@ func (s *sender) catchUp() error {
 func (s *sender) cutOver(ctx context.Context) error {
 	s.logger.InfoContext(ctx, "move is verified", "copied_key_count", s.stream.committed.CopiedKeyCount)
 	startTime := time.Now()
-	defer time.AfterFunc(fenceTimeout, func() { s.stream.close(errFenceTimeout) }).Stop()
+	// The removal does not wait for the fence's own commit.
+	timeout := time.AfterFunc(fenceTimeout, func() {
+		s.stream.close(errFenceTimeout)
+		s.leader.Transitions.Unfence(s.move)
+	})
+	defer timeout.Stop()
 	if err := s.leader.Transitions.Fence(s.move).Wait(ctx); err != nil {
 		return err
 	}
@@ -163,6 +168,9 @@ func (s *sender) cutOver(ctx context.Context) error {
 			return cmp.Or(context.Cause(s.stream.ctx), err)
 		}
 		return err
+	}
+	if !timeout.Stop() {
+		return errFenceTimeout
 	}
 	s.logger.InfoContext(ctx, "move is prepared")
 	if err := s.leader.Transitions.HandOff(s.move, s.stream.committed).Wait(ctx); err != nil {

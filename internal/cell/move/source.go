@@ -76,13 +76,17 @@ func (s *source) removeFence(ctx context.Context) error {
 	if s.getOutgoing().Phase != ownership.Fenced {
 		return nil
 	}
-	return s.leader.Transitions.Unfence(s.move).Wait(ctx)
+	err := s.leader.Transitions.Unfence(s.move).Wait(ctx)
+	if s.getOutgoing().Phase != ownership.Fenced {
+		return nil // The removal at fenceTimeout can precede this one.
+	}
+	return err
 }
 
 func (s *source) runAttempt(ctx context.Context) error {
 	if s.getOutgoing().Phase == ownership.Copying {
 		if err := s.transferSpan(ctx); err != nil {
-			if s.getOutgoing().Phase == ownership.Fenced {
+			if errors.Is(err, errFenceTimeout) || s.getOutgoing().Phase == ownership.Fenced {
 				s.failedFenceCount++
 			}
 			return s.cancelIfPermanent(ctx, err)

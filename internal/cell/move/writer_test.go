@@ -31,6 +31,8 @@ type writer struct {
 	cell         routing.CellID
 	acknowledged []string
 	longestDelay time.Duration
+	// spanTime is that of the last successful call. Without it, a write takes one more commit to learn the time.
+	spanTime time.Duration
 }
 
 func (r *region) startWriter(key routing.Key) *writer {
@@ -79,6 +81,9 @@ func (w *writer) run(ctx context.Context) error {
 func (w *writer) sendRequest(request *cellindexv1.Request) (*cellindexv1.Response, error) {
 	if request.IsMutation() && request.RequestID() == "" {
 		request.SetRequestID(rand.Text())
+		if w.spanTime > 0 {
+			request.SetCommitDeadline(int64(w.spanTime + callTimeout))
+		}
 	}
 	call := cell.Call{Request: request, Key: w.key, GeneratedID: true, GeneratedDeadline: true}
 	for startTime := time.Now(); ; {
@@ -86,6 +91,7 @@ func (w *writer) sendRequest(request *cellindexv1.Request) (*cellindexv1.Respons
 		w.longestDelay = max(w.longestDelay, time.Since(startTime))
 		switch failure := result.Error; {
 		case failure == nil:
+			w.spanTime = result.SpanTime
 			return result.Response, nil
 		case failure.Outcome == cellindexv1.Error_REJECTED || time.Since(startTime) > callTimeout:
 			return nil, fmt.Errorf("%s: %w", request.Method(), failure)

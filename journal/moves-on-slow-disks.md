@@ -1,0 +1,21 @@
+# Moves while all disks become slow
+
+**Problem.** `TestSlowAndPausedRegion` passed here and failed on another machine. With that run's seed, `verify --faults all-disks-slow,move`
+failed 15 of 80 runs under load: the first move and the first fault both start about half a second into the run. Every failure was a write that
+took over 5 s while syncs took 1 s. A commit then takes 1 to 2 s, so a write can afford two.
+
+| Cause | Commits or syncs for one write | Change |
+|---|---|---|
+| After 1 s without a result, the client withdrew a write and sent it to the move's destination as a trial | Three | A write in flight is never the trial. The client's own read is |
+| Each kind of record went as a table, however small. An ingestion is three syncs inside the apply, after which the leader left as stalled | Six with the election | A range under 128 KiB goes through the log, as in imports |
+| A fence that timed out was removed after its own commit, and the writes followed after the removal's | Three | The removal is proposed at the timeout, and the writes right behind it |
+| After a handoff, a fenced write passed the log again to get its redirect, and then waited for the activation's commit | Four | It is redirected from the applied state, and is evaluated right behind the activation |
+
+**Wrong guesses.**
+
+- That followers could report their own slow apply, so that the leader would stay. A follower learns of a commit only after the leader has applied it.
+- That a write may be the trial while its leader's node is silent. A leader whose disk is slow is silent until the client pings it, and 3 of 80 runs still failed.
+- That the timeout of the fence could stay armed during the handoff. Its removal then resubmitted the writes just before their redirect.
+
+**What remains.** A table still stops its destination's writes for three syncs, and for more if it overlaps unflushed writes. A move stops sending tables once
+a replica of the destination is behind, so this needs disks that become slow while a table is on its way.
