@@ -32,7 +32,8 @@ func (t Transitions) Fence(move ownership.Move) *Proposal {
 
 // Unfence proposes ownership.State.Unfence.
 func (t Transitions) Unfence(move ownership.Move) *Proposal {
-	return t.proposeUnfence(evaluateTransition(func(e *entry) (*ownership.State, error) { return e.state.Unfence(move) }))
+	unfence := func(e *entry) (*ownership.State, error) { return e.state.Unfence(move) }
+	return t.proposeUnfence(evaluateTransition(unfence))
 }
 
 // HandOff proposes ownership.State.HandOff.

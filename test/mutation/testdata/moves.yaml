@@ -124,8 +124,8 @@ FenceHasNoTimeout:
 
 FailedCutoverStaysFenced:
   package: internal/cell/move
-  original: return s.leader.Transitions.Unfence(s.move).Wait(ctx)
-  replacement: return nil
+  original: err := s.leader.Transitions.Unfence(s.move).Wait(ctx)
+  replacement: err := ctx.Err()
   tests: TestMoveSurvivesEachFaultAtEachStep
 
 DegradedCellReceivesSpan:
