@@ -54,6 +54,7 @@ in the list of the bugs that were known at 2a452cb.
 | [raft-log](raft-log.md) | The log's files and syncs | |
 | [replica-parts](replica-parts.md) | Splitting the driver into parts that own their state | |
 | [protocol-version](protocol-version.md) | New log effects during a rolling upgrade | |
+| [moves-on-slow-disks](moves-on-slow-disks.md) | Writes that meet a move while all disks become slow | |
 | [slow-disks](slow-disks.md) | One rule for leadership transfers, and other reactions to slow disks | |
 
 ## Storage

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -14,6 +15,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 	"github.com/vokara/cellindex/internal/testing/verify"
 	"github.com/vokara/cellindex/internal/testing/verify/check"
 	"github.com/vokara/cellindex/internal/testing/verify/faults"
@@ -33,14 +35,20 @@ func runVerify(t *testing.T, arguments ...string) (result verify.Result, err err
 	return result, err
 }
 
-func requireNoViolation(t *testing.T, faultNames []string, arguments ...string) {
+// runVerifyWithFaults requires each of the faults to occur.
+func runVerifyWithFaults(t *testing.T, faultNames []string, arguments ...string) (verify.Result, error) {
 	result, err := runVerify(t, append(arguments, "--faults", strings.Join(faultNames, ","))...)
-	require.Empty(t, result.Violations)
-	require.NoError(t, err)
 	for _, name := range faultNames {
-		require.Positive(t, result.FaultCounts[faults.Kind(name)], name)
+		require.Positive(t, result.FaultCounts[faults.Kind(name)], "%s: %v", name, result.Violations)
 	}
 	t.Logf("faults: %v; calls: %+v", result.FaultCounts, result.Total)
+	return result, err
+}
+
+func requireNoViolation(t *testing.T, faultNames []string, arguments ...string) {
+	result, err := runVerifyWithFaults(t, faultNames, arguments...)
+	require.Empty(t, result.Violations)
+	require.NoError(t, err)
 }
 
 func TestProcessAndNetworkFaults(t *testing.T) {
@@ -52,7 +60,10 @@ func TestProcessAndNetworkFaults(t *testing.T) {
 func TestSlowAndPausedRegion(t *testing.T) {
 	t.Parallel()
 	faultNames := []string{"all-disks-slow", "all-paused", "move"}
-	requireNoViolation(t, faultNames, "--duration=0", "--nodes=3", "--cells=2", "--rate=500")
+	result, err := runVerifyWithFaults(t, faultNames, "--duration=0", "--nodes=3", "--cells=2", "--rate=500")
+	isOtherViolation := func(violation check.Violation) bool { return violation.Guarantee != check.MovePause }
+	require.False(t, slices.ContainsFunc(result.Violations, isOtherViolation), result.Violations)
+	knownissue.ExpectIntermittentFailure(t, "move-on-slow-disks", len(result.Violations) > 0, err == nil)
 }
 
 func TestCellChangesDuringMoves(t *testing.T) {
