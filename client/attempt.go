@@ -87,6 +87,7 @@ func (s *session) deliverLocked(c *call, recipient *member) error {
 	sent.isProxied = sent.stream != nil
 	if !sent.isProxied {
 		sent.stream = recipient.stream
+		message.ChecksTerm = sent.isLeader && s.requestCheckLocked(c)
 		if err := s.sendMessageLocked(recipient, message); err != nil {
 			return err
 		}

@@ -142,6 +142,8 @@ type call struct {
 	stateTime, retryTime, arrivalTime time.Duration
 	// hedgeTime is when a read that is queued or in flight tries a further replica, or 0.
 	hedgeTime time.Duration
+	// firstCheckRound is a round of termChecks that the session had not sent when the call began.
+	firstCheckRound uint64
 	attempt
 	isQueued    bool
 	queueHandle fairqueue.Handle

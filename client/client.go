@@ -25,7 +25,7 @@ type Client struct {
 	routes    *routeTable
 	streams   *transport.Mesh
 	nodes     *nodeTable
-	monitor   *monitor
+	stalls    stallCounter
 	pings     pingTable
 	counters  counters
 	latency   recentLatency
@@ -36,6 +36,8 @@ type Client struct {
 	closed               atomic.Bool
 	stopBackground       context.CancelFunc
 	background, decoders sync.WaitGroup
+	// ticks is read-locked during each tick of a session, so that Close can wait for their callbacks.
+	ticks sync.RWMutex
 
 	sessionMutex sync.RWMutex
 	sessions     map[CellID]*session
@@ -54,7 +56,6 @@ func New(ctx context.Context, config Config) (*Client, error) {
 		config:    config,
 		startTime: time.Now(),
 		maps:      newMapPoller(config, dialer),
-		monitor:   newMonitor(),
 		sessions:  make(map[CellID]*session),
 	}
 	if err := c.maps.loadInitialMap(ctx, config, c.getTimeout(ctx)); err != nil {
@@ -73,7 +74,6 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	lifetime, stop := context.WithCancel(context.Background())
 	c.stopBackground = stop
 	c.background.Go(func() { c.maps.run(lifetime) })
-	c.background.Go(func() { c.monitor.run(lifetime, c.now) })
 	c.background.Go(func() { c.checkReachability(lifetime) })
 	return c, nil
 }
@@ -88,6 +88,8 @@ func (c *Client) Close() error {
 	for _, s := range c.listSessions() {
 		s.close()
 	}
+	c.ticks.Lock()
+	defer c.ticks.Unlock()
 	c.streams.Close()
 	c.decoders.Wait()
 	c.maps.close()

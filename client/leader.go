@@ -46,6 +46,7 @@ type member struct {
 	hostsReplica bool
 	load         replicaLoad
 	proxy        proxyRoute
+	checks       checkLink
 }
 
 // leaderRoute is the way to a replica that has claimed the leadership.
@@ -131,13 +132,13 @@ func (l *leaderSearch) probeMembers(now, outageDuration time.Duration) {
 		l.runRound(routingMap, now, outageDuration)
 	}
 	if l.isCellDown() {
-		l.nextProbeTime = now + max(maxProbeInterval, l.client.monitor.getMinInterval(outageDuration))
+		l.nextProbeTime = now + max(maxProbeInterval, l.client.stalls.getMinInterval(outageDuration))
 	}
 }
 
 func (l *leaderSearch) getProbeInterval(searchDuration time.Duration) time.Duration {
 	interval := min(max(searchDuration/probeIntervalDivisor, tickInterval/2), maxProbeInterval)
-	return max(interval, l.client.monitor.getMinInterval(searchDuration))
+	return max(interval, l.client.stalls.getMinInterval(searchDuration))
 }
 
 func (l *leaderSearch) runRound(routingMap *routing.Map, now, outageDuration time.Duration) {
@@ -267,7 +268,7 @@ func (l *leaderSearch) probeMember(m *member, now time.Duration) {
 	}
 	l.exhaustedMap = nil
 	if stream != m.stream {
-		m.stream, m.state = stream, nil
+		m.stream, m.state, m.checks = stream, nil, checkLink{}
 	} else if now < m.probeExpiryTime || l.awaitsNamedLeader(m, now) {
 		return
 	}

@@ -205,6 +205,14 @@ func (p *mapPoller) run(ctx context.Context) {
 	}
 }
 
+// sendSignal leaves a value in a channel of capacity 1.
+func sendSignal(signal chan<- struct{}) {
+	select {
+	case signal <- struct{}{}:
+	default:
+	}
+}
+
 func (p *mapPoller) close() {
 	p.pool.Close()
 	p.stopCacheWriter()

@@ -26,7 +26,7 @@ func TestClient_ReadsWithinARedialIntervalOfANodesReturn(t *testing.T) {
 	for _, returningIndex := range []int{0, 1} {
 		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 			c, account := loseCell(t, region, 2*maxRedialDuration+5*time.Second)
-			c.monitor.stalledCount.Add(1000)
+			c.stalls.count.Add(1000)
 			time.Sleep(time.Second)
 			time.AfterFunc(20*time.Millisecond, region.cells[1].nodes[returningIndex].startServer)
 			require.Less(t, measureGets(t, c, account, 1), 2*replicaCount*redialIntervalPerNode)

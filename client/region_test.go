@@ -94,6 +94,8 @@ type fakeCell struct {
 	nodes []*fakeNode
 	// staleRedirect, if set, replaces the cell's redirects.
 	staleRedirect *cellindexv1.Redirect
+	// voterCount, if set, replaces replicaCount in Reply.voter.
+	voterCount int
 }
 
 type fakeNode struct {
@@ -119,6 +121,11 @@ type fakeNode struct {
 	replyDelay time.Duration
 	// forwardDelay postpones the replies to the calls and probes that the node forwards.
 	forwardDelay time.Duration
+	// checkCount counts the term checks, and checkDelay postpones their answers.
+	checkCount int
+	checkDelay time.Duration
+	// editVoter, if set, changes the node's answers to term checks.
+	editVoter func(*callpb.Reply)
 }
 
 // runWithRegion runs test on a simulated clock.
@@ -314,6 +321,9 @@ func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
 		if received.Kind == callpb.Call_EXECUTE {
 			delay += n.replyDelay
 		}
+		if received.Kind == callpb.Call_TERM_CHECK {
+			delay += n.checkDelay
+		}
 		if delay > 0 {
 			time.AfterFunc(delay, func() { _ = stream.Send(reply) })
 			continue
@@ -339,14 +349,33 @@ func (n *fakeNode) handleCall(received *callpb.Call, reply *callpb.Reply) {
 	case CellID(received.Cell) != n.cell.id:
 		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not hosted")
 	case isProbe:
+	case received.Kind == callpb.Call_TERM_CHECK:
+		n.checkCount++
+		reply.Voter = n.describeVoter()
+		if n.editVoter != nil {
+			n.editVoter(reply)
+		}
 	case received.AllowFollower:
 		reply.Response, reply.Error = n.executeCall(received, reply)
-	case !n.state.IsLeader, n.staleCounter != 0:
+	case !n.state.IsLeader, n.staleCounter != 0 && !received.ChecksTerm:
 		reply.Error = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "not the leader")
 		reply.Error.Leader = n.state.LeaderAddress
 	default:
 		n.region.attempts = append(n.region.attempts, received)
 		reply.Response, reply.Error = n.executeCall(received, reply)
+		if received.ChecksTerm && reply.SpanTime != 0 {
+			reply.Voter = n.describeVoter()
+		}
+	}
+}
+
+func (n *fakeNode) describeVoter() *callpb.VoterState {
+	return &callpb.VoterState{
+		Incarnation:       n.state.Incarnation,
+		Term:              n.state.Term,
+		DescriptorVersion: 1,
+		VoterCount:        uint32(max(n.cell.voterCount, replicaCount)),
+		ReplicaId:         n.state.ReplicaId,
 	}
 }
 

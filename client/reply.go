@@ -27,10 +27,20 @@ func (s *session) handleReplies(stream *transport.Stream, replies []callpb.Reply
 }
 
 func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Reply) {
-	if reply.Replica != nil {
+	switch {
+	case reply.Replica != nil:
 		s.handleProbeReplyLocked(stream, reply)
-		return
+	case reply.Id&checkIDFlag != 0:
+		s.handleCheckAnswerLocked(stream, reply)
+	case reply.Voter != nil:
+		s.handleUncheckedReplyLocked(reply)
+	default:
+		s.handleAttemptReplyLocked(reply)
 	}
+}
+
+// handleAttemptReplyLocked takes a reply that needs no further confirmation.
+func (s *session) handleAttemptReplyLocked(reply *callpb.Reply) {
 	c, deliveryIndex := s.findDeliveryLocked(reply)
 	if c == nil {
 		return

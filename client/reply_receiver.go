@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 	"github.com/vokara/cellindex/internal/rpc/transport"
@@ -31,8 +32,7 @@ func (r replyReceiver) Receive(stream *transport.Stream, messages [][]byte) erro
 		}
 	}
 	for batch := range slices.Chunk(small, maxReplyBatchSize) {
-		var replies [maxReplyBatchSize]callpb.Reply
-		if err := r.receiveBatch(stream, batch, replies[:len(batch)]); err != nil {
+		if err := r.receiveBatch(stream, batch); err != nil {
 			return err
 		}
 	}
@@ -42,14 +42,20 @@ func (r replyReceiver) Receive(stream *transport.Stream, messages [][]byte) erro
 // receiveConcurrently keeps a page of a listing from delaying the replies behind it.
 func (r replyReceiver) receiveConcurrently(stream *transport.Stream, message []byte) {
 	r.client.decoders.Go(func() {
-		if err := r.receiveBatch(stream, [][]byte{message}, make([]callpb.Reply, 1)); err != nil {
+		if err := r.receiveBatch(stream, [][]byte{message}); err != nil {
 			stream.Close()
 		}
 	})
 }
 
-// receiveBatch decodes messages into replies. A local array would grow the stack of each new goroutine.
-func (r replyReceiver) receiveBatch(stream *transport.Stream, messages [][]byte, replies []callpb.Reply) error {
+var replyBatchPool = sync.Pool{New: func() any { return new([maxReplyBatchSize]callpb.Reply) }}
+
+// receiveBatch takes at most maxReplyBatchSize messages.
+func (r replyReceiver) receiveBatch(stream *transport.Stream, messages [][]byte) error {
+	batch := replyBatchPool.Get().(*[maxReplyBatchSize]callpb.Reply)
+	defer replyBatchPool.Put(batch)
+	replies := batch[:len(messages)]
+	defer clear(replies)
 	for i, message := range messages {
 		if err := replies[i].UnmarshalVT(message); err != nil {
 			return fmt.Errorf("decode reply: %w", err)

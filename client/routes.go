@@ -134,7 +134,8 @@ func (t *routeTable) findAlternative(key routing.Key, chosenCell, failedCell Cel
 	likelyCell, _ := t.lookupOwner(key)
 	mapped := t.maps.Current().Lookup(key.Start())
 	candidates := make([]CellID, 0, 4)
-	for _, cell := range [...]CellID{likelyCell, mapped.Cell, mapped.MoveDestination, t.firstMap.Lookup(key.Start()).Cell} {
+	firstCell := t.firstMap.Lookup(key.Start()).Cell
+	for _, cell := range [...]CellID{likelyCell, mapped.Cell, mapped.MoveDestination, firstCell} {
 		if cell != routing.ControlCell && !slices.Contains(candidates, cell) {
 			candidates = append(candidates, cell)
 		}

@@ -34,8 +34,7 @@ type session struct {
 
 	// lastID numbers the attempts. No ID is reused, so a late reply matches no call.
 	lastID uint64
-	// tickTime is the earliest time for which the monitor has a tick of the session, or 0.
-	tickTime time.Duration
+	timer  tickTimer
 	// isStalled is true once calls have waited for refreshInterval.
 	isStalled bool
 	// message is reused to encode outgoing calls.
@@ -46,6 +45,7 @@ type session struct {
 	progress progress
 	owners   ownerSearch
 	reads    readRouting
+	checks   termChecks
 	zone     zoneReplicas
 	throttle throttle
 	limits   rateLimitCache
@@ -65,6 +65,7 @@ func newSession(client *Client, cell CellID) *session {
 		throttle: throttle{queued: queued, retryBudget: maxRetryBudget, windows: make(map[string]*accountWindow)},
 	}
 	s.routeLookups = make(map[alternativeRoute]bool)
+	s.checks.voterCount = defaultVoterCount
 	s.search = leaderSearch{client: client, session: s, cell: cell}
 	return s
 }
@@ -80,6 +81,7 @@ func (s *session) dispatchAndUnlock() {
 	for locked := true; locked; locked = s.submissions.top.Load() != nil && s.mutex.TryLock() {
 		s.acceptSubmissionsLocked()
 		s.dispatchLocked()
+		s.sendDueCheckLocked()
 		s.updateSubmissionModeLocked()
 		s.scheduleTickLocked()
 		released, now := s.released, s.now

@@ -16,12 +16,14 @@ type Stats struct {
 	FollowerReads uint64
 	// Hedges counts the copies of slow reads that were sent to a further replica.
 	Hedges uint64
+	// CheckedReads counts the reads that the client has confirmed itself, in parallel with the leader's answer.
+	CheckedReads uint64
 	// ProxiedCalls counts the attempts that a hot replica answered through a proxy.
 	ProxiedCalls uint64
 }
 
 type counters struct {
-	retries, redirects, leadersLost, refusedCalls, followerReads, hedges, proxiedCalls atomic.Uint64
+	retries, redirects, leadersLost, refusedCalls, followerReads, hedges, checkedReads, proxiedCalls atomic.Uint64
 }
 
 // Stats returns the current counts.
@@ -33,6 +35,7 @@ func (c *Client) Stats() Stats {
 		RefusedCalls:  c.counters.refusedCalls.Load(),
 		FollowerReads: c.counters.followerReads.Load(),
 		Hedges:        c.counters.hedges.Load(),
+		CheckedReads:  c.counters.checkedReads.Load(),
 		ProxiedCalls:  c.counters.proxiedCalls.Load(),
 	}
 }

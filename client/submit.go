@@ -51,9 +51,10 @@ func (s *session) submitCall(c *call, now time.Duration) {
 }
 
 func (s *session) acceptSubmissionsLocked() {
-	for next := s.submissions.takeAll(); next != nil; {
+	// All of these calls have begun, so one round can confirm them.
+	for next, round := s.submissions.takeAll(), s.checks.lastRound+1; next != nil; {
 		c := next
-		next, c.next = c.next, nil
+		next, c.next, c.firstCheckRound = c.next, nil, round
 		s.acceptLocked(c)
 		// An undispatched call would count as a backlog against the next.
 		s.dispatchLocked()

@@ -9,17 +9,17 @@ import (
 // so that a session makes at most 50,000 checks per second.
 const checkIntervalPerCall = 20 * time.Microsecond
 
-// tick does the work that is due, unless an earlier tick has replaced the one for tickTime.
+// tick does the work that is due.
 //
-// It must be short even if tens of thousands of calls wait for a lost cell: all sessions
-// share the goroutine, and a caller that waits for the mutex has calls for other cells too.
-func (s *session) tick(tickTime time.Duration) {
+// It must be short even if tens of thousands of calls wait for a lost cell,
+// because a caller that waits for the mutex has calls for other cells too.
+func (s *session) tick() {
+	s.client.ticks.RLock()
+	defer s.client.ticks.RUnlock()
 	s.lock()
 	defer s.dispatchAndUnlock()
-	if tickTime != s.tickTime {
-		return
-	}
-	s.tickTime = 0
+	s.timer.dueTime, s.timer.lastTickTime = 0, s.now
+	s.reviewHeldRepliesLocked()
 	s.throttle.expireWindows(s.now)
 	s.checkProgressLocked()
 	for _, c := range s.calls.listDue(s.now) {
@@ -32,15 +32,14 @@ func (s *session) scheduleTickLocked() {
 	hasCalls := s.calls.len() > 0
 	if isStalled := hasCalls && s.progress.getWaitDuration(s.now) >= refreshInterval; isStalled != s.isStalled {
 		s.isStalled = isStalled
-		s.client.monitor.countStalled(isStalled)
+		s.client.stalls.recordChange(isStalled)
 	}
 	if !hasCalls {
+		s.timer.stop()
 		return
 	}
-	if dueTime := max(s.getDueTimeLocked(), s.now); s.tickTime == 0 || dueTime < s.tickTime {
-		s.tickTime = dueTime
-		s.client.monitor.scheduleTick(s, dueTime)
-	}
+	dueTime := max(s.getDueTimeLocked(), s.timer.lastTickTime+tickInterval)
+	s.timer.advance(min(dueTime, s.checks.getDueTime()), s)
 }
 
 // getDueTimeLocked returns the earliest time at which tick has work to do.
@@ -98,7 +97,7 @@ func (s *session) scheduleCheckLocked(c *call) {
 		interval = min(interval, s.getProxyTimeoutLocked(c.deliveries[0].sendTime))
 	}
 	interval = max(interval, time.Duration(s.calls.len())*checkIntervalPerCall,
-		s.client.monitor.getMinInterval(s.progress.getWaitDuration(s.now)))
+		s.client.stalls.getMinInterval(s.progress.getWaitDuration(s.now)))
 	dueTime := min(c.expiryTime, s.now+interval)
 	// A hedge needs a replica, so it waits for handleRedialEnd while the cell is down.
 	if !c.isQueued || !s.search.isCellDown() {

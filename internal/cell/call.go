@@ -35,6 +35,8 @@ type Call struct {
 	EarliestLeaseStart time.Time
 	// AllowsFollower lets any replica answer an object read.
 	AllowsFollower bool
+	// ChecksTerm lets the leader leave the confirmation of an object read to the caller; see Result.UncheckedTerm.
+	ChecksTerm bool
 	// FollowerReadCount is the number of reads on followers that this read represents in the load report.
 	FollowerReadCount int
 	Completer         Completer
@@ -82,6 +84,9 @@ type Result struct {
 	// Clock and HistoryID are set together with SpanTime.
 	Clock     ClockID
 	HistoryID ownership.HistoryID
+	// UncheckedTerm, unless it is nil, is the leader's state at a time after Submit. The result may be stale
+	// unless a majority of its voters had no later term when the read began.
+	UncheckedTerm *replica.TermState
 }
 
 // Submit starts calls. It performs reads on the calling goroutine, so it can

@@ -38,6 +38,25 @@ func TestFollowerReadIncludesEveryAcknowledgedWrite(t *testing.T) {
 	})
 }
 
+func TestLeaderLeavesOnlyRequestedObjectReadsUnconfirmed(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		node := f.WaitForLeader()
+		leader := f.GetReplica(node)
+		f.requireSuccess(f.newPut(bucketKey, "a"))
+		checked, otherRead := f.newGet(bucketKey, "a"), f.newGet(bucketKey, "a")
+		checked.ChecksTerm, otherRead.ChecksTerm = true, true
+		otherRead.Request = (&cellindexv1.GetBucketUsageRequest{
+			Account: checked.Request.Account(), Bucket: checked.Request.Bucket(),
+		}).Envelope()
+		require.Same(t, leader.TermState(), (<-celltest.Submit(leader, checked)).UncheckedTerm)
+		for _, call := range []cell.Call{f.newGet(bucketKey, "a"), otherRead} {
+			result := <-celltest.Submit(leader, call)
+			require.Nil(t, result.Error)
+			require.Nil(t, result.UncheckedTerm)
+		}
+	})
+}
+
 func TestExchangeConfirmsExactlyTheReadsThatArrivedBeforeIt(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		node := f.ListOthers(f.WaitForLeader())[0]

@@ -54,6 +54,9 @@ func (l *Leader) confirmReads(term *replica.TermState, reads []*Call) {
 		case call.result.SpanTime == 0:
 			// A redirect claims nothing about the bucket, so a stale one is harmless.
 			call.complete()
+		case call.ChecksTerm && call.Request.IsObjectRead() && term.CanConfirmReads():
+			call.result.UncheckedTerm = term
+			call.complete()
 		case !call.EarliestLeaseStart.IsZero() && l.getReplica().HasLeaseAfter(term.Term, call.EarliestLeaseStart):
 			call.complete()
 		default:

@@ -2,6 +2,7 @@ package replica
 
 import (
 	"log/slog"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -36,8 +37,18 @@ type TermState struct {
 	Serving bool
 	// Voters lists the voters' replica IDs. It is nil in a joint configuration.
 	Voters []uint64
+	// DescriptorVersion is the version of the applied descriptor, which lists Voters.
+	DescriptorVersion uint64
 	// Replaced is closed once the replica has published the next state.
 	Replaced chan struct{}
+}
+
+// CanConfirmReads reports whether the replica may count toward a majority that a client collects.
+//
+// A replica knows a leader only while it runs, and after that leader's message. So neither the last
+// state of a stopped replica nor the term on a restarted replica's disk counts. See journal/term-checks.md.
+func (s *TermState) CanConfirmReads() bool {
+	return s.Leader != nil && slices.Contains(s.Voters, s.ReplicaID)
 }
 
 func (s *localState) publishTermState(state *TermState) {

@@ -93,7 +93,7 @@ func (r *role) publishTermStateLocked() {
 		Serving:     r.leading != nil && r.leading.serving,
 	}
 	if descriptor != nil && !membership.IsJoint(descriptor) {
-		state.Voters = membership.NewConfState(descriptor).Voters
+		state.Voters, state.DescriptorVersion = membership.NewConfState(descriptor).Voters, descriptor.Version
 	}
 	r.local.publishTermState(state)
 }

@@ -24,6 +24,8 @@ type call struct {
 	ticket   ticket
 	cellCall cell.Call
 	reply    callpb.Reply
+	// voter is the storage of reply.Voter.
+	voter callpb.VoterState
 	// proxyCandidate is the connection of a call that arrived directly, and shared its frame with few others.
 	proxyCandidate *connection
 	// startTime is when the call left the admission queue.
@@ -77,6 +79,7 @@ func (c *call) prepare(hasher routing.Hasher, size int, now time.Time) {
 		AllowsFollower:        c.message.AllowFollower,
 		FollowerReadCount:     int(min(c.message.FollowerReadCount, callpb.MaxFollowerReadCount)),
 		Completer:             c,
+		ChecksTerm:            c.message.ChecksTerm,
 		AttemptDeadline: cell.AttemptDeadline{
 			Clock: cell.ClockID(c.message.ClockId), Time: time.Duration(c.message.AttemptDeadline),
 		},
@@ -94,6 +97,9 @@ func (c *call) CompleteCall(result *cell.Result) {
 	c.reply.ClockId, c.reply.HistoryId = uint64(result.Clock), uint64(result.HistoryID)
 	if c.message.ReportSpan && result.SpanTime != 0 {
 		c.reply.Span = result.Span.Proto()
+	}
+	if result.UncheckedTerm != nil {
+		c.describeVoter(result.UncheckedTerm)
 	}
 	response := result.Response
 	c.sendReply(&c.reply)

@@ -47,6 +47,9 @@ func (c *connection) Receive(_ *transport.Stream, messages [][]byte) error {
 			if failure := c.admitCall(received, len(message), now); failure != nil {
 				received.fail(failure)
 			}
+		case callpb.Call_TERM_CHECK:
+			c.server.describeHostedVoter(received)
+			received.sendReply(&received.reply)
 		case callpb.Call_PROBE:
 			c.answerProbe(received, len(message))
 		case callpb.Call_PING:

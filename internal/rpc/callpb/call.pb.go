@@ -34,6 +34,8 @@ const (
 	Call_PROBE Call_Kind = 1
 	// Returns a Reply with spare_proxy_rate.
 	Call_PING Call_Kind = 2
+	// Returns a Reply with the voter of the node's replica of the cell, at once. Since protocol version 5.
+	Call_TERM_CHECK Call_Kind = 3
 )
 
 // Enum value maps for Call_Kind.
@@ -42,11 +44,13 @@ var (
 		0: "EXECUTE",
 		1: "PROBE",
 		2: "PING",
+		3: "TERM_CHECK",
 	}
 	Call_Kind_value = map[string]int32{
-		"EXECUTE": 0,
-		"PROBE":   1,
-		"PING":    2,
+		"EXECUTE":    0,
+		"PROBE":      1,
+		"PING":       2,
+		"TERM_CHECK": 3,
 	}
 )
 
@@ -107,6 +111,8 @@ type Call struct {
 	SendTime int64 `protobuf:"fixed64,14,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	// Allows any replica to answer an object read. Other calls need the leader.
 	AllowFollower bool `protobuf:"varint,12,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`
+	// The client confirms this object read by TERM_CHECK, so the leader may answer it with Reply.voter instead.
+	ChecksTerm bool `protobuf:"varint,40,opt,name=checks_term,json=checksTerm,proto3" json:"checks_term,omitempty"`
 	// The reads that the client has sent to followers since its previous read on the
 	// leader, at most 32. The leader's load statistics attribute them to this read's bucket.
 	FollowerReadCount uint32 `protobuf:"varint,13,opt,name=follower_read_count,json=followerReadCount,proto3" json:"follower_read_count,omitempty"`
@@ -271,6 +277,13 @@ func (x *Call) GetAllowFollower() bool {
 	return false
 }
 
+func (x *Call) GetChecksTerm() bool {
+	if x != nil {
+		return x.ChecksTerm
+	}
+	return false
+}
+
 func (x *Call) GetFollowerReadCount() uint32 {
 	if x != nil {
 		return x.FollowerReadCount
@@ -407,7 +420,10 @@ type Reply struct {
 	// With RATE_LIMITED: the exceeded limit is that of the account, not that of the bucket.
 	AccountRateLimited bool `protobuf:"varint,17,opt,name=account_rate_limited,json=accountRateLimited,proto3" json:"account_rate_limited,omitempty"`
 	// Set in every reply to PROBE. It is empty if error is set.
-	Replica       *ReplicaState `protobuf:"bytes,8,opt,name=replica,proto3" json:"replica,omitempty"`
+	Replica *ReplicaState `protobuf:"bytes,8,opt,name=replica,proto3" json:"replica,omitempty"`
+	// With TERM_CHECK: the replica's state, unless it cannot confirm reads. With checks_term: the leader's
+	// state when it read. The result is then valid only once a majority of the voters has reported the same.
+	Voter         *VoterState `protobuf:"bytes,30,opt,name=voter,proto3" json:"voter,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -554,6 +570,13 @@ func (x *Reply) GetReplica() *ReplicaState {
 	return nil
 }
 
+func (x *Reply) GetVoter() *VoterState {
+	if x != nil {
+		return x.Voter
+	}
+	return nil
+}
+
 type ReplicaState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -640,11 +663,89 @@ func (x *ReplicaState) GetForwarded() bool {
 	return false
 }
 
+// VoterState describes a voter that leads or follows in term, and has voted in no later one.
+type VoterState struct {
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
+	Term        uint64                 `protobuf:"varint,2,opt,name=term,proto3" json:"term,omitempty"`
+	// The applied descriptor, which is no joint configuration and has voter_count voters.
+	DescriptorVersion uint64 `protobuf:"varint,3,opt,name=descriptor_version,json=descriptorVersion,proto3" json:"descriptor_version,omitempty"`
+	VoterCount        uint32 `protobuf:"varint,4,opt,name=voter_count,json=voterCount,proto3" json:"voter_count,omitempty"`
+	ReplicaId         uint64 `protobuf:"varint,5,opt,name=replica_id,json=replicaId,proto3" json:"replica_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *VoterState) Reset() {
+	*x = VoterState{}
+	mi := &file_internal_rpc_callpb_call_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *VoterState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*VoterState) ProtoMessage() {}
+
+func (x *VoterState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_callpb_call_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use VoterState.ProtoReflect.Descriptor instead.
+func (*VoterState) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_callpb_call_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *VoterState) GetIncarnation() uint64 {
+	if x != nil {
+		return x.Incarnation
+	}
+	return 0
+}
+
+func (x *VoterState) GetTerm() uint64 {
+	if x != nil {
+		return x.Term
+	}
+	return 0
+}
+
+func (x *VoterState) GetDescriptorVersion() uint64 {
+	if x != nil {
+		return x.DescriptorVersion
+	}
+	return 0
+}
+
+func (x *VoterState) GetVoterCount() uint32 {
+	if x != nil {
+		return x.VoterCount
+	}
+	return 0
+}
+
+func (x *VoterState) GetReplicaId() uint64 {
+	if x != nil {
+		return x.ReplicaId
+	}
+	return 0
+}
+
 var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\x8d\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xbe\n" +
 	"\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
@@ -662,7 +763,9 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\vreport_span\x18\t \x01(\bR\n" +
 	"reportSpan\x12\x1b\n" +
 	"\tsend_time\x18\x0e \x01(\x10R\bsendTime\x12%\n" +
-	"\x0eallow_follower\x18\f \x01(\bR\rallowFollower\x12.\n" +
+	"\x0eallow_follower\x18\f \x01(\bR\rallowFollower\x12\x1f\n" +
+	"\vchecks_term\x18( \x01(\bR\n" +
+	"checksTerm\x12.\n" +
 	"\x13follower_read_count\x18\r \x01(\rR\x11followerReadCount\x12;\n" +
 	"\x1abucket_follower_read_count\x18\x17 \x01(\rR\x17bucketFollowerReadCount\x12P\n" +
 	"%bucket_follower_read_age_milliseconds\x18\x19 \x01(\rR!bucketFollowerReadAgeMilliseconds\x12=\n" +
@@ -678,12 +781,14 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"knownState\x12\x18\n" +
 	"\aresults\x18\x10 \x03(\x04R\aresults\x12-\n" +
 	"\x12overloaded_account\x18\x11 \x01(\tR\x11overloadedAccount\x12+\n" +
-	"\x11unreachable_nodes\x18\x12 \x03(\tR\x10unreachableNodes\"(\n" +
+	"\x11unreachable_nodes\x18\x12 \x03(\tR\x10unreachableNodes\"8\n" +
 	"\x04Kind\x12\v\n" +
 	"\aEXECUTE\x10\x00\x12\t\n" +
 	"\x05PROBE\x10\x01\x12\b\n" +
-	"\x04PING\x10\x02J\x04\b\n" +
-	"\x10\v\"\xe1\x04\n" +
+	"\x04PING\x10\x02\x12\x0e\n" +
+	"\n" +
+	"TERM_CHECK\x10\x03J\x04\b\n" +
+	"\x10\v\"\x96\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x122\n" +
@@ -702,7 +807,8 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\x10spare_proxy_rate\x18\x0f \x01(\rR\x0espareProxyRate\x128\n" +
 	"\x18queue_delay_milliseconds\x18\v \x01(\rR\x16queueDelayMilliseconds\x120\n" +
 	"\x14account_rate_limited\x18\x11 \x01(\bR\x12accountRateLimited\x129\n" +
-	"\areplica\x18\b \x01(\v2\x1f.cellindex.call.v1.ReplicaStateR\areplicaJ\x04\b\a\x10\bJ\x04\b\n" +
+	"\areplica\x18\b \x01(\v2\x1f.cellindex.call.v1.ReplicaStateR\areplica\x123\n" +
+	"\x05voter\x18\x1e \x01(\v2\x1d.cellindex.call.v1.VoterStateR\x05voterJ\x04\b\a\x10\bJ\x04\b\n" +
 	"\x10\v\"\xcb\x01\n" +
 	"\fReplicaState\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -711,7 +817,16 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"replica_id\x18\x03 \x01(\x04R\treplicaId\x12\x1b\n" +
 	"\tis_leader\x18\x04 \x01(\bR\bisLeader\x12%\n" +
 	"\x0eleader_address\x18\x05 \x01(\tR\rleaderAddress\x12\x1c\n" +
-	"\tforwarded\x18\a \x01(\bR\tforwardedJ\x04\b\x06\x10\aB1Z/github.com/vokara/cellindex/internal/rpc/callpbb\x06proto3"
+	"\tforwarded\x18\a \x01(\bR\tforwardedJ\x04\b\x06\x10\a\"\xb1\x01\n" +
+	"\n" +
+	"VoterState\x12 \n" +
+	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
+	"\x04term\x18\x02 \x01(\x04R\x04term\x12-\n" +
+	"\x12descriptor_version\x18\x03 \x01(\x04R\x11descriptorVersion\x12\x1f\n" +
+	"\vvoter_count\x18\x04 \x01(\rR\n" +
+	"voterCount\x12\x1d\n" +
+	"\n" +
+	"replica_id\x18\x05 \x01(\x04R\treplicaIdB1Z/github.com/vokara/cellindex/internal/rpc/callpbb\x06proto3"
 
 var (
 	file_internal_rpc_callpb_call_proto_rawDescOnce sync.Once
@@ -726,30 +841,32 @@ func file_internal_rpc_callpb_call_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_callpb_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_callpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
+var file_internal_rpc_callpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
 var file_internal_rpc_callpb_call_proto_goTypes = []any{
 	(Call_Kind)(0),       // 0: cellindex.call.v1.Call.Kind
 	(*Call)(nil),         // 1: cellindex.call.v1.Call
 	(*Reply)(nil),        // 2: cellindex.call.v1.Reply
 	(*ReplicaState)(nil), // 3: cellindex.call.v1.ReplicaState
-	(*v1.Request)(nil),   // 4: cellindex.v1.Request
-	(*v1.Response)(nil),  // 5: cellindex.v1.Response
-	(*v1.Error)(nil),     // 6: cellindex.v1.Error
-	(*v1.Span)(nil),      // 7: cellindex.v1.Span
+	(*VoterState)(nil),   // 4: cellindex.call.v1.VoterState
+	(*v1.Request)(nil),   // 5: cellindex.v1.Request
+	(*v1.Response)(nil),  // 6: cellindex.v1.Response
+	(*v1.Error)(nil),     // 7: cellindex.v1.Error
+	(*v1.Span)(nil),      // 8: cellindex.v1.Span
 }
 var file_internal_rpc_callpb_call_proto_depIdxs = []int32{
 	0, // 0: cellindex.call.v1.Call.kind:type_name -> cellindex.call.v1.Call.Kind
-	4, // 1: cellindex.call.v1.Call.request:type_name -> cellindex.v1.Request
+	5, // 1: cellindex.call.v1.Call.request:type_name -> cellindex.v1.Request
 	3, // 2: cellindex.call.v1.Call.known_state:type_name -> cellindex.call.v1.ReplicaState
-	5, // 3: cellindex.call.v1.Reply.response:type_name -> cellindex.v1.Response
-	6, // 4: cellindex.call.v1.Reply.error:type_name -> cellindex.v1.Error
-	7, // 5: cellindex.call.v1.Reply.span:type_name -> cellindex.v1.Span
+	6, // 3: cellindex.call.v1.Reply.response:type_name -> cellindex.v1.Response
+	7, // 4: cellindex.call.v1.Reply.error:type_name -> cellindex.v1.Error
+	8, // 5: cellindex.call.v1.Reply.span:type_name -> cellindex.v1.Span
 	3, // 6: cellindex.call.v1.Reply.replica:type_name -> cellindex.call.v1.ReplicaState
-	7, // [7:7] is the sub-list for method output_type
-	7, // [7:7] is the sub-list for method input_type
-	7, // [7:7] is the sub-list for extension type_name
-	7, // [7:7] is the sub-list for extension extendee
-	0, // [0:7] is the sub-list for field type_name
+	4, // 7: cellindex.call.v1.Reply.voter:type_name -> cellindex.call.v1.VoterState
+	8, // [8:8] is the sub-list for method output_type
+	8, // [8:8] is the sub-list for method input_type
+	8, // [8:8] is the sub-list for extension type_name
+	8, // [8:8] is the sub-list for extension extendee
+	0, // [0:8] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_callpb_call_proto_init() }
@@ -763,7 +880,7 @@ func file_internal_rpc_callpb_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_callpb_call_proto_rawDesc), len(file_internal_rpc_callpb_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   3,
+			NumMessages:   4,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

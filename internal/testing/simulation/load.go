@@ -29,12 +29,16 @@ type Load struct {
 
 // StartLoad returns once every bucket has acknowledged writes. Each observed machine
 // gets a reader that reaches no other node, and so keeps asking a deposed leader.
+// One more reader then reaches all nodes, and so leaves such a leader only by its term checks.
 func (r *Region) StartLoad(observedMachines ...*Machine) *Load {
 	config := load.Config{Seed: r.config.Seed, CallsPerSecond: float64(callsPerSecondPerCell * r.config.CellCount)}
 	for i, host := range ClientHosts {
 		config.Clients = append(config.Clients, r.connectClient(r.newEndpoint(host), client.Config{
 			Endpoints: r.listAddresses(), FollowerReads: i > 0,
 		}))
+	}
+	if len(observedMachines) > 0 {
+		config.Observers = append(config.Observers, r.NewClient("observer-of-all"))
 	}
 	for _, observed := range observedMachines {
 		host := "observer-of-" + observed.Name

@@ -36,7 +36,7 @@ type Config struct {
 	CallsPerSecond float64
 	// MaxCallDuration is the argument of check.Interruptions.
 	MaxCallDuration time.Duration
-	// HasObservers adds readers that each reach only one node.
+	// HasObservers adds a reader that reaches all nodes, and readers that each reach only one.
 	HasObservers bool
 }
 
@@ -84,6 +84,7 @@ func (e *Experiment) startLoad(ctx context.Context) (err error) {
 	network := faults.NewNetwork(ctx, e.Rules.Path, faults.ClientAddress)
 	networks := slices.Repeat([]transport.Network{network}, clientCount)
 	if e.config.HasObservers {
+		networks = append(networks, network)
 		for _, node := range e.Nodes[:min(e.config.Region.NodeCount, maxObserverCount)] {
 			networks = append(networks, faults.SingleNodeNetwork{Address: node.Address})
 		}

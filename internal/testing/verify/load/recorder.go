@@ -37,8 +37,8 @@ const (
 type Config struct {
 	// Clients are assigned to workers in turn.
 	Clients []*client.Client
-	// Observers only read, with a short timeout. An observer that can reach just
-	// one node keeps asking a deposed leader after the Clients have left it.
+	// Observers only read, with a short timeout. No stalled write leads one away from a deposed leader,
+	// and one that can reach just that node keeps asking it after a failed term check too.
 	Observers []*client.Client
 	// Seed determines the calls and the names. Runs on one region need different seeds.
 	Seed uint64
