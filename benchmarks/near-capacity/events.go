@@ -1,0 +1,199 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/workload"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+)
+
+const (
+	steadyDuration = 6 * time.Second
+	// settleDuration extends each event, because its effects can outlast it.
+	settleDuration   = 3 * time.Second
+	outageDuration   = 6 * time.Second
+	overloadFactor   = 3
+	recoveryDuration = 12 * time.Second
+	// The neighbors of a flood offer neighborLoadFraction of the saturation rate, and the flood all of it.
+	neighborLoadFraction = 0.2
+	floodDuration        = 10 * time.Second
+)
+
+var events = map[string]func(*experiment, context.Context, string) error{
+	"move":      measureOperation((*experiment).moveBucket),
+	"restart":   measureOperation((*experiment).restartNodes),
+	"rack-loss": measureOperation((*experiment).interruptRack),
+	"rebuild":   measureOperation((*experiment).rebuildNode),
+	"drain":     measureOperation((*experiment).drainRack),
+	"overload":  (*experiment).measureOverload,
+	"flood":     (*experiment).measureFlood,
+}
+
+func (e *experiment) runEvents(ctx context.Context) error {
+	if e.saturationRate == 0 {
+		result, err := e.newLoad(0).measureDuring(ctx, saturationDuration/2, waitFor(saturationDuration))
+		if err != nil {
+			return err
+		}
+		e.saturationRate = result.Summarize(0).AchievedRate
+		e.report.addRow("saturation", result)
+	}
+	if err := e.measureLoad(ctx, "steady", e.newLoad(e.loadFraction), steadyDuration/2, steadyDuration); err != nil {
+		return err
+	}
+	for _, name := range e.eventNames {
+		if err := events[name](e, ctx, name); err != nil {
+			return fmt.Errorf("event %s: %w", name, err)
+		}
+	}
+	return nil
+}
+
+func (e *experiment) measureLoad(ctx context.Context, name string, l load, warmup, duration time.Duration) error {
+	result, err := l.measureDuring(ctx, warmup, waitFor(duration))
+	if err == nil {
+		e.report.addRow(name, result)
+	}
+	return err
+}
+
+func measureOperation(operation func(*experiment, context.Context) error) func(*experiment, context.Context, string) error {
+	return func(e *experiment, ctx context.Context, name string) error {
+		result, err := e.newLoad(e.loadFraction).measureDuring(ctx, warmupDuration, func(ctx context.Context) error {
+			if err := operation(e, ctx); err != nil {
+				return err
+			}
+			return waitFor(settleDuration)(ctx)
+		})
+		if err == nil {
+			e.report.addRow(name, result)
+		}
+		return err
+	}
+}
+
+func (e *experiment) runCommand(ctx context.Context, arguments ...string) error {
+	_, err := e.region.RunCommand(ctx, arguments...)
+	return err
+}
+
+func (e *experiment) waitUntilReplicated(ctx context.Context) error {
+	// Each poll costs every node a report.
+	const pollInterval = 500 * time.Millisecond
+	for {
+		if err := waitFor(pollInterval)(ctx); err != nil {
+			return err
+		}
+		if status, err := e.region.FetchStatus(ctx); err == nil && devcluster.IsFullyReplicated(status) {
+			return nil
+		}
+	}
+}
+
+func (e *experiment) moveBucket(ctx context.Context) error {
+	largest := e.dataset.Buckets[0]
+	return e.runCommand(ctx, "bucket", "move", largest.Account+"/"+largest.Name)
+}
+
+// restartNodes is a rolling restart of the data nodes.
+func (e *experiment) restartNodes(ctx context.Context) error {
+	for _, node := range e.region.ListDataNodes() {
+		if err := e.runCommand(ctx, "maintenance", "begin", node.Name); err != nil {
+			return err
+		}
+		node.Terminate(syscall.SIGTERM)
+		if err := node.Start(); err != nil {
+			return err
+		}
+		if err := e.runCommand(ctx, "maintenance", "end", node.Name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *experiment) interruptRack(ctx context.Context) error {
+	node := e.region.ListDataNodes()[0]
+	node.Kill()
+	if err := waitFor(outageDuration)(ctx); err != nil {
+		return err
+	}
+	if err := node.Start(); err != nil {
+		return err
+	}
+	return e.waitUntilReplicated(ctx)
+}
+
+func (e *experiment) rebuildNode(ctx context.Context) error {
+	if err := e.region.WipeNodes(ctx, e.region.ListDataNodes()[1]); err != nil {
+		return err
+	}
+	return e.waitUntilReplicated(ctx)
+}
+
+// drainRack also cancels the drain once it has finished, so that the balancer refills the node during later events.
+func (e *experiment) drainRack(ctx context.Context) error {
+	name := e.region.ListDataNodes()[2].Name
+	if err := e.runCommand(ctx, "node", "drain", name); err != nil {
+		return err
+	}
+	return e.runCommand(ctx, "node", "drain", "--cancel", name)
+}
+
+// measureOverload adds the excess through the same clients, and reports the steady load after it.
+func (e *experiment) measureOverload(ctx context.Context, name string) error {
+	var excess *bench.Result
+	base, err := e.newLoad(e.loadFraction).measureDuring(ctx, warmupDuration, func(ctx context.Context) (err error) {
+		recoveryEndTime := time.Now().Add(e.overloadDuration + recoveryDuration)
+		excess, err = e.newLoad(overloadFactor-e.loadFraction).measureDuring(ctx, 0, waitFor(e.overloadDuration))
+		if err != nil {
+			return err
+		}
+		return waitFor(time.Until(recoveryEndTime))(ctx)
+	})
+	if err != nil {
+		return err
+	}
+	recovery, secondCount := *base, len(excess.Timeline)
+	base.Timeline, recovery.Timeline = base.Timeline[:secondCount], base.Timeline[secondCount:]
+	if err := base.Merge(excess); err != nil {
+		return err
+	}
+	e.report.addRow(name, base)
+	e.report.addRow("after "+name, &recovery)
+	return nil
+}
+
+// measureFlood reports the other cells and the other accounts of the flooded cell, before and during the flood.
+func (e *experiment) measureFlood(ctx context.Context, name string) error {
+	const floodObjectCount, floodClientCount = 100_000, 2 * generatorCount
+	flood := load{rate: e.saturationRate}
+	var err error
+	flood.dataset, err = e.preloadDataset(ctx, floodObjectCount, func(spec *workload.Spec) {
+		spec.Name, spec.ObjectsPerBucket = name, floodObjectCount
+	})
+	if err != nil {
+		return err
+	}
+	if flood.clients, err = e.connectClients(ctx, floodClientCount); err != nil {
+		return err
+	}
+	defer flood.clients.Close()
+	neighbors, bucket := e.newLoad(neighborLoadFraction), flood.dataset.Buckets[0]
+	neighbors.watchedCells = []routing.CellID{e.clients.Locate(bucket.Account, bucket.Name)}
+	if err := e.measureLoad(ctx, "before "+name, neighbors, steadyDuration/2, steadyDuration); err != nil {
+		return err
+	}
+	result, err := flood.measureDuring(ctx, 0, func(ctx context.Context) error {
+		return e.measureLoad(ctx, "beside "+name, neighbors, warmupDuration, floodDuration)
+	})
+	if err == nil {
+		e.report.addRow(name, result)
+	}
+	return err
+}

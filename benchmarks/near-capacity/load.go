@@ -1,0 +1,137 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/workload"
+	"github.com/vokara/cellindex/internal/testing/devcluster"
+)
+
+const (
+	// generatorCount is the number of goroutines that send the calls of one load.
+	generatorCount = 4
+	// maxLoadDuration outlasts every event.
+	maxLoadDuration = 20 * time.Minute
+	warmupDuration  = time.Second
+	// The saturation rate is that of a closed loop with saturationConcurrency calls in flight.
+	saturationConcurrency = 2048
+	saturationDuration    = 6 * time.Second
+)
+
+// experiment is a preloaded region with connected clients.
+type experiment struct {
+	options
+	region  *devcluster.Region
+	clients bench.ClientPool
+	dataset *workload.Dataset
+	report  report
+}
+
+func newExperiment(ctx context.Context, o options, region *devcluster.Region) (e *experiment, err error) {
+	e = &experiment{options: o, region: region}
+	if e.clients, err = e.connectClients(ctx, o.clientCount); err != nil {
+		return nil, err
+	}
+	e.dataset, err = e.preloadDataset(ctx, o.objectCount, func(spec *workload.Spec) { spec.BucketSizeSkew = 1.2 })
+	return e, err
+}
+
+func (e *experiment) connectClients(ctx context.Context, count int) (bench.ClientPool, error) {
+	return bench.NewClientPool(ctx, count, func(ctx context.Context) (*client.Client, error) {
+		return client.New(ctx, e.region.ClientConfig())
+	})
+}
+
+// preloadDataset imports a data set of the standard workload, as changed by editSpec.
+func (e *experiment) preloadDataset(
+	ctx context.Context, objectCount int, editSpec func(*workload.Spec),
+) (*workload.Dataset, error) {
+	spec, err := workload.LoadSpec(workload.StandardName)
+	if err != nil {
+		return nil, err
+	}
+	editSpec(&spec)
+	dataset, err := workload.NewDataset(spec, objectCount)
+	if err != nil {
+		return nil, err
+	}
+	pool := transport.NewPool(transport.Dialer{TLS: e.region.Credentials.ClientConfig})
+	defer pool.Close()
+	target := bench.RegionTarget{Client: e.clients[0]}
+	return dataset, bench.PreloadByImport(ctx, target, pool, dataset, bench.Share{}, func(uint64, uint64) {})
+}
+
+// load describes the calls of all generators together. A rate of 0 selects a closed loop.
+type load struct {
+	clients      bench.ClientPool
+	dataset      *workload.Dataset
+	rate         float64
+	watchedCells []routing.CellID
+}
+
+func (e *experiment) newLoad(fractionOfSaturation float64) load {
+	return load{clients: e.clients, dataset: e.dataset, rate: fractionOfSaturation * e.saturationRate}
+}
+
+// measureDuring returns the calls that were scheduled between the start and the end of action.
+func (l load) measureDuring(
+	ctx context.Context, warmup time.Duration, action func(context.Context) error,
+) (*bench.Result, error) {
+	loadContext, stopLoad := context.WithCancel(ctx)
+	defer stopLoad()
+	startTime := time.Now().Add(warmup + time.Millisecond)
+	var generators errgroup.Group
+	results := make([]*bench.Result, generatorCount)
+	for i, clients := range slices.Collect(slices.Chunk(l.clients, len(l.clients)/generatorCount))[:generatorCount] {
+		config := bench.RunConfig{
+			Dataset:      l.dataset,
+			Seed:         rand.Uint64(),
+			Rate:         l.rate / generatorCount,
+			Concurrency:  saturationConcurrency / generatorCount,
+			StartTime:    startTime,
+			Warmup:       warmup,
+			Duration:     maxLoadDuration,
+			Timeout:      bench.DefaultCallTimeout,
+			WatchedCells: l.watchedCells,
+		}
+		generators.Go(func() (err error) {
+			if results[i], err = bench.Run(loadContext, clients, config); errors.Is(err, context.Canceled) {
+				return ctx.Err()
+			}
+			return err
+		})
+	}
+	concurrent.SleepUntil(ctx, startTime)
+	actionErr := action(ctx)
+	secondCount := int(time.Since(startTime).Round(time.Second).Seconds())
+	stopLoad()
+	if err := errors.Join(actionErr, generators.Wait()); err != nil {
+		return nil, err
+	}
+	for _, other := range results[1:] {
+		if err := results[0].Merge(other); err != nil {
+			return nil, err
+		}
+	}
+	results[0].Timeline = results[0].Timeline[:max(secondCount, 1)]
+	return results[0], nil
+}
+
+// waitFor returns an action that only takes duration.
+func waitFor(duration time.Duration) func(context.Context) error {
+	return func(ctx context.Context) error {
+		concurrent.Sleep(ctx, duration)
+		return ctx.Err()
+	}
+}
