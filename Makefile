@@ -24,7 +24,7 @@ TEST_BINARY := $(CURDIR)/bin/test/cellindex
 # install-tool installs the Go package $(2) into $(TOOLS) unless the command $(1) is on the PATH.
 install-tool = command -v $(1) >/dev/null || GOBIN=$(TOOLS) go install $(2)
 
-.PHONY: bench-cpu-per-call bench-etcd bench-postgresql
+.PHONY: bench-cpu-per-call bench-etcd bench-near-capacity bench-postgresql
 .PHONY: build build-test-binary check-alerts check-unit dist dist-files generate install-s3-server lint tidy
 .PHONY: test test-long test-mutation test-processes test-s3gateway test-simulation test-synctest test-unit
 
@@ -124,6 +124,6 @@ bench-etcd bench-postgresql: bench-%: build
 	go -C benchmarks/$* build -o ../../bin/$@ .
 	@bin/$@ $(ARGS)
 
-bench-cpu-per-call: build
-	go build -o bin/$@ ./benchmarks/cpu-per-call
+bench-cpu-per-call bench-near-capacity: bench-%: build
+	go build -o bin/$@ ./benchmarks/$*
 	@bin/$@ $(ARGS)

@@ -24,7 +24,10 @@ const (
 	floodDuration        = 10 * time.Second
 )
 
-var events = map[string]func(*experiment, context.Context, string) error{
+// event adds the rows called name to the report of e.
+type event func(e *experiment, ctx context.Context, name string) error
+
+var events = map[string]event{
 	"move":      measureOperation((*experiment).moveBucket),
 	"restart":   measureOperation((*experiment).restartNodes),
 	"rack-loss": measureOperation((*experiment).interruptRack),
@@ -62,7 +65,7 @@ func (e *experiment) measureLoad(ctx context.Context, name string, l load, warmu
 	return err
 }
 
-func measureOperation(operation func(*experiment, context.Context) error) func(*experiment, context.Context, string) error {
+func measureOperation(operation func(*experiment, context.Context) error) event {
 	return func(e *experiment, ctx context.Context, name string) error {
 		result, err := e.newLoad(e.loadFraction).measureDuring(ctx, warmupDuration, func(ctx context.Context) error {
 			if err := operation(e, ctx); err != nil {

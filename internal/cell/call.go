@@ -70,6 +70,9 @@ type Completer interface {
 	// SuspendCall announces that the call will wait for a move or a long scan. It may be
 	// called repeatedly before the call ends, on any goroutine, and must not block.
 	SuspendCall()
+	// RecordEvaluation announces that a mutation has left the leader's queue of proposals. It may be
+	// called like SuspendCall.
+	RecordEvaluation()
 }
 
 // Result is the answer to a Call.

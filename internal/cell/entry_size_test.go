@@ -18,6 +18,8 @@ func (c errorChannel) CompleteCall(result *cell.Result) { c <- result.Error }
 
 func (errorChannel) SuspendCall() {}
 
+func (errorChannel) RecordEvaluation() {}
+
 func (c errorChannel) RepeatCall() { panic("a leader repeats no call") }
 
 // countEntries submits calls together, and returns the number of log entries that they need.

@@ -111,6 +111,7 @@ func TestFencedWriteIsSuspended(t *testing.T) {
 		recorder := m.source.submitRecorded(m.source.newPut(bucketKey, "a"))
 		time.Sleep(time.Second)
 		require.Positive(t, recorder.suspensionCount.Load())
+		require.Positive(t, recorder.evaluationCount.Load())
 		m.commit(m.source.leader.Load().Transitions.Unfence(testMove))
 		require.Nil(t, <-recorder.errors)
 	})
@@ -118,12 +119,13 @@ func TestFencedWriteIsSuspended(t *testing.T) {
 
 // suspensionRecorder is the cell.Completer of one mutation.
 type suspensionRecorder struct {
-	errors          chan *cellindexv1.Error
-	suspensionCount atomic.Int32
+	errors                           chan *cellindexv1.Error
+	suspensionCount, evaluationCount atomic.Int32
 }
 
 func (r *suspensionRecorder) CompleteCall(result *cell.Result) { r.errors <- result.Error }
 func (r *suspensionRecorder) SuspendCall()                     { r.suspensionCount.Add(1) }
+func (r *suspensionRecorder) RecordEvaluation()                { r.evaluationCount.Add(1) }
 func (*suspensionRecorder) RepeatCall()                        { panic("a mutation is not repeated") }
 
 func (f *fixture) submitRecorded(call cell.Call) *suspensionRecorder {

@@ -45,6 +45,7 @@ func (m *mutation) Prefetch(reader kv.Reader) {
 }
 
 func (m *mutation) Evaluate(transaction kv.Transaction) error {
+	m.Completer.RecordEvaluation()
 	entry := (*Call)(m).joinEntry()
 	record := m.cell.findOwnedRecord(entry.state, (*Call)(m))
 	if record == nil {

@@ -167,4 +167,6 @@ func (s *submittedCall) CompleteCall(result *cell.Result) {
 
 func (*submittedCall) SuspendCall() {}
 
+func (*submittedCall) RecordEvaluation() {}
+
 func (s *submittedCall) RepeatCall() { go s.target.Submit(&s.call) }

@@ -22,8 +22,7 @@ const (
 	maxIgnoredSize = 2 * maxBacklogSize
 
 	// A call is active from the start of its execution until Release, which
-	// includes replication. The limits keep a backlog in the fair queue, and out of
-	// the replica's FIFO queue. A call that waits for anything else, such as a move or a long
+	// includes replication. A call that waits for anything else, such as a move or a long
 	// scan, is suspended. It then counts only for its account, so it blocks no other.
 	maxActiveCost            = 16384
 	maxActiveSize            = 16 << 20
@@ -36,8 +35,10 @@ var (
 		"the cell is overloaded: earlier calls of this account have been queued for over %v", maxQueueDelay)
 	errQueueFull = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 		"the cell is overloaded: it holds over %d MiB of calls", maxBacklogSize>>20)
-	errExpired = cellindexv1.NewError(cellindexv1.Error_OVERLOADED, "the call timed out in the cell's queue")
-	errClosed  = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "the node is stopping")
+	errExpired        = cellindexv1.NewError(cellindexv1.Error_OVERLOADED, "the call timed out in the cell's queue")
+	errNoTimeToCommit = cellindexv1.NewError(cellindexv1.Error_OVERLOADED,
+		"the cell is overloaded: the remaining timeout of the call is shorter than a commit")
+	errClosed = cellindexv1.NewError(cellindexv1.Error_NOT_LEADER, "the node is stopping")
 )
 
 // Ticket describes one call of type C to a Queue.
@@ -48,6 +49,8 @@ type Ticket[C any] struct {
 	Cost int
 	// Size is the encoded size of the request in bytes.
 	Size int
+	// IsWrite is true for a mutation.
+	IsWrite bool
 	// A call that has not started by ExpiryTime is refused.
 	ArrivalTime, ExpiryTime time.Time
 
@@ -57,6 +60,7 @@ type Ticket[C any] struct {
 	flow *fairqueue.Flow[*Ticket[C]]
 	// isSuspended is true from Suspend until Release or Requeue.
 	isSuspended bool
+	write       writeState
 }
 
 // describeBacklog returns what t finds in the queue of its account, which begins with oldest.
@@ -88,8 +92,12 @@ type Queue[C any] struct {
 	batchTask  func()
 
 	// mutex guards the fields below. Release it with dispatchAndUnlock.
-	mutex                            sync.Mutex
-	waiting                          *fairqueue.Queue[*Ticket[C]]
+	mutex sync.Mutex
+	// Reads and writes wait separately, so that reads pass the writes that wait for the gate.
+	reads, writes *fairqueue.Queue[*Ticket[C]]
+	gate          writeGate
+	// wasWriteLast makes reads and writes take turns.
+	wasWriteLast                     bool
 	heldSize, activeSize, activeCost int
 	// suspendedSizes has the part of heldSize that is suspended, by account. suspendedSize is its sum.
 	suspendedSizes map[string]int
@@ -117,7 +125,8 @@ func NewQueue[C any](controller *Controller, executor Executor[C]) *Queue[C] {
 	q := &Queue[C]{
 		controller: controller,
 		executor:   executor,
-		waiting:    fairqueue.New[*Ticket[C]](maxActiveCallsPerAccount),
+		reads:      fairqueue.New[*Ticket[C]](maxActiveCallsPerAccount),
+		writes:     fairqueue.New[*Ticket[C]](maxActiveCallsPerAccount),
 
 		suspendedSizes: map[string]int{},
 	}
@@ -130,6 +139,13 @@ func (q *Queue[C]) Enqueue(tickets []*Ticket[C]) {
 	q.mutex.Lock()
 	defer q.dispatchAndUnlock()
 	q.admitLocked(tickets)
+}
+
+// RecordEvaluation reports that an executed write has left the leader's queue of proposals. It does not block.
+func (q *Queue[C]) RecordEvaluation(ticket *Ticket[C]) {
+	q.mutex.Lock()
+	defer q.dispatchAndUnlock()
+	q.gate.recordEvaluation(&ticket.write)
 }
 
 // Release ends an executed call. It does not block.
@@ -150,7 +166,7 @@ func (q *Queue[C]) Requeue(ticket *Ticket[C]) {
 		q.refuseLocked(ticket, errClosed)
 		return
 	}
-	q.waiting.Return(ticket.flow, ticket)
+	q.selectQueue(ticket).Return(ticket.flow, ticket)
 }
 
 // Suspend stops counting an executed call toward the active cost and size of the cell. It does not block.
@@ -174,6 +190,7 @@ func (q *Queue[C]) deactivateLocked(ticket *Ticket[C]) {
 	if !ticket.isSuspended {
 		q.activeCost -= ticket.Cost
 		q.activeSize -= ticket.Size
+		q.gate.endWrite(&ticket.write)
 		return
 	}
 	ticket.isSuspended = false
@@ -184,17 +201,24 @@ func (q *Queue[C]) deactivateLocked(ticket *Ticket[C]) {
 func (q *Queue[C]) Stats() Stats {
 	q.mutex.Lock()
 	defer q.dispatchAndUnlock()
-	q.stats.QueuedCalls = q.waiting.Len()
+	q.stats.QueuedCalls = q.reads.Len() + q.writes.Len()
 	return q.stats
 }
 
 // GetDelay returns the age of the oldest call that waits for its first execution, or 0. It
-// ignores a requeued call, whose age includes a wait for the leader. It does not block.
+// ignores a requeued call, whose age includes a wait for the leader, and writes that wait for
+// earlier ones to commit. It does not block.
 func (q *Queue[C]) GetDelay(now time.Time) (delay time.Duration) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	for ticket := range q.waiting.ListFirstMatches(func(t *Ticket[C]) bool { return t.flow == nil }) {
-		delay = max(delay, now.Sub(ticket.ArrivalTime))
+	findDelay := func(waiting *fairqueue.Queue[*Ticket[C]]) {
+		for ticket := range waiting.ListFirstMatches(func(t *Ticket[C]) bool { return t.flow == nil }) {
+			delay = max(delay, now.Sub(ticket.ArrivalTime))
+		}
+	}
+	findDelay(q.reads)
+	if q.gate.isOpen() {
+		findDelay(q.writes)
 	}
 	return delay
 }
@@ -204,10 +228,12 @@ func (q *Queue[C]) Close() {
 	q.mutex.Lock()
 	defer q.dispatchAndUnlock()
 	q.closed = true
-	q.waiting.RemoveFunc(func(ticket *Ticket[C]) bool {
+	refuseCall := func(ticket *Ticket[C]) bool {
 		q.refuseLocked(ticket, errClosed)
 		return true
-	})
+	}
+	q.reads.RemoveFunc(refuseCall)
+	q.writes.RemoveFunc(refuseCall)
 }
 
 // dispatchAndUnlock ensures that calls which can run have a batch, releases the
@@ -222,26 +248,47 @@ func (q *Queue[C]) dispatchAndUnlock() {
 	}
 }
 
+func (q *Queue[C]) selectQueue(ticket *Ticket[C]) *fairqueue.Queue[*Ticket[C]] {
+	if ticket.IsWrite {
+		return q.writes
+	}
+	return q.reads
+}
+
+// getStartDeadlineLocked returns the last time at which ticket can leave the queue and still succeed.
+func (q *Queue[C]) getStartDeadlineLocked(ticket *Ticket[C], now time.Time) time.Time {
+	if ticket.IsWrite {
+		return ticket.ExpiryTime.Add(-q.gate.estimateCommitDelay(now))
+	}
+	return ticket.ExpiryTime
+}
+
+func (q *Queue[C]) hasQueuedCallsLocked(account string) bool {
+	_, readCount := q.reads.Peek(account)
+	_, writeCount := q.writes.Peek(account)
+	return readCount+writeCount > 0
+}
+
 func (q *Queue[C]) admitLocked(tickets []*Ticket[C]) {
 	for _, ticket := range tickets {
-		oldest, queuedCount := q.waiting.Peek(ticket.Account)
+		oldest, queuedCount := q.selectQueue(ticket).Peek(ticket.Account)
 		ticket.position = queuedCount + 1
 		ownSuspendedSize := q.suspendedSizes[ticket.Account]
-		hasBacklog := queuedCount > 0 || ownSuspendedSize > 0
 		countedSize := q.heldSize - min(q.suspendedSize-ownSuspendedSize, maxIgnoredSize)
 		switch {
 		case q.closed:
 			q.refuseLocked(ticket, errClosed)
 		case queuedCount >= minRefusedBacklog &&
-			!q.delayLimits.admitCall(
-				ticket.Account, ticket.describeBacklog(oldest), ticket.ArrivalTime, ticket.ExpiryTime):
+			!q.delayLimits.admitCall(ticket.Account, ticket.describeBacklog(oldest),
+				ticket.ArrivalTime, q.getStartDeadlineLocked(ticket, ticket.ArrivalTime)):
 			q.refuseLocked(ticket, errAccountBacklog)
-		case countedSize >= maxHeldSize, hasBacklog && countedSize >= maxBacklogSize:
+		case countedSize >= maxHeldSize,
+			countedSize >= maxBacklogSize && (ownSuspendedSize > 0 || q.hasQueuedCallsLocked(ticket.Account)):
 			q.delayLimits.shared.recordOverload(ticket.ArrivalTime)
 			q.refuseLocked(ticket, errQueueFull)
 		default:
 			q.heldSize += ticket.Size + callOverhead
-			q.waiting.Push(ticket.Account, ticket)
+			q.selectQueue(ticket).Push(ticket.Account, ticket)
 		}
 	}
 }
@@ -253,25 +300,44 @@ func (q *Queue[C]) refuseLocked(ticket *Ticket[C], reason *cellindexv1.Error) {
 
 func (q *Queue[C]) removeLocked(ticket *Ticket[C]) {
 	q.heldSize -= ticket.Size + callOverhead
-	q.waiting.Release(ticket.flow)
+	q.selectQueue(ticket).Release(ticket.flow)
 }
 
 func (q *Queue[C]) canRunLocked() bool {
-	return q.waiting.Ready() && q.activeCost < maxActiveCost && q.activeSize < maxActiveSize
+	return (q.reads.Ready() || q.canWriteLocked()) && q.activeCost < maxActiveCost && q.activeSize < maxActiveSize
+}
+
+func (q *Queue[C]) canWriteLocked() bool { return q.writes.Ready() && q.gate.isOpen() }
+
+// popTicketLocked requires canRunLocked.
+func (q *Queue[C]) popTicketLocked() *Ticket[C] {
+	waiting := q.reads
+	if q.canWriteLocked() && (!q.wasWriteLast || !q.reads.Ready()) {
+		waiting = q.writes
+	}
+	ticket, flow := waiting.Pop()
+	ticket.flow, q.wasWriteLast = flow, ticket.IsWrite
+	return ticket
 }
 
 // takeBatchLocked makes calls active until their cost reaches costLimit. It
 // appends them to batch, and refuses the expired calls that it meets.
 func (q *Queue[C]) takeBatchLocked(batch []C, costLimit int, now time.Time) (_ []C, cost int) {
 	for cost < costLimit && q.canRunLocked() {
-		ticket, flow := q.waiting.Pop()
-		ticket.flow = flow
-		if now.After(ticket.ExpiryTime) {
+		ticket := q.popTicketLocked()
+		if now.After(q.getStartDeadlineLocked(ticket, now)) {
+			reason := errNoTimeToCommit
+			if now.After(ticket.ExpiryTime) {
+				reason = errExpired
+			}
 			q.removeLocked(ticket)
-			q.refuseLocked(ticket, errExpired)
+			q.refuseLocked(ticket, reason)
 			continue
 		}
-		flow.SkipTurns(ticket.Cost - 1)
+		if ticket.IsWrite {
+			q.gate.startWrite(&ticket.write, ticket.Cost, now)
+		}
+		ticket.flow.SkipTurns(ticket.Cost - 1)
 		q.activeCost += ticket.Cost
 		q.activeSize += ticket.Size
 		cost += ticket.Cost

@@ -62,6 +62,7 @@ func (c *call) prepare(hasher routing.Hasher, size int, now time.Time) {
 		Account:     request.Account(),
 		Cost:        index.EstimateCost(request),
 		Size:        size,
+		IsWrite:     request.IsMutation(),
 		ArrivalTime: now,
 		ExpiryTime:  now.Add(time.Duration(c.message.TimeoutMilliseconds) * time.Millisecond),
 	}
@@ -116,6 +117,9 @@ func (c *call) reportLoad(now time.Time) {
 
 // RepeatCall returns the call to admission, so that its second execution is also scheduled and can expire.
 func (c *call) RepeatCall() { c.executor.queue.Requeue(&c.ticket) }
+
+// RecordEvaluation lets admission pass another write to the leader.
+func (c *call) RecordEvaluation() { c.executor.queue.RecordEvaluation(&c.ticket) }
 
 // SuspendCall lets other accounts' calls use the capacity of this one.
 func (c *call) SuspendCall() { c.executor.queue.Suspend(&c.ticket) }

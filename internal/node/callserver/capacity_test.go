@@ -28,6 +28,12 @@ type callRecord struct {
 
 // recordCalls starts a GET of account at each interval, and waits for all.
 func recordCalls(clients []*client.Client, account string, count int, interval time.Duration) *callRecord {
+	return recordRequests(clients, newGet(account).Envelope, count, interval)
+}
+
+func recordRequests(
+	clients []*client.Client, newRequest func() *cellindexv1.Request, count int, interval time.Duration,
+) *callRecord {
 	record := &callRecord{failures: map[cellindexv1.Error_Reason]int{}}
 	var calls sync.WaitGroup
 	for i := range count {
@@ -43,7 +49,7 @@ func recordCalls(clients []*client.Client, account string, count int, interval t
 				record.latencies = append(record.latencies, time.Since(startTime))
 			}
 		}
-		clients[i%len(clients)].Start(newGet(account).Envelope(), client.DefaultCallTimeout, recordResult)
+		clients[i%len(clients)].Start(newRequest(), client.DefaultCallTimeout, recordResult)
 		time.Sleep(interval)
 	}
 	calls.Wait()

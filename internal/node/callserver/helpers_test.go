@@ -61,6 +61,9 @@ func buildResponse(request *cellindexv1.Request) *cellindexv1.Response {
 	if listing := request.GetListBuckets(); listing != nil {
 		return (&cellindexv1.ListBucketsResponse{Span: listing.Span}).Envelope()
 	}
+	if request.GetPutObject() != nil {
+		return (&cellindexv1.PutObjectResponse{}).Envelope()
+	}
 	response := &cellindexv1.GetObjectResponse{Object: &cellindexv1.Object{Key: request.GetGetObject().GetKey()}}
 	if request.GetGetObject().GetRange() != nil {
 		response.Parts = []*cellindexv1.Part{{Location: make([]byte, 1<<20)}}
@@ -179,6 +182,10 @@ func (n *testNode) findAccount(id routing.CellID) string {
 
 func newGet(account string) *cellindexv1.GetObjectRequest {
 	return &cellindexv1.GetObjectRequest{Account: account, Bucket: testBucket, Key: "2026/a.jpg"}
+}
+
+func newPut(account string) *cellindexv1.PutObjectRequest {
+	return &cellindexv1.PutObjectRequest{Account: account, Bucket: testBucket, Key: "2026/a.jpg"}
 }
 
 // replyChannel is a transport.Receiver.

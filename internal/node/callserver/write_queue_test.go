@@ -12,7 +12,6 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func TestServer_PassesTheTimeoutOfACallToItsCell(t *testing.T) {
@@ -33,28 +32,44 @@ type queuedCompleter struct {
 }
 
 func (q queuedCompleter) CompleteCall(result *cell.Result) {
-	q.queue <- func() { q.Completer.CompleteCall(result) }
+	q.queue <- func() {
+		q.RecordEvaluation()
+		q.Completer.CompleteCall(result)
+	}
 }
 
-// Admission does not measure the wait in the proposal queue, so it admits calls that will time out there.
-func TestKnownIssueCallsTimeOutBehindAdmission(t *testing.T) {
-	const callCount, callDuration = 3000, 4 * time.Millisecond
-	synctest.Test(t, func(t *testing.T) {
-		queue := make(chan func(), callCount)
-		node := startTestNodeOn(t, transporttest.NewNetwork(), func(c *cell.Call) {
+// startSlowLeader returns a node whose first cell evaluates one write per callDuration, and reads at once.
+func startSlowLeader(t *testing.T, callDuration time.Duration) (*testNode, []*client.Client) {
+	queue := make(chan func(), 1<<16)
+	node := startTestNodeOn(t, transporttest.NewNetwork(), func(c *cell.Call) {
+		if c.Request.IsMutation() {
 			c.Completer = queuedCompleter{c.Completer, queue}
-		})
-		go func() {
-			for t.Context().Err() == nil {
-				time.Sleep(callDuration)
-				if len(queue) > 0 {
-					(<-queue)()
-				}
-			}
-		}()
-		t.Cleanup(func() { time.Sleep(callDuration) })
-		clients := []*client.Client{node.connectClient(node.newClientConfig(security.RoleFrontend))}
-		failures := recordCalls(clients, node.findAccount(1), callCount, callDuration/4).failures
-		knownissue.ExpectFailure(t, "write-queue-delay", failures[cellindexv1.Error_UNAVAILABLE] > 0)
+		}
 	})
+	go func() {
+		for t.Context().Err() == nil {
+			time.Sleep(callDuration)
+			if len(queue) > 0 {
+				(<-queue)()
+			}
+		}
+	}()
+	t.Cleanup(func() { time.Sleep(callDuration) })
+	return node, []*client.Client{node.connectClient(node.newClientConfig(security.RoleFrontend))}
+}
+
+func TestOverloadedLeaderRefusesWritesBeforeTheyTimeOut(t *testing.T) {
+	const callDuration, overloadFactor = 4 * time.Millisecond, 4
+	for _, callCount := range []int{3000, 20_000} {
+		synctest.Test(t, func(t *testing.T) {
+			node, clients := startSlowLeader(t, callDuration)
+			account := node.findAccount(1)
+			newRequest := func() *cellindexv1.Request { return newPut(account).Envelope() }
+			record := recordRequests(clients, newRequest, callCount, callDuration/overloadFactor)
+			t.Log(len(record.latencies), "successes; failures:", record.failures)
+			require.GreaterOrEqual(t, len(record.latencies), callCount/overloadFactor)
+			delete(record.failures, cellindexv1.Error_OVERLOADED)
+			require.Empty(t, record.failures)
+		})
+	}
 }
