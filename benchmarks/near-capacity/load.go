@@ -25,7 +25,7 @@ const (
 	maxLoadDuration = 20 * time.Minute
 	warmupDuration  = time.Second
 	// The saturation rate is that of a closed loop with saturationConcurrency calls in flight.
-	saturationConcurrency = 2048
+	saturationConcurrency = 16384
 	saturationDuration    = 6 * time.Second
 )
 
