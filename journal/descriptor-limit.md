@@ -1,6 +1,6 @@
-# Active clients still use up the file descriptors
+# Active clients used up the file descriptors
 
-**Found by** an independent tester of clients, with a limit of 1,024 descriptors where the manual requires 65,536. The known issue is `descriptor-limit`.
+**Found by** an independent tester of clients, with a limit of 1,024 descriptors where the manual requires 65,536. The known issue was `descriptor-limit`.
 
 | Case | Result |
 |---|---|
@@ -15,4 +15,24 @@ idle connections [stops every cell](connections-stop-all-cells.md). These cases 
 **Fixed.** A refusal at the reserve is logged, like a failed accept. The reproduction and its control pass, and
 `TestLimitedListener_LogsThatItRefusesConnections` failed without the fix.
 
-**Test.** `TestKnownIssueActiveClientsKeepPeersOutNearTheDescriptorLimit`. No test covers the files that exceed the reserve.
+**Test at that time.** `TestKnownIssueActiveClientsKeepPeersOutNearTheDescriptorLimit`. No test covers the files that exceed the reserve.
+
+## The third design: a budget by count
+
+Both earlier limiters acted on a new connection before they knew its caller, so they had to treat peers like clients. The second also
+reserved a constant, while the need of storage grows with the replicas.
+
+- Each use now has a bound, in package `descriptors`. Accepted connections get the rest, and are counted instead of polled.
+- A 16th of those slots is provisional. A connection beyond the limit of clients gets one until its first stream or authorized call shows
+  its caller. A client is then refused, and a peer displaces a client. A provisional connection that is silent for 250 ms yields its slot.
+- A client never displaces an active client, which is what made the first limiter collapse.
+
+| Option | Verdict |
+|---|---|
+| A second port for peers | Not built. It changes every deployment |
+| Recognize peers by their source address | Not built. The map has names, and clients may share a host with a node |
+| A marker before the TLS handshake | Not built. It would save the handshake of a refused client, but 6d4c551 would take it for gRPC |
+| Keep polling the free descriptors, and evict as storage grows | Rejected: files can still outgrow the reserve between two polls |
+
+**Cost.** The reserve is for the worst case, so a node with 1,024 descriptors serves fewer clients than before. With 65,536 and 25 replicas
+in a region of 1,000 nodes, 51,000 remain. A refused client costs a handshake per attempt.

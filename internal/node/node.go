@@ -120,6 +120,8 @@ func Start(config Config) (*Node, error) {
 	}
 	n.host.Start()
 	n.runInBackground(n.disk.Run)
+	n.reserveDescriptors()
+	n.runInBackground(n.keepDescriptorsReserved)
 	n.server.Serve()
 	n.runInBackground(n.gossip.Run)
 	n.runInBackground(n.bindOnFirstMap)

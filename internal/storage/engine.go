@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
+	"github.com/vokara/cellindex/internal/base/descriptors"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage/crashlog"
 	"github.com/vokara/cellindex/internal/storage/rangecache"
@@ -30,7 +31,6 @@ const (
 	// the block cache, so blocks get the rest and whatever the memtables leave unused.
 	rowCacheDivisor   = 5
 	rangeCacheDivisor = 16
-	maxOpenFileCount  = 8192
 )
 
 // EngineConfig configures an Engine. Each zero field selects a default.
@@ -76,7 +76,7 @@ func NewEngine(config EngineConfig) *Engine {
 		rows:        rowcache.New(rowCacheSize),
 		ranges:      rangecache.New(rangeCacheSize / 2), // The garbage collector needs as much again.
 		blocks:      newBlockCache(config.CacheSize - rowCacheSize - rangeCacheSize),
-		files:       pebble.NewFileCache(scheduling.GetCoreCount(), maxOpenFileCount),
+		files:       pebble.NewFileCache(scheduling.GetCoreCount(), descriptors.GetTableFileLimit()),
 		compactions: &compactionPool{freeSlotCount: max(1, scheduling.GetCoreCount()/2)},
 		preloadSlot: semaphore.NewWeighted(1),
 		warmup:      &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},

@@ -51,6 +51,12 @@ func TestIdleConnectionsLeaveDescriptorsFree(t *testing.T) {
 			require.Less(t, len(descriptors), descriptorLimit*31/32, process.Name)
 		}
 	}
+	// A node also reserves descriptors for its table files, replicas and peers.
+	for _, node := range r.ListDataNodes() {
+		descriptors, err := os.ReadDir(fmt.Sprintf("/proc/%d/fd", node.PID()))
+		require.NoError(t, err)
+		require.Less(t, len(descriptors), descriptorLimit*27/32, node.Name)
+	}
 	put := &cellindexv1.PutObjectRequest{Account: "acme", Bucket: "photos", Key: "k"}
 	r.executeRequest(put)
 	_, err := r.NewClient().PutObject(t.Context(), put)

@@ -167,6 +167,9 @@ func (h *Host) Start() {
 	h.goroutines.Go(func() { h.recoverStoredReplicas(stored) })
 }
 
+// CountReplicas includes the replicas that are not running.
+func (h *Host) CountReplicas() int { return len(h.listReplicas()) }
+
 // ListPeers returns the other nodes of the hosted cells, sorted by name. A node
 // appears once for each address at which it may be.
 func (h *Host) ListPeers() []routing.Node {

@@ -2,56 +2,97 @@ package transport
 
 import (
 	"cmp"
-	"context"
+	"maps"
 	"net"
-	"net/http"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/peer"
+	"github.com/vokara/cellindex/internal/base/descriptors"
 )
 
 const (
 	// minIdleDuration exceeds handshakeTimeout, and the intervals at which a client polls the routing map and pings
 	// a node that owes a reply.
 	minIdleDuration = 10 * time.Second
-	// One eviction closes up to 1/evictionDivisor of the connections, which leaves storage room to grow.
+	// idleSearchInterval bounds the time that searches for idle connections take.
+	idleSearchInterval = time.Second
+	// One search closes up to 1/evictionDivisor of the connections.
 	evictionDivisor = 4
+
+	// 1/provisionalDivisor of a node's limit, and at most maxProvisionalCount, is for provisional connections.
+	provisionalDivisor  = 16
+	maxProvisionalCount = 256
+	// A provisional connection yields its descriptor to a new one after this silence, or after handshakeTimeout.
+	maxProvisionalIdleDuration = 250 * time.Millisecond
 )
 
-// descriptorReserveError is a temporary net.Error, after which a server repeats Accept.
-type descriptorReserveError struct{}
+// connectionClass decides which connections yield their descriptors.
+type connectionClass int32
 
-func (descriptorReserveError) Error() string {
-	return "too many open files: the remaining file descriptors are reserved; raise the limit (ulimit -Hn)"
+const (
+	// A provisional connection was accepted beyond the limit of clients, in case it belongs to a peer.
+	provisionalClass connectionClass = iota
+	// clientClass includes the connections within that limit whose caller is not known yet.
+	clientClass
+	// peerClass is for nodes and operators.
+	peerClass
+	closedClass
+)
+
+// connectionLimitError is a temporary net.Error, after which a server repeats Accept.
+type connectionLimitError struct{}
+
+func (connectionLimitError) Error() string {
+	return "too many connections: the remaining file descriptors are reserved; raise the limit (ulimit -Hn)"
 }
-func (descriptorReserveError) Timeout() bool   { return false }
-func (descriptorReserveError) Temporary() bool { return true }
+func (connectionLimitError) Timeout() bool   { return false }
+func (connectionLimitError) Temporary() bool { return true }
 
-// ConnectionLimiter keeps accepted connections from taking the last file descriptors of the process.
-// See journal/connections-stop-all-cells.md.
+// ConnectionLimiter keeps the accepted connections within the descriptors that the process does not need
+// otherwise. A peer displaces a client, and a client only an idle connection. See journal/descriptor-limit.md.
 type ConnectionLimiter struct {
-	isNearLimit func() bool
-	origin      time.Time
+	// getLimit returns the number of connections that leaves reservedCount descriptors.
+	getLimit      func(reservedCount int) int
+	reservedCount atomic.Int64
+	acceptsPeers  bool
+	origin        time.Time
 
-	mutex       sync.Mutex
-	connections map[*limitedConn]bool
+	// mutex guards the fields below. Release it with closeEvictedAndUnlock.
+	mutex sync.Mutex
+	// connections is indexed by connectionClass.
+	connections    [closedClass]map[*limitedConn]bool
+	evicted        []*limitedConn
+	idleSearchTime time.Time
+	// logRefusal may be nil.
+	logRefusal func(error)
 }
 
-// NewConnectionLimiter returns the limiter for all listeners of a process.
+// NewConnectionLimiter returns the limiter for all listeners of a process that only clients call.
 func NewConnectionLimiter() *ConnectionLimiter {
 	return &ConnectionLimiter{
-		isNearLimit: isNearDescriptorLimit, origin: time.Now(), connections: make(map[*limitedConn]bool),
+		getLimit:    descriptors.GetConnectionLimit,
+		origin:      time.Now(),
+		connections: [...]map[*limitedConn]bool{{}, {}, {}},
 	}
 }
 
-// LimitListener returns a listener that, near the limit, closes idle connections and leaves new ones in the backlog
-// of source. An http.Server that serves it needs TrackHTTPCalls.
+// ReserveDescriptors sets the number of descriptors that the process needs for files and for the connections
+// that it dials. It closes the connections of clients that hold any of those, even active ones.
+func (l *ConnectionLimiter) ReserveDescriptors(count int) {
+	l.reservedCount.Store(int64(count))
+	l.mutex.Lock()
+	defer l.closeEvictedAndUnlock()
+	l.evictExcessClientsLocked()
+}
+
+// LimitListener returns a listener that, at the limit, closes idle connections and leaves new ones in the backlog
+// of source. An http.Server that serves it needs TrackHTTPCalls. Call it before any listener of l accepts.
 func (l *ConnectionLimiter) LimitListener(source net.Listener) net.Listener {
+	if logging, isLogging := source.(*loggingListener); isLogging {
+		l.logRefusal = logging.logFailure
+	}
 	return limitedListener{source, l}
 }
 
@@ -61,145 +102,161 @@ type limitedListener struct {
 }
 
 func (l limitedListener) Accept() (net.Conn, error) {
-	if l.limiter.isNearLimit() {
-		for _, evicted := range l.limiter.chooseEvictions() {
-			evicted.Close()
-		}
-		if source, isLogging := l.Listener.(*loggingListener); isLogging {
-			source.logFailure(descriptorReserveError{})
-		}
-		return nil, descriptorReserveError{}
+	if err := l.limiter.prepareAccept(); err != nil {
+		return nil, err
 	}
 	source, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
-	conn := &limitedConn{Conn: source, limiter: l.limiter}
+	conn := &limitedConn{Conn: source, limiter: l.limiter, acceptTime: time.Now()}
 	conn.recordUse()
-	l.limiter.mutex.Lock()
-	defer l.limiter.mutex.Unlock()
-	l.limiter.connections[conn] = true
+	l.limiter.addConnection(conn)
 	return conn, nil
 }
 
-// chooseEvictions returns the least recently used of the connections that have been idle for minIdleDuration.
-func (l *ConnectionLimiter) chooseEvictions() (evicted []*limitedConn) {
-	type candidate struct {
-		conn         *limitedConn
-		idleDuration time.Duration
+// countFreeSlotsLocked returns how many further connections may be admitted, and be provisional. Both can be negative.
+func (l *ConnectionLimiter) countFreeSlotsLocked() (admittedCount, provisionalCount int) {
+	limit := l.getLimit(int(l.reservedCount.Load()))
+	if l.acceptsPeers {
+		provisionalCount = min(limit/provisionalDivisor, maxProvisionalCount)
 	}
+	admittedCount = limit - provisionalCount - len(l.connections[clientClass]) - len(l.connections[peerClass])
+	return admittedCount, provisionalCount - len(l.connections[provisionalClass])
+}
+
+// prepareAccept returns an error unless a further connection fits, if necessary after evictions.
+func (l *ConnectionLimiter) prepareAccept() error {
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
-	var candidates []candidate
-	for conn := range l.connections {
-		if idleDuration := conn.getIdleDuration(); idleDuration >= minIdleDuration {
-			candidates = append(candidates, candidate{conn, idleDuration})
+	defer l.closeEvictedAndUnlock()
+	hasFreeSlot := func() bool {
+		admittedCount, provisionalCount := l.countFreeSlotsLocked()
+		return admittedCount+provisionalCount > 0
+	}
+	if l.findAdmittedSlotLocked() || hasFreeSlot() {
+		return nil
+	}
+	for conn := range l.connections[provisionalClass] {
+		if conn.getIdleDuration() >= maxProvisionalIdleDuration || time.Since(conn.acceptTime) >= handshakeTimeout {
+			l.evictLocked(conn)
 		}
 	}
-	slices.SortFunc(candidates, func(a, b candidate) int { return cmp.Compare(b.idleDuration, a.idleDuration) })
-	for _, oldest := range candidates[:min(1+len(l.connections)/evictionDivisor, len(candidates))] {
-		evicted = append(evicted, oldest.conn)
+	if hasFreeSlot() {
+		return nil
 	}
-	return evicted
+	return l.refuseConnection()
 }
 
-// limitedConn is a connection of a limitedListener.
-type limitedConn struct {
-	net.Conn
-	limiter *ConnectionLimiter
-	// useTime is a time.Duration since limiter.origin.
-	useTime atomic.Int64
-	// callCount is the number of gRPC and HTTP calls in progress.
-	callCount atomic.Int32
-	// stream, unless it is nil, has taken over the file descriptor of Conn.
-	stream atomic.Pointer[Stream]
-	// isPeerStream exempts the connection from eviction.
-	isPeerStream atomic.Bool
-}
-
-func (c *limitedConn) recordUse() { c.useTime.Store(int64(time.Since(c.limiter.origin))) }
-
-func (c *limitedConn) getIdleDuration() time.Duration {
-	if c.callCount.Load() > 0 || c.isPeerStream.Load() {
-		return 0
+func (l *ConnectionLimiter) refuseConnection() error {
+	if l.logRefusal != nil {
+		l.logRefusal(connectionLimitError{})
 	}
-	if stream := c.stream.Load(); stream != nil {
-		return time.Since(stream.getReceiveTime())
+	return connectionLimitError{}
+}
+
+func (l *ConnectionLimiter) addConnection(conn *limitedConn) {
+	l.mutex.Lock()
+	defer l.closeEvictedAndUnlock()
+	if l.findAdmittedSlotLocked() || !l.acceptsPeers {
+		l.setClassLocked(conn, clientClass)
+	} else {
+		l.setClassLocked(conn, provisionalClass)
 	}
-	return time.Since(c.limiter.origin) - time.Duration(c.useTime.Load())
 }
 
-func (c *limitedConn) Read(buffer []byte) (int, error) {
-	defer c.recordUse()
-	return c.Conn.Read(buffer)
-}
-
-func (c *limitedConn) Write(data []byte) (int, error) {
-	defer c.recordUse()
-	return c.Conn.Write(data)
-}
-
-// CloseWrite lets an http.Server deliver its response to a request that it has not read completely.
-func (c *limitedConn) CloseWrite() error {
-	if conn, ok := c.Conn.(interface{ CloseWrite() error }); ok {
-		return conn.CloseWrite()
+// admitClient returns an error if conn is provisional and the limit of clients is still reached.
+func (l *ConnectionLimiter) admitClient(conn *limitedConn) error {
+	if connectionClass(conn.class.Load()) != provisionalClass {
+		return nil
 	}
+	l.mutex.Lock()
+	defer l.closeEvictedAndUnlock()
+	if !l.findAdmittedSlotLocked() {
+		return l.refuseConnection()
+	}
+	l.setClassLocked(conn, clientClass)
 	return nil
 }
 
-func (c *limitedConn) Close() error {
-	c.limiter.mutex.Lock()
-	delete(c.limiter.connections, c)
-	c.limiter.mutex.Unlock()
-	err := c.Conn.Close() // No stream can take over the descriptor from now on.
-	if stream := c.stream.Load(); stream != nil {
-		stream.Close()
+// admitPeer takes a connection whose caller is authorized as a node or operator.
+func (l *ConnectionLimiter) admitPeer(conn *limitedConn) {
+	if connectionClass(conn.class.Load()) == peerClass {
+		return
 	}
-	return err
+	l.mutex.Lock()
+	defer l.closeEvictedAndUnlock()
+	l.setClassLocked(conn, peerClass)
+	l.evictExcessClientsLocked()
 }
 
-// limitedAddress carries a connection to its gRPC handlers and to TrackHTTPCalls.
-type limitedAddress struct {
-	net.Addr
-	conn *limitedConn
+func (l *ConnectionLimiter) removeConnection(conn *limitedConn) {
+	l.mutex.Lock()
+	defer l.closeEvictedAndUnlock()
+	l.setClassLocked(conn, closedClass)
 }
 
-func (c *limitedConn) RemoteAddr() net.Addr { return limitedAddress{c.Conn.RemoteAddr(), c} }
+// setClassLocked ignores a connection that is closed.
+func (l *ConnectionLimiter) setClassLocked(conn *limitedConn, class connectionClass) {
+	previous := connectionClass(conn.class.Load())
+	if previous == closedClass {
+		return
+	}
+	delete(l.connections[previous], conn)
+	conn.class.Store(int32(class))
+	if class != closedClass {
+		l.connections[class][conn] = true
+	}
+}
 
-// TrackHTTPCalls is the ConnState hook of an HTTP/1 server, which has one call at a time on a connection.
-func TrackHTTPCalls(conn net.Conn, state http.ConnState) {
-	if address, isLimited := conn.RemoteAddr().(limitedAddress); isLimited {
-		if state == http.StateActive {
-			address.conn.callCount.Store(1)
-		} else {
-			address.conn.callCount.Store(0)
+// findAdmittedSlotLocked reports whether a further client fits, if necessary after closing idle connections.
+func (l *ConnectionLimiter) findAdmittedSlotLocked() bool {
+	freeCount, _ := l.countFreeSlotsLocked()
+	if freeCount > 0 || time.Since(l.idleSearchTime) < idleSearchInterval {
+		return freeCount > 0
+	}
+	l.idleSearchTime = time.Now()
+	candidates := l.sortByIdleDurationLocked(clientClass, peerClass)
+	for _, oldest := range candidates[:min(1+len(candidates)/evictionDivisor, len(candidates))] {
+		if oldest.getIdleDuration() >= minIdleDuration {
+			l.evictLocked(oldest)
+			freeCount++
+		}
+	}
+	return freeCount > 0
+}
+
+func (l *ConnectionLimiter) evictExcessClientsLocked() {
+	if freeCount, _ := l.countFreeSlotsLocked(); freeCount < 0 {
+		clients := l.sortByIdleDurationLocked(clientClass)
+		for _, oldest := range clients[:min(-freeCount, len(clients))] {
+			l.evictLocked(oldest)
 		}
 	}
 }
 
-// addCallCount ignores gRPC's own services, because a health watch lasts as long as an idle connection.
-func addCallCount(ctx context.Context, method string, delta int32) {
-	if caller, found := peer.FromContext(ctx); found && !strings.HasPrefix(method, "/grpc.") {
-		if address, isLimited := caller.Addr.(limitedAddress); isLimited {
-			address.conn.recordUse()
-			address.conn.callCount.Add(delta)
+// sortByIdleDurationLocked returns the connections of classes, the least recently used first.
+func (l *ConnectionLimiter) sortByIdleDurationLocked(classes ...connectionClass) []*limitedConn {
+	idleDurations := map[*limitedConn]time.Duration{}
+	for _, class := range classes {
+		for conn := range l.connections[class] {
+			idleDurations[conn] = conn.getIdleDuration()
 		}
 	}
+	return slices.SortedFunc(maps.Keys(idleDurations), func(a, b *limitedConn) int {
+		return cmp.Compare(idleDurations[b], idleDurations[a])
+	})
 }
 
-// gRPC's signatures require the type any.
-func countUnaryCall(
-	ctx context.Context, request any, info *grpc.UnaryServerInfo, handler grpc.UnaryHandler,
-) (any, error) {
-	addCallCount(ctx, info.FullMethod, 1)
-	defer addCallCount(ctx, info.FullMethod, -1)
-	return handler(ctx, request)
+func (l *ConnectionLimiter) evictLocked(conn *limitedConn) {
+	l.setClassLocked(conn, closedClass)
+	l.evicted = append(l.evicted, conn)
 }
 
-func countStreamCall(
-	server any, stream grpc.ServerStream, info *grpc.StreamServerInfo, handler grpc.StreamHandler,
-) error {
-	addCallCount(stream.Context(), info.FullMethod, 1)
-	defer addCallCount(stream.Context(), info.FullMethod, -1)
-	return handler(server, stream)
+func (l *ConnectionLimiter) closeEvictedAndUnlock() {
+	evicted := l.evicted
+	l.evicted = nil
+	l.mutex.Unlock()
+	for _, conn := range evicted {
+		conn.Close()
+	}
 }

@@ -10,9 +10,11 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // blockingRoutingService answers a call once it has sent two values to steps.
@@ -33,60 +35,114 @@ func (s blockingRoutingService) GetRoutingMap(
 	return &cellindexv1.RoutingMapUpdate{}, nil
 }
 
-func TestServer_EvictsOnlyIdleClientsNearTheDescriptorLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const peerProtocol = "peer"
-		config, network, dialer := newObservedConfig(t, func() {})
-		server, err := Listen(ServerConfig{Network: network, Address: "127.0.0.1:1", TLS: config})
-		require.NoError(t, err)
-		defer server.Stop()
-		var isNearLimit atomic.Bool
-		server.connections.isNearLimit = isNearLimit.Load
-		service := blockingRoutingService{steps: make(chan bool)}
-		cellindexv1.RegisterRoutingServiceServer(server.GRPC(), service)
-		server.HandleCalls(testProtocol, MaxMessageSize, newEchoReceiver().acceptStream)
-		server.Handle(peerProtocol, newEchoReceiver().acceptStream)
-		server.Serve()
-		requireEcho := func(stream *Stream, receiver *testReceiver) *testReceiver {
-			require.NoError(t, stream.Send(textMessage("a")))
-			receiveValue(t, receiver.messages)
-			return receiver
-		}
+const peerProtocol = "peer"
 
-		peerReceiver := newTestReceiver()
-		peerStream := dialer.OpenStream(server.Address(), peerProtocol, peerReceiver)
-		defer peerStream.Close()
-		requireEcho(peerStream, peerReceiver)
-		pool := NewPool(dialer)
-		defer pool.Close()
-		connection, err := pool.Get(server.Address())
-		require.NoError(t, err)
+// limitedServer accepts as many connections as its limit, less what it has reserved.
+type limitedServer struct {
+	*Server
+	t       *testing.T
+	dialer  Dialer
+	routing blockingRoutingService
+	limit   atomic.Int64
+}
+
+func startLimitedServer(t *testing.T, limit int64) *limitedServer {
+	config, network, dialer := newObservedConfig(t, func() {})
+	server, err := Listen(ServerConfig{Network: network, Address: "127.0.0.1:1", TLS: config})
+	require.NoError(t, err)
+	t.Cleanup(server.Stop)
+	s := &limitedServer{Server: server, t: t, dialer: dialer, routing: blockingRoutingService{steps: make(chan bool)}}
+	s.limit.Store(limit)
+	server.connections.getLimit = func(reservedCount int) int { return int(s.limit.Load()) - reservedCount }
+	cellindexv1.RegisterRoutingServiceServer(server.GRPC(), s.routing)
+	cellindexv1.RegisterIndexServiceServer(server.GRPC(), cellindexv1.UnimplementedIndexServiceServer{})
+	cellindexv1.RegisterStatusServiceServer(server.GRPC(), cellindexv1.UnimplementedStatusServiceServer{})
+	server.HandleCalls(testProtocol, MaxMessageSize, newEchoReceiver().acceptStream)
+	server.Handle(peerProtocol, newEchoReceiver().acceptStream)
+	server.Serve()
+	return s
+}
+
+type echoStream struct {
+	*Stream
+	receiver *testReceiver
+}
+
+func (s *limitedServer) openStream(protocol Protocol) echoStream {
+	receiver := newTestReceiver()
+	stream := s.dialer.OpenStream(s.Address(), protocol, receiver)
+	s.t.Cleanup(stream.Close)
+	return echoStream{stream, receiver}
+}
+
+// isServed sends a message, and waits for its echo or for the end of the stream.
+func (s echoStream) isServed() bool {
+	if s.Send(textMessage("a")) != nil {
+		return false
+	}
+	select {
+	case <-s.receiver.messages:
+		return true
+	case <-s.Done():
+		return false
+	}
+}
+
+// openClients returns the streams that are served, of count that it opens.
+func (s *limitedServer) openClients(count int) (served []echoStream) {
+	for range count {
+		if stream := s.openStream(testProtocol); stream.isServed() {
+			served = append(served, stream)
+		}
+	}
+	return served
+}
+
+func countServed(streams []echoStream) (count int) {
+	for _, stream := range streams {
+		if stream.isServed() {
+			count++
+		}
+	}
+	return count
+}
+
+func (s *limitedServer) dialGRPC() *grpc.ClientConn {
+	pool := NewPool(s.dialer)
+	s.t.Cleanup(pool.Close)
+	connection, err := pool.Get(s.Address())
+	require.NoError(s.t, err)
+	return connection
+}
+
+func TestServer_EvictsOnlyIdleClientsForANewClient(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startLimitedServer(t, 100)
+		peer, routing := server.openStream(peerProtocol), cellindexv1.NewRoutingServiceClient(server.dialGRPC())
+		require.True(t, peer.isServed())
 		callResult := make(chan error, 1)
 		go func() {
-			routing := cellindexv1.NewRoutingServiceClient(connection)
 			_, err := routing.GetRoutingMap(t.Context(), &cellindexv1.GetRoutingMapRequest{})
 			callResult <- err
 		}()
-		receiveValue(t, service.steps)
-		busyStream, busyReceiver := openTestStream(t, dialer, server.Address())
-		requireEcho(busyStream, busyReceiver)
-		idleReceiver := requireEcho(openTestStream(t, dialer, server.Address()))
+		receiveValue(t, server.routing.steps)
+		clients := server.openClients(2)
+		busy, idle := clients[0], clients[1]
 		time.Sleep(2 * minIdleDuration)
-		require.Empty(t, idleReceiver.causes, "evicted far from the limit")
+		require.NoError(t, idle.Err(), "evicted far from the limit")
 
-		requireEcho(busyStream, busyReceiver)
-		isNearLimit.Store(true)
-		requireEcho(openTestStream(t, dialer, server.Address())) // An Accept was in progress.
-		require.Error(t, receiveValue(t, idleReceiver.causes))
+		require.True(t, busy.isServed())
+		server.limit.Store(4)
+		require.Len(t, server.openClients(1), 1)
+		require.Error(t, receiveValue(t, idle.receiver.causes))
 		for range 3 {
 			time.Sleep(minIdleDuration - time.Second)
-			requireEcho(busyStream, busyReceiver)
+			require.True(t, busy.isServed())
 		}
-		requireEcho(peerStream, peerReceiver)
-		receiveValue(t, service.steps)
+		require.True(t, peer.isServed())
+		receiveValue(t, server.routing.steps)
 		require.NoError(t, receiveValue(t, callResult))
-		isNearLimit.Store(false)
-		requireEcho(openTestStream(t, dialer, server.Address()))
+		require.Len(t, server.openClients(1), 1)
 	})
 }
 
@@ -96,8 +152,7 @@ func TestConnectionLimiter_KeepsAnHTTPCallInProgress(t *testing.T) {
 		source, err := network.Listen("127.0.0.1:1")
 		require.NoError(t, err)
 		limiter := NewConnectionLimiter()
-		var isNearLimit atomic.Bool
-		limiter.isNearLimit = func() bool { return isNearLimit.Swap(true) }
+		limiter.getLimit = func(int) int { return 1 }
 		handler := http.HandlerFunc(func(http.ResponseWriter, *http.Request) { time.Sleep(3 * minIdleDuration) })
 		server := &http.Server{Handler: handler, ConnState: TrackHTTPCalls, ReadHeaderTimeout: time.Hour}
 		go func() { _ = server.Serve(limiter.LimitListener(source)) }()
@@ -115,33 +170,43 @@ func TestConnectionLimiter_KeepsAnHTTPCallInProgress(t *testing.T) {
 	})
 }
 
-func TestKnownIssueActiveClientsKeepPeersOutNearTheDescriptorLimit(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		const peerProtocol = "peer"
-		config, network, dialer := newObservedConfig(t, func() {})
-		server, err := Listen(ServerConfig{Network: network, Address: "127.0.0.1:1", TLS: config})
-		require.NoError(t, err)
-		defer server.Stop()
-		var isNearLimit atomic.Bool
-		server.connections.isNearLimit = isNearLimit.Load
-		server.HandleCalls(testProtocol, MaxMessageSize, newEchoReceiver().acceptStream)
-		server.Handle(peerProtocol, newEchoReceiver().acceptStream)
-		server.Serve()
-		synctest.Wait()
-		isNearLimit.Store(true)
-		client, clientReceiver := openTestStream(t, dialer, server.Address()) // An Accept was in progress.
-		require.NoError(t, client.Send(textMessage("a")))
-		receiveValue(t, clientReceiver.messages)
+// A limit of 32 connections has 2 provisional ones.
+const testConnectionLimit, testClientLimit = 32, 30
 
-		peerReceiver := newTestReceiver()
-		peerStream := dialer.OpenStream(server.Address(), peerProtocol, peerReceiver)
-		defer peerStream.Close()
-		require.NoError(t, peerStream.Send(textMessage("a")))
-		for range 10 {
-			time.Sleep(minIdleDuration / 2)
-			require.NoError(t, client.Send(textMessage("a")))
-			receiveValue(t, clientReceiver.messages)
+func TestServer_AcceptsPeersAndOperatorsWhileActiveClientsFillTheLimit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startLimitedServer(t, testConnectionLimit)
+		clients := server.openClients(testClientLimit + 5)
+		require.Len(t, clients, testClientLimit)
+		_, err := cellindexv1.NewIndexServiceClient(server.dialGRPC()).
+			GetObject(t.Context(), &cellindexv1.GetObjectRequest{})
+		require.ErrorContains(t, err, "ulimit -Hn")
+		// These hold the provisional slots, and send nothing.
+		for range 2 {
+			silent, err := server.dialer.Network.Dial(t.Context(), server.Address())
+			require.NoError(t, err)
+			defer silent.Close()
 		}
-		knownissue.ExpectFailure(t, "descriptor-limit", len(peerReceiver.messages) == 0)
+
+		startTime := time.Now()
+		peers := []echoStream{server.openStream(peerProtocol), server.openStream(peerProtocol)}
+		require.Equal(t, len(peers), countServed(peers))
+		_, err = cellindexv1.NewStatusServiceClient(server.dialGRPC()).
+			GetStatus(t.Context(), &cellindexv1.GetStatusRequest{})
+		require.Equal(t, codes.Unimplemented, status.Code(err))
+		require.Less(t, time.Since(startTime), time.Second)
+		require.Equal(t, testClientLimit-len(peers)-1, countServed(clients))
+	})
+}
+
+func TestServer_ClosesActiveClientsWhenMoreDescriptorsAreReserved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		server := startLimitedServer(t, testConnectionLimit)
+		peer := server.openStream(peerProtocol)
+		require.True(t, peer.isServed())
+		clients := server.openClients(testClientLimit)
+		server.connections.ReserveDescriptors(testConnectionLimit / 2)
+		require.Equal(t, testClientLimit/2-1, countServed(clients))
+		require.True(t, peer.isServed())
 	})
 }

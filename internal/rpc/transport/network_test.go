@@ -36,7 +36,7 @@ func TestLoggingListener_LogsFailedAcceptsAtALimitedRate(t *testing.T) {
 func TestLimitedListener_LogsThatItRefusesConnections(t *testing.T) {
 	var output strings.Builder
 	limiter := NewConnectionLimiter()
-	limiter.isNearLimit = func() bool { return true }
+	limiter.getLimit = func(int) int { return 0 }
 	source := newLoggingListener(acceptErrorListener{}, slog.New(slog.NewTextHandler(&output, nil)))
 	_, err := limiter.LimitListener(source).Accept()
 	require.Error(t, err)

@@ -18,6 +18,7 @@ type MessageRefuser interface {
 // the server's budget for such calls. A stream is closed if it stalls while it holds one, or if it sends a
 // message above maxMessageSize.
 func (s *Server) HandleCalls(protocol Protocol, maxMessageSize int, acceptor Acceptor) {
+	s.callProtocols[protocol] = true
 	s.Handle(protocol, func(stream *Stream) (Receiver, error) {
 		receiver, err := acceptor(stream)
 		stream.carriesCalls = true

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"slices"
 	"sync"
 	"time"
 
@@ -41,14 +42,16 @@ type Acceptor func(stream *Stream) (Receiver, error)
 
 // Server serves gRPC and streams on one port.
 type Server struct {
-	listener     net.Listener
-	connections  *ConnectionLimiter
-	tls          *tls.Config
-	handshakes   *handshakeLimiter
-	grpc         *requestlimit.GRPCServer
-	grpcListener *channelListener
-	acceptors    map[Protocol]Acceptor
-	loop         *scheduling.Loop
+	listener    net.Listener
+	connections *ConnectionLimiter
+	tls         *tls.Config
+	handshakes  *handshakeLimiter
+	// callProtocols holds the protocols of HandleCalls, whose streams count as clients.
+	callProtocols map[Protocol]bool
+	grpc          *requestlimit.GRPCServer
+	grpcListener  *channelListener
+	acceptors     map[Protocol]Acceptor
+	loop          *scheduling.Loop
 
 	// ctx is canceled by Stop. mutex orders that with additions to goroutines.
 	ctx        context.Context
@@ -64,13 +67,15 @@ func Listen(config ServerConfig) (*Server, error) {
 		return nil, err
 	}
 	connections := NewConnectionLimiter()
+	connections.acceptsPeers = true
 	server := &Server{
-		listener:     connections.LimitListener(listener),
-		connections:  connections,
-		tls:          config.TLS,
-		grpcListener: newChannelListener(listener.Addr()),
-		acceptors:    make(map[Protocol]Acceptor),
-		loop:         config.Loop,
+		listener:      connections.LimitListener(listener),
+		connections:   connections,
+		tls:           config.TLS,
+		grpcListener:  newChannelListener(listener.Addr()),
+		acceptors:     make(map[Protocol]Acceptor),
+		callProtocols: make(map[Protocol]bool),
+		loop:          config.Loop,
 	}
 	server.ctx, server.cancel = context.WithCancel(context.Background())
 	server.handshakes = newHandshakeLimiter(server.ctx)
@@ -79,7 +84,7 @@ func Listen(config ServerConfig) (*Server, error) {
 }
 
 func newGRPCServer(handshake credentials.TransportCredentials, options []grpc.ServerOption) *requestlimit.GRPCServer {
-	return requestlimit.NewGRPCServer(handshake, append([]grpc.ServerOption{
+	return requestlimit.NewGRPCServer(handshake, slices.Concat([]grpc.ServerOption{
 		grpc.StaticStreamWindowSize(requestlimit.StreamWindowSize),
 		grpc.StaticConnWindowSize(grpcWindowSize),
 		grpc.ConnectionTimeout(handshakeTimeout),
@@ -92,9 +97,10 @@ func newGRPCServer(handshake credentials.TransportCredentials, options []grpc.Se
 			PermitWithoutStream: true,
 		}),
 		grpc.WaitForHandlers(true),
-		grpc.ChainUnaryInterceptor(countUnaryCall),
-		grpc.ChainStreamInterceptor(countStreamCall),
-	}, options...)...)
+	}, options, []grpc.ServerOption{
+		grpc.ChainUnaryInterceptor(trackUnaryCall),
+		grpc.ChainStreamInterceptor(trackStreamCall),
+	})...)
 }
 
 // Address returns the bound address.
@@ -182,13 +188,16 @@ func (s *Server) serveConnection(conn *limitedConn) {
 	if err != nil {
 		return
 	}
-	stream, receiver, err := s.acceptStream(established, tlsState, conn.RemoteAddr())
+	stream, receiver, err := s.acceptStream(established, tlsState, conn)
 	if err != nil {
 		sendRefusal(established, err)
 		return
 	}
 	finishHandshake()
-	conn.isPeerStream.Store(!stream.carriesCalls)
+	if !stream.carriesCalls {
+		conn.isPeerStream.Store(true)
+		s.connections.admitPeer(conn)
+	}
 	conn.stream.Store(stream)
 	defer context.AfterFunc(s.ctx, stream.Close)()
 	stream.run(established, receiver)
@@ -211,7 +220,7 @@ func (s *Server) secureConnection(conn net.Conn) (*socket, *tls.ConnectionState,
 }
 
 func (s *Server) acceptStream(
-	established *socket, tlsState *tls.ConnectionState, source net.Addr,
+	established *socket, tlsState *tls.ConnectionState, conn *limitedConn,
 ) (*Stream, Receiver, error) {
 	handshake, err := readHello(established)
 	if err != nil {
@@ -221,8 +230,13 @@ func (s *Server) acceptStream(
 	if acceptor == nil {
 		return nil, nil, fmt.Errorf(unservedFormat, handshake.protocol)
 	}
+	if s.callProtocols[handshake.protocol] {
+		if err := s.connections.admitClient(conn); err != nil {
+			return nil, nil, err
+		}
+	}
 	stream := newStream(handshake.address, s.loop)
-	stream.tlsState, stream.source = tlsState, source
+	stream.tlsState, stream.source = tlsState, conn.RemoteAddr()
 	receiver, err := acceptor(stream)
 	if err != nil {
 		stream.fail(err)

@@ -10,3 +10,15 @@ StallRefusesQueuedWrites:
   original: min(g.commitDelays[0], g.commitDelays[1])
   replacement: max(g.commitDelays[0], g.commitDelays[1])
   tests: TestQueue_RefusesAWriteThatCannotCommitInTimeButNoneAfterAStall
+
+ClientsExceedTheConnectionLimit:
+  package: internal/rpc/transport
+  original: if s.callProtocols[handshake.protocol] {
+  replacement: if false {
+  tests: TestServer_AcceptsPeersAndOperatorsWhileActiveClientsFillTheLimit
+
+ClientsKeepReservedDescriptors:
+  package: internal/rpc/transport
+  original: if freeCount, _ := l.countFreeSlotsLocked(); freeCount < 0 {
+  replacement: if freeCount := 0; freeCount < 0 {
+  tests: TestServer_ClosesActiveClientsWhenMoreDescriptorsAreReserved

@@ -1,5 +1,0 @@
-//go:build !unix
-
-package transport
-
-func isNearDescriptorLimit() bool { return false }
