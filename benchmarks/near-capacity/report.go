@@ -29,7 +29,8 @@ const rowFormat = "%-28v %8v %8v %8v %12v %8v %8v %8v %12v\n"
 // addRow adds a second row for the watched cells, if result has any.
 func (r *report) addRow(event string, result *bench.Result) {
 	if len(r.rows) == 0 {
-		fmt.Printf(rowFormat, "EVENT", "SECONDS", "CALLS/S", "FAILED", "LAST FAILURE", "P50", "P99", "MAX", "SEND LAG P99")
+		fmt.Printf(rowFormat,
+			"EVENT", "SECONDS", "CALLS/S", "FAILED", "LAST FAILURE", "P50", "P99", "MAX", "SEND LAG P99")
 	}
 	secondCount := len(result.Timeline)
 	total := result.SummarizeInterval(0, time.Duration(secondCount)*time.Second)

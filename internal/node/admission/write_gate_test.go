@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -62,7 +63,7 @@ func TestQueue_RefusesAWriteThatCannotCommitInTimeButNoneAfterAStall(t *testing.
 		isRefused    bool
 	}{
 		"stall":       {[]time.Duration{time.Millisecond, 4 * time.Second, time.Millisecond}, false},
-		"slow leader": {[]time.Duration{1400 * time.Millisecond, 1400 * time.Millisecond, 1400 * time.Millisecond}, true},
+		"slow leader": {slices.Repeat([]time.Duration{1400 * time.Millisecond}, 3), true},
 	} {
 		t.Run(name, func(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
