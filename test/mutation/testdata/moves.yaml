@@ -118,8 +118,8 @@ SourceFinishesBeforeActivation:
 
 FenceHasNoTimeout:
   package: internal/cell/move
-  original: s.stream.close(errFenceTimeout)
-  replacement: ''
+  original: time.AfterFunc(fenceTimeout,
+  replacement: time.AfterFunc(time.Hour,
   tests: TestMoveSurvivesEachFaultAtEachStep
 
 FailedCutoverStaysFenced:
