@@ -66,3 +66,13 @@ func (c *Cell) newRedirect(state *ownership.State, position routing.Position) Re
 	}
 	return Result{Error: failure}
 }
+
+// guessOwnedSpan returns the span with call in the applied ownership, which can change before its evaluation.
+func (call *Call) guessOwnedSpan() routing.Span {
+	if leader := call.cell.leader.Load(); leader != nil {
+		if record := leader.applied.Load().FindOwned(call.getPosition()); record != nil {
+			return record.Span
+		}
+	}
+	return routing.FullSpan
+}

@@ -32,6 +32,9 @@ type Config struct {
 	ReadWallClock func(context.Context, *peerpb.Member) (time.Time, error)
 	// PeriodicEntries is shared by the cells of a node. Nil means no limit.
 	PeriodicEntries *EntryLimiter
+	// ExchangeBucketState calls Partitions.ExchangeBucketState of the leader that owns a position in another cell.
+	// It may be nil if the region has one cell.
+	ExchangeBucketState ExchangeFunc
 	// Lead, if set, runs for each term in which the replica leads. It must
 	// return, and stop using leader, once ctx ends.
 	Lead func(ctx context.Context, leader *Leader)

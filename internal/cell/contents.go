@@ -20,6 +20,8 @@ type ContentScanner struct {
 	store        *storage.Store
 	getOwnership func() *ownership.State
 	readClock    func() time.Duration
+	// requestMaintenance must not block.
+	requestMaintenance func(routing.Position)
 
 	latest atomic.Pointer[peerpb.CellContents]
 	// nextScanTime is accessed only by scanIfDue.
@@ -67,7 +69,12 @@ func (s *ContentScanner) addSpanContents(contents *peerpb.CellContents, record o
 			int64(s.readClock()+record.GetElapsedTimeOffset()-garbage.OldestTime),
 		)
 	}
-	return index.ScanBuckets(view, record.Span, func(bucket index.BucketSummary) { addBucket(contents, bucket) })
+	return index.ScanBuckets(view, record.Span, func(bucket index.BucketSummary) {
+		addBucket(contents, bucket)
+		if bucket.NeedsMaintenance {
+			s.requestMaintenance(bucket.Partition.Start())
+		}
+	})
 }
 
 func addBucket(contents *peerpb.CellContents, bucket index.BucketSummary) {

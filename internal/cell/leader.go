@@ -201,6 +201,7 @@ func (l *Leader) runTasks(ctx context.Context) {
 	var tasks sync.WaitGroup
 	l.Go(&tasks, l.runTicks)
 	l.Go(&tasks, l.runWaitingCalls)
+	l.Go(&tasks, l.Partitions.run)
 	l.Go(&tasks, func() { l.Limiter.run(l.term) })
 	for _, run := range []func(context.Context) error{l.statistics.run, l.migrator.run} {
 		l.Go(&tasks, func() {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // leaderParts are the parts of a Leader. Each lists its dependencies, and none refers to the Leader.
@@ -16,6 +17,7 @@ type leaderParts struct {
 	Moves       *MoveReader
 	Stager      *BatchStager
 	Contents    *ContentScanner
+	Partitions  *Partitions
 	statistics  *statistics
 	migrator    *migrator
 	clocks      *voterClocks
@@ -30,8 +32,16 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 		cell: l.cell.config.ID, store: store, proposeEntry: l.proposeEntry, updateSlot: make(chan struct{}, 1),
 	}
 	retention.initialize(settings, loggedTime)
-	contents := &ContentScanner{store: store, getOwnership: l.applied.Load, readClock: l.readClock}
 	clocks := &voterClocks{config: &l.cell.config, term: l.term, getReplica: l.getReplica}
+	partitions := &Partitions{
+		cell: l.cell, term: l.term, proposeEntry: l.proposeEntry, getOwnership: l.Ownership,
+		newWriteScope: l.newWriteScope, getReleasedTime: l.GetReleasedTime,
+		transferSlot: make(chan struct{}, 1), isRequested: map[routing.Position]bool{},
+	}
+	contents := &ContentScanner{
+		store: store, getOwnership: l.applied.Load, readClock: l.readClock,
+		requestMaintenance: partitions.requestMaintenance,
+	}
 	return leaderParts{
 		clocks:    clocks,
 		Retention: retention,
@@ -50,7 +60,8 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 		Stager: &BatchStager{
 			config: &l.cell.config, log: l, getReplica: l.getReplica, newDiskFullError: l.cell.newDiskFullError,
 		},
-		Contents: contents,
+		Contents:   contents,
+		Partitions: partitions,
 		migrator: &migrator{
 			config: &l.cell.config, contents: contents, proposeEntry: l.proposeEntry, getOwnership: l.applied.Load,
 			getLoggedTime: l.getLoggedTime, getProtocolVersion: l.cell.getProtocolVersion,

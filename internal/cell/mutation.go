@@ -41,12 +41,13 @@ func newCommand(call *Call) replica.Command {
 
 func (m *mutation) Prefetch(reader kv.Reader) {
 	m.identity = dedup.Identify(m.Key, m.Request).WithLocation(index.FindOfferedLocation(m.Request))
-	m.cell.prefetcher.Prefetch(reader, m.Key, m.Request)
+	m.cell.prefetcher.Prefetch(reader, m.Key, (*Call)(m).guessOwnedSpan(), m.Request)
 }
 
 func (m *mutation) Evaluate(transaction kv.Transaction) error {
 	m.Completer.RecordEvaluation()
 	entry := (*Call)(m).joinEntry()
+	m.needsPublication = false
 	record := m.cell.findOwnedRecord(entry.state, (*Call)(m))
 	if record == nil {
 		return nil
@@ -60,26 +61,40 @@ func (m *mutation) Evaluate(transaction kv.Transaction) error {
 			return nil
 		}
 	}
+	isAnswered, err := m.evaluateOnce(transaction, resultKeeper{m, entry, record}, scope)
+	if err == nil && isAnswered && scope.Span.EndKey != "" && index.IsBucketMutation(m.Request) {
+		m.needsPublication, err = entry.evaluator.NeedsPublication(transaction, scope)
+	}
+	return err
+}
 
-	keeper := resultKeeper{m, entry, record}
+// evaluateOnce executes m, unless an earlier attempt has. It reports whether the result is a retained one.
+func (m *mutation) evaluateOnce(
+	transaction kv.Transaction, keeper resultKeeper, scope index.Scope,
+) (isAnswered bool, _ error) {
+	entry := keeper.entry
 	match, err := keeper.findResult(transaction)
 	switch {
 	case err != nil:
-		return err
+		return false, err
 	case match.IsFound:
-		return keeper.repeatResult(match)
+		return true, keeper.repeatResult(match)
 	case match.IsReused:
 		// The request that has the ID may have stored the location under another key.
 		scope.Rejection, scope.KeepsOffer = errRequestIDReused, match.MayShareLocation
+	case m.deletionRefusal != nil:
+		scope.Rejection = m.deletionRefusal
 	}
+	scope.UnappliedKeys = match.UnappliedKeys
 	m.result.Error = cmp.Or(m.checkFirstAttempt(), entry.results.CheckCapacity(m.Key))
 	if m.result.Error != nil {
-		return nil
+		return false, nil
 	}
-	if err := m.executeFirstAttempt(transaction, entry, scope); err != nil || m.needsRepetition() {
-		return err
+	err = m.executeFirstAttempt(transaction, entry, scope)
+	if err != nil || m.result.Error.GetReason() == cellindexv1.Error_UNAVAILABLE {
+		return false, err // A later attempt or evaluation can succeed.
 	}
-	return keeper.retainFirstResult(match.Identity)
+	return true, keeper.retainFirstResult(match.Identity)
 }
 
 // executeFirstAttempt writes the effects of m and sets its result.
@@ -96,11 +111,11 @@ func (m *mutation) executeFirstAttempt(transaction kv.Transaction, entry *entry,
 		m.result.Error = errNeedsClocks
 		return nil
 	}
+	if errors.Is(err, index.ErrNeedsClosing) {
+		m.result.Error = errNeedsClosing
+		return nil
+	}
 	return m.result.setOutcome(response, err)
-}
-
-func (m *mutation) needsRepetition() bool {
-	return m.result.Error == errNeedsLookahead || m.result.Error == errNeedsClocks
 }
 
 func (m *mutation) Complete(err error) {
@@ -117,8 +132,14 @@ func (m *mutation) Complete(err error) {
 		m.cell.continueInBackground(call, call.submitWithLookahead)
 	case errNeedsClocks:
 		call.submitWithClocks()
+	case errNeedsClosing:
+		m.leader.Partitions.submitAfterClosing(call)
 	default:
-		call.complete()
+		if m.needsPublication {
+			m.leader.Partitions.completeAfterPublication(call)
+		} else {
+			call.complete()
+		}
 	}
 }
 

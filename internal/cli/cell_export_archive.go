@@ -137,7 +137,7 @@ func scanArchivedPages(
 	if err != nil {
 		return err
 	}
-	export, err := index.OpenExport(reader, routingKey, address.account, address.bucket)
+	export, err := index.OpenExport(reader, routing.SingleKeySpan(routingKey), address.account, address.bucket)
 	if err != nil {
 		return err
 	}

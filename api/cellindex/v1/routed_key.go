@@ -57,6 +57,9 @@ func (m *DeleteObjectsRequest) getRoutedKey() string {
 
 func (m *FetchGarbageRequest) getRoutedKey() string {
 	cursor := m.GetCursor()
+	if len(cursor) == 0 {
+		return m.GetSpan().GetStartKey()
+	}
 	startKey, _ := protowire.ConsumeString(cursor[min(len(cursor), garbagePositionSize):])
 	return startKey
 }

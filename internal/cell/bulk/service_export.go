@@ -19,7 +19,7 @@ func (s *Service) ExportBucket(
 	var progress exportProgress
 	task := func(ctx context.Context, leader *cell.Leader, key routing.Key) error {
 		return cell.NewExporter(leader).ReadSnapshot(ctx, key, func(view kv.Reader) error {
-			export, err := index.OpenExport(view, key, request.Account, request.Bucket)
+			export, err := index.OpenExport(view, routing.SingleKeySpan(key), request.Account, request.Bucket)
 			if err != nil {
 				return err
 			}

@@ -19,11 +19,13 @@ type Identity struct {
 	key routing.Key
 	// requestHash covers key and the request ID.
 	requestHash [2]uint64
-	// fingerprint covers every field except the commit deadline and its history ID. It exposes a
-	// request ID that is reused for a different request.
+	// fingerprint covers every field except the commit deadline, its history ID and the partition key. It exposes
+	// a request ID that is reused for a different request.
 	fingerprint uint64
 	// locationHash is 0 if the request offers no location.
 	locationHash uint32
+	// partitionKey selects among the results of a DeleteObjects that several partitions have applied. It is not stored.
+	partitionKey string
 }
 
 // WithLocation returns the identity of a request that offers location, which may be empty.
@@ -49,6 +51,9 @@ func Identify(key routing.Key, request *cellindexv1.Request) Identity {
 	defer encodingBuffers.Put(buffer)
 
 	identity := Identity{key: key}
+	if request.GetDeleteObjects() != nil {
+		identity.partitionKey = request.RoutedKey()
+	}
 	*buffer = append((*buffer)[:0], request.RequestID()...)
 	identity.requestHash[0], identity.requestHash[1] = siphash.Hash128(
 		binary.BigEndian.Uint64(key[:8]), binary.BigEndian.Uint64(key[8:]), *buffer)
@@ -63,7 +68,7 @@ func Identify(key routing.Key, request *cellindexv1.Request) Identity {
 
 // methodLayout names the fields of a request message that are not hashed in order.
 type methodLayout struct {
-	deadlineField, historyField protowire.Number
+	deadlineField, historyField, partitionField protowire.Number
 	// mapFields are encoded in random order.
 	mapFields []protowire.Number
 }
@@ -76,12 +81,15 @@ var methodLayouts = sync.OnceValue(func() map[protowire.Number]methodLayout {
 		var layout methodLayout
 		fields := methods.Get(i).Message().Fields()
 		for j := range fields.Len() {
-			if field := fields.Get(j); field.IsMap() {
+			switch field := fields.Get(j); {
+			case field.IsMap():
 				layout.mapFields = append(layout.mapFields, field.Number())
-			} else if field.Name() == "commit_deadline" {
+			case field.Name() == "commit_deadline":
 				layout.deadlineField = field.Number()
-			} else if field.Name() == "history_id" {
+			case field.Name() == "history_id":
 				layout.historyField = field.Number()
+			case field.Name() == "partition_key":
+				layout.partitionField = field.Number()
 			}
 		}
 		layouts[methods.Get(i).Number()] = layout
@@ -102,7 +110,7 @@ func computeFingerprint(envelope []byte) uint64 {
 			return ordered + unordered
 		case slices.Contains(layout.mapFields, number):
 			unordered += xxhash.Sum64(fields[:size])
-		case number != layout.deadlineField && number != layout.historyField:
+		case number != layout.deadlineField && number != layout.historyField && number != layout.partitionField:
 			ordered = bits.RotateLeft64(ordered*oddMultiplier, 31) + xxhash.Sum64(fields[:size])
 		}
 		fields = fields[size:]

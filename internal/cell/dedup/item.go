@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
 	"google.golang.org/protobuf/encoding/protowire"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -21,6 +22,8 @@ const (
 	flagFullWindow
 	// flagLocation means that the hash of an offered location follows the expiry time.
 	flagLocation
+	// flagPartial marks a DeleteObjectsResponse that covers only some keys. It needs protocol version 5.
+	flagPartial
 )
 
 func (f outcomeFlags) getHeaderSize() int {
@@ -63,6 +66,9 @@ func appendItem(page []byte, identity Identity, result Result, retention Retenti
 	if result.Rejection != nil {
 		message, flags = result.Rejection, flags|flagRejection
 	}
+	if result.getCoveredKeys() != nil {
+		flags |= flagPartial
+	}
 	if identity.locationHash != 0 {
 		flags |= flagLocation
 	}
@@ -95,7 +101,11 @@ func (i item) summarizeContent() (contentHash uint64, weight int) {
 	if stored.flags&flagDated == 0 {
 		return i.fingerprint(), 1 // It was admitted by its count alone.
 	}
-	return i.fingerprint() ^ uint64(stored.expiryTime), max(len(i)/weightUnitSize, 1)
+	contentHash = i.fingerprint() ^ uint64(stored.expiryTime)
+	if stored.flags&flagPartial != 0 {
+		contentHash ^= xxhash.Sum64(stored.message)
+	}
+	return contentHash, max(len(i)/weightUnitSize, 1)
 }
 
 // outcome is the part of an item after its identity.
@@ -133,4 +143,13 @@ func (o outcome) decodeResult() (result Result, err error) {
 	}
 	result.Response = new(cellindexv1.Response)
 	return result, result.Response.UnmarshalVT(o.message)
+}
+
+// decodeCoveredKeys returns nil without flagPartial.
+func (o outcome) decodeCoveredKeys() (*cellindexv1.KeyRange, error) {
+	if o.flags&flagPartial == 0 {
+		return nil, nil
+	}
+	result, err := o.decodeResult()
+	return result.getCoveredKeys(), err
 }

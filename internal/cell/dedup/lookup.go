@@ -1,9 +1,11 @@
 package dedup
 
 import (
+	"cmp"
 	"fmt"
 	"time"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
@@ -15,6 +17,9 @@ type Match struct {
 	IsReused bool
 	// MayShareLocation is true if that request can have offered the same location.
 	MayShareLocation bool
+	// UnappliedKeys is nil unless a DeleteObjects has results for other keys than its partition key. It is then
+	// the widest range around that key which none of them covers.
+	UnappliedKeys *cellindexv1.KeyRange
 	// IsFound is true if the mutation itself has one, which the remaining fields describe.
 	IsFound bool
 	Result
@@ -41,6 +46,7 @@ func (r *Results) Find(reader kv.Reader, identity Identity, timeOffset time.Dura
 func (r *Results) findIdentity(reader kv.Reader, identity Identity, timeOffset time.Duration) (match Match, err error) {
 	match.Identity = identity
 	var latest outcome
+	var decodeErr error
 	for id := range r.table.findPages(identity.requestHash) {
 		err := r.scanRequest(reader, id, identity, func(candidate item) {
 			stored, expiryTime := candidate.decodeOutcome(), id.slot.endTime()
@@ -48,16 +54,22 @@ func (r *Results) findIdentity(reader kv.Reader, identity Identity, timeOffset t
 			if stored.flags&flagDated != 0 {
 				expiryTime = min(expiryTime, stored.expiryTime-timeOffset)
 			}
+			covered, err := stored.decodeCoveredKeys()
+			decodeErr = cmp.Or(decodeErr, err)
 			switch {
 			case expiryTime < r.now:
 			case candidate.fingerprint() != identity.fingerprint:
 				match.IsReused = true
 				match.MayShareLocation = match.MayShareLocation || stored.mayHaveLocation(identity.locationHash)
-			case expiryTime >= match.ExpiryTime:
+			case !covered.Contains(identity.partitionKey):
+				match.excludeKeys(covered)
+			case covered == nil && latest.flags&flagPartial != 0:
+				// The rejection of another partition does not replace the result of this one.
+			case expiryTime >= match.ExpiryTime || (covered != nil && latest.flags&flagPartial == 0):
 				match.IsFound, match.ExpiryTime, latest = true, expiryTime, stored
 			}
 		})
-		if err != nil {
+		if err = cmp.Or(err, decodeErr); err != nil {
 			return Match{}, err
 		}
 	}
@@ -66,6 +78,16 @@ func (r *Results) findIdentity(reader kv.Reader, identity Identity, timeOffset t
 		match.Result, err = latest.decodeResult()
 	}
 	return match, err
+}
+
+// excludeKeys narrows UnappliedKeys by a range that does not contain the partition key.
+func (m *Match) excludeKeys(applied *cellindexv1.KeyRange) {
+	m.UnappliedKeys = cmp.Or(m.UnappliedKeys, &cellindexv1.KeyRange{})
+	if applied.Start <= m.Identity.partitionKey {
+		m.UnappliedKeys.Start = max(m.UnappliedKeys.Start, applied.End)
+	} else if m.UnappliedKeys.Contains(applied.Start) {
+		m.UnappliedKeys.End = applied.Start
+	}
 }
 
 // scanRequest visits the items of a page that have the routing key and the request ID of identity.

@@ -1,6 +1,10 @@
 package dedup
 
-import cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+import (
+	"slices"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
 
 // Result is the answer to a mutation. Exactly one field is set.
 type Result struct {
@@ -8,26 +12,39 @@ type Result struct {
 	Rejection *cellindexv1.Error
 }
 
+// getCoveredKeys returns nil for a result that applies to all keys.
+func (r Result) getCoveredKeys() *cellindexv1.KeyRange {
+	return r.Response.GetDeleteObjects().GetCovered()
+}
+
 // RemoveRequestFields clears the keys and version IDs that a DeleteObjectsResponse repeats from request.
 func (r Result) RemoveRequestFields(request *cellindexv1.Request) {
-	for _, deletion := range r.listDeletions(request) {
+	deletions, _ := r.listDeletions(request)
+	for _, deletion := range deletions {
 		deletion.Key, deletion.VersionId = "", ""
 	}
 }
 
 // RestoreRequestFields undoes RemoveRequestFields, and changes nothing in a complete result.
 func (r Result) RestoreRequestFields(request *cellindexv1.Request) {
-	for i, deletion := range r.listDeletions(request) {
-		object := request.GetDeleteObjects().Objects[i]
-		deletion.Key, deletion.VersionId = object.Key, object.VersionId
+	deletions, objects := r.listDeletions(request)
+	for i, deletion := range deletions {
+		deletion.Key, deletion.VersionId = objects[i].Key, objects[i].VersionId
 	}
 }
 
-// listDeletions returns nil unless the result has one entry for each object of request.
-func (r Result) listDeletions(request *cellindexv1.Request) []*cellindexv1.DeleteResult {
-	deletions := r.Response.GetDeleteObjects().GetResults()
-	if len(deletions) != len(request.GetDeleteObjects().GetObjects()) {
-		return nil
+// listDeletions returns nil unless the result has one entry for each covered object of request.
+func (r Result) listDeletions(
+	request *cellindexv1.Request,
+) ([]*cellindexv1.DeleteResult, []*cellindexv1.ObjectIdentifier) {
+	deletions, objects := r.Response.GetDeleteObjects().GetResults(), request.GetDeleteObjects().GetObjects()
+	if covered := r.getCoveredKeys(); covered != nil {
+		objects = slices.DeleteFunc(slices.Clone(objects), func(object *cellindexv1.ObjectIdentifier) bool {
+			return !covered.Contains(object.Key)
+		})
 	}
-	return deletions
+	if len(deletions) != len(objects) {
+		return nil, nil
+	}
+	return deletions, objects
 }

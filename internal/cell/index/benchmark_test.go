@@ -49,7 +49,7 @@ func (f pebbleFixture) executeBatch(requests ...*pb.Request) (err error) {
 		case err != nil:
 			return err
 		case request.IsMutation():
-			f.prefetcher.Prefetch(view, f.scope.Key, request)
+			f.prefetcher.Prefetch(view, f.scope.Key, f.scope.Span, request)
 		default:
 			_, err = f.reader.Read(view, f.scope, request)
 		}

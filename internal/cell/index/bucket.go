@@ -32,6 +32,7 @@ func (b *bucketWriter) createBucket(request *cellindexv1.CreateBucketRequest) (*
 func (b *bucketWriter) beginGeneration() {
 	b.markExisting()
 	b.generation, b.creationTimeMs = allocateIdentifier(b.generation, b.minIdentifier, b.identifierClass), b.wallTimeMs
+	b.recordStateChange()
 }
 
 // markExisting also resets the copies from the configuration, which a deleted bucket keeps.
@@ -57,6 +58,7 @@ func (b *bucketReader) getBucketUsage() *cellindexv1.Response {
 		PartBytes:              b.usage.parts.bytes,
 		GarbageRecordCount:     b.usage.garbage.count,
 		GarbageBytes:           b.usage.garbage.bytes,
+		Partition:              describeKeyRange(b.getPartition()),
 	}
 	return response.Envelope()
 }

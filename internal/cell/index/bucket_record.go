@@ -8,9 +8,9 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// bucketRecord is the state of one routing key.
+// bucketRecord is the state of one partition.
 //
-// Invariant: once written, the record is never deleted and its names never
+// Invariant: once written, the record of a first partition is never deleted and its names never
 // change. Deleting the bucket only clears exists. That keeps bucket IDs, version
 // IDs and garbage record IDs unique, lets ResolveLocation answer for a deleted
 // bucket, and lets nameCache work without invalidation.
@@ -36,6 +36,7 @@ type bucketRecord struct {
 	// firstKeyedIDChunk is the first garbage chunk whose record IDs have the object key, or 0. It is set once,
 	// so the ID of a record never changes.
 	firstKeyedIDChunk sequence
+	partitionFields
 }
 
 // totals counts items and their total size.
@@ -44,7 +45,9 @@ type totals struct {
 }
 
 func (t *totals) add(other totals)      { t.count, t.bytes = t.count+other.count, t.bytes+other.bytes }
-func (t *totals) subtract(other totals) { t.add(totals{-other.count, -other.bytes}) }
+func (t *totals) subtract(other totals) { t.add(other.multiply(-1)) }
+
+func (t totals) multiply(factor int64) totals { return totals{factor * t.count, factor * t.bytes} }
 
 func (t totals) encode(buffer []byte) []byte {
 	return appendInteger(appendInteger(buffer, t.count), t.bytes)
@@ -52,23 +55,52 @@ func (t totals) encode(buffer []byte) []byte {
 
 func (d *decoder) readTotals() totals { return totals{d.readInteger(), d.readInteger()} }
 
-// usage counts what is stored under a routing key.
+// usage counts what is stored in a partition.
 type usage struct {
 	current, noncurrent, parts, garbage             totals
 	deleteMarkerCount, uploadCount, completionCount int64
 }
 
-func (r *bucketRecord) encode(buffer []byte) []byte {
-	buffer = appendInteger(r.encodeHeader(buffer), r.lastSequence)
-	for _, counted := range [...]totals{r.usage.current, r.usage.noncurrent, r.usage.parts, r.usage.garbage} {
+func (u *usage) add(other *usage) { u.addMultiple(other, +1) }
+
+// subtract returns the difference, and leaves u unchanged.
+func (u *usage) subtract(other *usage) usage {
+	difference := *u
+	difference.addMultiple(other, -1)
+	return difference
+}
+
+func (u *usage) addMultiple(other *usage, sign int64) {
+	u.current.add(other.current.multiply(sign))
+	u.noncurrent.add(other.noncurrent.multiply(sign))
+	u.parts.add(other.parts.multiply(sign))
+	u.garbage.add(other.garbage.multiply(sign))
+	u.deleteMarkerCount += sign * other.deleteMarkerCount
+	u.uploadCount += sign * other.uploadCount
+	u.completionCount += sign * other.completionCount
+}
+
+func (u *usage) encode(buffer []byte) []byte {
+	for _, counted := range [...]totals{u.current, u.noncurrent, u.parts, u.garbage} {
 		buffer = counted.encode(buffer)
 	}
-	buffer = appendInteger(buffer, r.usage.deleteMarkerCount)
-	buffer = appendInteger(buffer, r.usage.uploadCount)
-	buffer = appendInteger(buffer, r.usage.completionCount)
+	return appendInteger(appendInteger(appendInteger(buffer, u.deleteMarkerCount), u.uploadCount), u.completionCount)
+}
+
+func (d *decoder) readUsage() usage {
+	return usage{
+		current: d.readTotals(), noncurrent: d.readTotals(), parts: d.readTotals(), garbage: d.readTotals(),
+		deleteMarkerCount: d.readInteger(), uploadCount: d.readInteger(), completionCount: d.readInteger(),
+	}
+}
+
+func (r *bucketRecord) encode(buffer []byte) []byte {
+	buffer = r.usage.encode(appendInteger(r.encodeHeader(buffer), r.lastSequence))
 	switch {
+	case r.hasBeenSplit:
+		return r.partitionFields.encode(r.encodeProtocolV5Fields(buffer))
 	case r.rows != legacyRows:
-		return appendInteger(append(r.encodeProtocolV4Fields(buffer), byte(r.rows)), r.firstKeyedIDChunk)
+		return r.encodeProtocolV5Fields(buffer)
 	case r.collectedTimeMs != 0 || r.identifierOffset != 0:
 		return r.encodeProtocolV4Fields(buffer)
 	case r.delivered != deliveredRange{}:
@@ -76,6 +108,10 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 	default:
 		return buffer
 	}
+}
+
+func (r *bucketRecord) encodeProtocolV5Fields(buffer []byte) []byte {
+	return appendInteger(append(r.encodeProtocolV4Fields(buffer), byte(r.rows)), r.firstKeyedIDChunk)
 }
 
 func (r *bucketRecord) encodeProtocolV4Fields(buffer []byte) []byte {
@@ -100,11 +136,7 @@ func (r *bucketRecord) encodeHeader(buffer []byte) []byte {
 func (r *bucketRecord) decode(encoded []byte) error {
 	d := decoder{remaining: encoded}
 	r.readHeader(&d)
-	r.lastSequence = d.readSequence()
-	r.usage = usage{
-		current: d.readTotals(), noncurrent: d.readTotals(), parts: d.readTotals(), garbage: d.readTotals(),
-		deleteMarkerCount: d.readInteger(), uploadCount: d.readInteger(), completionCount: d.readInteger(),
-	}
+	r.lastSequence, r.usage = d.readSequence(), d.readUsage()
 	r.delivered, r.collectedTimeMs, r.identifierOffset = deliveredRange{}, 0, 0
 	if d.hasMore() {
 		r.delivered = d.readDeliveredRange()
@@ -114,9 +146,12 @@ func (r *bucketRecord) decode(encoded []byte) error {
 	}
 	if r.rows, r.firstKeyedIDChunk = legacyRows, 0; d.hasMore() {
 		r.rows, r.firstKeyedIDChunk = rowEncoding(d.readByte()), d.readSequence()
-		if r.rows != mixedRows && r.rows != orderedRows {
+		if r.rows > orderedRows || (r.rows == legacyRows && !d.hasMore()) {
 			d.fail()
 		}
+	}
+	if r.partitionFields = (partitionFields{}); d.hasMore() {
+		r.partitionFields = d.readPartitionFields()
 	}
 	return d.finish("bucket record", encoded)
 }
@@ -154,23 +189,33 @@ func (r *bucketRecord) checkNames(account, name string) error {
 	return nil
 }
 
-// bucketReader reads the data under one routing key.
+// bucketReader reads the data of one partition.
 type bucketReader struct {
 	bucketRecord
 	reader     kv.Reader
 	routingKey routing.Key
+	// start is the lowest object key of the partition.
+	start string
 	// keyBuffer is empty. Its capacity holds the storage key of one read or write.
 	keyBuffer []byte
 }
 
-// load reads the bucket record, which is zero if none is stored.
-func (b *bucketReader) load(reader kv.Reader, routingKey routing.Key) error {
-	*b = bucketReader{reader: reader, routingKey: routingKey, keyBuffer: b.keyBuffer}
-	encoded, found, err := reader.Get(encodeBucketKey(routingKey))
+// loadRecord reads the record of the partition at start, which is zero if none is stored.
+func (b *bucketReader) loadRecord(reader kv.Reader, start routing.Position) error {
+	*b = bucketReader{reader: reader, routingKey: start.Key, start: start.ObjectKey, keyBuffer: b.keyBuffer}
+	encoded, found, err := reader.Get(encodeBucketKey(start))
 	if err != nil || !found {
 		return err
 	}
 	return b.decode(encoded)
+}
+
+// load is loadRecord for a call, which needs a record that describes partition.
+func (b *bucketReader) load(reader kv.Reader, partition routing.Span) error {
+	if err := b.loadRecord(reader, partition.Start()); err != nil {
+		return err
+	}
+	return b.checkBounds(partition)
 }
 
 // decodeScanned sets b from an entry of the bucket keyspace.
@@ -179,10 +224,10 @@ func (b *bucketReader) decodeScanned(storageKey, value []byte) error {
 }
 
 func (b *bucketReader) decodeKey(storageKey []byte) error {
-	if len(storageKey) != keyPrefixSize {
+	if len(storageKey) < keyPrefixSize {
 		return newCorruptionError("bucket key", storageKey)
 	}
-	b.routingKey = routing.Key(storageKey[1:])
+	b.routingKey, b.start = routing.Key(storageKey[1:]), string(storageKey[keyPrefixSize:])
 	return nil
 }
 
@@ -193,8 +238,8 @@ func (b *bucketReader) toListed() listedBucket {
 }
 
 // open loads the bucket with the given names, which must exist.
-func (b *bucketReader) open(reader kv.Reader, routingKey routing.Key, account, name string) error {
-	if err := b.load(reader, routingKey); err != nil {
+func (b *bucketReader) open(reader kv.Reader, partition routing.Span, account, name string) error {
+	if err := b.load(reader, partition); err != nil {
 		return err
 	}
 	if err := b.checkNames(account, name); err != nil || b.exists {

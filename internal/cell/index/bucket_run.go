@@ -68,7 +68,7 @@ func scanRun(
 		if err := errors.Join(bucket.decodeKey(storageKey), bucket.decodeHeader(value)); err != nil {
 			return err
 		}
-		if bucket.existsIn(account) {
+		if bucket.start == "" && bucket.existsIn(account) {
 			buckets = append(buckets, bucket.toListed())
 		}
 		recordCount++
@@ -91,7 +91,7 @@ func (r *bucketRun) reloadKeys(view kv.Reader, revision Revision, changedKeys []
 	var existing []listedBucket
 	var bucket bucketReader
 	for _, routingKey := range changedKeys {
-		if err := bucket.load(view, routingKey); err != nil {
+		if err := bucket.loadRecord(view, routingKey.Start()); err != nil {
 			return nil, err
 		}
 		if bucket.existsIn(r.account) {

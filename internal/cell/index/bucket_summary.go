@@ -5,9 +5,11 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// BucketSummary gives the size of what is stored under one routing key.
+// BucketSummary gives the size of what is stored in one partition.
 type BucketSummary struct {
-	Key           routing.Key
+	Key routing.Key
+	// Partition has the bounds of the record.
+	Partition     routing.Span
 	Account, Name []byte
 	// Exists is false for a deleted bucket, which can still have garbage records.
 	Exists      bool
@@ -16,6 +18,8 @@ type BucketSummary struct {
 	RecordCount int64
 	// NeedsMigration means that PlanMigration has work for the bucket, now or once its completions expire.
 	NeedsMigration bool
+	// NeedsMaintenance means that the PartitionStatus has NeedsRepair or HasTransfer, if span is owned.
+	NeedsMaintenance bool
 }
 
 // ScanBuckets calls visit for each bucket record in span, in order. Account and
@@ -29,6 +33,8 @@ func ScanBuckets(view kv.Reader, span routing.Span, visit func(BucketSummary)) e
 		summary := BucketSummary{
 			Key: bucket.routingKey, Account: bucket.account, Name: bucket.name, Exists: bucket.exists,
 			ObjectCount: bucket.usage.current.count, NeedsMigration: bucket.rows != orderedRows,
+			Partition:        bucket.getPartition(),
+			NeedsMaintenance: bucket.transfer != nil || !bucket.hasBounds(span.ClipToBucket(bucket.routingKey)),
 		}
 		for _, kind := range recordKinds {
 			summary.RecordCount += kind.countRecords(&bucket.usage)

@@ -157,7 +157,7 @@ func TestBucketRecordOfProtocolV3KeepsItsDeliveredRange(t *testing.T) {
 	h.collectObject()
 	h.evaluator.Flush(h.store)
 	var bucket bucketReader
-	require.NoError(t, bucket.load(h.store, h.getBucketScope().Key))
+	require.NoError(t, bucket.loadRecord(h.store, h.getBucketScope().Key.Start()))
 	require.Equal(t, legacyRows, bucket.rows)
 	require.NotZero(t, bucket.delivered.last)
 	require.Zero(t, bucket.collectedTimeMs)

@@ -8,7 +8,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 const (
@@ -83,11 +82,18 @@ func (b *bucketWriter) recordCompletion(
 		return err
 	}
 	for _, storageKey := range expiredKeys {
+		var key []byte // A legacy record has none, and never meets a split.
+		if b.rows != legacyRows {
+			if key, _, err = decodeShiftedKey(nil, storageKey); err != nil {
+				return err
+			}
+		}
 		b.writer.Delete(storageKey)
+		b.addUsage(string(key), &usage{completionCount: -1})
 	}
 	completion := completionRecord{b.spanTime + completionRetention, hashCompletionRequest(request), response}
 	b.set(b.encodeCompletionKeys(request.Key, upload).getWrittenKey(), completion.encode(b.valueBuffer))
-	b.usage.completionCount += 1 - int64(len(expiredKeys))
+	b.addUsage(request.Key, &usage{completionCount: 1})
 	return nil
 }
 
@@ -107,13 +113,16 @@ func (b *bucketReader) listExpiredLegacyCompletions(spanTime time.Duration, maxC
 // advanceCompletionCursor returns the expired records among the next maxExpiredPerCompletion. The order by object
 // key says nothing about age, so a stored cursor cycles through all records.
 func (b *bucketWriter) advanceCompletionCursor() (expiredKeys [][]byte, _ error) {
-	cursorKey := completionCursorLayout.encodeKey(b.routingKey)
+	cursorKey := b.encodeCompletionCursorKey()
 	cursor, hasCursor, err := b.reader.Get(cursorKey)
 	if err != nil {
 		return nil, err
 	}
-	bounds := encodeSpanRange(completionKeyspace, routing.SingleKeySpan(b.routingKey))
-	bounds.Start = append(bounds.Start, cursor...)
+	bounds := b.encodeRows(completionKeyspace)
+	// The cursor can be from before a split.
+	if continued := append(bounds.Start[:keyPrefixSize:keyPrefixSize], cursor...); bounds.Contains(continued) {
+		bounds.Start = continued
+	}
 	var next []byte
 	visitedCount := 0
 	err = kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {

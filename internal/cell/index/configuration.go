@@ -12,12 +12,16 @@ import (
 // configurationProtocolVersion is the first with the record. Until then versioning is the only setting.
 const configurationProtocolVersion = peerpb.ProtocolV5
 
+func (b *bucketReader) encodeConfigurationKey() []byte {
+	return configurationLayout.encodePartitionKey(b.getStart())
+}
+
 // readConfiguration returns revision 0 if the settings have not changed since configurationProtocolVersion.
 //
 // Invariant: versioning and hasObjectLock of the bucketRecord equal the result's, so that a write of an object
-// reads one record and not two. updateConfiguration maintains it.
+// reads one record and not two. writeConfiguration maintains it.
 func (b *bucketReader) readConfiguration() (*cellindexv1.BucketConfiguration, error) {
-	encoded, found, err := b.reader.Get(configurationLayout.encodeKey(b.routingKey))
+	encoded, found, err := b.reader.Get(b.encodeConfigurationKey())
 	if !found {
 		return &cellindexv1.BucketConfiguration{Versioning: b.versioning}, err
 	}
@@ -43,13 +47,21 @@ func (b *bucketWriter) updateConfiguration(update configurationUpdate) error {
 	if next.Revision = stored.Revision; next.EqualVT(stored) {
 		return nil
 	}
-	b.versioning, b.hasObjectLock, b.modified = next.Versioning, next.ObjectLock.GetEnabled(), true
-	if stored.Revision == 0 && b.protocolVersion < configurationProtocolVersion {
-		return nil
+	if stored.Revision != 0 || b.protocolVersion >= configurationProtocolVersion {
+		next.Revision = uint64(b.allocateSequence())
 	}
-	next.Revision = uint64(b.allocateSequence())
+	b.recordStateChange()
+	return b.writeConfiguration(next)
+}
+
+// writeConfiguration stores no record for revision 0, whose only setting is in the bucketRecord.
+func (b *bucketWriter) writeConfiguration(next *cellindexv1.BucketConfiguration) error {
+	b.versioning, b.hasObjectLock, b.modified = next.Versioning, next.ObjectLock.GetEnabled(), true
+	if next.Revision == 0 {
+		return b.deleteIfStored(b.encodeConfigurationKey())
+	}
 	encoded, err := next.MarshalVT()
-	b.writer.Set(configurationLayout.encodeKey(b.routingKey), encoded)
+	b.writer.Set(b.encodeConfigurationKey(), encoded)
 	return err
 }
 
@@ -73,7 +85,7 @@ func (b *bucketWriter) putBucketVersioning(
 }
 
 func (d *bucketDeletion) deleteConfiguration() error {
-	return d.deleteIfStored(configurationLayout.encodeKey(d.routingKey))
+	return d.deleteIfStored(d.encodeConfigurationKey())
 }
 
 func prepareConfigurationCopy(earlier *bucketReader) (recordCopy, error) {

@@ -13,7 +13,7 @@ import (
 
 func (f *fixture) exportConfiguration() *pb.BucketConfiguration {
 	f.evaluator.Flush(f.store)
-	export, err := OpenExport(f.store, f.getBucketScope().Key, testAccount, testBucket)
+	export, err := OpenExport(f.store, routing.SingleKeySpan(f.getBucketScope().Key), testAccount, testBucket)
 	require.NoError(f.t, err)
 	return export.NewPage().Configuration
 }

@@ -6,7 +6,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // bucketDeletion is the evaluation of one DeleteBucket.
@@ -17,6 +16,18 @@ type bucketDeletion struct {
 }
 
 func (b *bucketWriter) deleteBucket() (*cellindexv1.Response, error) {
+	deletion, err := b.checkDeletion()
+	if err != nil {
+		return nil, err
+	}
+	if b.isPartial() && (!b.isClosed || b.isUnpublished) {
+		return nil, ErrNeedsClosing
+	}
+	return (&cellindexv1.DeleteBucketResponse{}).Envelope(), deletion.apply()
+}
+
+// checkDeletion writes nothing.
+func (b *bucketWriter) checkDeletion() (*bucketDeletion, error) {
 	d := &bucketDeletion{bucketWriter: b}
 	for _, kind := range recordKinds {
 		if check := kind.onDeletion.check; check != nil {
@@ -25,37 +36,52 @@ func (b *bucketWriter) deleteBucket() (*cellindexv1.Response, error) {
 			}
 		}
 	}
+	return d, nil
+}
+
+func (d *bucketDeletion) apply() error {
+	d.abandonSplit()
 	for _, kind := range recordKinds {
 		if apply := kind.onDeletion.apply; apply != nil {
 			if err := apply(d); err != nil {
-				return nil, err
+				return err
 			}
 		}
 	}
-	return (&cellindexv1.DeleteBucketResponse{}).Envelope(), nil
-}
-
-func (d *bucketDeletion) markDeleted() error {
-	d.exists, d.modified = false, true
 	return nil
 }
 
-func (d *bucketDeletion) checkNoVersions() error {
-	if d.usage.countVersions() == 0 {
+func (d *bucketDeletion) markDeleted() error {
+	d.exists, d.isClosed, d.modified = false, false, true
+	d.recordStateChange()
+	return nil
+}
+
+func (d *bucketDeletion) checkIsEmpty() error { return d.checkNoVersions() }
+
+func (b *bucketReader) checkNoVersions() error {
+	if b.usage.countVersions() == 0 {
 		return nil
 	}
 	return cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
-		"bucket %q has %d versions and %d delete markers, expected none",
-		d.name, d.usage.current.count+d.usage.noncurrent.count, d.usage.deleteMarkerCount)
+		"%s has %d versions and %d delete markers, expected none",
+		b.formatName(), b.usage.current.count+b.usage.noncurrent.count, b.usage.deleteMarkerCount)
+}
+
+func (b *bucketReader) checkUploadCount() error {
+	if b.usage.uploadCount <= maxUploadsAbortedByDeletion {
+		return nil
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
+		"%s has %d open uploads, and deletion aborts at most %d",
+		b.formatName(), b.usage.uploadCount, maxUploadsAbortedByDeletion)
 }
 
 // listUploads scans without a limit only after a Lookahead has found that the deletion
 // succeeds, which it does once. A rejection has no effect, so it is ordered at the Lookahead's view.
 func (d *bucketDeletion) listUploads() error {
-	if d.usage.uploadCount > maxUploadsAbortedByDeletion {
-		return cellindexv1.Errorf(cellindexv1.Error_BUCKET_NOT_EMPTY,
-			"bucket %q has %d open uploads, and deletion aborts at most %d",
-			d.name, d.usage.uploadCount, maxUploadsAbortedByDeletion)
+	if err := d.checkUploadCount(); err != nil {
+		return err
 	}
 	scanLimit := searchScanLimit
 	if check := d.lookahead.uploads; check != nil {
@@ -96,7 +122,7 @@ func (d *bucketDeletion) deleteCompletions() error {
 }
 
 func (d *bucketDeletion) deleteCompletionCursor() error {
-	return d.deleteIfStored(completionCursorLayout.encodeKey(d.routingKey))
+	return d.deleteIfStored(d.encodeCompletionCursorKey())
 }
 
 func (b *bucketWriter) deleteIfStored(storageKey []byte) error {
@@ -111,9 +137,9 @@ func (b *bucketWriter) deleteIfStored(storageKey []byte) error {
 // worth its cost to the store's later reads.
 const maxPointDeletionCount = 100
 
-// clearKeyspace deletes the at most keyCount keys that the bucket has in space.
+// clearKeyspace deletes the at most keyCount keys that the partition has in space.
 func (b *bucketWriter) clearKeyspace(space keyspace, keyCount int64) error {
-	bounds := encodeSpanRange(space, routing.SingleKeySpan(b.routingKey))
+	bounds := b.encodeRows(space)
 	if keyCount > maxPointDeletionCount {
 		b.writer.DeleteRange(bounds)
 		return nil

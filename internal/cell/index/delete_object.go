@@ -2,6 +2,7 @@ package index
 
 import (
 	"errors"
+	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -36,6 +37,27 @@ func (b *bucketWriter) deleteObject(request *cellindexv1.DeleteObjectRequest) (*
 		response.VersionId, response.DeleteMarker = markerID, true
 	}
 	return response.Envelope(), nil
+}
+
+// selectDeletions returns a copy of a DeleteObjects request with the entries that scope applies, and their range.
+// It returns request and nil if that would be all keys, and for any other method.
+func selectDeletions(request *cellindexv1.Request, scope *Scope) (*cellindexv1.Request, *cellindexv1.KeyRange) {
+	if request.GetDeleteObjects() == nil {
+		return request, nil
+	}
+	partition := scope.getPartition()
+	unapplied := partition
+	unapplied.StartKey, unapplied.EndKey = scope.UnappliedKeys.GetStart(), scope.UnappliedKeys.GetEnd()
+	selected, _ := partition.Intersect(unapplied)
+	covered := describeKeyRange(selected)
+	if covered == nil {
+		return request, nil
+	}
+	subset := request.GetDeleteObjects().CloneVT()
+	subset.Objects = slices.DeleteFunc(subset.Objects, func(object *cellindexv1.ObjectIdentifier) bool {
+		return !covered.Contains(object.Key)
+	})
+	return subset.Envelope(), covered
 }
 
 func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) (*cellindexv1.Response, error) {

@@ -32,6 +32,21 @@ func (r deliveredRange) contains(record recordPosition) bool {
 	return !r.isEmpty() && record.chunk >= r.firstChunk && !record.isAfter(r.last)
 }
 
+// mayContainItem is false if r contains no record of an item of the given chunk.
+func (r deliveredRange) mayContainItem(chunk sequence, item *garbageItem) bool {
+	return r.contains(recordPosition{chunk: chunk, ordinal: item.ordinal})
+}
+
+// addRange can add records that neither range contains, so checkOffer confirms each match in a split bucket.
+func (r *deliveredRange) addRange(other deliveredRange) {
+	if r.isEmpty() || (!other.isEmpty() && other.firstChunk < r.firstChunk) {
+		r.firstChunk = other.firstChunk
+	}
+	if other.last.isAfter(r.last) {
+		r.last = other.last
+	}
+}
+
 func (r *deliveredRange) extendTo(record recordPosition) {
 	if r.isEmpty() || record.chunk < r.firstChunk {
 		r.firstChunk = record.chunk
@@ -100,7 +115,7 @@ func hashDelivery(key string, location []byte) uint64 {
 
 // deliveryCache spares a write the search for its location in the deliveredRange.
 type deliveryCache struct {
-	buckets     map[routing.Key]*deliveredRecords
+	buckets     map[routing.Position]*deliveredRecords
 	recordCount int
 	// filters substitute for deliveredRecords that are nil.
 	filters deliveryFilters
@@ -110,7 +125,7 @@ func (c *deliveryCache) isFull() bool { return len(c.buckets)+c.recordCount >= m
 
 // getRecords reads the store only for records that another leader delivered.
 func (c *deliveryCache) getRecords(bucket *bucketReader) (*deliveredRecords, error) {
-	records, isCached := c.buckets[bucket.routingKey]
+	records, isCached := c.buckets[bucket.getStart()]
 	if isCached || c.isFull() {
 		return records, nil
 	}
@@ -119,16 +134,16 @@ func (c *deliveryCache) getRecords(bucket *bucketReader) (*deliveredRecords, err
 		return nil, err
 	}
 	if c.buckets == nil {
-		c.buckets = map[routing.Key]*deliveredRecords{}
+		c.buckets = map[routing.Position]*deliveredRecords{}
 	}
-	c.buckets[bucket.routingKey] = records
+	c.buckets[bucket.getStart()] = records
 	c.recordCount += records.countRecords()
 	return records, nil
 }
 
-func (c *deliveryCache) removeBucket(routingKey routing.Key) {
-	c.recordCount -= c.buckets[routingKey].countRecords()
-	delete(c.buckets, routingKey)
+func (c *deliveryCache) removeBucket(start routing.Position) {
+	c.recordCount -= c.buckets[start].countRecords()
+	delete(c.buckets, start)
 }
 
 // scanDeliveredRecords is scanGarbage for the deliveredRange.
@@ -170,20 +185,20 @@ func (c *deliveryCache) addRecord(bucket *bucketWriter, delivered *dueRecord) er
 		bucket.delivered.extendTo(position)
 		bucket.modified = true
 	}
-	bucket.writer.Set(encodeDeliveryKey(delivered.id, delivered.message.Location), nil)
-	c.filters.addDelivery(bucket.routingKey, hashDelivery("", delivered.message.Location))
+	bucket.writer.Set(encodeDeliveryKey(bucket.getStart(), position, delivered.message.Location), nil)
+	c.filters.addDelivery(bucket.getStart(), hashDelivery("", delivered.message.Location))
 	if wasFull := c.isFull(); records != nil && records.addRecord(delivered.key, delivered.message.Location, position) {
 		c.recordCount++
 		if wasFull {
-			c.removeBucket(bucket.routingKey)
-			c.buckets[bucket.routingKey] = nil
+			c.removeBucket(bucket.getStart())
+			c.buckets[bucket.getStart()] = nil
 		}
 	}
 	return err
 }
 
-func (c *deliveryCache) removeRecord(id recordID, key, location []byte) {
-	if c.buckets[id.routingKey].removeRecord(string(key), location, id.position()) {
+func (c *deliveryCache) removeRecord(start routing.Position, id recordID, key, location []byte) {
+	if c.buckets[start].removeRecord(string(key), location, id.position()) {
 		c.recordCount--
 	}
 }
@@ -193,8 +208,8 @@ func (c *deliveryCache) clearAcknowledgedRange(bucket *bucketWriter) error {
 	if bucket.delivered.isEmpty() {
 		return nil
 	}
-	if c.buckets[bucket.routingKey] == nil {
-		c.removeBucket(bucket.routingKey) // The remaining records may be within the limits.
+	if c.buckets[bucket.getStart()] == nil {
+		c.removeBucket(bucket.getStart()) // The remaining records may be within the limits.
 	}
 	if bucket.usage.garbage.count > 0 {
 		records, err := c.getRecords(&bucket.bucketReader)
@@ -202,8 +217,8 @@ func (c *deliveryCache) clearAcknowledgedRange(bucket *bucketWriter) error {
 			return err
 		}
 	}
-	c.removeBucket(bucket.routingKey)
-	c.filters.removeFilter(bucket.routingKey)
+	c.removeBucket(bucket.getStart())
+	c.filters.removeFilter(bucket.getStart())
 	bucket.delivered.firstChunk, bucket.modified = 0, true
 	return nil
 }
@@ -218,10 +233,10 @@ func (e *Evaluator) DeliverGarbage(
 	var obsoleteIDs []acknowledgedID
 	for _, record := range page.records {
 		if record.isObsolete {
-			obsoleteIDs = append(obsoleteIDs, acknowledgedID{recordID: record.id})
+			obsoleteIDs = append(obsoleteIDs, acknowledgedID{record.id, []byte(record.key)})
 		}
 	}
-	removedCount, err := e.removeRecords(transaction, obsoleteIDs)
+	removedCount, err := e.removeRecords(transaction, scope.Span, obsoleteIDs)
 	if err != nil {
 		return nil, err
 	}
@@ -237,11 +252,14 @@ func (e *Evaluator) DeliverGarbage(
 		if record.isObsolete || record.isOffered {
 			continue
 		}
-		response.Records = append(response.Records, record.message)
-		bucket, err := e.loadBucket(transaction, record.id.routingKey)
+		bucket, err := e.loadRecord(transaction, scope.Span.ClipToBucket(record.id.routingKey).Start())
 		if err != nil {
 			return nil, err
 		}
+		if bucket.transfer != nil {
+			continue // A split has begun since the page was read.
+		}
+		response.Records = append(response.Records, record.message)
 		bucket.setScope(scope)
 		bucket.recordDeliveryTime(record)
 		if err := e.deliveries.addRecord(bucket, record); err != nil {

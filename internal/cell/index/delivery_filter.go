@@ -65,13 +65,13 @@ func (f *deliveryFilter) addStoredRecords(bucket *bucketReader) error {
 
 // deliveryFilters holds the filters of an Evaluator.
 type deliveryFilters struct {
-	buckets   map[routing.Key]*deliveryFilter
+	buckets   map[routing.Position]*deliveryFilter
 	wordCount int
 }
 
 // openFilter returns the filter of bucket. A new one is incomplete, and may evict others.
 func (s *deliveryFilters) openFilter(bucket *bucketReader) *deliveryFilter {
-	if filter := s.buckets[bucket.routingKey]; filter != nil {
+	if filter := s.buckets[bucket.getStart()]; filter != nil {
 		return filter
 	}
 	wordCount := int(min(max(bucket.usage.garbage.count/recordsPerFilterWord, minFilterWordCount), maxFilterWordCount))
@@ -82,29 +82,29 @@ func (s *deliveryFilters) openFilter(bucket *bucketReader) *deliveryFilter {
 		s.removeFilter(evicted)
 	}
 	if s.buckets == nil {
-		s.buckets = map[routing.Key]*deliveryFilter{}
+		s.buckets = map[routing.Position]*deliveryFilter{}
 	}
 	filter := &deliveryFilter{words: make([]atomic.Uint64, wordCount)}
-	s.buckets[bucket.routingKey] = filter
+	s.buckets[bucket.getStart()] = filter
 	s.wordCount += wordCount
 	return filter
 }
 
-func (s *deliveryFilters) removeFilter(routingKey routing.Key) {
-	if filter := s.buckets[routingKey]; filter != nil {
+func (s *deliveryFilters) removeFilter(start routing.Position) {
+	if filter := s.buckets[start]; filter != nil {
 		s.wordCount -= len(filter.words)
-		delete(s.buckets, routingKey)
+		delete(s.buckets, start)
 	}
 }
 
-func (s *deliveryFilters) addDelivery(routingKey routing.Key, hash uint64) {
-	filter := s.buckets[routingKey]
+func (s *deliveryFilters) addDelivery(start routing.Position, hash uint64) {
+	filter := s.buckets[start]
 	if filter == nil || filter.matchesHash(hash) {
 		return
 	}
 	filter.addHash(hash)
 	filter.deliveryCount++
 	if filter.deliveryCount > recordsPerFilterWord*len(filter.words) {
-		s.removeFilter(routingKey)
+		s.removeFilter(start)
 	}
 }

@@ -11,15 +11,21 @@ import (
 
 // Each delivered record has a storage key by its location until it is acknowledged.
 // It replaces deliveredRecords that exceed their limits.
-func encodeDeliveryPrefix(routingKey routing.Key, location []byte) []byte {
-	return binary.BigEndian.AppendUint64(deliveryLayout.encodeKey(routingKey), xxhash.Sum64(location))
+func encodeDeliveryPrefix(stream routing.Position, location []byte) []byte {
+	return binary.BigEndian.AppendUint64(deliveryLayout.encodePartitionKey(stream), xxhash.Sum64(location))
 }
 
-func encodeDeliveryKey(id recordID, location []byte) []byte {
-	return append(encodeDeliveryPrefix(id.routingKey, location), id.encode()[routing.KeySize:]...)
+func encodeDeliveryKey(stream routing.Position, record recordPosition, location []byte) []byte {
+	return record.encode(encodeDeliveryPrefix(stream, location))
 }
 
-// hasIndexedDelivery reports whether a record of any key has delivered location.
-func (b *bucketReader) hasIndexedDelivery(location []byte) (bool, error) {
-	return hasRows(b.reader, kv.PrefixRange(encodeDeliveryPrefix(b.routingKey, location)))
+// hasIndexedDelivery reports whether a record of any key in the partition has delivered location.
+func (b *bucketReader) hasIndexedDelivery(location []byte) (isFound bool, _ error) {
+	err := b.visitStreams(func(stream routing.Position) (err error) {
+		if !isFound {
+			isFound, err = hasRows(b.reader, kv.PrefixRange(encodeDeliveryPrefix(stream, location)))
+		}
+		return err
+	})
+	return isFound, err
 }

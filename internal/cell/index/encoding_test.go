@@ -102,7 +102,7 @@ func FuzzDecoders(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, encoded []byte) {
 		_, _, shiftedKeyErr := decodeShiftedKey(nil, encoded)
-		_, _, sequenceKeyErr := decodeSequenceKey(encoded)
+		_, _, sequenceKeyErr := decodeChunkKey(encoded)
 		_, manifestErr := manifest(encoded).findInterval(&pb.GetObjectRequest{Range: &pb.ByteRange{}})
 		decoded, attributesErr := decodeAttributes(encoded)
 		if _, owner := decodeListedAttributes(decoded.encode(nil)); attributesErr == nil {

@@ -27,6 +27,11 @@ func newInvalidArgument(format string, arguments ...any) error {
 	return cellindexv1.Errorf(cellindexv1.Error_INVALID_ARGUMENT, format, arguments...)
 }
 
+// newUnavailable is not a result: a later attempt of the same request is evaluated again.
+func newUnavailable(format string, arguments ...any) error {
+	return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, format, arguments...)
+}
+
 // qualifyLine names the imported version that caused a rejection.
 func qualifyLine(lineNumber int64, err error) error {
 	if rejection, isRejection := errors.AsType[*cellindexv1.Error](err); isRejection {

@@ -19,7 +19,7 @@ import (
 type Evaluator struct {
 	// batch holds the buckets that the current batch has loaded. They are also
 	// the first len(batch) elements of writers; the others are kept for reuse.
-	batch   map[routing.Key]*bucketWriter
+	batch   map[routing.Position]*bucketWriter
 	writers []*bucketWriter
 	// pendingGarbageSize is the total size of the writers' pendingGarbage.
 	pendingGarbageSize int
@@ -46,9 +46,16 @@ func (e *Evaluator) Evaluate(
 	if row.findOffer == nil {
 		return nil, fmt.Errorf("method %q is not a mutation", request.Method())
 	}
-	bucket, err := e.loadBucket(transaction, scope.Key)
+	bucket, err := e.loadPartition(transaction, scope.getPartition())
 	if err != nil {
 		return nil, err
+	}
+	var covered *cellindexv1.KeyRange
+	if bucket.hasBeenSplit {
+		if err := bucket.checkAcceptsRequest(scope.HistoryID, request); err != nil && scope.Rejection == nil {
+			return nil, err
+		}
+		request, covered = selectDeletions(request, &scope)
 	}
 	offered := row.findOffer(request)
 	bucket.lookahead = e.selectLookahead(bucket, scope.Lookahead)
@@ -79,6 +86,9 @@ func (e *Evaluator) Evaluate(
 	}
 	bucket.flushReleases()
 	e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
+	if covered != nil && err == nil {
+		response.GetDeleteObjects().Covered = covered
+	}
 	return response, err
 }
 
@@ -92,7 +102,7 @@ func (e *Evaluator) Flush(writer kv.Writer) {
 		bucket.writer = writer
 		bucket.flushGarbage()
 		if bucket.modified {
-			bucket.set(encodeBucketKey(bucket.routingKey), bucket.encode(bucket.valueBuffer))
+			bucket.set(encodeBucketKey(bucket.getStart()), bucket.encode(bucket.valueBuffer))
 		}
 	}
 	e.Reset()
@@ -113,26 +123,35 @@ func (e *Evaluator) Reset() {
 	e.pendingGarbageSize = 0
 }
 
-func (e *Evaluator) loadBucket(transaction kv.Transaction, routingKey routing.Key) (*bucketWriter, error) {
-	bucket := e.batch[routingKey]
+// loadPartition and loadRecord correspond to bucketReader.load and bucketReader.loadRecord.
+func (e *Evaluator) loadPartition(transaction kv.Transaction, partition routing.Span) (*bucketWriter, error) {
+	bucket, err := e.loadRecord(transaction, partition.Start())
+	if err != nil {
+		return nil, err
+	}
+	return bucket, bucket.checkBounds(partition)
+}
+
+func (e *Evaluator) loadRecord(transaction kv.Transaction, start routing.Position) (*bucketWriter, error) {
+	bucket := e.batch[start]
 	if bucket == nil {
 		if e.batch == nil {
-			e.batch = map[routing.Key]*bucketWriter{}
+			e.batch = map[routing.Position]*bucketWriter{}
 		}
 		if len(e.batch) == len(e.writers) {
 			e.writers = append(e.writers, new(bucketWriter))
 		}
 		bucket = e.writers[len(e.batch)]
-		if err := bucket.load(transaction, routingKey); err != nil {
+		if err := bucket.loadRecord(transaction, start); err != nil {
 			return nil, err
 		}
-		e.batch[routingKey] = bucket
+		e.batch[start] = bucket
 	}
 	bucket.reader, bucket.writer = transaction, transaction
 	return bucket, nil
 }
 
-// bucketWriter evaluates one batch's mutations of a routing key.
+// bucketWriter evaluates one batch's mutations of a partition.
 //
 // Invariant: a method that rejects a request, or returns kv.ErrScanLimit or ErrNeedsClocks, does so before
 // its first write, so there is nothing to roll back.

@@ -17,10 +17,10 @@ type BucketExport struct {
 	firstPage *cellindexv1.ExportBucketResponse
 }
 
-// OpenExport returns the export of a bucket that exists in view.
-func OpenExport(view kv.Reader, routingKey routing.Key, account, name string) (*BucketExport, error) {
+// OpenExport returns the export of one partition of a bucket that exists in view.
+func OpenExport(view kv.Reader, partition routing.Span, account, name string) (*BucketExport, error) {
 	export := &BucketExport{firstPage: &cellindexv1.ExportBucketResponse{}}
-	err := export.bucket.open(view, routingKey, account, name)
+	err := export.bucket.open(view, partition, account, name)
 	for _, kind := range recordKinds {
 		if describeBucket := kind.onExport.describeBucket; err == nil && describeBucket != nil {
 			err = describeBucket(&export.bucket, export.firstPage)
@@ -50,13 +50,13 @@ func (e *BucketExport) NewPage(versions ...*cellindexv1.ObjectVersion) *cellinde
 // ScanVersions visits the versions by key and then newest first, until visit returns an
 // error. visit may retain its argument.
 func (e *BucketExport) ScanVersions(visit func(*cellindexv1.ObjectVersion) error) (err error) {
-	cursor, err := e.bucket.newVersionCursor(listing{}, "")
+	cursor, err := e.bucket.newVersionCursor(&listing{partition: e.bucket.getPartition()}, "")
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, cursor.close()) }()
 	var previous *cellindexv1.ObjectVersion
-	for valid := cursor.seek(""); valid; valid = cursor.next() {
+	for valid := cursor.seek(e.bucket.start); valid; valid = cursor.next() {
 		exported, err := e.describeVersion(string(cursor.key()), &cursor.selected)
 		if err != nil {
 			return err

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 func TestObjectWithTheLargestMetadataAndACompletionChecksumCanBeImported(t *testing.T) {
@@ -40,7 +41,7 @@ func TestExportFailsForAVersionThatLacksAPart(t *testing.T) {
 	f.evaluator.Flush(f.store)
 	upload, _ := parseSequence(uploadID)
 	partSet{nil, f.getBucketScope().Key, "k", upload, orderedRows}.encodeKeys(2).deleteRow(f.store)
-	export, err := OpenExport(f.store, f.getBucketScope().Key, testAccount, testBucket)
+	export, err := OpenExport(f.store, routing.SingleKeySpan(f.getBucketScope().Key), testAccount, testBucket)
 	require.NoError(t, err)
 	require.ErrorContains(t, export.ScanVersions(func(*pb.ObjectVersion) error { return nil }), "1 parts, expected 2")
 }

@@ -40,6 +40,8 @@ type fixture struct {
 	isOverdue  bool
 	// omitsImportCount and omitsLocationAcceptance keep importSegment from adding those options.
 	omitsImportCount, omitsLocationAcceptance bool
+	// routeRequest, if set, answers tryRequest instead of store.
+	routeRequest func(*pb.Request) (*pb.Response, error)
 }
 
 func newEmptyFixture(t require.TestingT) *fixture {
@@ -93,7 +95,7 @@ func (f *fixture) tryInScope(scope Scope, request *pb.Request) (*pb.Response, er
 		return nil, err
 	}
 	if request.IsMutation() {
-		f.prefetcher.Prefetch(f.store, scope.Key, request)
+		f.prefetcher.Prefetch(f.store, scope.Key, scope.Span, request)
 		return f.evaluateWithLookahead(f.store, scope, request)
 	}
 	f.evaluator.Flush(f.store)
@@ -128,6 +130,9 @@ func (f *fixture) read(view kv.Reader, scope Scope, request *pb.Request) (*pb.Re
 
 func (f *fixture) tryRequest(body pb.RequestBody) (*pb.Response, error) {
 	request := addressRequest(body)
+	if f.routeRequest != nil {
+		return f.routeRequest(request)
+	}
 	return f.tryInScope(f.buildScope(request), request)
 }
 

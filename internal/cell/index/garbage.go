@@ -1,11 +1,13 @@
 package index
 
 import (
+	"cmp"
 	"encoding/binary"
 	"time"
 	"unicode/utf8"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -13,8 +15,8 @@ import (
 // acknowledgement rewrites.
 const maxChunkItemCount = 256
 
-// garbageChunk holds the garbage that one batch created under a routing key.
-// Chunks sort by sequence, and therefore by spanTime.
+// garbageChunk holds the garbage that one batch created in a partition. Chunks sort by sequence, and
+// therefore by spanTime, except after a merge. Items sort by ordinal and then by key.
 //
 // Invariant: every location that Evaluate has been offered is in at least one
 // version, open upload or chunk until it is acknowledged. Each function that
@@ -30,7 +32,7 @@ type garbageChunk struct {
 // garbageItem is one location or, if upload is not 0, the remaining parts of
 // that upload. Each location is delivered as a record of its own.
 type garbageItem struct {
-	// ordinal identifies the item in its chunk, also after others are removed.
+	// ordinal and key identify the item in its chunk, also after others are removed.
 	ordinal    byte
 	generation uint64
 	records    totals
@@ -85,7 +87,40 @@ func (c *garbageChunk) readHeader(d *decoder) {
 	*c = garbageChunk{spanTime: time.Duration(d.readInteger()), wallTimeMs: d.readInteger(), items: c.items[:0]}
 }
 
-// recordID identifies a garbage record. It also serves as the cursor of a scan.
+// readChunk returns no items if storageKey is absent.
+func readChunk(reader kv.Reader, storageKey []byte) (chunk garbageChunk, _ error) {
+	encoded, found, err := reader.Get(storageKey)
+	if !found {
+		return chunk, err
+	}
+	err = chunk.decode(encoded)
+	return chunk, err
+}
+
+// writeChunk deletes a chunk without items. It returns the size of the value that it wrote.
+func (b *bucketWriter) writeChunk(storageKey []byte, chunk *garbageChunk) int {
+	if len(chunk.items) == 0 {
+		b.writer.Delete(storageKey)
+		return 0
+	}
+	encoded := chunk.encode(b.valueBuffer)
+	b.set(storageKey, encoded)
+	return len(encoded)
+}
+
+// scanChunks visits the chunks in bounds with their encoded sizes, and treats the error of visit like kv.Scan.
+func scanChunks(reader kv.Reader, bounds kv.Range, visit func(_ sequence, _ *garbageChunk, size int) error) error {
+	var chunk garbageChunk
+	return kv.Scan(reader, bounds, func(storageKey, value []byte) error {
+		_, number, err := decodeChunkKey(storageKey)
+		if err = cmp.Or(err, chunk.decode(value)); err != nil {
+			return err
+		}
+		return visit(number, &chunk, len(value))
+	})
+}
+
+// recordID identifies a garbage record among those of its object key.
 type recordID struct {
 	routingKey routing.Key
 	chunk      sequence
@@ -95,10 +130,14 @@ type recordID struct {
 }
 
 // acknowledgedID is a record_id of the API. From bucketRecord.firstKeyedIDChunk on it ends with the object key,
-// which selects the partition of a bucket. One without the key names the record of any key.
+// which selects the partition of a bucket. One without the key names the record of any key in the first partition.
 type acknowledgedID struct {
 	recordID
 	key []byte
+}
+
+func (id acknowledgedID) getPosition() routing.Position {
+	return routing.Position{Key: id.routingKey, ObjectKey: string(id.key)}
 }
 
 const (
@@ -110,8 +149,12 @@ func (id recordID) encode() []byte { return id.encodeWithKey("") }
 
 func (id recordID) encodeWithKey(key string) []byte {
 	encoded := append(make([]byte, 0, recordIDSize+len(key)), id.routingKey[:]...)
-	encoded = append(binary.BigEndian.AppendUint64(encoded, uint64(id.chunk)), id.ordinal)
-	return append(binary.BigEndian.AppendUint16(encoded, uint16(id.partNumber)), key...)
+	return append(id.position().encode(encoded), key...)
+}
+
+func (p recordPosition) encode(buffer []byte) []byte {
+	buffer = append(binary.BigEndian.AppendUint64(buffer, uint64(p.chunk)), p.ordinal)
+	return binary.BigEndian.AppendUint16(buffer, uint16(p.partNumber))
 }
 
 // parseAcknowledgedID returns a key that aliases encoded.
@@ -216,7 +259,7 @@ func (b *bucketWriter) addGarbage(key string, item garbageItem) {
 	item.ordinal, item.key = byte(b.pendingGarbageCount), append(b.valueBuffer, key...)
 	b.pendingReleases = append(b.pendingReleases, newRelease(key, b.pendingChunk, &item))
 	b.pendingGarbage = item.encode(b.pendingGarbage)
-	b.usage.garbage.add(item.records)
+	b.addUsage(key, &usage{garbage: item.records})
 	b.pendingGarbageCount++
 	if b.pendingGarbageCount == maxChunkItemCount {
 		b.flushGarbage()
@@ -228,7 +271,7 @@ func (b *bucketWriter) flushGarbage() {
 		return
 	}
 	header := garbageChunk{spanTime: b.spanTime, wallTimeMs: b.wallTimeMs}
-	storageKey := encodeSequenceKey(garbageKeyspace, b.routingKey, b.pendingChunk)
+	storageKey := encodeChunkKey(b.getStart(), b.pendingChunk)
 	b.set(storageKey, append(header.encode(b.valueBuffer), b.pendingGarbage...))
 	b.pendingGarbage, b.pendingGarbageCount = b.pendingGarbage[:0], 0
 }

@@ -2,10 +2,12 @@ package index
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // maxRewrittenChunkSize bounds the effects of one acknowledgement. Each of its IDs
@@ -20,11 +22,11 @@ func (e *Evaluator) acknowledgeGarbage(
 	if err != nil {
 		return nil, err
 	}
-	outside := slices.IndexFunc(ids, func(id acknowledgedID) bool { return !scope.Span.TouchesBucket(id.routingKey) })
+	outside := slices.IndexFunc(ids, func(id acknowledgedID) bool { return !scope.Span.Contains(id.getPosition()) })
 	if outside >= 0 {
 		ids = ids[:outside]
 	}
-	processedCount, err := e.removeRecords(transaction, ids)
+	processedCount, err := e.removeRecords(transaction, scope.Span, ids)
 	if err != nil {
 		return nil, err
 	}
@@ -32,8 +34,8 @@ func (e *Evaluator) acknowledgeGarbage(
 }
 
 // removeRecords returns the number of leading IDs that it has processed. It rewrites
-// each chunk once, whatever the order of ids.
-func (e *Evaluator) removeRecords(transaction kv.Transaction, ids []acknowledgedID) (int, error) {
+// each chunk once, whatever the order of ids, which span must contain.
+func (e *Evaluator) removeRecords(transaction kv.Transaction, span routing.Span, ids []acknowledgedID) (int, error) {
 	processedCount, rewrittenSize := len(ids), 0
 	buckets := map[*bucketWriter]bool{}
 	for _, group := range groupByChunk(ids) {
@@ -42,15 +44,22 @@ func (e *Evaluator) removeRecords(transaction kv.Transaction, ids []acknowledged
 			processedCount = group.firstIndex
 			break
 		}
-		bucket, err := e.loadBucket(transaction, group.ids[0].routingKey)
+		bucket, err := e.loadPartition(transaction, span.ClipToBucket(group.ids[0].routingKey))
+		if isRejection(err) && group.firstIndex > 0 {
+			processedCount = group.firstIndex
+			break
+		}
 		if err != nil {
 			return 0, err
 		}
-		writtenSize, err := bucket.removeRecords(group.ids, &e.deliveries)
+		err = bucket.visitStreams(func(stream routing.Position) error {
+			writtenSize, err := bucket.removeRecords(stream, group.ids, &e.deliveries)
+			rewrittenSize += writtenSize
+			return err
+		})
 		if err != nil {
 			return 0, err
 		}
-		rewrittenSize += writtenSize
 		buckets[bucket] = true
 	}
 	for bucket := range buckets {
@@ -62,12 +71,12 @@ func (e *Evaluator) removeRecords(transaction kv.Transaction, ids []acknowledged
 }
 
 // prefetchChunks reads what acknowledgeGarbage rewrites.
-func prefetchChunks(reader kv.Reader, request *cellindexv1.AcknowledgeGarbageRequest) {
+func prefetchChunks(reader kv.Reader, span routing.Span, request *cellindexv1.AcknowledgeGarbageRequest) {
 	ids, _ := parseRecordIDs(request.RecordIds)
 	for _, group := range groupByChunk(ids) {
-		first := group.ids[0]
-		_, _, _ = reader.Get(encodeBucketKey(first.routingKey))
-		_, _, _ = reader.Get(encodeSequenceKey(garbageKeyspace, first.routingKey, first.chunk))
+		start := span.ClipToBucket(group.ids[0].routingKey).Start()
+		_, _, _ = reader.Get(encodeBucketKey(start))
+		_, _, _ = reader.Get(encodeChunkKey(start, group.ids[0].chunk))
 	}
 }
 
@@ -104,41 +113,41 @@ func parseRecordIDs(encoded [][]byte) (ids []acknowledgedID, err error) {
 
 // removeRecords removes records of one chunk, and the chunk with its last record.
 // It returns the size of the value that it wrote, if any.
-func (b *bucketWriter) removeRecords(ids []acknowledgedID, deliveries *deliveryCache) (writtenSize int, _ error) {
-	storageKey := encodeSequenceKey(garbageKeyspace, b.routingKey, ids[0].chunk)
-	encoded, found, err := b.reader.Get(storageKey)
-	if err != nil || !found {
-		return 0, err
-	}
-	var chunk garbageChunk
-	if err := chunk.decode(encoded); err != nil {
-		return 0, err
-	}
-	for _, id := range ids {
-		itemIndex, found := slices.BinarySearchFunc(chunk.items, id.ordinal, func(item garbageItem, ordinal byte) int {
-			return int(item.ordinal) - int(ordinal)
-		})
-		if !found || (len(id.key) > 0 && !bytes.Equal(id.key, chunk.items[itemIndex].key)) {
-			continue
+func (b *bucketWriter) removeRecords(
+	stream routing.Position, ids []acknowledgedID, deliveries *deliveryCache,
+) (writtenSize int, _ error) {
+	storageKey := encodeChunkKey(stream, ids[0].chunk)
+	chunk, err := readChunk(b.reader, storageKey)
+	previousCount := b.usage.garbage.count
+	for i := 0; err == nil && i < len(ids); i++ {
+		if item := chunk.findItem(ids[i]); item != nil && b.ownsItem(item) {
+			err = b.removeRecord(stream, item, ids[i].recordID, deliveries)
 		}
-		if err := b.removeRecord(&chunk.items[itemIndex], id.recordID, deliveries); err != nil {
-			return 0, err
-		}
+	}
+	if err != nil || b.usage.garbage.count == previousCount {
+		return 0, err
 	}
 	chunk.items = slices.DeleteFunc(chunk.items, func(item garbageItem) bool { return item.records.count == 0 })
-	if len(chunk.items) == 0 {
-		b.writer.Delete(storageKey)
-		return 0, nil
-	}
-	remaining := chunk.encode(b.valueBuffer)
-	if bytes.Equal(remaining, encoded) {
-		return 0, nil
-	}
-	b.set(storageKey, remaining)
-	return len(remaining), nil
+	return b.writeChunk(storageKey, &chunk), nil
 }
 
-func (b *bucketWriter) removeRecord(item *garbageItem, id recordID, deliveries *deliveryCache) error {
+// findItem returns nil if c has no item with the ordinal and the key of id.
+func (c *garbageChunk) findItem(id acknowledgedID) *garbageItem {
+	itemIndex, found := slices.BinarySearchFunc(c.items, id, func(item garbageItem, id acknowledgedID) int {
+		if item.ordinal != id.ordinal || len(id.key) == 0 {
+			return cmp.Compare(item.ordinal, id.ordinal)
+		}
+		return bytes.Compare(item.key, id.key)
+	})
+	if !found {
+		return nil
+	}
+	return &c.items[itemIndex]
+}
+
+func (b *bucketWriter) removeRecord(
+	stream routing.Position, item *garbageItem, id recordID, deliveries *deliveryCache,
+) error {
 	if (item.upload == 0) != (id.partNumber == 0) || item.records.count == 0 {
 		return nil // No record has this ID.
 	}
@@ -157,10 +166,9 @@ func (b *bucketWriter) removeRecord(item *garbageItem, id recordID, deliveries *
 		b.encodeReleaseKeys(newRelease(string(item.key), id.chunk, item)).deleteRow(b.writer)
 	}
 	if !id.position().isAfter(b.delivered.last) {
-		b.writer.Delete(encodeDeliveryKey(id, location))
+		b.writer.Delete(encodeDeliveryKey(stream, id.position(), location))
 	}
-	deliveries.removeRecord(id, item.key, location)
-	b.usage.garbage.subtract(removed)
-	b.modified = true
+	deliveries.removeRecord(b.getStart(), id, item.key, location)
+	b.addUsage(string(item.key), &usage{garbage: removed.multiply(-1)})
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // maxScannedRecordRatio is the number of garbage records whose scan costs as much as one search by key.
@@ -24,9 +25,9 @@ type keyGarbage struct {
 }
 
 // beginBucket selects the leading records that have the same routing key, and sets their bucket's names.
-func (c *garbageCheck) beginBucket(view kv.Reader, records []*dueRecord) error {
+func (c *garbageCheck) beginBucket(view kv.Reader, owned routing.Span, records []*dueRecord) error {
 	first, recordCount := records[0].id, int64(0)
-	if err := c.bucket.load(view, first.routingKey); err != nil {
+	if err := c.bucket.load(view, owned.ClipToBucket(first.routingKey)); err != nil {
 		return err
 	}
 	account, name := string(c.bucket.account), string(c.bucket.name)

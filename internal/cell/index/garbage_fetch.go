@@ -3,7 +3,6 @@ package index
 import (
 	"bytes"
 	"cmp"
-	"math"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -21,6 +20,8 @@ type GarbagePage struct {
 	// records is sorted by ID, and was read at revision.
 	records  []*dueRecord
 	revision Revision
+	// owned is the Scope.Span of the read.
+	owned routing.Span
 	// watch may be nil.
 	watch *offerWatch
 }
@@ -28,16 +29,20 @@ type GarbagePage struct {
 // HasRecords is false for a page that needs no delivery.
 func (p *GarbagePage) HasRecords() bool { return len(p.records) > 0 }
 
-// GetSpan returns the routing keys to which the delivery of a page with records can write.
+// GetSpan returns the partitions to which the delivery of a page with records can write.
 func (p *GarbagePage) GetSpan() routing.Span {
-	return routing.Span{First: p.records[0].id.routingKey, Last: p.records[len(p.records)-1].id.routingKey}
+	buckets := routing.Span{First: p.records[0].id.routingKey, Last: p.records[len(p.records)-1].id.routingKey}
+	span, _ := buckets.Intersect(p.owned)
+	return span
 }
 
 // dueRecord is a record whose grace period has ended.
 type dueRecord struct {
-	id      recordID
-	key     string
-	message *cellindexv1.GarbageRecord
+	id  recordID
+	key string
+	// cursorKey is key if the bucket has been split, and otherwise empty.
+	cursorKey string
+	message   *cellindexv1.GarbageRecord
 	// isObsolete means that the location is referenced again or has a newer record. It
 	// stays true, since the removal of that reference writes a new record.
 	isObsolete bool
@@ -49,8 +54,10 @@ type dueRecord struct {
 type garbageFetch struct {
 	GarbagePage
 	view  kv.Reader
-	start recordID
-	limit int
+	start garbageCursor
+	// scanned is the part of owned that the page can cover.
+	scanned routing.Span
+	limit   int
 	// Chunks up to dueTime have passed their grace period.
 	dueTime         time.Duration
 	backupStartTime time.Time
@@ -71,23 +78,27 @@ func FetchGarbage(
 		return nil, err
 	}
 	fetch := garbageFetch{
-		GarbagePage:     GarbagePage{revision: scope.Revision},
+		GarbagePage:     GarbagePage{revision: scope.Revision, owned: scope.Span},
 		view:            view,
 		start:           start,
 		limit:           min(cmp.Or(int(request.MaxRecords), maxPageSize), maxPageSize),
 		dueTime:         scope.Time - scope.SkippedTime - scope.GarbageGracePeriod,
 		backupStartTime: scope.BackupStartTime,
 	}
-	owned, _ := requested.Intersect(scope.Span)
-	chunks, err := view.NewIterator(encodeSpanRange(garbageKeyspace, owned))
+	fetch.scanned, _ = start.limitSpan(requested).Intersect(scope.Span)
+	bounds := encodeSpanRange(garbageKeyspace, routing.Span{First: fetch.scanned.First, Last: fetch.scanned.Last})
+	if stream := fetch.getStream(start.routingKey); stream.IsInsideBucket() {
+		fetch.scanned, bounds = fetch.scanned.ClipToBucket(stream.Key), encodeChunkRange(stream, 0, endOfChunks)
+	}
+	chunks, err := view.NewIterator(bounds)
 	if err != nil {
 		return nil, err
 	}
 	if err := cmp.Or(fetch.scanChunks(chunks), chunks.Close()); err != nil {
 		return nil, err
 	}
-	if !fetch.hasEnded() && owned.Last != requested.Last {
-		fetch.endBefore(recordID{routingKey: owned.Last.Next()})
+	if end := fetch.scanned.End(); !fetch.hasEnded() && end != requested.End() {
+		fetch.NextCursor = garbageCursor{recordID: recordID{routingKey: end.Key}, startKey: end.ObjectKey}.encode()
 	}
 	scope.Offers.watchPage(&fetch.GarbagePage)
 	return &fetch.GarbagePage, fetch.markObsoleteRecords(scope, isOverdue)
@@ -106,7 +117,7 @@ func (f *garbageFetch) markObsoleteRecords(scope Scope, isOverdue func() bool) e
 			return nil
 		}
 		if beginsBucket {
-			if err := check.beginBucket(f.view, f.records[i:]); err != nil {
+			if err := check.beginBucket(f.view, f.owned, f.records[i:]); err != nil {
 				return err
 			}
 		}
@@ -118,22 +129,18 @@ func (f *garbageFetch) markObsoleteRecords(scope Scope, isOverdue func() bool) e
 	return nil
 }
 
-func parseGarbagePosition(request *cellindexv1.FetchGarbageRequest) (routing.Span, recordID, error) {
-	span, err := parseOptionalSpan(request.Span)
-	if err != nil || len(request.Cursor) == 0 {
-		return span, recordID{routingKey: span.First}, err
-	}
-	start, err := parseRecordID("cursor", request.Cursor)
-	if err == nil && !span.TouchesBucket(start.routingKey) {
-		err = newInvalidArgument("cursor is at routing key %s, expected a key in span %s", start.routingKey, span)
-	}
-	return span, start, err
+func (f *garbageFetch) getStream(routingKey routing.Key) routing.Position {
+	return f.owned.ClipToBucket(routingKey).Start()
 }
 
-func (f *garbageFetch) endBefore(next recordID) { f.NextCursor = next.encode() }
+// endBefore takes the object key of next only if its chunk can have two items with its ordinal.
+func (f *garbageFetch) endBefore(next recordID, itemKey string) {
+	keys := f.scanned.ClipToBucket(next.routingKey)
+	f.NextCursor = garbageCursor{next, keys.StartKey, keys.EndKey, itemKey}.encode()
+}
 
 func (f *garbageFetch) truncateRecords(count int) {
-	f.endBefore(f.records[count].id)
+	f.endBefore(f.records[count].id, f.records[count].cursorKey)
 	f.records = f.records[:count]
 }
 
@@ -142,13 +149,13 @@ func (f *garbageFetch) hasEnded() bool { return f.NextCursor != nil }
 func (f *garbageFetch) scanChunks(chunks kv.Iterator) error {
 	var chunk garbageChunk
 	skippedBucketCount := 0
-	startKey := encodeSequenceKey(garbageKeyspace, f.start.routingKey, f.start.chunk)
+	startKey := encodeChunkKey(f.getStream(f.start.routingKey), f.start.chunk)
 	for valid := chunks.SeekGE(startKey); valid && !f.hasEnded(); {
-		routingKey, number, err := decodeSequenceKey(chunks.Key())
+		routingKey, number, err := decodeChunkKey(chunks.Key())
 		if err != nil {
 			return err
 		}
-		first := recordID{routingKey: routingKey, chunk: number}
+		first := garbageCursor{recordID: recordID{routingKey: routingKey, chunk: number}}
 		if routingKey == f.start.routingKey && number == f.start.chunk {
 			first = f.start
 		}
@@ -161,24 +168,29 @@ func (f *garbageFetch) scanChunks(chunks kv.Iterator) error {
 			}
 			valid = chunks.Next()
 		case skippedBucketCount == maxSkippedBucketCount:
-			f.endBefore(first)
+			f.endBefore(first.recordID, first.itemKey)
 		default:
 			skippedBucketCount++
-			valid = chunks.SeekGE(encodeSequenceKey(garbageKeyspace, routingKey, math.MaxUint64))
+			valid = chunks.SeekGE(encodeChunkKey(f.getStream(routingKey), endOfChunks))
 		}
 	}
 	return nil
 }
 
-// isChunkDue decodes only the header, and reads the import and restore records once per bucket.
+// isChunkDue decodes only the header. It loads bucket, and reads the import and restore records, once per bucket.
 func (f *garbageFetch) isChunkDue(routingKey routing.Key, encoded []byte) (bool, error) {
 	var chunk garbageChunk
 	chunk.readHeader(&decoder{remaining: encoded})
 	if chunk.spanTime > f.dueTime {
 		return false, nil
 	}
-	if len(f.records) > 0 && f.records[len(f.records)-1].id.routingKey == routingKey {
-		return true, nil
+	if f.bucket.reader != nil && f.bucket.routingKey == routingKey {
+		return true, nil // Otherwise the scan would have left the bucket.
+	}
+	partition := f.owned.ClipToBucket(routingKey)
+	err := f.bucket.loadRecord(f.view, partition.Start())
+	if err != nil || f.bucket.checkBounds(partition) != nil || f.bucket.transfer != nil {
+		return false, err
 	}
 	if isHeld, err := hasRestoreHold(f.view, routingKey, f.backupStartTime); isHeld || err != nil {
 		return false, err
@@ -188,45 +200,46 @@ func (f *garbageFetch) isChunkDue(routingKey routing.Key, encoded []byte) (bool,
 }
 
 // addChunk adds the records of chunk from first until the page ends.
-func (f *garbageFetch) addChunk(first recordID, chunk *garbageChunk) error {
-	if !f.bucket.isStored() || f.bucket.routingKey != first.routingKey {
-		if err := f.bucket.load(f.view, first.routingKey); err != nil {
-			return err
-		}
-	}
+func (f *garbageFetch) addChunk(first garbageCursor, chunk *garbageChunk) error {
+	keys := f.scanned.ClipToBucket(first.routingKey)
 	hasKeyedIDs := f.bucket.firstKeyedIDChunk != 0 && first.chunk >= f.bucket.firstKeyedIDChunk
 	for _, item := range chunk.items {
-		if item.ordinal < first.ordinal || f.hasEnded() {
+		order := first.compareItem(&item)
+		if order > 0 || f.hasEnded() || !isInKeyRange(string(item.key), keys.StartKey, keys.EndKey) {
 			continue
 		}
 		if owner := (bucketID{first.routingKey, item.generation}); owner != f.owner || f.ownerText == "" {
 			f.owner, f.ownerText = owner, owner.String()
 		}
-		key, keyInID := string(item.key), ""
+		key, keyInID, cursorKey := string(item.key), "", ""
 		if hasKeyedIDs {
 			keyInID = key
+		}
+		if f.bucket.hasBeenSplit {
+			cursorKey = key
 		}
 		addRecord := func(partNumber int32, location []byte, size int64) {
 			id := recordID{first.routingKey, first.chunk, item.ordinal, partNumber}
 			if len(f.records) == f.limit {
-				f.endBefore(id)
+				f.endBefore(id, cursorKey)
 				return
 			}
-			f.records = append(f.records, &dueRecord{id: id, key: key, message: &cellindexv1.GarbageRecord{
+			message := &cellindexv1.GarbageRecord{
 				RecordId:       id.encodeWithKey(keyInID),
 				BucketId:       f.ownerText,
 				Key:            key,
 				Location:       bytes.Clone(location),
 				Size:           size,
 				CreationTimeMs: chunk.wallTimeMs,
-			}})
+			}
+			f.records = append(f.records, &dueRecord{id: id, key: key, cursorKey: cursorKey, message: message})
 		}
 		if item.upload == 0 {
 			addRecord(0, item.location, item.records.bytes)
 			continue
 		}
 		firstPart := int32(1)
-		if item.ordinal == first.ordinal {
+		if order == 0 {
 			firstPart = max(firstPart, first.partNumber)
 		}
 		err := f.bucket.openParts(key, item.upload).scanParts(firstPart, func(part *partRecord) error {

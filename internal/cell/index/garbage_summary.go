@@ -16,7 +16,7 @@ type GarbageSummary struct {
 }
 
 // SummarizeGarbage reads each bucket record in span, and the oldest chunk of
-// each bucket that has garbage.
+// each partition that has garbage.
 func SummarizeGarbage(view kv.Reader, span routing.Span) (GarbageSummary, error) {
 	chunks, err := view.NewIterator(encodeSpanRange(garbageKeyspace, span))
 	if err != nil {
@@ -25,22 +25,30 @@ func SummarizeGarbage(view kv.Reader, span routing.Span) (GarbageSummary, error)
 	var summary GarbageSummary
 	var bucket bucketReader
 	var oldest garbageChunk
+	hasOldestTime := false
+	addChunk := func(_ sequence, chunk *garbageChunk, _ int) error {
+		if !hasOldestTime || chunk.spanTime < summary.OldestTime {
+			summary.OldestTime, hasOldestTime = chunk.spanTime, true
+		}
+		return kv.ErrStopScan
+	}
 	err = kv.Scan(view, encodeSpanRange(bucketKeyspace, span), func(storageKey, value []byte) error {
 		if err := bucket.decodeScanned(storageKey, value); err != nil || bucket.usage.garbage.count == 0 {
 			return err
 		}
-		if !chunks.SeekGE(encodeSequenceKey(garbageKeyspace, bucket.routingKey, 0)) {
-			return newCorruptionError("bucket record without its garbage", value)
-		}
-		if err := oldest.decode(chunks.Value()); err != nil {
-			return err
-		}
-		if summary.RecordCount == 0 || oldest.spanTime < summary.OldestTime {
-			summary.OldestTime = oldest.spanTime
-		}
 		summary.RecordCount += bucket.usage.garbage.count
 		summary.Bytes += bucket.usage.garbage.bytes
-		return nil
+		if bucket.hasBeenSplit {
+			return bucket.visitStreams(func(stream routing.Position) error {
+				return scanChunks(view, encodeChunkRange(stream, 0, endOfChunks), addChunk)
+			})
+		}
+		if !chunks.SeekGE(encodeChunkKey(bucket.getStart(), 0)) {
+			return newCorruptionError("bucket record without its garbage", value)
+		}
+		err := oldest.decode(chunks.Value())
+		_ = addChunk(0, &oldest, 0)
+		return err
 	})
 	return summary, cmp.Or(chunks.Close(), err)
 }

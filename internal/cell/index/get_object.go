@@ -16,10 +16,10 @@ type getObjectReply struct {
 
 func (r *Reader) getObject(
 	view kv.Reader,
-	routingKey routing.Key,
+	partition routing.Span,
 	request *cellindexv1.GetObjectRequest,
 ) (*cellindexv1.Response, error) {
-	target, err := r.findRequestedEntry(view, routingKey, request)
+	target, err := r.findRequestedEntry(view, partition, request)
 	if err != nil {
 		return nil, err
 	}
@@ -32,7 +32,7 @@ func (r *Reader) getObject(
 		return nil, err
 	}
 	if request.PartNumber != 0 || request.Range != nil {
-		parts := partSet{reader: view, routingKey: routingKey, key: request.Key, upload: target.upload}
+		parts := partSet{reader: view, routingKey: partition.First, key: request.Key, upload: target.upload}
 		reply.response.Parts, err = selectParts(parts, target.partCount, request)
 		if err != nil {
 			return nil, err
@@ -45,9 +45,10 @@ func (r *Reader) getObject(
 // version of a key in a recently read bucket.
 func (r *Reader) findRequestedEntry(
 	view kv.Reader,
-	routingKey routing.Key,
+	partition routing.Span,
 	request *cellindexv1.GetObjectRequest,
 ) (entry, error) {
+	routingKey := partition.First
 	names := bindNames(view, routingKey, request.Account, request.Bucket)
 	readCurrentFirst := request.VersionId == "" && r.names.contains(names)
 	if readCurrentFirst {
@@ -56,7 +57,7 @@ func (r *Reader) findRequestedEntry(
 		}
 	}
 	var bucket bucketReader
-	if err := bucket.open(view, routingKey, request.Account, request.Bucket); err != nil {
+	if err := bucket.open(view, partition, request.Account, request.Bucket); err != nil {
 		return entry{}, err
 	}
 	if readCurrentFirst {

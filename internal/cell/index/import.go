@@ -46,7 +46,7 @@ func OpenImport(
 	output RowWriter,
 ) (*BucketImport, error) {
 	var bucket bucketReader
-	if err := bucket.load(view, scope.Key); err != nil {
+	if err := bucket.loadRecord(view, scope.Key.Start()); err != nil {
 		return nil, err
 	}
 	stored, next, err := bucket.selectImport(scope, segment)
@@ -93,7 +93,7 @@ func (b *bucketReader) selectImport(
 ) (stored, next importRecord, _ error) {
 	stored, err := b.readImport()
 	if err == nil {
-		err = b.checkNames(segment.Account, segment.Bucket)
+		err = cmp.Or(b.checkNames(segment.Account, segment.Bucket), b.checkIsWhole("an import"))
 	}
 	versionCount := b.usage.countVersions()
 	switch {
@@ -225,7 +225,7 @@ func (i *BucketImport) newChangedBucketError() error {
 // clears the tombstones and aliases of earlier versions. If the bucket has changed since the checks, it
 // does so too, so that the repeated batch meets no further change, but CheckImport rejects i.
 func (e *Evaluator) PrepareImport(transaction kv.Transaction, scope Scope, i *BucketImport) error {
-	bucket, err := e.loadBucket(transaction, scope.Key)
+	bucket, err := e.loadRecord(transaction, scope.Key.Start())
 	if err != nil {
 		return err
 	}
@@ -246,6 +246,7 @@ func (e *Evaluator) PrepareImport(transaction kv.Transaction, scope Scope, i *Bu
 	if bucket.usage.garbage.count > 0 {
 		scope.Offers.Invalidate(scope.Revision)
 	}
+	bucket.abandonSplit()
 	bucket.deleteImportedVersions()
 	bucket.exists, bucket.modified = false, true
 	bucket.set(importRecordLayout.encodeKey(scope.Key), next.encode(bucket.valueBuffer))
@@ -260,7 +261,7 @@ func (b *bucketWriter) deleteImportedVersions() {
 
 // CheckImport rejects an import whose bucket has changed since OpenImport. It writes nothing.
 func (e *Evaluator) CheckImport(transaction kv.Transaction, i *BucketImport) error {
-	bucket, err := e.loadBucket(transaction, i.routingKey)
+	bucket, err := e.loadRecord(transaction, i.routingKey.Start())
 	if err != nil {
 		return err
 	}
@@ -275,7 +276,7 @@ func (e *Evaluator) CheckImport(transaction kv.Transaction, i *BucketImport) err
 
 // CommitImport stores the progress of an import that has passed CheckImport.
 func (e *Evaluator) CommitImport(scope Scope, i *BucketImport) error {
-	bucket, next := e.batch[i.routingKey], i.encoder.importRecord
+	bucket, next := e.batch[i.routingKey.Start()], i.encoder.importRecord
 	if next == i.stored {
 		return nil
 	}
@@ -349,7 +350,7 @@ func (b *bucketWriter) deleteImportedParts(canceled *importRecord) error {
 func (e *Evaluator) CancelImport(
 	transaction kv.Transaction, routingKey routing.Key, request *cellindexv1.CancelImportRequest,
 ) (bool, error) {
-	bucket, err := e.loadBucket(transaction, routingKey)
+	bucket, err := e.loadRecord(transaction, routingKey.Start())
 	if err != nil {
 		return false, err
 	}

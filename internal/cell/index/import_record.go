@@ -74,8 +74,8 @@ func (b *bucketReader) checkNoIncompleteImport() error {
 // clearImportKeyspace deletes the import record and the aliases.
 func (d *bucketDeletion) clearImportKeyspace() error {
 	record, err := d.readImport()
-	if record.id != "" {
-		d.writer.DeleteRange(encodeSpanRange(importKeyspace, routing.SingleKeySpan(d.routingKey)))
+	if record.id != "" || d.start != "" {
+		d.writer.DeleteRange(d.encodeRows(importKeyspace))
 	}
 	return err
 }

@@ -12,6 +12,7 @@ import (
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // sortedRows is a RowWriter that checks the order which a table needs.
@@ -89,7 +90,7 @@ func (f *fixture) importSegment(segment *pb.ImportSegment, beforeCommit ...func(
 
 func (f *fixture) exportVersions() (versions []*pb.ObjectVersion) {
 	f.evaluator.Flush(f.store)
-	export, err := OpenExport(f.store, f.getBucketScope().Key, testAccount, testBucket)
+	export, err := OpenExport(f.store, routing.SingleKeySpan(f.getBucketScope().Key), testAccount, testBucket)
 	require.NoError(f.t, err)
 	require.NoError(f.t, export.ScanVersions(func(exported *pb.ObjectVersion) error {
 		versions = append(versions, exported)

@@ -40,7 +40,7 @@ func (f *fixture) setFormatVersion1(isEnabled bool) {
 	if isEnabled {
 		f.store = formatVersion1Store{f.store, f.t}
 		// No test has written parts or garbage by now.
-		bucket, err := f.evaluator.loadBucket(f.store, f.getBucketScope().Key)
+		bucket, err := f.evaluator.loadRecord(f.store, f.getBucketScope().Key.Start())
 		require.NoError(f.t, err)
 		bucket.rows, bucket.modified = legacyRows, true
 	}

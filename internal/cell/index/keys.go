@@ -13,7 +13,7 @@ import (
 // follows, and then a suffix:
 //
 //	keyspace    suffix                          value
-//	bucket      none                            bucketRecord
+//	bucket      start of the partition          bucketRecord
 //	current     object key                      version, never a delete marker
 //	history     shifted key, 0x00, ^slot        version
 //	upload      shifted key, 0x00, sequence     uploadRecord
@@ -33,6 +33,8 @@ import (
 //	completion  upload suffix                   completionRecord
 //	release     shifted key, 0x00, release      none; see release.go
 //	progress    one byte                        migrationRecord, or see advanceCompletionCursor
+//	partition   shifted start, 0x00, keyspace,  a garbage chunk, delivery, configuration or completion
+//	            and the suffix of that          cursor of a partition other than the first
 //
 // The rowEncoding of a bucket says whether it uses the legacy kinds.
 //
@@ -56,6 +58,7 @@ const (
 	completionKeyspace
 	releaseKeyspace
 	progressKeyspace
+	partitionKeyspace
 	endOfKeyspaces
 )
 
@@ -97,6 +100,11 @@ func (l keyLayout) encodeKey(routingKey routing.Key) []byte {
 	return append(encodeKeyPrefix(l.keyspace, routingKey, len(l.prefix)+max(l.remainderSize, 0)), l.prefix...)
 }
 
+// encodePartitionKey is encodeKey for a kind that each partition has.
+func (l keyLayout) encodePartitionKey(start routing.Position) []byte {
+	return append(encodePartitionPrefix(l.keyspace, start, len(l.prefix)+max(l.remainderSize, 0)), l.prefix...)
+}
+
 // encodeRange contains the records of one bucket. It also contains those of the kinds with a longer prefix.
 func (l keyLayout) encodeRange(routingKey routing.Key) kv.Range {
 	start := l.encodeKey(routingKey)
@@ -122,8 +130,8 @@ const (
 	afterUTF8 = "\xf5"
 )
 
-// A sequence orders the versions, uploads, garbage chunks and configurations of a routing key.
-// It starts at 1 and is never reused, also after the bucket is deleted.
+// A sequence orders the versions, uploads, garbage chunks and configurations of a partition. It starts at 1 and is
+// never reused for an object key, also after the bucket is deleted. Two partitions can allocate the same one.
 type sequence uint64
 
 // An entry's slot in the history keyspace is its sequence, with two exceptions
@@ -149,17 +157,47 @@ func appendKeyPrefix(buffer []byte, space keyspace, routingKey routing.Key) []by
 	return append(append(buffer, space), routingKey[:]...)
 }
 
-// encodeSpanRange returns the keys of space whose routing key is in span.
-func encodeSpanRange(space keyspace, span routing.Span) kv.Range {
-	end := []byte{space + 1}
-	if span.Last != routing.MaxKey {
-		end = encodeKeyPrefix(space, span.Last.Next(), 0)
+// encodePartitionPrefix is encodeKeyPrefix for the partition at start.
+func encodePartitionPrefix(space keyspace, start routing.Position, suffixSize int) []byte {
+	if start.ObjectKey == "" {
+		return encodeKeyPrefix(space, start.Key, suffixSize)
 	}
-	return kv.Range{Start: encodeKeyPrefix(space, span.First, 0), End: end}
+	prefix := encodeKeyPrefix(partitionKeyspace, start.Key, len(start.ObjectKey)+2+suffixSize)
+	return append(appendShifted(prefix, start.ObjectKey), 0, space)
 }
 
-func encodeBucketKey(routingKey routing.Key) []byte {
-	return encodeKeyPrefix(bucketKeyspace, routingKey, 0)
+// encodeSpanRange returns the keys of space that belong to span. The range can be empty.
+func encodeSpanRange(space keyspace, span routing.Span) kv.Range {
+	return kv.Range{Start: encodeBoundary(space, span.Start()), End: encodeBoundary(space, span.End())}
+}
+
+// encodeBoundary returns the key of space that separates the records before position from the others.
+// A record that names no object key belongs to the start of its bucket.
+func encodeBoundary(space keyspace, position routing.Position) []byte {
+	if position == routing.EndPosition {
+		return []byte{space + 1}
+	}
+	prefix := encodeKeyPrefix(space, position.Key, len(position.ObjectKey))
+	if position.ObjectKey == "" {
+		return prefix
+	}
+	switch space {
+	case bucketKeyspace, currentKeyspace:
+		return append(prefix, position.ObjectKey...)
+	case historyKeyspace, uploadKeyspace, importKeyspace, partKeyspace, completionKeyspace, releaseKeyspace,
+		partitionKeyspace:
+		return appendShifted(prefix, position.ObjectKey)
+	default:
+		return kv.PrefixEnd(prefix)
+	}
+}
+
+func encodeBucketKey(start routing.Position) []byte {
+	return append(encodeKeyPrefix(bucketKeyspace, start.Key, len(start.ObjectKey)), start.ObjectKey...)
+}
+
+func (b *bucketReader) encodeCompletionCursorKey() []byte {
+	return completionCursorLayout.encodePartitionKey(b.getStart())
 }
 
 func encodeCurrentKey[T text](routingKey routing.Key, key T) []byte {
@@ -245,9 +283,18 @@ func encodeSequenceKey(space keyspace, routingKey routing.Key, number sequence) 
 	return binary.BigEndian.AppendUint64(encodeKeyPrefix(space, routingKey, 8+2), uint64(number))
 }
 
-func decodeSequenceKey(encoded []byte) (routing.Key, sequence, error) {
-	if len(encoded) != keyPrefixSize+8 {
-		return routing.Key{}, 0, newCorruptionError("sequence key", encoded)
+func encodeChunkKey(stream routing.Position, number sequence) []byte {
+	return binary.BigEndian.AppendUint64(encodePartitionPrefix(garbageKeyspace, stream, 8), uint64(number))
+}
+
+func encodeChunkRange(stream routing.Position, start, end sequence) kv.Range {
+	return kv.Range{Start: encodeChunkKey(stream, start), End: encodeChunkKey(stream, end)}
+}
+
+func decodeChunkKey(encoded []byte) (routing.Key, sequence, error) {
+	offset := len(encoded) - 8
+	if offset < keyPrefixSize || (encoded[0] == garbageKeyspace && offset != keyPrefixSize) {
+		return routing.Key{}, 0, newCorruptionError("chunk key", encoded)
 	}
-	return routing.Key(encoded[1:keyPrefixSize]), sequence(binary.BigEndian.Uint64(encoded[keyPrefixSize:])), nil
+	return routing.Key(encoded[1:keyPrefixSize]), sequence(binary.BigEndian.Uint64(encoded[offset:])), nil
 }

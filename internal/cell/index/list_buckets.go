@@ -40,7 +40,9 @@ func listBuckets(view kv.Reader, scope Scope, request *cellindexv1.ListBucketsRe
 	if err != nil {
 		return nil, err
 	}
+	span.StartKey = ""
 	span, _ = span.Intersect(scope.Span)
+	span.EndKey = "" // The owner of a first partition lists the bucket.
 	listing := bucketListing{
 		view:     view,
 		revision: scope.Revision,

@@ -9,17 +9,18 @@ import (
 // listObjects reads the bucket record only if the page does not prove that the bucket exists.
 func (r *Reader) listObjects(
 	view kv.Reader,
-	routingKey routing.Key,
+	partition routing.Span,
 	request *cellindexv1.ListObjectsRequest,
 ) (*cellindexv1.Response, error) {
-	bucket := bucketReader{reader: view, routingKey: routingKey}
+	bucket := bucketReader{reader: view, routingKey: partition.First, start: partition.StartKey}
+	bucket.end = partition.EndKey
 	response, err := bucket.listObjects(request)
 	if err != nil {
 		return nil, err
 	}
-	names := bindNames(view, routingKey, request.Account, request.Bucket)
+	names := bindNames(view, partition.First, request.Account, request.Bucket)
 	if len(response.Objects)+len(response.CommonPrefixes) == 0 || !r.names.contains(names) {
-		if err := bucket.open(view, routingKey, request.Account, request.Bucket); err != nil {
+		if err := bucket.open(view, partition, request.Account, request.Bucket); err != nil {
 			return nil, err
 		}
 		r.names.add(names)
@@ -30,13 +31,13 @@ func (r *Reader) listObjects(
 func (b *bucketReader) listObjects(
 	request *cellindexv1.ListObjectsRequest,
 ) (_ *cellindexv1.ListObjectsResponse, err error) {
-	query := listing{request.Prefix, request.Delimiter, request.StartAfter, resolvePageSize(request.MaxKeys)}
+	query := b.newListing(request.Prefix, request.Delimiter, request.StartAfter, request.MaxKeys)
 	if request.ContinuationToken != "" {
 		if query.marker, err = decodeContinuationToken(request.ContinuationToken); err != nil {
 			return nil, err
 		}
 	}
-	iterator, err := b.iterateCurrent(query.prefix)
+	iterator, err := kv.NewCachedIterator(b.reader, query.encodeBounds(currentKeyspace))
 	if err != nil {
 		return nil, err
 	}
@@ -50,7 +51,9 @@ func (b *bucketReader) listObjects(
 	if err != nil {
 		return nil, err
 	}
-	response := &cellindexv1.ListObjectsResponse{CommonPrefixes: found.commonPrefixes, IsTruncated: found.isTruncated}
+	response := &cellindexv1.ListObjectsResponse{
+		CommonPrefixes: found.commonPrefixes, IsTruncated: found.isTruncated, NextPartitionKey: found.nextPartitionKey,
+	}
 	objects.result.attachSummaries(response)
 	if found.isTruncated {
 		response.NextMarker = found.lastCommonPrefix
@@ -60,11 +63,6 @@ func (b *bucketReader) listObjects(
 		response.NextContinuationToken = encodeContinuationToken(response.NextMarker)
 	}
 	return response, nil
-}
-
-func (b *bucketReader) iterateCurrent(prefix string) (kv.Iterator, error) {
-	end := encodeCurrentKey(b.routingKey, prefix+afterUTF8)
-	return kv.NewCachedIterator(b.reader, kv.Range{Start: end[:len(end)-len(afterUTF8)], End: end})
 }
 
 // objectCursor iterates over current versions.

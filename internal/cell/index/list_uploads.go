@@ -11,9 +11,8 @@ import (
 func (b *bucketReader) listMultipartUploads(
 	request *cellindexv1.ListMultipartUploadsRequest,
 ) (*cellindexv1.Response, error) {
-	query := listing{request.Prefix, request.Delimiter, request.KeyMarker, resolvePageSize(request.MaxUploads)}
-	bounds := encodeShiftedRange(uploadKeyspace, b.routingKey, query.prefix, query.prefix+afterUTF8)
-	iterator, err := b.reader.NewIterator(bounds)
+	query := b.newListing(request.Prefix, request.Delimiter, request.KeyMarker, request.MaxUploads)
+	iterator, err := b.reader.NewIterator(query.encodeBounds(uploadKeyspace))
 	if err != nil {
 		return nil, err
 	}
@@ -23,9 +22,10 @@ func (b *bucketReader) listMultipartUploads(
 		return nil, err
 	}
 	response := &cellindexv1.ListMultipartUploadsResponse{
-		Uploads:        uploads.result,
-		CommonPrefixes: found.commonPrefixes,
-		IsTruncated:    found.isTruncated,
+		Uploads:          uploads.result,
+		CommonPrefixes:   found.commonPrefixes,
+		IsTruncated:      found.isTruncated,
+		NextPartitionKey: found.nextPartitionKey,
 	}
 	if found.isTruncated {
 		response.NextKeyMarker = found.lastCommonPrefix

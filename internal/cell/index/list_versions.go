@@ -12,7 +12,7 @@ import (
 func (b *bucketReader) listObjectVersions(
 	request *cellindexv1.ListObjectVersionsRequest,
 ) (*cellindexv1.Response, error) {
-	query := listing{request.Prefix, request.Delimiter, request.KeyMarker, resolvePageSize(request.MaxKeys)}
+	query := b.newListing(request.Prefix, request.Delimiter, request.KeyMarker, request.MaxKeys)
 	versions, err := b.newVersionCursor(query, request.VersionIdMarker)
 	if err != nil {
 		return nil, err
@@ -22,8 +22,9 @@ func (b *bucketReader) listObjectVersions(
 		return nil, err
 	}
 	response := &cellindexv1.ListObjectVersionsResponse{
-		CommonPrefixes: found.commonPrefixes,
-		IsTruncated:    found.isTruncated,
+		CommonPrefixes:   found.commonPrefixes,
+		IsTruncated:      found.isTruncated,
+		NextPartitionKey: found.nextPartitionKey,
 	}
 	versions.result.attachSummaries(response)
 	if found.isTruncated {
@@ -75,16 +76,17 @@ type versionCursor struct {
 	err       error
 }
 
-func (b *bucketReader) newVersionCursor(query listing, versionIDMarker string) (c *versionCursor, err error) {
+func (b *bucketReader) newVersionCursor(query *listing, versionIDMarker string) (c *versionCursor, err error) {
 	c = &versionCursor{routingKey: b.routingKey, marker: query.marker, result: newSummaryEncoder()}
-	if c.markerSequence, err = b.findMarkerSequence(query.marker, versionIDMarker); err != nil {
+	if query.hasMarkerInPartition() {
+		if c.markerSequence, err = b.findMarkerSequence(query.marker, versionIDMarker); err != nil {
+			return nil, err
+		}
+	}
+	if c.current, err = kv.NewCachedIterator(b.reader, query.encodeBounds(currentKeyspace)); err != nil {
 		return nil, err
 	}
-	if c.current, err = b.iterateCurrent(query.prefix); err != nil {
-		return nil, err
-	}
-	bounds := encodeShiftedRange(historyKeyspace, b.routingKey, query.prefix, query.prefix+afterUTF8)
-	c.history, err = kv.NewCachedIterator(b.reader, bounds)
+	c.history, err = kv.NewCachedIterator(b.reader, query.encodeBounds(historyKeyspace))
 	if err != nil {
 		return nil, errors.Join(err, c.current.Close())
 	}

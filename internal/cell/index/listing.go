@@ -3,6 +3,10 @@ package index
 import (
 	"bytes"
 	"strings"
+	"unicode/utf8"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // cursor iterates in object key order over the entries that a listing's prefix
@@ -28,6 +32,8 @@ type listing struct {
 	// marker is the key or common prefix at which the previous page ended.
 	marker string
 	limit  int
+	// partition bounds the entries.
+	partition routing.Span
 }
 
 type page struct {
@@ -35,6 +41,43 @@ type page struct {
 	isTruncated    bool
 	// lastCommonPrefix is empty unless a common prefix is the page's last entry.
 	lastCommonPrefix string
+	// nextPartitionKey is empty unless the page ends with its partition, and a later one can have entries.
+	nextPartitionKey string
+}
+
+// encodeBounds returns the keys of space that the listing can select.
+func (l *listing) encodeBounds(space keyspace) kv.Range {
+	start := routing.Position{Key: l.partition.First, ObjectKey: l.getFirstKey()}
+	end := routing.Position{Key: l.partition.First, ObjectKey: l.prefix + afterUTF8}
+	if l.partition.EndKey != "" {
+		end.ObjectKey = min(end.ObjectKey, l.partition.EndKey)
+	}
+	end.ObjectKey = max(end.ObjectKey, start.ObjectKey)
+	return kv.Range{Start: encodeBoundary(space, start), End: encodeBoundary(space, end)}
+}
+
+func (l *listing) getFirstKey() string { return max(l.prefix, l.partition.StartKey) }
+
+// hasMarkerInPartition is false for a marker that an earlier partition has returned.
+func (l *listing) hasMarkerInPartition() bool {
+	return isInKeyRange(l.marker, l.partition.StartKey, l.partition.EndKey)
+}
+
+// findNextPartitionKey passes over the partitions that have only keys of a common prefix which is listed already.
+func (l *listing) findNextPartitionKey(lastCommonPrefix string) string {
+	next := max(l.partition.EndKey, l.prefix, l.marker)
+	if l.partition.EndKey == "" || l.limit == 0 || !strings.HasPrefix(next, l.prefix) {
+		return ""
+	}
+	commonPrefix := findCommonPrefix([]byte(next), len(l.prefix), []byte(l.delimiter))
+	if commonPrefix != "" && commonPrefix <= max(l.marker, lastCommonPrefix) {
+		return max(next, commonPrefix+string(utf8.MaxRune))
+	}
+	return next
+}
+
+func (b *bucketReader) newListing(prefix, delimiter, marker string, maxEntryCount *int32) *listing {
+	return &listing{prefix, delimiter, marker, resolvePageSize(maxEntryCount), b.getPartition()}
 }
 
 func resolvePageSize(requested *int32) int {
@@ -53,10 +96,11 @@ func (l *listing) collectPage(entries cursor) (result page, err error) {
 		}
 	}()
 	delimiter := []byte(l.delimiter)
-	for entryCount, valid := 0, l.seekFirst(entries); valid; {
+	entryCount := 0
+	for valid := l.seekFirst(entries); valid; {
 		if entryCount == l.limit {
 			result.isTruncated = true
-			break
+			return result, nil
 		}
 		commonPrefix := findCommonPrefix(entries.key(), len(l.prefix), delimiter)
 		if commonPrefix == "" {
@@ -74,6 +118,8 @@ func (l *listing) collectPage(entries cursor) (result page, err error) {
 		result.lastCommonPrefix = commonPrefix
 		entryCount++
 	}
+	result.nextPartitionKey = l.findNextPartitionKey(result.lastCommonPrefix)
+	result.isTruncated = entryCount > 0 && result.nextPartitionKey != ""
 	return result, nil
 }
 
@@ -81,10 +127,10 @@ func (l *listing) seekFirst(entries cursor) bool {
 	switch {
 	case l.limit == 0:
 		return false
-	case l.marker == "" || l.marker < l.prefix:
-		return entries.seek(l.prefix)
+	case l.marker == "" || l.marker < l.getFirstKey():
+		return entries.seek(l.getFirstKey())
 	default:
-		return strings.HasPrefix(l.marker, l.prefix) && entries.seekStart()
+		return strings.HasPrefix(l.marker, l.prefix) && l.hasMarkerInPartition() && entries.seekStart()
 	}
 }
 

@@ -54,7 +54,7 @@ func TestDeliveredLocationIsRefusedUnderAnotherKeyBeyondTheCache(t *testing.T) {
 	delivered := h.fetchGarbage(0)
 	h.evaluator.InvalidateDeliveries()
 	h.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("other", "L0"))
-	require.Nil(t, h.evaluator.deliveries.buckets[h.getBucketScope().Key])
+	require.Nil(t, h.evaluator.deliveries.buckets[h.getBucketScope().Key.Start()])
 	h.acknowledgeGarbage(delivered[0])
 	h.putObject("other", "L0")
 	h.requireRejection(pb.Error_LOCATION_COLLECTED, newPut("other", "L1"))

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // locationState says where one object key has a location.
@@ -93,22 +94,13 @@ func (b *bucketReader) visitUploadLocations(key, encodedUpload []byte, visit loc
 	return b.visitLocations(key, nil, upload.sequence, visit)
 }
 
-func (b *bucketReader) encodeChunkRange(start, end sequence) kv.Range {
-	return kv.Range{
-		Start: encodeSequenceKey(garbageKeyspace, b.routingKey, start),
-		End:   encodeSequenceKey(garbageKeyspace, b.routingKey, end),
-	}
-}
-
-// scanGarbage visits the records of the chunks in [start, end). It calls beginChunk
-// before each chunk, and treats its error like kv.Scan.
+// scanGarbage visits the records of the chunks in [start, end), one stream after the other. It calls
+// beginChunk before each chunk, and treats its error like kv.Scan.
 func (b *bucketReader) scanGarbage(
 	start, end sequence, visit func(key, location []byte, record recordPosition), beginChunk func(sequence) error,
 ) error {
-	var chunk garbageChunk
-	return kv.Scan(b.reader, b.encodeChunkRange(start, end), func(storageKey, value []byte) error {
-		_, number, err := decodeSequenceKey(storageKey)
-		err = cmp.Or(err, chunk.decode(value), beginChunk(number))
+	visitChunk := func(number sequence, chunk *garbageChunk, _ int) error {
+		err := beginChunk(number)
 		for i := 0; err == nil && i < len(chunk.items); i++ {
 			item := &chunk.items[i]
 			err = b.visitLocations(item.key, item.location, item.upload, func(location []byte, partNumber int32) {
@@ -116,5 +108,8 @@ func (b *bucketReader) scanGarbage(
 			})
 		}
 		return err
+	}
+	return b.visitStreams(func(stream routing.Position) error {
+		return scanChunks(b.reader, encodeChunkRange(stream, start, end), visitChunk)
 	})
 }

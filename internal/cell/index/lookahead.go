@@ -19,9 +19,9 @@ const searchScanLimit = 256
 // applied, and evaluates the mutation again with Scope.Lookahead. If writes have outdated
 // the result meanwhile, Evaluate returns another Lookahead.
 type Lookahead struct {
-	routingKey routing.Key
-	request    *cellindexv1.Request
-	// evaluator had rewriteCount for routingKey when it returned the Lookahead.
+	start   routing.Position
+	request *cellindexv1.Request
+	// evaluator had rewriteCount for the bucket when it returned the Lookahead.
 	evaluator    *Evaluator
 	rewriteCount uint64
 	// checksOffer means that the search for the offered location is long. filter may be nil.
@@ -58,13 +58,13 @@ func (c *rewriteCounts) incrementAll() {
 
 func (e *Evaluator) newLongScanError(bucket *bucketWriter, request *cellindexv1.Request, checksOffer bool) error {
 	next := &Lookahead{
-		routingKey:   bucket.routingKey,
+		start:        bucket.getStart(),
 		request:      request,
 		evaluator:    e,
 		rewriteCount: *e.rewrites.getCounter(bucket.routingKey),
 		checksOffer:  checksOffer || bucket.lookahead.checksOffer,
 	}
-	if records := e.deliveries.buckets[bucket.routingKey]; records != nil {
+	if records := e.deliveries.buckets[next.start]; records != nil {
 		next.isOfferCached = records.hasLocation(findOffer(request).location)
 	} else if next.checksOffer {
 		next.filter = e.deliveries.filters.openFilter(&bucket.bucketReader)
@@ -89,7 +89,7 @@ func (e *Evaluator) selectLookahead(bucket *bucketWriter, candidate *Lookahead) 
 // batch which returned a. It may run concurrently with the Evaluator.
 func (a *Lookahead) Read(view kv.Reader, revision Revision) error {
 	var bucket bucketReader
-	if err := bucket.load(view, a.routingKey); err != nil {
+	if err := bucket.loadRecord(view, a.start); err != nil {
 		return err
 	}
 	a.revision, a.bucket = revision, bucket.bucketRecord

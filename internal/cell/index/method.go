@@ -3,6 +3,7 @@ package index
 import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // TimeSource selects the Scope.Time of a read. The next leader restarts from the logged time, so
@@ -57,7 +58,7 @@ type method struct {
 	evaluate evaluateFunc[*cellindexv1.Request]
 
 	// These are set for a span-scoped mutation.
-	prefetchInSpan func(kv.Reader, *cellindexv1.Request)
+	prefetchInSpan func(kv.Reader, routing.Span, *cellindexv1.Request)
 	evaluateInSpan spanEvaluateFunc[*cellindexv1.Request]
 }
 
@@ -122,12 +123,12 @@ func defineMutation[M cellindexv1.RequestBody](
 
 func defineSpanMutation[M cellindexv1.RequestBody](
 	validate func(M) error, estimateCost func(M) int, onFullDisk fullDiskRule, bucketList bucketListEffect,
-	prefetch func(kv.Reader, M), evaluate spanEvaluateFunc[M],
+	prefetch func(kv.Reader, routing.Span, M), evaluate spanEvaluateFunc[M],
 ) {
 	row := defineMethod(validate, estimateCost)
 	row.onFullDisk, row.bucketList, row.findOffer = onFullDisk, bucketList, unwrapRequest(findNoOffer[M])
-	row.prefetchInSpan = func(reader kv.Reader, request *cellindexv1.Request) {
-		prefetch(reader, request.Message().(M))
+	row.prefetchInSpan = func(reader kv.Reader, span routing.Span, request *cellindexv1.Request) {
+		prefetch(reader, span, request.Message().(M))
 	}
 	row.evaluateInSpan = func(
 		e *Evaluator, transaction kv.Transaction, scope Scope, request *cellindexv1.Request,

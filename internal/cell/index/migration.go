@@ -97,7 +97,7 @@ func (e *Evaluator) ApplyMigration(transaction kv.Transaction, protocolVersion u
 		return newProtocolVersionError("the migration", orderedRowsProtocolVersion)
 	}
 	for i := range step.buckets {
-		bucket, err := e.loadBucket(transaction, step.buckets[i].routingKey)
+		bucket, err := e.loadRecord(transaction, step.buckets[i].routingKey.Start())
 		if err == nil {
 			err = bucket.applyMigration(&step.buckets[i])
 		}
@@ -167,7 +167,7 @@ func (b *bucketReader) hasKeylessGarbage() (isFound bool, _ error) {
 	if b.usage.garbage.count == 0 {
 		return false, nil
 	}
-	err := kv.Scan(b.reader, b.encodeChunkRange(0, endOfChunks), func(_, value []byte) error {
+	err := kv.Scan(b.reader, encodeChunkRange(b.getStart(), 0, endOfChunks), func(_, value []byte) error {
 		var oldest garbageChunk
 		err := oldest.decode(value)
 		isFound = len(oldest.items) > 0 && !oldest.items[0].hasKey()

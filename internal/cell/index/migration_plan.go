@@ -18,6 +18,8 @@ type MigrationLimits struct {
 	ScanCount int
 }
 
+func (l MigrationLimits) isExhausted() bool { return min(l.WriteCount, l.WriteSize, l.ScanCount) <= 0 }
+
 // seekCost is the number of scanned rows that take as long as a lookup.
 const seekCost = 8
 
@@ -38,7 +40,7 @@ func PlanMigration(
 	p := migrationPlanner{remaining: limits, spanTime: spanTime, bucket: bucketReader{reader: view}}
 	step := &MigrationStep{}
 	continueAtBucket := func() {
-		step.Remaining = cmp.Or(step.Remaining, &routing.Span{First: p.bucket.routingKey, Last: span.Last})
+		step.Remaining = cmp.Or(step.Remaining, new(routing.NewSpan(p.bucket.getStart(), span.End())))
 	}
 	return step, kv.Scan(view, encodeSpanRange(bucketKeyspace, span), func(storageKey, value []byte) error {
 		if err := p.bucket.decodeScanned(storageKey, value); err != nil {
@@ -64,9 +66,7 @@ func PlanMigration(
 	})
 }
 
-func (p *migrationPlanner) isFull() bool {
-	return min(p.remaining.WriteCount, p.remaining.WriteSize, p.remaining.ScanCount) <= 0
-}
+func (p *migrationPlanner) isFull() bool { return p.remaining.isExhausted() }
 
 func (p *migrationPlanner) countWrite(size int) {
 	p.remaining.WriteCount--
@@ -135,7 +135,7 @@ func (p *migrationPlanner) addExpiredCompletions() error {
 func (p *migrationPlanner) scanFromCursor(
 	space keyspace, cursor []byte, visit func(storageKey, value []byte) error,
 ) (next []byte, _ error) {
-	bounds := encodeSpanRange(space, routing.SingleKeySpan(p.bucket.routingKey))
+	bounds := p.bucket.encodeRows(space)
 	if bounds = bounds.Intersect(kv.Range{Start: cursor, End: bounds.End}); bounds.IsEmpty() {
 		return nil, nil
 	}
@@ -205,7 +205,7 @@ func (p *migrationPlanner) addOwner(storageKey, value []byte) (err error) {
 
 func (p *migrationPlanner) addGarbageChunk(storageKey, value []byte) error {
 	var chunk garbageChunk
-	_, number, err := decodeSequenceKey(storageKey)
+	_, number, err := decodeChunkKey(storageKey)
 	err = cmp.Or(err, chunk.decode(value))
 	for i := 0; err == nil && i < len(chunk.items); i++ {
 		item := &chunk.items[i]

@@ -170,7 +170,7 @@ func TestCompletionWithoutAnOwnerDelaysTheEndUntilItExpires(t *testing.T) {
 	f.runMigrationRound(longStepLimits)
 	f.requireOrderedRows()
 	var bucket bucketReader
-	require.NoError(t, bucket.load(f.store, f.getBucketScope().Key))
+	require.NoError(t, bucket.loadRecord(f.store, f.getBucketScope().Key.Start()))
 	require.Zero(t, bucket.usage.completionCount)
 }
 

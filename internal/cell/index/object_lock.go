@@ -176,7 +176,7 @@ func (b *bucketWriter) updateLock(
 // NeedsClocks reports whether the bucket has Object Lock in view, or gets it from the restore.
 func (r *BucketRestore) NeedsClocks(view kv.Reader) (bool, error) {
 	var current bucketReader
-	err := current.load(view, r.Key)
+	err := current.loadRecord(view, r.Key.Start())
 	return current.hasObjectLock || r.earlier.hasObjectLock, err
 }
 

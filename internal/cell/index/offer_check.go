@@ -16,7 +16,7 @@ func (c *deliveryCache) checkOffer(bucket *bucketReader, offered offer, lookahea
 	if err != nil || (isCached && !records.hasLocation(offered.location)) {
 		return err
 	}
-	if !isCached && c.filters.buckets[bucket.routingKey].excludesOffer(offered) {
+	if !isCached && c.filters.buckets[bucket.getStart()].excludesOffer(offered) {
 		return nil
 	}
 	isCollected, isKnown := lookahead.classifyOffer(bucket.delivered, isCached)
@@ -26,6 +26,9 @@ func (c *deliveryCache) checkOffer(bucket *bucketReader, offered offer, lookahea
 			isCollected = state.isCollected(bucket.delivered)
 			return err
 		})
+	}
+	if err == nil && isCollected && bucket.hasBeenSplit {
+		isCollected, err = bucket.hasIndexedDelivery(offered.location)
 	}
 	if err != nil || !isCollected {
 		return err

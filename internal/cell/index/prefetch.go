@@ -34,38 +34,44 @@ type Prefetcher struct {
 
 // Prefetch performs the reads that Evaluate is likely to make for a valid
 // mutation, so that they are cached by the time of the ordered step. It ignores
-// errors, which Evaluate meets again.
-func (p *Prefetcher) Prefetch(reader kv.Reader, routingKey routing.Key, request *cellindexv1.Request) {
+// errors, which Evaluate meets again. routingKey and span are those of its Scope.
+func (p *Prefetcher) Prefetch(
+	reader kv.Reader, routingKey routing.Key, span routing.Span, request *cellindexv1.Request,
+) {
 	row := findMethod(request)
 	if row.prefetchInSpan != nil {
-		row.prefetchInSpan(reader, request)
+		row.prefetchInSpan(reader, span, request)
 		return
 	}
 	var bucket bucketReader
-	if !p.openBucket(&bucket, reader, routingKey) {
+	partition := span.ClipToBucket(routingKey)
+	if !p.openBucket(&bucket, reader, partition) {
 		return
 	}
 	row.prefetch(bucket, request)
-	if mayPromote(request) && bucket.load(reader, routingKey) == nil {
+	if mayPromote(request) && bucket.load(reader, partition) == nil {
+		request, _ = selectDeletions(request, &Scope{Key: routingKey, Span: partition})
 		_, _ = bucket.scanPromotions(request)
 	}
 }
 
 // openBucket sets the fields of bucket that select which keys are read, and
 // reports whether the bucket is likely to exist.
-func (p *Prefetcher) openBucket(bucket *bucketReader, reader kv.Reader, routingKey routing.Key) bool {
+func (p *Prefetcher) openBucket(bucket *bucketReader, reader kv.Reader, partition routing.Span) bool {
+	routingKey := partition.First
 	slot := &p.hints[binary.BigEndian.Uint32(routingKey[8:])%bucketHintCount]
 	hint := binary.BigEndian.Uint32(routingKey[12:])&^hintStateMask | hintIsSet
 	stored := slot.Load()
 	if stored&^hintStateMask == hint && rand.Uint32()%hintRefreshPeriod != 0 {
 		bucket.reader, bucket.routingKey = reader, routingKey
+		bucket.start, bucket.end = partition.StartKey, partition.EndKey
 		bucket.rows = rowEncoding(stored & hintStateMask >> hintRowsShift)
 		if stored&hintHasDeleteMarkers != 0 {
 			bucket.usage.deleteMarkerCount = 1
 		}
 		return true
 	}
-	if bucket.load(reader, routingKey) != nil || !bucket.exists {
+	if bucket.load(reader, partition) != nil || !bucket.exists {
 		return false
 	}
 	if bucket.usage.deleteMarkerCount > 0 {
@@ -93,7 +99,9 @@ func prefetchDeleteObject(bucket bucketReader, request *cellindexv1.DeleteObject
 
 func prefetchDeleteObjects(bucket bucketReader, request *cellindexv1.DeleteObjectsRequest) {
 	for _, object := range request.Objects {
-		bucket.prefetchEntry(object.Key, object.VersionId)
+		if bucket.containsKey(object.Key) {
+			bucket.prefetchEntry(object.Key, object.VersionId)
+		}
 	}
 }
 

@@ -100,12 +100,12 @@ func (c *comparison) compareMutations(t *rapid.T) {
 	if rapid.Bool().Draw(t, "look ahead") {
 		c.evaluator.Flush(c.store)
 		request := addressRequest(&pb.DeleteObjectRequest{Key: c.drawKey(t), VersionId: "null"})
-		c.scope.Lookahead = &Lookahead{routingKey: c.buildScope(request).Key, request: request, evaluator: &c.evaluator}
-		c.scope.Lookahead.rewriteCount = *c.evaluator.rewrites.getCounter(c.scope.Lookahead.routingKey)
+		c.scope.Lookahead = &Lookahead{start: testBucketKey.Start(), request: request, evaluator: &c.evaluator}
+		c.scope.Lookahead.rewriteCount = *c.evaluator.rewrites.getCounter(c.scope.Lookahead.start.Key)
 		require.NoError(t, c.scope.Lookahead.Read(c.store, c.scope.Revision))
 		if rapid.Bool().Draw(t, "stop at the first survivor") {
 			var bucket bucketReader
-			require.NoError(t, bucket.load(c.store, c.scope.Lookahead.routingKey))
+			require.NoError(t, bucket.loadRecord(c.store, c.scope.Lookahead.start))
 			histories, err := bucket.scanPromotions(request)
 			require.NoError(t, err)
 			c.scope.Lookahead.histories = histories
@@ -472,6 +472,14 @@ func (c *comparison) compareGarbage(t *rapid.T) {
 // requireNoLeak empties and deletes the bucket. Every location must then be
 // garbage, and after its acknowledgement only the bucket record may remain.
 func (c *comparison) requireNoLeak(t *rapid.T) {
+	c.deleteEverything()
+	c.compareGarbage(t)
+	c.acknowledgeGarbage(c.fetchGarbage(0)...)
+	c.finishMigration()
+	require.Equal(t, 1, c.moveToNewStore())
+}
+
+func (c *comparison) deleteEverything() {
 	c.endAllLocks()
 	for _, remaining := range c.listVersions() {
 		c.deleteObject(remaining.key, remaining.id)
@@ -481,8 +489,4 @@ func (c *comparison) requireNoLeak(t *rapid.T) {
 		c.discardExtents(upload.extents)
 	}
 	c.executeRequest(&pb.DeleteBucketRequest{})
-	c.compareGarbage(t)
-	c.acknowledgeGarbage(c.fetchGarbage(0)...)
-	c.finishMigration()
-	require.Equal(t, 1, c.moveToNewStore())
 }

@@ -37,10 +37,10 @@ func fromView[M cellindexv1.RequestBody](
 
 // fromCachedBucket adapts a read that uses the Reader's cache of names instead of the bucket's record.
 func fromCachedBucket[M cellindexv1.RequestBody](
-	answer func(*Reader, kv.Reader, routing.Key, M) (*cellindexv1.Response, error),
+	answer func(*Reader, kv.Reader, routing.Span, M) (*cellindexv1.Response, error),
 ) answerFunc[M] {
 	return func(r *Reader, view kv.Reader, scope Scope, request M) (*cellindexv1.Response, error) {
-		return answer(r, view, scope.Key, request)
+		return answer(r, view, scope.getPartition(), request)
 	}
 }
 
@@ -53,7 +53,7 @@ type bucketRequest interface {
 func fromBucket[M bucketRequest](answer func(bucketReader, Scope, M) (*cellindexv1.Response, error)) answerFunc[M] {
 	return func(_ *Reader, view kv.Reader, scope Scope, request M) (*cellindexv1.Response, error) {
 		var bucket bucketReader
-		if err := bucket.open(view, scope.Key, request.GetAccount(), request.GetBucket()); err != nil {
+		if err := bucket.open(view, scope.getPartition(), request.GetAccount(), request.GetBucket()); err != nil {
 			return nil, err
 		}
 		return answer(bucket, scope, request)

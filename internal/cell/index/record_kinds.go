@@ -29,17 +29,19 @@ type recordKind struct {
 	countRecords func(*usage) int64
 }
 
-// keyOrder says how the records of a kind would divide if a bucket were split at an object key.
+// keyOrder says how the records of a kind divide when a bucket is split at an object key.
 type keyOrder uint8
 
 const (
 	// byObjectKey and byShiftedKey mean that the object key follows the routing key, so a key range is one range.
 	byObjectKey keyOrder = iota + 1
 	byShiftedKey
-	// perPartition records describe no object, so each part needs its own.
+	// perPartition records describe no object, so each partition has its own.
 	perPartition
-	// notDivisible records belong to object keys, but are ordered by a sequence or a hash.
-	notDivisible
+	// perStream records belong to object keys, but are ordered by a sequence or a hash. A garbageTransfer divides them.
+	perStream
+	// inFirstPartition records describe a finished operation on the whole bucket, or one that excludes a split.
+	inFirstPartition
 	// replacedByMigration records are absent from a bucket with orderedRows, which a split requires.
 	replacedByMigration
 )
@@ -50,7 +52,7 @@ const everyProtocolVersion = peerpb.MinProtocol
 // recordKinds ascends by keyspace. A storage key belongs to the first kind whose layout it matches.
 var recordKinds = []*recordKind{
 	{
-		name: "bucket", layout: keyLayout{bucketKeyspace, "", 0},
+		name: "bucket", layout: keyLayout{bucketKeyspace, "", anySize},
 		minProtocolVersion: everyProtocolVersion, order: perPartition,
 		onDeletion:    &deletionRule{apply: (*bucketDeletion).markDeleted},
 		onRestore:     &restoreRule{readsEarlierState: true, prepareCopy: prepareBucketRecordCopy},
@@ -97,39 +99,39 @@ var recordKinds = []*recordKind{
 	},
 	{
 		name: "garbage chunk", layout: keyLayout{garbageKeyspace, "", 8},
-		minProtocolVersion: everyProtocolVersion, order: notDivisible,
+		minProtocolVersion: everyProtocolVersion, order: perStream,
 		onDeletion: keptOnDeletion, onRestore: notRestored, onExport: notExported, onImport: notImported,
 		verifyRecords: skipVerification, countRecords: func(u *usage) int64 { return u.garbage.count },
 	},
 	{
 		name: "restore record", layout: restoreRecordLayout,
-		minProtocolVersion: everyProtocolVersion, order: perPartition,
+		minProtocolVersion: everyProtocolVersion, order: inFirstPartition,
 		onDeletion: keptOnDeletion, onRestore: readByRestore, onExport: notExported, onImport: notImported,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{
 		name: "restore hold", layout: restoreHoldLayout,
-		minProtocolVersion: everyProtocolVersion, order: perPartition,
+		minProtocolVersion: everyProtocolVersion, order: inFirstPartition,
 		onDeletion: &deletionRule{apply: (*bucketDeletion).markRestoreHoldDeleted},
 		onRestore:  notRestored, onExport: notExported, onImport: notImported,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{
 		name: "inherited restore", layout: inheritedRestoreLayout,
-		minProtocolVersion: everyProtocolVersion, order: perPartition,
+		minProtocolVersion: everyProtocolVersion, order: inFirstPartition,
 		onDeletion: keptOnDeletion, onRestore: notRestored, onExport: notExported, onImport: notImported,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{
 		name: "import receipt", layout: importReceiptLayout,
-		minProtocolVersion: everyProtocolVersion, order: perPartition,
+		minProtocolVersion: everyProtocolVersion, order: inFirstPartition,
 		onDeletion: keptOnDeletion, onRestore: notRestored, onExport: notExported,
 		onImport:      &importRule{commit: (*bucketWriter).writeImportReceipt},
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{
 		name: "delivery", layout: deliveryLayout,
-		minProtocolVersion: everyProtocolVersion, order: notDivisible,
+		minProtocolVersion: everyProtocolVersion, order: perStream,
 		onDeletion: keptOnDeletion, onRestore: notRestored, onExport: notExported, onImport: notImported,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
@@ -141,20 +143,20 @@ var recordKinds = []*recordKind{
 	},
 	{
 		name: "import record", layout: importRecordLayout,
-		minProtocolVersion: everyProtocolVersion, order: perPartition,
+		minProtocolVersion: everyProtocolVersion, order: inFirstPartition,
 		onDeletion: &deletionRule{apply: (*bucketDeletion).clearImportKeyspace},
 		onRestore:  notRestored, onExport: notExported, onImport: importedAsRows,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{
 		name: "import tally", layout: importTallyLayout,
-		minProtocolVersion: everyProtocolVersion, order: perPartition,
+		minProtocolVersion: everyProtocolVersion, order: inFirstPartition,
 		onDeletion: deletedWithImportRecord, onRestore: notRestored, onExport: notExported, onImport: importedAsRows,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{
 		name: "import claims", layout: importClaimsLayout,
-		minProtocolVersion: everyProtocolVersion, order: notDivisible,
+		minProtocolVersion: everyProtocolVersion, order: inFirstPartition,
 		onDeletion: deletedWithImportRecord, onRestore: notRestored, onExport: notExported, onImport: importedAsRows,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
@@ -210,6 +212,13 @@ var recordKinds = []*recordKind{
 		onDeletion: keptOnDeletion, onRestore: notRestored, onExport: notExported, onImport: notImported,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
+	{
+		// The rules of the kind in its suffix apply to each record.
+		name: "partition row", layout: keyLayout{partitionKeyspace, "", anySize},
+		minProtocolVersion: orderedRowsProtocolVersion, order: perPartition,
+		onDeletion: deletedByOtherKinds, onRestore: notRestored, onExport: notExported, onImport: notImported,
+		verifyRecords: skipVerification, countRecords: countNoRecords,
+	},
 }
 
 // deletionRule is a kind's part in DeleteBucket. Every check precedes the first apply. Each may be nil.
@@ -249,9 +258,10 @@ type importRule struct {
 
 // These rules are shared. The ones without a field differ only in what they state.
 var (
-	refusesDeletion         = &deletionRule{check: (*bucketDeletion).checkNoVersions}
+	refusesDeletion         = &deletionRule{check: (*bucketDeletion).checkIsEmpty}
 	keptOnDeletion          = &deletionRule{}
 	deletedWithImportRecord = &deletionRule{}
+	deletedByOtherKinds     = &deletionRule{}
 
 	restoredByVersion = &restoreRule{readsEarlierState: true, hasVersions: true}
 	// readByRestore records are needed to restore the versions, or to resume a restore.
@@ -291,7 +301,9 @@ func Keyspaces() []byte { return listKeyspaces(func(*recordKind) bool { return t
 func SpanRanges(span routing.Span) []kv.Range {
 	var ranges []kv.Range
 	for _, space := range Keyspaces() {
-		ranges = append(ranges, encodeSpanRange(space, span))
+		if bounds := encodeSpanRange(space, span); !bounds.IsEmpty() {
+			ranges = append(ranges, bounds)
+		}
 	}
 	return ranges
 }

@@ -101,6 +101,10 @@ func TestEachRecordKindIsWrittenFromItsProtocolVersion(t *testing.T) {
 		maps.Copy(records, populateBucket(t, protocolVersion).readRecords())
 		if protocolVersion >= orderedRowsProtocolVersion {
 			maps.Copy(records, populateMigratingBucket(t).readRecords())
+			split := newSplitFixture(t)
+			split.enableVersioning()
+			split.splitAt("k")
+			maps.Copy(records, split.cells[1].readRecords())
 		}
 		for _, kind := range recordKinds {
 			require.Equal(t, kind.minProtocolVersion <= protocolVersion, len(records[kind.name]) > 0,
@@ -112,6 +116,7 @@ func TestEachRecordKindIsWrittenFromItsProtocolVersion(t *testing.T) {
 func TestOrderOfEachRecordKindMatchesItsKeys(t *testing.T) { forEachEncoding(t, checkOrderOfKinds) }
 
 func checkOrderOfKinds(t *testing.T, f *fixture) {
+	recordsWithoutKey := []keyOrder{perPartition, perStream, inFirstPartition, replacedByMigration}
 	records, routingKey := f.readRecords(), f.getBucketScope().Key
 	for _, kind := range recordKinds {
 		for key := range records[kind.name] {
@@ -124,7 +129,7 @@ func checkOrderOfKinds(t *testing.T, f *fixture) {
 			objectKey, err := kind.decodeObjectKey([]byte(key))
 			require.NoError(t, err)
 			if actual == 0 {
-				require.Contains(t, []keyOrder{perPartition, notDivisible, replacedByMigration}, kind.order, kind.name)
+				require.Contains(t, recordsWithoutKey, kind.order, kind.name)
 				require.Empty(t, objectKey, kind.name)
 			} else {
 				require.Equal(t, actual, kind.order, kind.name)

@@ -145,8 +145,8 @@ func (b *bucketReader) findReleases(key string, states locationStates) error {
 // It reads the chunks in [start, end).
 func (b *bucketReader) findReleasesWithoutKey(start, end sequence, states locationStates) error {
 	var chunk garbageChunk
-	return kv.Scan(b.reader, b.encodeChunkRange(start, end), func(storageKey, value []byte) error {
-		_, number, err := decodeSequenceKey(storageKey)
+	return kv.Scan(b.reader, encodeChunkRange(b.getStart(), start, end), func(storageKey, value []byte) error {
+		_, number, err := decodeChunkKey(storageKey)
 		d := decoder{remaining: value}
 		chunk.readHeader(&d)
 		for err == nil && d.hasMore() {

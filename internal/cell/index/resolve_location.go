@@ -14,7 +14,7 @@ func resolveLocation(
 		return nil, err
 	}
 	var bucket bucketReader
-	if err := bucket.load(view, scope.Key); err != nil {
+	if err := bucket.load(view, scope.getPartition()); err != nil {
 		return nil, err
 	}
 	if err := bucket.checkNames(request.Account, request.Bucket); err != nil {

@@ -67,7 +67,7 @@ func ListRestoredRanges(key routing.Key) (ranges []kv.Range) {
 // NewBucketRestore reports whether the bucket of order exists in earlier.
 func NewBucketRestore(earlier kv.Reader, order RestoreOrder) (_ *BucketRestore, found bool, _ error) {
 	restore := &BucketRestore{RestoreOrder: order}
-	err := restore.earlier.load(earlier, order.Key)
+	err := restore.earlier.loadRecord(earlier, order.Key.Start())
 	for _, kind := range recordKinds {
 		if prepareCopy := kind.onRestore.prepareCopy; err == nil && prepareCopy != nil {
 			var copyRecords recordCopy
@@ -85,13 +85,15 @@ func (r *BucketRestore) GetBucketName() (account, bucket string) {
 
 // checkBucket rejects a restore of the bucket in its current state.
 func (r *BucketRestore) checkBucket(current *bucketReader) error {
-	return cmp.Or(current.checkNoIncompleteImport(), current.checkNothingDeliveredSince(&r.earlier.bucketRecord))
+	return cmp.Or(
+		current.checkIsWhole("a restore"), r.earlier.checkIsWhole("the earlier state of a restore"),
+		current.checkNoIncompleteImport(), current.checkNothingDeliveredSince(&r.earlier.bucketRecord))
 }
 
 // ScanChanges visits one change for each version in which view differs from the earlier state.
 func (r *BucketRestore) ScanChanges(ctx context.Context, view kv.Reader, visit func(VersionRestore) error) error {
 	var current bucketReader
-	if err := cmp.Or(current.load(view, r.Key), r.checkBucket(&current)); err != nil {
+	if err := cmp.Or(current.loadRecord(view, r.Key.Start()), r.checkBucket(&current)); err != nil {
 		return err
 	}
 	if current.hasObjectLock {
@@ -220,7 +222,7 @@ func (s RestoreStep) HasInsertion() bool {
 func (e *Evaluator) ApplyRestore(
 	transaction kv.Transaction, scope Scope, restore *BucketRestore, step RestoreStep,
 ) error {
-	bucket, err := e.loadBucket(transaction, scope.Key)
+	bucket, err := e.loadRecord(transaction, scope.Key.Start())
 	if err != nil {
 		return err
 	}

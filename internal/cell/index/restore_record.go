@@ -43,7 +43,7 @@ const deletedBucketValue = "d"
 // markRestoreHoldDeleted keeps the hold, because a repetition of the restore creates the bucket again.
 func (d *bucketDeletion) markRestoreHoldDeleted() error {
 	_, found, err := d.reader.Get(restoreHoldLayout.encodeKey(d.routingKey))
-	if found {
+	if found && d.start == "" {
 		d.writer.Set(restoreHoldLayout.encodeKey(d.routingKey), []byte(deletedBucketValue))
 	}
 	return err
@@ -64,7 +64,7 @@ func ListUnfinishedRestores(
 ) (restores []UnfinishedRestore, _ error) {
 	var bucket bucketReader
 	err := kv.Scan(reader, BucketRecordRange(), func(storageKey, value []byte) error {
-		if err := bucket.decodeScanned(storageKey, value); err != nil {
+		if err := bucket.decodeScanned(storageKey, value); err != nil || bucket.start != "" {
 			return err
 		}
 		restore, err := bucket.readUnfinishedRestore(reader, backupStartTime)
@@ -81,7 +81,7 @@ func FindUnfinishedRestore(
 	reader kv.Reader, routingKey routing.Key, backupStartTime time.Time,
 ) (*UnfinishedRestore, error) {
 	var bucket bucketReader
-	if err := bucket.load(reader, routingKey); err != nil {
+	if err := bucket.loadRecord(reader, routingKey.Start()); err != nil {
 		return nil, err
 	}
 	return bucket.readUnfinishedRestore(reader, backupStartTime)

@@ -3,6 +3,7 @@ package index
 import (
 	"time"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -10,9 +11,11 @@ import (
 type Scope struct {
 	// Key is the routing key of the request.
 	Key routing.Key
-	// Span contains Key and bounds a span-scoped request. The cell owns all of
+	// Span contains the request's partition and bounds a span-scoped request. The cell owns all of
 	// it and, if the request is a mutation, accepts writes to all of it.
 	Span routing.Span
+	// UnappliedKeys, unless it is nil, limits a DeleteObjects to keys that no earlier attempt has covered.
+	UnappliedKeys *cellindexv1.KeyRange
 	// Time is the span time.
 	//
 	// Invariant for ResolveLocation: every mutation that the kv.Reader does not

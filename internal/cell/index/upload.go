@@ -6,7 +6,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // uploadRecord is an open multipart upload.
@@ -54,9 +53,7 @@ func (b *bucketWriter) writeUpload(key string, upload *uploadRecord) {
 // closeUpload removes upload and leaves its parts to the caller.
 func (b *bucketWriter) closeUpload(key string, upload *uploadRecord) {
 	b.writer.Delete(encodeUploadKey(b.routingKey, key, upload.sequence))
-	b.usage.uploadCount--
-	b.usage.parts.subtract(upload.parts)
-	b.modified = true
+	b.addUsage(key, &usage{uploadCount: -1, parts: upload.parts.multiply(-1)})
 }
 
 func getUploadAttributes(m *cellindexv1.CreateMultipartUploadRequest) attributes {
@@ -73,7 +70,7 @@ func (b *bucketWriter) createMultipartUpload(
 	}
 	upload := uploadRecord{sequence: b.allocateSequence(), initiatedMs: b.wallTimeMs, attributes: requested.encode(nil)}
 	b.writeUpload(request.Key, &upload)
-	b.usage.uploadCount++
+	b.addUsage(request.Key, &usage{uploadCount: 1})
 	return (&cellindexv1.CreateMultipartUploadResponse{UploadId: upload.sequence.String()}).Envelope(), nil
 }
 
@@ -104,8 +101,7 @@ func (b *bucketWriter) uploadPart(request *cellindexv1.UploadPartRequest) (*cell
 	b.setRow(parts.encodeKeys(request.PartNumber), part.encode(b.valueBuffer))
 	upload.parts.add(growth)
 	b.writeUpload(request.Key, &upload)
-	b.usage.parts.add(growth)
-	b.modified = true
+	b.addUsage(request.Key, &usage{parts: growth})
 	return (&cellindexv1.UploadPartResponse{}).Envelope(), nil
 }
 
@@ -139,7 +135,7 @@ func (b *bucketReader) listAbortedUploads() ([]garbageItem, error) {
 	if b.usage.uploadCount == 0 {
 		return nil, nil
 	}
-	bounds := encodeSpanRange(uploadKeyspace, routing.SingleKeySpan(b.routingKey))
+	bounds := b.encodeRows(uploadKeyspace)
 	var uploads []garbageItem
 	keysSize := 0
 	err := kv.Scan(b.reader, bounds, func(storageKey, value []byte) error {

@@ -16,6 +16,9 @@ func VerifyBuckets(view kv.Reader, span routing.Span, visit func(objectCount int
 			return err
 		}
 		visit(bucket.usage.current.count)
+		if !bucket.hasBounds(span.ClipToBucket(bucket.routingKey)) {
+			return nil // Its counters await a repair.
+		}
 		return bucket.verifyBucket()
 	})
 }
@@ -58,12 +61,8 @@ func (b *bucketReader) verifyHistory(counted *usage) error {
 }
 
 func (b *bucketReader) verifyVersions(space keyspace, counted *usage) error {
-	scanned := entry{isLatest: space == currentKeyspace}
-	return kv.Scan(b.reader, encodeSpanRange(space, routing.SingleKeySpan(b.routingKey)), func(_, value []byte) error {
-		err := scanned.decode(value)
-		if !scanned.isNullPointer {
-			counted.countEntry(&scanned, +1)
-		}
-		return err
+	scanned := &entry{isLatest: space == currentKeyspace}
+	return kv.Scan(b.reader, b.encodeRows(space), func(_, value []byte) error {
+		return counted.countStoredEntry(scanned, value)
 	})
 }

@@ -67,7 +67,7 @@ func (b *bucketWriter) applyVersionChanges(key string, changes ...versionChange)
 		if err := b.writeRows(key, &changes[i]); err != nil {
 			return err
 		}
-		b.updateUsage(&changes[i])
+		b.updateUsage(key, &changes[i])
 	}
 	return nil
 }
@@ -185,20 +185,19 @@ func (b *bucketWriter) writeRows(key string, change *versionChange) error {
 	return nil
 }
 
-func (b *bucketWriter) updateUsage(change *versionChange) {
+func (b *bucketWriter) updateUsage(key string, change *versionChange) {
 	if change.isInPlace() {
 		return
 	}
-	b.modified = true
+	var changedUsage usage
 	if change.before != nil {
-		b.usage.countEntry(change.before, -1)
+		changedUsage.countEntry(change.before, -1)
 	}
 	if change.after != nil {
-		b.usage.countEntry(change.after, +1)
+		changedUsage.countEntry(change.after, +1)
 	}
 	if imported := change.importedUsage; imported != nil {
-		b.usage.current.add(imported.current)
-		b.usage.noncurrent.add(imported.noncurrent)
-		b.usage.deleteMarkerCount += imported.deleteMarkerCount
+		changedUsage = *imported
 	}
+	b.addUsage(key, &changedUsage)
 }

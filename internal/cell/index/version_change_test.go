@@ -60,7 +60,7 @@ func TestVersionChangesPrecedeEveryOtherWrite(t *testing.T) {
 			changes, err := h.listChanges(h.newRestore(earlier))
 			require.NoError(t, err)
 			return func() {
-				bucket, err := h.evaluator.loadBucket(h.store, h.getBucketScope().Key)
+				bucket, err := h.evaluator.loadRecord(h.store, h.getBucketScope().Key.Start())
 				require.NoError(t, err)
 				require.NoError(t, bucket.restoreVersion(&changes[0]))
 			}
@@ -91,7 +91,7 @@ func TestFixtureFailsIfAnotherPathWritesAVersion(t *testing.T) {
 	f := newFixture(&recorder)
 	f.putObject("k", "A")
 	require.False(t, recorder.hasFailed)
-	bucket, err := f.evaluator.loadBucket(f.store, f.getBucketScope().Key)
+	bucket, err := f.evaluator.loadRecord(f.store, f.getBucketScope().Key.Start())
 	require.NoError(t, err)
 	bucket.set(encodeCurrentKey(bucket.routingKey, "k"), nil)
 	require.True(t, recorder.hasFailed)

@@ -1,7 +1,7 @@
 ConfigurationIsWrittenBeforeItsProtocolVersion:
   package: internal/cell/index
-  original: if stored.Revision == 0 && b.protocolVersion < configurationProtocolVersion {
-  replacement: if false {
+  original: if stored.Revision != 0 || b.protocolVersion >= configurationProtocolVersion {
+  replacement: if true {
   tests: TestEachRecordKindIsWrittenFromItsProtocolVersion
 
 ConfigurationOutlivesItsBucket:

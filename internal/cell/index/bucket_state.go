@@ -1,0 +1,219 @@
+package index
+
+import (
+	"cmp"
+	"errors"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// The first partition of a split bucket evaluates each mutation of the whole bucket, gives the resulting
+// peerpb.BucketState a new revision, and then publishes it to the other partitions in ascending order. Its cell
+// withholds the result until then. A split copies the state, and a merge requires equal revisions.
+//
+// DeleteBucket has two phases. A closed state is published first, which only empty partitions adopt. The mutation
+// is then evaluated again, and deletes the bucket. If it is not, ReopenBucket ends the first phase.
+//
+// Invariant: the first partition deletes a bucket only while its closed state is published. No partition then has
+// a version, or accepts one.
+
+// ErrNeedsClosing is the result of a DeleteBucket that has written nothing, because other partitions are not closed.
+var ErrNeedsClosing = errors.New("the deletion needs all partitions of the bucket to be closed")
+
+// IsBucketMutation reports whether a valid request changes a whole bucket, and not one of its keys.
+func IsBucketMutation(request *cellindexv1.Request) bool {
+	return findMethod(request).evaluate != nil && request.RoutedKey() == ""
+}
+
+// recordStateChange follows each change to a field of the peerpb.BucketState.
+func (b *bucketWriter) recordStateChange() {
+	if b.hasBeenSplit {
+		b.stateRevision, b.isUnpublished = b.allocateSequence(), b.start == "" && b.end != ""
+	}
+}
+
+// isUnconfirmed reports whether a recovery can have made the partition lose an acknowledged state.
+func (b *bucketReader) isUnconfirmed(historyID uint64) bool {
+	return b.isPartial() && (b.lacksState || b.confirmedHistoryID != historyID)
+}
+
+// checkAcceptsWrites refuses a write that a later attempt can perform.
+func (b *bucketReader) checkAcceptsWrites(historyID uint64) error {
+	switch {
+	case b.isUnconfirmed(historyID):
+		return newUnavailable("partition %v has been recovered, and must reach the other partitions of bucket %q",
+			b.getPartition(), b.name)
+	case b.isClosed:
+		return newUnavailable("a DeleteBucket is checking the partitions of bucket %q", b.name)
+	default:
+		return nil
+	}
+}
+
+// checkAcceptsRequest lets only a DeleteBucket pass a closed state.
+func (b *bucketReader) checkAcceptsRequest(historyID uint64, request *cellindexv1.Request) error {
+	if request.GetDeleteBucket() != nil && !b.isUnconfirmed(historyID) {
+		return nil
+	}
+	return b.checkAcceptsWrites(historyID)
+}
+
+// NeedsPublication reports whether the result of a mutation of the whole bucket must wait for FinishPublication.
+func (e *Evaluator) NeedsPublication(transaction kv.Transaction, scope Scope) (bool, error) {
+	bucket, err := e.loadRecord(transaction, scope.Key.Start())
+	return err == nil && bucket.isUnpublished, err
+}
+
+// loadForExchange also accepts a record that lacks its state.
+func (e *Evaluator) loadForExchange(transaction kv.Transaction, scope Scope) (*bucketWriter, error) {
+	partition := scope.getPartition()
+	bucket, err := e.loadRecord(transaction, partition.Start())
+	if err != nil {
+		return nil, err
+	}
+	if !bucket.hasBounds(partition) {
+		return nil, bucket.checkBounds(partition)
+	}
+	bucket.setScope(scope)
+	return bucket, nil
+}
+
+// ExchangeBucketState makes the partition of scope adopt received if that is newer than its own state, and
+// describes the partition afterwards. received may be nil. Errors are as for BeginSplit.
+func (e *Evaluator) ExchangeBucketState(
+	transaction kv.Transaction, scope Scope, received *peerpb.BucketState,
+) (*peerpb.BucketStateResult, error) {
+	bucket, err := e.loadForExchange(transaction, scope)
+	if err != nil {
+		return nil, err
+	}
+	if received != nil && bucket.hasBeenSplit {
+		previousGarbageSize := len(bucket.pendingGarbage)
+		if err := bucket.receiveState(received, scope.HistoryID); err != nil {
+			return nil, err
+		}
+		e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
+	}
+	configuration, err := bucket.readConfiguration()
+	result := &peerpb.BucketStateResult{EndKey: bucket.end, State: &peerpb.BucketState{
+		Revision: uint64(bucket.stateRevision), Account: string(bucket.account), Name: string(bucket.name),
+		Exists: bucket.exists, Generation: bucket.generation, CreationTimeMs: bucket.creationTimeMs,
+		Configuration: configuration, IsClosed: bucket.isClosed, IsUnconfirmed: bucket.isUnconfirmed(scope.HistoryID),
+		LastSequence: uint64(bucket.lastSequence), IdentifierOffset: bucket.identifierOffset,
+	}}
+	refusal := cmp.Or(bucket.checkNoVersions(), bucket.checkUploadCount())
+	if refusal == nil && received.GetIsClosed() && received.Revision > result.State.Revision {
+		_, refusal = bucket.checkDeletion() // It has prevented the adoption.
+	}
+	if isRejection(refusal) {
+		result.DeletionRefusal, refusal = cellindexv1.AsError(refusal).Message, nil
+	}
+	return result, cmp.Or(err, refusal)
+}
+
+func (b *bucketWriter) receiveState(received *peerpb.BucketState, historyID uint64) error {
+	// A Lookahead for the uploads would have to cross cells, so their scan has no limit.
+	b.lookahead = &Lookahead{uploads: &uploadCheck{}}
+	if b.lacksState {
+		b.lastSequence = max(b.lastSequence, sequence(received.LastSequence))
+		b.identifierOffset, b.modified = max(b.identifierOffset, received.IdentifierOffset), true
+	}
+	if revision := sequence(received.Revision); revision > b.stateRevision {
+		if err := b.adoptState(received); err != nil {
+			return err
+		}
+	}
+	// Other partitions hear only from the first, which confirms itself by FinishPublication.
+	isConfirmed := b.start != "" && !received.IsUnconfirmed && sequence(received.Revision) == b.stateRevision
+	if isConfirmed && b.isUnconfirmed(historyID) {
+		b.confirmState(historyID)
+	}
+	return nil
+}
+
+func (b *bucketWriter) confirmState(historyID uint64) {
+	b.confirmedHistoryID, b.lacksState, b.modified = historyID, false, true
+}
+
+// adoptState never deletes a version. Only a recovery can leave one in a bucket that has been deleted since.
+// The partition then keeps its own state under a higher revision, which the others adopt.
+func (b *bucketWriter) adoptState(received *peerpb.BucketState) error {
+	endsGeneration := b.exists && (!received.Exists || received.Generation != b.generation)
+	var deletion *bucketDeletion
+	var refusal error
+	if endsGeneration || received.IsClosed {
+		if deletion, refusal = b.checkDeletion(); refusal != nil && !isRejection(refusal) {
+			return refusal
+		}
+	}
+	if refusal != nil && received.IsClosed && b.start != "" {
+		return nil
+	}
+	keepsOwnState := refusal != nil && (received.IsClosed || !received.Exists)
+	if keepsOwnState || b.start == "" {
+		b.raiseLastSequence(sequence(received.Revision))
+	}
+	if keepsOwnState {
+		b.recordStateChange()
+		return nil
+	}
+	if endsGeneration && refusal == nil {
+		if err := deletion.apply(); err != nil {
+			return err
+		}
+		b.flushReleases()
+	}
+	b.account, b.name, b.exists = []byte(received.Account), []byte(received.Name), received.Exists
+	b.generation, b.creationTimeMs, b.isClosed = received.Generation, received.CreationTimeMs, received.IsClosed
+	b.stateRevision, b.isUnpublished, b.modified = sequence(received.Revision), b.start == "" && b.end != "", true
+	return b.adoptConfiguration(cmp.Or(received.Configuration.CloneVT(), &cellindexv1.BucketConfiguration{}))
+}
+
+func (b *bucketWriter) adoptConfiguration(next *cellindexv1.BucketConfiguration) error {
+	if !b.exists {
+		return nil
+	}
+	if next.Versioning == cellindexv1.Bucket_UNVERSIONED && b.hasHistory() {
+		next.Versioning = cellindexv1.Bucket_SUSPENDED // The history is from before a recovery.
+	}
+	return b.writeConfiguration(next)
+}
+
+// FinishPublication records that every partition has the state with revision.
+// Errors here and in the next two methods are as for BeginSplit.
+func (e *Evaluator) FinishPublication(transaction kv.Transaction, scope Scope, revision uint64) error {
+	bucket, err := e.loadForExchange(transaction, scope)
+	if err == nil && bucket.hasBeenSplit && uint64(bucket.stateRevision) == revision {
+		bucket.isUnpublished = false
+		bucket.confirmState(scope.HistoryID)
+	}
+	return err
+}
+
+// CloseBucket begins the first phase of a DeleteBucket in the first partition, unless that has begun,
+// or the evaluation of the mutation would reject it.
+func (e *Evaluator) CloseBucket(transaction kv.Transaction, scope Scope) error {
+	bucket, err := e.loadPartition(transaction, scope.getPartition())
+	if err != nil || bucket.isClosed || !bucket.exists || !bucket.isPartial() {
+		return err
+	}
+	if err := bucket.checkAcceptsWrites(scope.HistoryID); err != nil || bucket.usage.countVersions() > 0 {
+		return err
+	}
+	bucket.setScope(scope)
+	bucket.isClosed = true
+	bucket.recordStateChange()
+	return nil
+}
+
+// ReopenBucket ends the first phase whose state has revision, unless a DeleteBucket has done so.
+func (e *Evaluator) ReopenBucket(transaction kv.Transaction, scope Scope, revision uint64) error {
+	bucket, err := e.loadForExchange(transaction, scope)
+	if err == nil && bucket.isClosed && uint64(bucket.stateRevision) == revision {
+		bucket.isClosed = false
+		bucket.recordStateChange()
+	}
+	return err
+}

@@ -1,0 +1,159 @@
+package index
+
+import (
+	"fmt"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// A partition is the part of an owned span that lies in one bucket. Each has its own bucketRecord, which is stored
+// under its start. A bucket that is not split is one partition.
+//
+// Invariant: a call uses a record only if its bounds equal those of the owned partition. Its counters then describe
+// exactly the rows in those bounds. A split or merge changes both in one log entry. If a recovery changes only
+// the ownership, the partition is unavailable until ApplyRepair.
+
+// partitionFields are the fields of a bucketRecord that are stored once its bucket has begun its first split.
+type partitionFields struct {
+	// hasBeenSplit is never cleared.
+	hasBeenSplit bool
+	// end is the start of the next partition, or empty.
+	end string
+	// stateRevision is that of the peerpb.BucketState.
+	stateRevision sequence
+	// isUnpublished means that this is the first partition, and that others may lack stateRevision.
+	isUnpublished bool
+	// isClosed means that the partition is empty, and refuses writes until a DeleteBucket has been decided.
+	isClosed bool
+	// lacksState means that a repair has created the record, which has no peerpb.BucketState yet.
+	lacksState bool
+	// confirmedHistoryID is the Scope.HistoryID in which stateRevision was last known to be the latest.
+	confirmedHistoryID uint64
+	// transfer is nil unless garbage is moving between two streams.
+	transfer *garbageTransfer
+}
+
+const (
+	unpublishedFlag = 1 << iota
+	closedFlag
+	lacksStateFlag
+)
+
+func (f *partitionFields) encode(buffer []byte) []byte {
+	buffer = append(buffer, selectFlag(f.isUnpublished, unpublishedFlag)|selectFlag(f.isClosed, closedFlag)|
+		selectFlag(f.lacksState, lacksStateFlag))
+	buffer = appendInteger(appendInteger(appendField(buffer, f.end), f.stateRevision), f.confirmedHistoryID)
+	if f.transfer == nil {
+		return buffer
+	}
+	return f.transfer.encode(buffer)
+}
+
+func (d *decoder) readPartitionFields() partitionFields {
+	flags := d.readByte()
+	fields := partitionFields{
+		hasBeenSplit:  true,
+		isUnpublished: flags&unpublishedFlag != 0, isClosed: flags&closedFlag != 0,
+		lacksState: flags&lacksStateFlag != 0,
+		end:        d.readString(), stateRevision: d.readSequence(), confirmedHistoryID: d.readUnsigned(),
+	}
+	if d.hasMore() {
+		fields.transfer = d.readGarbageTransfer()
+	}
+	return fields
+}
+
+// getPartition returns the owned part of the request's bucket.
+func (s *Scope) getPartition() routing.Span { return s.Span.ClipToBucket(s.Key) }
+
+func (b *bucketReader) getStart() routing.Position { return b.getPosition(b.start) }
+
+func (b *bucketReader) getPosition(key string) routing.Position {
+	return routing.Position{Key: b.routingKey, ObjectKey: key}
+}
+
+// getPartition returns the bounds of the record.
+func (b *bucketReader) getPartition() routing.Span {
+	return routing.Span{First: b.routingKey, Last: b.routingKey, StartKey: b.start, EndKey: b.end}
+}
+
+func (b *bucketReader) isPartial() bool { return b.start != "" || b.end != "" }
+
+// formatName names the subject of the counters in a message.
+func (b *bucketReader) formatName() string {
+	if !b.isPartial() {
+		return fmt.Sprintf("bucket %q", b.name)
+	}
+	return fmt.Sprintf("the partition from key %s of bucket %q", quoteValue(b.start), b.name)
+}
+
+func (b *bucketReader) containsKey(key string) bool { return isInKeyRange(key, b.start, b.end) }
+
+func isInKeyRange(key, start, end string) bool { return start <= key && (end == "" || key < end) }
+
+// encodeRows returns the partition's storage keys in a keyspace that is ordered by object key.
+func (b *bucketReader) encodeRows(space keyspace) kv.Range {
+	return encodeSpanRange(space, b.getPartition())
+}
+
+// hasBounds reports whether the record, which was loaded for the start of partition, describes it.
+func (b *bucketReader) hasBounds(partition routing.Span) bool {
+	return b.end == partition.EndKey && (b.hasBeenSplit || b.start == "")
+}
+
+// checkBounds never answers NO_SUCH_BUCKET for lack of a record, because other partitions may have one.
+func (b *bucketReader) checkBounds(partition routing.Span) error {
+	if b.hasBounds(partition) && !b.lacksState {
+		return nil
+	}
+	return newUnavailable("the record of partition %v is being replaced after a split, merge or recovery", partition)
+}
+
+// checkIsWhole guards the operations that need all keys of a bucket in one cell.
+func (b *bucketReader) checkIsWhole(operation string) error {
+	if !b.isPartial() {
+		return nil
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED,
+		"%s needs a bucket with one partition, but bucket %q is split at key %s; merge its partitions first",
+		operation, b.name, quoteValue(max(b.start, b.end)))
+}
+
+// describeKeyRange returns nil for a whole bucket.
+func describeKeyRange(partition routing.Span) *cellindexv1.KeyRange {
+	if !partition.IsPartial() {
+		return nil
+	}
+	return &cellindexv1.KeyRange{Start: partition.StartKey, End: partition.EndKey}
+}
+
+// PartitionStatus lists the background work that a partition needs.
+type PartitionStatus struct {
+	// NeedsRepair means that PlanRepair must replace its record. The other fields are then zero.
+	NeedsRepair bool
+	// HasTransfer means that PlanGarbageTransfer has work.
+	HasTransfer bool
+	// NeedsExchange means that its peerpb.BucketState may differ from that of other partitions.
+	NeedsExchange bool
+	// ClosedRevision is the revision of a closed state, or 0.
+	ClosedRevision uint64
+}
+
+// ReadPartitionStatus describes the partition of scope.
+func ReadPartitionStatus(view kv.Reader, scope Scope) (PartitionStatus, error) {
+	var bucket bucketReader
+	partition := scope.getPartition()
+	if err := bucket.loadRecord(view, partition.Start()); err != nil || !bucket.hasBounds(partition) {
+		return PartitionStatus{NeedsRepair: err == nil}, err
+	}
+	status := PartitionStatus{
+		HasTransfer:   bucket.transfer != nil,
+		NeedsExchange: bucket.isUnpublished || bucket.isUnconfirmed(scope.HistoryID),
+	}
+	if bucket.isClosed {
+		status.ClosedRevision = uint64(bucket.stateRevision)
+	}
+	return status, nil
+}

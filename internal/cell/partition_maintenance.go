@@ -1,0 +1,161 @@
+package cell
+
+import (
+	"errors"
+	"sync"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/storage"
+)
+
+// maintenanceInterval separates the attempts of a maintenance. A closed state that lasts this long is suspect.
+const maintenanceInterval = time.Second
+
+// run finishes what a crash, a recovery or a failed call has left undone in the partitions, until the term ends.
+func (p *Partitions) run() {
+	var maintenances sync.WaitGroup
+	p.setMaintenances(&maintenances)
+	defer maintenances.Wait()
+	defer p.setMaintenances(nil)
+	for {
+		state, changed := p.getOwnership()
+		for _, record := range state.ListOwned() {
+			// The scan of the contents finds the work of a whole bucket.
+			for _, key := range [...]routing.Key{record.Span.First, record.Span.Last} {
+				if partition := record.Span.ClipToBucket(key); partition.IsPartial() {
+					p.requestMaintenance(partition.Start())
+				}
+			}
+		}
+		for current := state; current == state; current, changed = p.getOwnership() {
+			if concurrent.WaitForClose(p.term, changed) != nil {
+				return
+			}
+		}
+	}
+}
+
+func (p *Partitions) setMaintenances(maintenances *sync.WaitGroup) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.maintenances = maintenances
+}
+
+// requestMaintenance does not block. Each partition has its own goroutine, because a repair can take minutes.
+func (p *Partitions) requestMaintenance(position routing.Position) {
+	state, _ := p.getOwnership()
+	partition, isOwned := state.FindPartition(position)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if !isOwned || p.maintenances == nil {
+		return
+	}
+	start := partition.Span.Start()
+	_, isRunning := p.isRequested[start]
+	if p.isRequested[start] = true; isRunning {
+		return
+	}
+	p.maintenances.Go(func() {
+		defer p.cell.replica.Load().ContainPanic()
+		for p.takeRequest(start) {
+			p.maintainPartition(start)
+		}
+	})
+}
+
+func (p *Partitions) takeRequest(start routing.Position) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	isRequested := p.isRequested[start]
+	if p.isRequested[start] = false; !isRequested {
+		delete(p.isRequested, start)
+	}
+	return isRequested
+}
+
+// maintainPartition returns once the partition needs no work, is not owned, or the term has ended.
+func (p *Partitions) maintainPartition(start routing.Position) {
+	var previous index.PartitionStatus
+	for {
+		status, err := p.readStatus(start)
+		if err != nil || status == (index.PartitionStatus{}) {
+			return
+		}
+		isOverdue := status.ClosedRevision != 0 && status == previous
+		switch isFirst := start.ObjectKey == ""; {
+		case status.NeedsRepair:
+			err = p.repairPartition(start)
+		case isFirst && status.NeedsExchange:
+			_, err = p.publishState(p.term, start.Key)
+		case isFirst && isOverdue:
+			err = p.reopenBucket(start.Key, status.ClosedRevision)
+		case status.NeedsExchange || isOverdue:
+			err = p.exchangeWithFirstPartition(start)
+		}
+		if status.HasTransfer {
+			err = errors.Join(err, p.finishTransfer(start))
+		}
+		mayRepeatAtOnce := err == nil && status != previous && status.ClosedRevision == 0
+		if previous = status; !mayRepeatAtOnce && !concurrent.Sleep(p.term, maintenanceInterval) {
+			return
+		}
+	}
+}
+
+// readStatus returns the zero status unless an owned partition starts at start.
+func (p *Partitions) readStatus(start routing.Position) (status index.PartitionStatus, _ error) {
+	err := p.readView(p.term, func(view *storage.View) error {
+		state, err := p.cell.readCachedOwnership(view)
+		if err != nil {
+			return err
+		}
+		if partition, isOwned := state.FindPartition(start); isOwned && partition.Span.Start() == start {
+			scope := index.Scope{Key: start.Key, Span: partition.Span, HistoryID: uint64(partition.HistoryID)}
+			status, err = index.ReadPartitionStatus(view, scope)
+		}
+		return err
+	})
+	return status, err
+}
+
+func (p *Partitions) finishTransfer(start routing.Position) error {
+	select {
+	case p.transferSlot <- struct{}{}:
+		defer p.releaseTransferSlot()
+		return p.transferGarbage(p.term, start, nil)
+	default:
+		return errPartitionWorkStopped // The exchanges of the partition must not wait for a split.
+	}
+}
+
+// repairPartition applies its count only if no move has taken the partition away since the view.
+func (p *Partitions) repairPartition(start routing.Position) error {
+	var repair *index.Repair
+	var counted ownership.Record
+	err := p.readView(p.term, func(view *storage.View) error {
+		state, err := p.cell.readCachedOwnership(view)
+		if err != nil {
+			return err
+		}
+		var isOwned bool
+		if counted, isOwned = state.FindPartition(start); !isOwned {
+			return errPartitionWorkStopped
+		}
+		repair, err = index.PlanRepair(view, counted.Span, p.newPause(p.term))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	return p.execute(p.term, start, func(transaction kv.Transaction, e *entry, scope index.Scope) error {
+		if current, _ := e.state.FindPartition(start); current.Span != counted.Span || current.Epoch != counted.Epoch {
+			return errPartitionWorkStopped
+		}
+		return e.evaluator.ApplyRepair(transaction, scope, repair)
+	})
+}
