@@ -116,6 +116,7 @@ func (s *session) buildMessageLocked(c *call, isForLeader bool) *callpb.Call {
 		Cell:                uint32(s.cell),
 		Request:             c.request,
 		TimeoutMilliseconds: uint32((c.expiryTime - s.now).Milliseconds()) + 1,
+		SupportsPartitions:  true,
 		AllowFollower:       !isForLeader,
 	}
 	if !isForLeader {

@@ -36,38 +36,50 @@ type Callback func(response *cellindexv1.Response, err error)
 // under 512 frames. Until then the caller must not modify request. The client
 // never does.
 func (c *Client) Start(request *cellindexv1.Request, timeout time.Duration, callback Callback) {
-	timeout = cmp.Or(timeout, c.config.CallTimeout)
-	if spansCells(request) {
-		c.startBucketListing(request.GetListBuckets(), timeout, callback)
+	started := c.newCall(request, cmp.Or(timeout, c.config.CallTimeout), callback)
+	if c.needsSeveralCells(started) {
+		c.continueInBackground(started)
 		return
 	}
-	c.startCall(c.newCall(request, timeout, callback))
+	started.isAsynchronous = true
+	c.startCall(started)
 }
 
 // Do makes a call of any method and waits for its result, until ctx ends or,
 // if ctx has no deadline, for Config.CallTimeout.
 func (c *Client) Do(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
-	return c.executeCall(ctx, request, false)
+	if err := checkContext(ctx, request); err != nil {
+		return nil, err
+	}
+	started := c.newCall(request, c.getTimeout(ctx), nil)
+	if err := c.assignServerShare(ctx, started); err != nil {
+		return nil, err
+	}
+	if !c.needsSeveralCells(started) {
+		response, err := c.runCall(ctx, started)
+		if isComplete := completeResponse(response); isComplete {
+			return response, err
+		}
+	}
+	return c.continueAcrossCells(ctx, started)
 }
 
+// executeCall returns the answer of one cell. The rate limits do not count it again if isCharged is true.
 func (c *Client) executeCall(
 	ctx context.Context, request *cellindexv1.Request, isCharged bool,
 ) (*cellindexv1.Response, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, &contextError{
-			cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%s: %v", request.Method(), err),
-			err,
-		}
-	}
-	if err := c.assignServerShare(ctx, request); err != nil {
+	if err := checkContext(ctx, request); err != nil {
 		return nil, err
 	}
-	if spansCells(request) {
-		return c.listAccountBuckets(ctx, request.GetListBuckets())
-	}
-	done := make(chan struct{})
-	started := c.newCall(request, c.getTimeout(ctx), func(*cellindexv1.Response, error) { close(done) })
+	started := c.newCall(request, c.getTimeout(ctx), nil)
 	started.isCharged = isCharged
+	return c.runCall(ctx, started)
+}
+
+// runCall starts a call that has no callback, and waits for its result.
+func (c *Client) runCall(ctx context.Context, started *call) (*cellindexv1.Response, error) {
+	done := make(chan struct{})
+	started.callback = func(*cellindexv1.Response, error) { close(done) }
 	c.startCall(started)
 	select {
 	case <-done:
@@ -79,6 +91,13 @@ func (c *Client) executeCall(
 		return nil, &contextError{started.failure, cmp.Or(ctx.Err(), context.DeadlineExceeded)}
 	}
 	return started.getResult()
+}
+
+func checkContext(ctx context.Context, request *cellindexv1.Request) error {
+	if err := ctx.Err(); err != nil {
+		return &contextError{cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "%s: %v", request.Method(), err), err}
+	}
+	return nil
 }
 
 // contextError lets errors.Is find context.Canceled or context.DeadlineExceeded in the error of a call.
@@ -105,10 +124,12 @@ func NewRequestID() string {
 type call struct {
 	request                  *cellindexv1.Request
 	callback                 Callback
-	key                      routing.Key
+	position                 routing.Position
 	account                  string
 	method                   string
 	isMutation, isObjectRead bool
+	// isAsynchronous marks a call of Start, which no goroutine waits to continue in further partitions.
+	isAsynchronous bool
 	// isRouteLookup marks a call of startRouteLookupLocked, which has no caller.
 	isRouteLookup bool
 	// isCharged is true if the rate limits may already have counted the caller's request.
@@ -169,7 +190,7 @@ func (c *Client) newCall(request *cellindexv1.Request, timeout time.Duration, ca
 	started := &call{
 		request:      request,
 		callback:     callback,
-		key:          c.computeKey(request),
+		position:     c.computePosition(request),
 		account:      request.Account(),
 		method:       request.Method(),
 		isMutation:   request.IsMutation(),
@@ -183,16 +204,17 @@ func (c *Client) newCall(request *cellindexv1.Request, timeout time.Duration, ca
 	if started.isMutation && request.CommitDeadline() == 0 {
 		started.commitDeadline = callpb.PassedDeadline
 	}
-	started.cell, started.owner = c.routes.lookupOwner(started.key)
+	started.cell, started.owner = c.routes.lookupOwner(started.position)
 	started.chosenCell = started.cell
 	return started
 }
 
-func (c *Client) computeKey(request *cellindexv1.Request) routing.Key {
-	if key, spanScoped := request.StartKey(); spanScoped {
-		return key
+func (c *Client) computePosition(request *cellindexv1.Request) routing.Position {
+	key, spanScoped := request.StartKey()
+	if !spanScoped {
+		key = c.routes.hasher.Key(request.Account(), request.Bucket())
 	}
-	return c.routes.hasher.Key(request.Account(), request.Bucket())
+	return routing.Position{Key: key, ObjectKey: request.RoutedKey()}
 }
 
 // cancel finishes the call soon. If it is between two sessions, the next one sees the flag.
@@ -216,7 +238,7 @@ func (c *call) updateDeadline(routes *routeTable, now time.Duration) (attemptDea
 		return 0, 0
 	}
 	if c.owner == nil {
-		_, c.owner = routes.lookupOwner(c.key)
+		_, c.owner = routes.lookupOwner(c.position)
 	}
 	if c.owner == nil {
 		return 0, 0

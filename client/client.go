@@ -114,11 +114,18 @@ func (c *Client) getMap() *routing.Map { return c.maps.store.Current() }
 // polls in the background, and cells redirect calls that follow a stale map.
 func (c *Client) RefreshMap(ctx context.Context) error { return c.maps.refreshMap(ctx) }
 
-// Locate returns the cell to which the client sends a bucket's next call. It
-// performs no I/O, so it can be out of date, and the bucket need not exist.
-func (c *Client) Locate(account, bucket string) CellID {
-	cell, _ := c.routes.lookupOwner(c.routes.hasher.Key(account, bucket))
+// Locate returns the cell to which the client sends a bucket's next call, or in a split bucket that of the
+// first partition. It performs no I/O, so it can be out of date, and the bucket need not exist.
+func (c *Client) Locate(account, bucket string) CellID { return c.LocateKey(account, bucket, "") }
+
+// LocateKey is Locate for the partition that has the object key.
+func (c *Client) LocateKey(account, bucket, key string) CellID {
+	cell, _ := c.routes.lookupOwner(c.locatePosition(account, bucket, key))
 	return cell
+}
+
+func (c *Client) locatePosition(account, bucket, key string) routing.Position {
+	return routing.Position{Key: c.routes.hasher.Key(account, bucket), ObjectKey: key}
 }
 
 // now returns the client's monotonic time, which is always positive.

@@ -125,7 +125,11 @@ func TestClient_AvoidsSilentFollowers(t *testing.T) {
 			requireGet(t, c, account, 1)
 			time.Sleep(tickInterval)
 		}
-		require.EqualValues(t, 2, c.Stats().Hedges, "expected one attempt on each follower")
+		// An unanswered term check can reveal a follower's silence before any read does.
+		region.updateState(func() {
+			require.LessOrEqual(t, max(nodes[1].readCount, nodes[2].readCount), 1)
+			require.EqualValues(t, nodes[1].readCount+nodes[2].readCount, c.Stats().Hedges)
+		})
 		require.Zero(t, c.Stats().FollowerReads)
 	})
 }

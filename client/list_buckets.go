@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -12,17 +11,9 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// spansCells reports whether the answer to request is merged from several cells.
-func spansCells(request *cellindexv1.Request) bool {
+// isAccountListing reports whether request asks for the buckets of all of an account's cells.
+func isAccountListing(request *cellindexv1.Request) bool {
 	return request.GetListBuckets() != nil && request.GetListBuckets().Span == nil
-}
-
-func (c *Client) startBucketListing(request *cellindexv1.ListBucketsRequest, timeout time.Duration, callback Callback) {
-	go func() {
-		ctx, cancel := context.WithTimeout(context.Background(), timeout)
-		defer cancel()
-		callback(c.listAccountBuckets(ctx, request))
-	}()
 }
 
 // bucketListing collects one page of an account's buckets.
@@ -50,7 +41,10 @@ func (c *Client) listAccountBuckets(
 	chargedCells := make(map[CellID]bool)
 	for _, shard := range c.routes.hasher.AccountSpans(request.Account) {
 		for route := range c.getMap().RoutesIn(shard) {
-			span, _ := shard.Intersect(route.Span)
+			span, hasBuckets := route.Span.ListedBuckets()
+			if !hasBuckets {
+				continue
+			}
 			isCharged := chargedCells[route.Cell]
 			chargedCells[route.Cell] = true
 			group.Go(func() error { return listing.handleFailure(listing.listSpan(ctx, span, isCharged)) })

@@ -59,6 +59,8 @@ type fakeRegion struct {
 	refuse func(*callpb.Call) *cellindexv1.Error
 	// isAccountLimited is the Reply.account_rate_limited of the failures of refuse.
 	isAccountLimited bool
+	// split, if set, answers the calls to splitBucket.
+	split *fakeSplitBucket
 }
 
 type countedNetwork struct {
@@ -381,6 +383,9 @@ func (n *fakeNode) describeVoter() *callpb.VoterState {
 
 func (n *fakeNode) executeCall(received *callpb.Call, reply *callpb.Reply) (*cellindexv1.Response, *cellindexv1.Error) {
 	r, account := n.region, received.Request.Account()
+	if received.Request.Bucket() == splitBucket {
+		return r.split.executeCall(n.cell.id, received, reply)
+	}
 	span := r.getSpan(account)
 	redirect := r.moved[span.First]
 	if cmp.Or(CellID(redirect.GetCell()), r.owners.Lookup(span.Start()).Cell) != n.cell.id {

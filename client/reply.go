@@ -87,7 +87,7 @@ func (c *call) learnRoute(routes *routeTable, reply *callpb.Reply, now time.Dura
 	switch {
 	case reply.SpanTime == 0:
 	case reply.Span != nil:
-		if span, err := routing.ParseSpan(reply.Span); err == nil && span.Contains(c.key.Start()) {
+		if span, err := routing.ParseSpan(reply.Span); err == nil && span.Contains(c.position) {
 			c.owner = routes.confirmOwner(span, c.cell, reply, now)
 		}
 	case c.owner != nil:
@@ -173,7 +173,7 @@ func (s *session) redirectLocked(c *call, redirect *cellindexv1.Redirect) {
 	if cell := CellID(redirect.GetCell()); cell != routing.ControlCell && redirect.Epoch >= c.redirectEpoch {
 		c.cell, c.redirectEpoch, c.handoffProof = cell, redirect.Epoch, redirect.Proof
 	} else {
-		c.cell = s.client.routes.findAlternative(c.key, c.chosenCell, s.cell).cell
+		c.cell = s.client.routes.findAlternative(c.position, c.chosenCell, s.cell).cell
 		c.chosenCell = c.cell
 		s.client.maps.requestPoll()
 	}

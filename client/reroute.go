@@ -63,11 +63,11 @@ func (s *session) rerouteLocked(c *call) bool {
 
 func (s *session) chooseCellLocked(c *call) CellID {
 	o, routes := &s.owners, s.client.routes
-	if _, owner := routes.lookupOwner(c.key); owner != nil && owner != c.owner && owner.cell != o.cell {
+	if _, owner := routes.lookupOwner(c.position); owner != nil && owner != c.owner && owner.cell != o.cell {
 		c.owner = owner
 		return owner.cell
 	}
-	alternative := routes.findAlternative(c.key, c.chosenCell, o.cell)
+	alternative := routes.findAlternative(c.position, c.chosenCell, o.cell)
 	if alternative.cell == o.cell || c.isInFlight() && !c.mayAbandonAttempt(alternative) {
 		return o.cell
 	}

@@ -22,7 +22,7 @@ func (s *session) needsRouteLookupLocked(c *call) bool {
 // The searches for a leader and an owner advance only while a call waits. The lookup is that call if
 // those of the callers end too soon. A session has at most one for each alternative route.
 func (s *session) startRouteLookupLocked(finished *call) {
-	route := s.client.routes.findAlternative(finished.key, s.cell, s.cell)
+	route := s.client.routes.findAlternative(finished.position, s.cell, s.cell)
 	if route.cell == s.cell {
 		route = alternativeRoute{}
 	}
@@ -47,7 +47,9 @@ func (s *session) startRouteLookupLocked(finished *call) {
 func buildLookupRequest(c *call) *cellindexv1.Request {
 	switch _, spanScoped := c.request.StartKey(); {
 	case !spanScoped:
-		request := &cellindexv1.GetBucketRequest{Account: c.account, Bucket: c.request.Bucket(), OmitSpanTime: true}
+		request := &cellindexv1.GetBucketRequest{
+			Account: c.account, Bucket: c.request.Bucket(), Key: c.position.ObjectKey, OmitSpanTime: true,
+		}
 		return request.Envelope()
 	case c.isMutation, c.request.GetFetchGarbage() != nil:
 		return nil

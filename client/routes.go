@@ -70,7 +70,7 @@ type alternativeRoute struct {
 	mappedEpoch uint64
 }
 
-// routeTable chooses the cell for a routing key.
+// routeTable chooses the cell for a position.
 //
 // A route that a cell has confirmed is replaced only by another cell's
 // confirmation. The routing map supplies the first guess and the alternatives
@@ -91,20 +91,22 @@ func newRouteTable(maps *mapstore.Store) *routeTable {
 	return &routeTable{hasher: firstMap.Hasher(), maps: maps, firstMap: firstMap}
 }
 
-// lookupOwner returns the most likely cell of key. The owner is nil if no cell has confirmed it.
-func (t *routeTable) lookupOwner(key routing.Key) (CellID, *spanOwner) {
+// lookupOwner returns the most likely cell of position. The owner is nil if no cell has confirmed it.
+func (t *routeTable) lookupOwner(position routing.Position) (CellID, *spanOwner) {
 	t.mutex.RLock()
 	defer t.mutex.RUnlock()
-	if index := t.searchLocked(key); index < len(t.confirmed) && t.confirmed[index].span.Contains(key.Start()) {
+	if index := t.searchLocked(position); index < len(t.confirmed) && t.confirmed[index].span.Contains(position) {
 		owner := t.confirmed[index].owner
 		return owner.cell, owner
 	}
-	return t.maps.Current().Lookup(key.Start()).Cell, nil
+	return t.maps.Current().Lookup(position).Cell, nil
 }
 
-// searchLocked returns the index of the first route that ends at or after key.
-func (t *routeTable) searchLocked(key routing.Key) int {
-	return sort.Search(len(t.confirmed), func(i int) bool { return t.confirmed[i].span.Last.Compare(key) >= 0 })
+// searchLocked returns the index of the first route that ends after position.
+func (t *routeTable) searchLocked(position routing.Position) int {
+	return sort.Search(len(t.confirmed), func(i int) bool {
+		return t.confirmed[i].span.End().Compare(position) > 0
+	})
 }
 
 // confirmOwner records that cell answered as the owner of span.
@@ -115,26 +117,26 @@ func (t *routeTable) confirmOwner(span routing.Span, cell CellID, reply *callpb.
 
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	start := t.searchLocked(span.First)
+	start := t.searchLocked(span.Start())
 	end := start
 	for ; end < len(t.confirmed) && t.confirmed[end].span.Overlaps(span); end++ {
 		for _, remainder := range t.confirmed[end].span.Subtract(span) {
 			replacements = append(replacements, confirmedRoute{remainder, t.confirmed[end].owner})
 		}
 	}
-	slices.SortFunc(replacements, func(a, b confirmedRoute) int { return a.span.First.Compare(b.span.First) })
+	slices.SortFunc(replacements, func(a, b confirmedRoute) int { return routing.CompareStarts(a.span, b.span) })
 	t.confirmed = slices.Replace(t.confirmed, start, end, replacements...)
 	return owner
 }
 
-// findAlternative returns the route to try for key after chosenCell has led to failedCell,
+// findAlternative returns the route to try for position after chosenCell has led to failedCell,
 // directly or by redirects. Repeated calls cycle through all candidates. The cell is
 // failedCell only if there is no other.
-func (t *routeTable) findAlternative(key routing.Key, chosenCell, failedCell CellID) alternativeRoute {
-	likelyCell, _ := t.lookupOwner(key)
-	mapped := t.maps.Current().Lookup(key.Start())
+func (t *routeTable) findAlternative(position routing.Position, chosenCell, failedCell CellID) alternativeRoute {
+	likelyCell, _ := t.lookupOwner(position)
+	mapped := t.maps.Current().Lookup(position)
 	candidates := make([]CellID, 0, 4)
-	firstCell := t.firstMap.Lookup(key.Start()).Cell
+	firstCell := t.firstMap.Lookup(position).Cell
 	for _, cell := range [...]CellID{likelyCell, mapped.Cell, mapped.MoveDestination, firstCell} {
 		if cell != routing.ControlCell && !slices.Contains(candidates, cell) {
 			candidates = append(candidates, cell)

@@ -86,7 +86,7 @@ func TestRouteTable_LatestConfirmationWins(t *testing.T) {
 				if first <= index && index <= last {
 					expected[index] = cell
 				}
-				actual, _ := table.lookupOwner(newKey(index))
+				actual, _ := table.lookupOwner(newKey(index).Start())
 				require.Equal(t, expected[index], actual)
 			}
 		}
@@ -104,7 +104,7 @@ func TestClient_SeparatesTheClocksOfASplitSpan(t *testing.T) {
 		requireGet(t, c, neighbor, 1)
 		requireGet(t, c, returned, 0)
 		for _, account := range []string{neighbor, returned} {
-			_, owner := c.routes.lookupOwner(region.getSpan(account).First)
+			_, owner := c.routes.lookupOwner(region.getSpan(account).Start())
 			expected := time.Since(region.spanTimeOrigin) + region.timeOffsets[account]
 			require.EqualValues(t, expected, owner.estimateTime(c.now()))
 		}

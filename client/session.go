@@ -95,10 +95,13 @@ func (c *Client) deliverReleased(next *call, now time.Duration) {
 	for next != nil {
 		released := next
 		next, released.next = released.next, nil
-		if released.finished {
-			released.callback(released.getResult())
-		} else {
+		switch {
+		case !released.finished:
 			c.getSession(released.cell).submitCall(released, now)
+		case released.isAsynchronous && !completeResponse(released.response):
+			c.continueInBackground(released)
+		default:
+			released.callback(released.getResult())
 		}
 	}
 }
