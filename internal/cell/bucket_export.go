@@ -7,13 +7,11 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
 )
-
-// bulkUrgency leaves an import or export 0.2 cores of a saturated node.
-const bulkUrgency = 0
 
 // LeaderTask is work that begins during the term of its Leader.
 type LeaderTask func(context.Context, *Leader) error
@@ -90,5 +88,5 @@ func (e *Exporter) ReadSnapshot(ctx context.Context, key routing.Key, read func(
 	if err := e.checkOwnsBucket(state, key); err != nil {
 		return err
 	}
-	return read(view.NewPacedReader(bulkUrgency))
+	return read(view.NewPacedReader(scheduling.MaintenanceWork))
 }

@@ -8,6 +8,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/storage"
@@ -141,7 +142,7 @@ func (r BucketRestorer) ContinueRestore(
 
 // openView returns a view that holds the data of key, and that the caller closes.
 func (r BucketRestorer) openView(key routing.Key) (*storage.View, error) {
-	view := r.cell.config.Store.NewBackgroundView()
+	view := r.cell.config.Store.NewPacedView(scheduling.RepairWork)
 	state, err := readOwnership(view)
 	if err == nil {
 		err = r.cell.checkOwnsWholeBucket(state, key)

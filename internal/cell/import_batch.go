@@ -9,6 +9,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/storage"
 )
@@ -37,7 +38,7 @@ func (b *ImportBatch) AddSegment(ctx context.Context, key routing.Key, segment *
 	}
 	view := b.importer.config.Store.NewView()
 	defer view.Close()
-	return cmp.Or(b.current.AddSegment(ctx, view.NewPacedReader(bulkUrgency), segment), b.rows.err)
+	return cmp.Or(b.current.AddSegment(ctx, view.NewPacedReader(scheduling.MaintenanceWork), segment), b.rows.err)
 }
 
 func (b *ImportBatch) beginBucket(key routing.Key, segment *cellindexv1.ImportSegment) error {

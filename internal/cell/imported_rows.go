@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -58,7 +59,7 @@ func (r *importedRows) useTablesOnly() {
 
 func (r *importedRows) beginTable(rows *keyspaceRows) {
 	if len(rows.sets) > 0 {
-		rows.table = r.store.NewTableEncoder(bulkUrgency)
+		rows.table = r.store.NewTableEncoder(scheduling.MaintenanceWork)
 		r.err, rows.sets = cmp.Or(r.err, rows.table.AddKeys(rows.sets)), nil
 	}
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/index"
 )
 
@@ -22,7 +23,7 @@ func (call *Call) submitWithLookahead() {
 func (call *Call) readLookahead() (succeeded bool) {
 	running := call.leader.getReplica()
 	defer running.ContainPanic()
-	view := call.cell.config.Store.NewBackgroundView()
+	view := call.cell.config.Store.NewPacedView(scheduling.AwaitedWork)
 	defer view.Close()
 	viewed, err := readHead(view)
 	if err == nil {

@@ -11,14 +11,18 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 const (
 	// migrationPauseFactor times the duration of a step, and at least minMigrationPause, precedes the next step.
+	// That leaves the cell's log to its other writes, which the node's budget does not cover.
 	migrationPauseFactor = 4
 	minMigrationPause    = 5 * time.Millisecond
+	// migrationStepCost is the time in which the voters together apply one step.
+	migrationStepCost = 3 * time.Millisecond
 )
 
 // migrationLimits keep the delay of the cell's other writes at about 2 ms.
@@ -74,7 +78,8 @@ func (m *migrator) migrateSpan(term context.Context, span routing.Span) error {
 		if !step.IsEmpty() && m.proposeStep(state, step).Wait(term) != nil {
 			return errMigrationDeferred
 		}
-		if !concurrent.Sleep(term, max(migrationPauseFactor*time.Since(startTime), minMigrationPause)) {
+		concurrent.Sleep(term, max(migrationPauseFactor*time.Since(startTime), minMigrationPause))
+		if m.config.Store.Budget().WaitForWork(term, scheduling.MaintenanceWork, migrationStepCost) != nil {
 			return errMigrationDeferred
 		}
 		remaining = step.Remaining

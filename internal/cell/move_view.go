@@ -14,10 +14,6 @@ import (
 	"github.com/vokara/cellindex/internal/storage"
 )
 
-// copyUrgency leaves a scan of the copy 0.4 cores of a saturated node. Calls yield
-// to any scan that does not yield itself. See journal/cutover-latency.md.
-const copyUrgency = 0.5
-
 // ErrCopyRegressed reports a destination that has less than it once
 // acknowledged, as after the recovery of a destroyed majority.
 var ErrCopyRegressed = errors.New("the destination has lost part of its copy")

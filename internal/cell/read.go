@@ -6,6 +6,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica"
@@ -127,7 +128,7 @@ func (l *Leader) evaluateReads(
 
 func (m readMode) newView(store *storage.Store) *storage.View {
 	if m == backgroundRead {
-		return store.NewBackgroundView()
+		return store.NewPacedView(scheduling.AwaitedWork)
 	}
 	return store.NewView()
 }

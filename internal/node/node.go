@@ -74,6 +74,7 @@ type Node struct {
 	calls     *callserver.Server
 	callStats *callstats.NodeStats
 	delay     scheduling.DelayMeter
+	budget    *scheduling.Budget
 	control   *control.Controller
 	moves     *move.Service
 	backups   backupServices
@@ -278,7 +279,17 @@ func (n *Node) openCrashLog() *crashlog.Log {
 }
 
 func (n *Node) openHost() (err error) {
+	processDelay := &n.delay
+	n.runInBackground(processDelay.Run)
+	n.callStats = callstats.NewNode(callstats.Config{
+		GetMap: n.maps.Current, ProcessDelay: processDelay, Logger: n.config.Logger,
+	})
+	n.runInBackground(n.callStats.LogSlowCalls)
+	n.budget = scheduling.NewBudget(scheduling.BudgetConfig{
+		Loop: n.loop, MeasureExcessDelay: n.callStats.NewExcessDelayMeter().MeasureExcessDelay,
+	})
 	n.engine = storage.NewEngine(storage.EngineConfig{
+		Budget:    n.budget,
 		Loop:      n.loop,
 		FS:        n.config.FS,
 		CacheSize: n.config.CacheSizeBytes,
@@ -292,15 +303,8 @@ func (n *Node) openHost() (err error) {
 	}
 	n.disk = diskspace.NewMonitor(n.directory, n.config.DiskReserveBytes, n.config.Logger)
 	peers := gossip.NewPeerTable()
-	processDelay := &n.delay
-	n.runInBackground(processDelay.Run)
-	n.callStats = callstats.NewNode(callstats.Config{
-		GetMap: n.maps.Current, ProcessDelay: processDelay, Logger: n.config.Logger,
-	})
-	n.runInBackground(n.callStats.LogSlowCalls)
 	n.shipping = shipping.NewService(shipping.Config{
-		FS: n.config.FS, Dialer: n.dialer, BytesPerSecond: n.config.SnapshotBytesPerSecond,
-		GetMachine: n.config.Load.Report, GetQueueDelay: n.callStats.QueueDelay,
+		FS: n.config.FS, Dialer: n.dialer, BytesPerSecond: n.config.SnapshotBytesPerSecond, Budget: n.budget,
 	})
 	n.runOnExit(n.shipping.Close)
 	shared := replica.NodeConfig{

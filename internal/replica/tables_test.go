@@ -8,6 +8,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 	"github.com/vokara/cellindex/internal/storage"
@@ -15,7 +16,7 @@ import (
 
 // stageTable returns a table that sets key to "ingested".
 func stageTable(t *testing.T, leader *node, key string) kv.Table {
-	encoder := leader.Store().NewTableEncoder(1)
+	encoder := leader.Store().NewTableEncoder(scheduling.MoveWork)
 	var sets kv.Batch
 	sets.Set([]byte(key), []byte("ingested"))
 	require.NoError(t, encoder.AddKeys(sets))

@@ -20,6 +20,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 // stagedFilePrefix starts the name of an incomplete table in a checkpoint, which has no subdirectories.
@@ -52,7 +53,7 @@ func (s *Store) getCheckpointsDirectory() string {
 // applied before the call. The caller must close it before the store.
 func (s *Store) NewCheckpoint() (*Checkpoint, error) {
 	c := &Checkpoint{
-		Snapshot:  Snapshot{View: &View{store: s, pacer: s.engine.newBackgroundPacer()}},
+		Snapshot:  Snapshot{View: &View{store: s, pacer: s.Budget().NewPacer(scheduling.MaintenanceWork)}},
 		directory: s.engine.config.FS.PathJoin(s.getCheckpointsDirectory(), rand.Text()),
 	}
 	if err := c.create(); err != nil {
@@ -116,7 +117,11 @@ func (c *Checkpoint) FileNames() []string { return c.fileNames }
 
 // OpenFile opens one of FileNames for reading.
 func (c *Checkpoint) OpenFile(name string) (vfs.File, error) {
-	return c.store.engine.config.FS.Open(c.getPath(name), vfs.SequentialReadsOption)
+	file, err := c.store.engine.config.FS.Open(c.getPath(name), vfs.SequentialReadsOption)
+	if err != nil {
+		return nil, err
+	}
+	return pacedSourceFile{file, c.store.Budget()}, nil
 }
 
 func (c *Checkpoint) getPath(name string) string {
@@ -128,7 +133,7 @@ func (c *Checkpoint) VerifyTables(ctx context.Context) error {
 	verifiers := fileVerifiers{}
 	for _, name := range c.fileNames {
 		if isTablePath(name) {
-			verifiers[c.getPath(name)] = c.store.verifyTable
+			verifiers[c.getPath(name)] = c.store.scrubTable
 		}
 	}
 	return c.store.verifyListedFiles(ctx, func() (fileVerifiers, error) { return verifiers, nil }, nil)
@@ -151,7 +156,7 @@ func (c *Checkpoint) DescribeFile(name string) (CheckpointFile, error) {
 	if err != nil || !isTablePath(name) {
 		return described, err
 	}
-	if err := c.store.verifyTable(file); err != nil {
+	if err := c.store.scrubTable(file); err != nil {
 		return CheckpointFile{}, fmt.Errorf("verify %s: %w", name, classifyError(err))
 	}
 	c.store.tableChecksums.add(described)

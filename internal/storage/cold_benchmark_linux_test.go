@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const coldTableCount, keysPerColdTable = 16, 350_000
@@ -70,7 +71,7 @@ func createColdStore(b *testing.B, engine *Engine, directory string) {
 	require.NoError(b, err)
 	value := make([]byte, 64)
 	for tableIndex := range coldTableCount {
-		encoder := store.NewTableEncoder(1)
+		encoder := store.NewTableEncoder(scheduling.MoveWork)
 		for offset := range keysPerColdTable {
 			_, _ = cryptorand.Read(value)
 			require.NoError(b, encoder.AddKey(makeColdKey(tableIndex*keysPerColdTable+offset), value))

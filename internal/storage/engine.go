@@ -38,6 +38,8 @@ type EngineConfig struct {
 	FS vfs.FS
 	// Loop, unless it is nil, is told before a read or Apply waits for the disk.
 	Loop *scheduling.Loop
+	// Budget paces flushes, compactions and long scans. Engine.Close closes it.
+	Budget *scheduling.Budget
 	// Crashes may be nil.
 	Crashes *crashlog.Log
 	// CacheSize is the size in bytes of all caches and memtables.
@@ -53,7 +55,6 @@ type Engine struct {
 	blocks      *pebble.Cache
 	files       *pebble.FileCache
 	compactions *compactionPool
-	idle        scheduling.IdleWaiter
 	warmup      *warmup
 	memtables   memtableBudget
 	// preloadSlot lets one store at a time run PreloadMetadata.
@@ -68,11 +69,13 @@ type Engine struct {
 func NewEngine(config EngineConfig) *Engine {
 	config.FS, config.Logger = cmp.Or(config.FS, vfs.Default), cmp.Or(config.Logger, slog.Default())
 	config.CacheSize = cmp.Or(config.CacheSize, defaultCacheSize)
+	if config.Budget == nil {
+		config.Budget = scheduling.NewBudget(scheduling.BudgetConfig{Loop: config.Loop})
+	}
 	rowCacheSize, rangeCacheSize := config.CacheSize/rowCacheDivisor, config.CacheSize/rangeCacheDivisor
 	return &Engine{
 		config:      config,
 		memtables:   memtableBudget{cacheSize: config.CacheSize},
-		idle:        scheduling.IdleWaiter{Loop: config.Loop},
 		rows:        rowcache.New(rowCacheSize),
 		ranges:      rangecache.New(rangeCacheSize / 2), // The garbage collector needs as much again.
 		blocks:      newBlockCache(config.CacheSize - rowCacheSize - rangeCacheSize),
@@ -95,7 +98,7 @@ func (e *Engine) WarmPageCache(ctx context.Context) { e.warmup.fetchTables(ctx) 
 
 // Close releases the caches. Close every store first.
 func (e *Engine) Close() {
-	e.idle.Close()
+	e.config.Budget.Close()
 	e.files.Unref()
 	e.blocks.Unref()
 	e.rows.Close()

@@ -11,6 +11,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/kv/kvtest"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage/faultfs"
 	"github.com/vokara/cellindex/internal/storage/rangecache"
 )
@@ -65,7 +66,7 @@ func TestIngestionIntoACachedRangeIsVisibleOnlyToLaterViews(t *testing.T) {
 	}
 	var expected, ingestion kv.Batch
 	expected.Set(bounds.Start, []byte("ingested"))
-	encoder := store.NewTableEncoder(1)
+	encoder := store.NewTableEncoder(scheduling.MoveWork)
 	require.NoError(t, errors.Join(encoder.AddKeys(expected), encoder.Close()))
 	table, err := store.Tables().Write(t.Context(), encoder.TakeOutput())
 	require.NoError(t, err)

@@ -32,6 +32,8 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 // releaseFreeMemory returns the free pages of the heap to the kernel, also those between allocated blocks.
@@ -41,7 +43,7 @@ func releaseFreeMemory() { C.trim_heap() }
 // the cache can use each page at once. Populating a page does not change it, and fails if it has been unmapped.
 func (e *Engine) populateHeap(ctx context.Context, size int64) {
 	const chunkSize = 64 << 10
-	pacer := e.newBackgroundPacer()
+	pacer := e.config.Budget.NewPacer(scheduling.MaintenanceWork)
 	var chunks []unsafe.Pointer
 	for ; size > 0 && ctx.Err() == nil; size -= chunkSize {
 		chunks = append(chunks, C.malloc(chunkSize))
@@ -50,7 +52,7 @@ func (e *Engine) populateHeap(ctx context.Context, size int64) {
 	for _, chunk := range chunks {
 		C.free(chunk)
 	}
-	pacer = e.newIdlePacer()
+	pacer = e.config.Budget.NewPacer(scheduling.OptionalWork)
 	pageMask := uintptr(os.Getpagesize() - 1)
 	for i := 0; i < len(chunks) && ctx.Err() == nil; i++ {
 		start := uintptr(chunks[i])

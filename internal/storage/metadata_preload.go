@@ -28,7 +28,7 @@ func (s *Store) PreloadMetadata(ctx context.Context) {
 	if err != nil {
 		return
 	}
-	pacer, buffer := s.engine.newIdlePacer(), make([]byte, preloadChunkSize)
+	pacer, buffer := s.Budget().NewPacer(scheduling.OptionalWork), make([]byte, preloadChunkSize)
 	for _, table := range slices.Concat(levels...) {
 		if ctx.Err() != nil || s.engine.blocks.Size() >= s.engine.blocks.MaxSize()/2 {
 			return

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bufio"
+	"context"
 	"errors"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -19,32 +20,26 @@ const (
 	flushCategory vfs.DiskWriteCategory = "pebble-memtable-flush"
 )
 
-// NewBackgroundView is NewView for long scans that no call waits for. Its
-// iterators yield the processor to other work.
-func (s *Store) NewBackgroundView() *View {
+// Budget returns the budget of the node's background work.
+func (s *Store) Budget() *scheduling.Budget { return s.engine.config.Budget }
+
+// NewBackgroundView is NewPacedView for scheduling.MaintenanceWork.
+func (s *Store) NewBackgroundView() *View { return s.NewPacedView(scheduling.MaintenanceWork) }
+
+// NewPacedView is NewView for long scans. Its iterators are charged to class, and yield the processor to other work.
+func (s *Store) NewPacedView(class scheduling.WorkClass) *View {
 	view := s.NewView()
-	view.pacer = s.engine.newBackgroundPacer()
+	view.pacer = s.Budget().NewPacer(class)
 	return view
 }
 
-// newBackgroundPacer returns a pacer for work that no call waits for. It is valid until e is closed.
-func (e *Engine) newBackgroundPacer() *scheduling.Pacer {
-	return scheduling.NewPacer(&e.idle, func() float64 { return 0 })
-}
-
-// newIdlePacer is newBackgroundPacer for work that only prepares caches.
-func (e *Engine) newIdlePacer() *scheduling.Pacer {
-	return scheduling.NewIdlePacer(&e.idle)
-}
-
-// NewPacedReader returns a reader of v whose iterators yield the processor to other
-// work, with the urgency of a scheduling.Pacer. It is valid until v is closed.
-func (v *View) NewPacedReader(urgency float64) kv.Reader {
+// NewPacedReader returns a reader of v whose iterators are like those of NewPacedView. It is valid until v is closed.
+func (v *View) NewPacedReader(class scheduling.WorkClass) kv.Reader {
 	if v.iterator == nil && v.err == nil {
 		v.iterator, v.err = v.openIterator(v.store.newLookupOptions())
 	}
 	paced := *v
-	paced.pacer = scheduling.NewPacer(&v.store.engine.idle, func() float64 { return urgency })
+	paced.pacer = v.store.Budget().NewPacer(class)
 	// The copy must retain no iterator of its own, which Close would miss.
 	paced.filter, paced.idleIterator = nil, nil
 	return &paced
@@ -69,6 +64,27 @@ func (i *pacedIterator) Next() bool {
 	return i.Iterator.Next()
 }
 
+// pacedSourceFile charges the bytes that are read from it to scheduling.MaintenanceWork.
+type pacedSourceFile struct {
+	vfs.File
+	budget *scheduling.Budget
+}
+
+func (f pacedSourceFile) waitForBudget(size int) {
+	// The wait is short, and the context never ends.
+	_ = f.budget.WaitForWork(context.Background(), scheduling.MaintenanceWork, scheduling.EstimateCopyTime(size))
+}
+
+func (f pacedSourceFile) Read(buffer []byte) (int, error) {
+	f.waitForBudget(len(buffer))
+	return f.File.Read(buffer)
+}
+
+func (f pacedSourceFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.waitForBudget(len(buffer))
+	return f.File.ReadAt(buffer, offset)
+}
+
 // pacedFile is a table that a flush or compaction writes. Pebble builds the next
 // block only after the previous one is written, so pacing the writes paces the work.
 type pacedFile struct {
@@ -79,7 +95,11 @@ type pacedFile struct {
 }
 
 func (s *Store) newPacedFile(file vfs.File, category vfs.DiskWriteCategory) *pacedFile {
-	pacer := scheduling.NewPacer(&s.engine.idle, func() float64 { return s.getTableUrgency(category) })
+	class := scheduling.CompactionWork
+	if category == flushCategory {
+		class = scheduling.FlushWork
+	}
+	pacer := s.Budget().NewUrgentPacer(class, func() float64 { return s.getTableUrgency(category) })
 	return &pacedFile{file, s.health, bufio.NewWriterSize(file, tableBufferSize), pacer}
 }
 

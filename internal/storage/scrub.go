@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"golang.org/x/time/rate"
 
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage/scrubio"
 )
 
@@ -83,7 +84,7 @@ func (s *Store) listTables() (fileVerifiers, error) {
 	levels, err := s.db.SSTables()
 	verifiers := fileVerifiers{}
 	for _, table := range slices.Concat(levels...) {
-		verifiers[s.getTablePath(table)] = s.verifyTable
+		verifiers[s.getTablePath(table)] = s.scrubTable
 	}
 	return verifiers, err
 }
@@ -103,12 +104,16 @@ func (s *Store) verifyCachedTable(path string) error {
 		return err
 	}
 	defer file.Close()
-	return s.verifyTable(file)
+	return s.verifyTable(file, scheduling.AwaitedWork)
+}
+
+func (s *Store) scrubTable(file sstable.ReadableFile) error {
+	return s.verifyTable(file, scheduling.MaintenanceWork)
 }
 
 // verifyTable avoids Reader.ValidateBlockChecksums, which omits value blocks and
 // decompresses all others.
-func (s *Store) verifyTable(file sstable.ReadableFile) error {
+func (s *Store) verifyTable(file sstable.ReadableFile, class scheduling.WorkClass) error {
 	reader, err := s.newTableReader(file)
 	if err != nil {
 		return err
@@ -128,7 +133,7 @@ func (s *Store) verifyTable(file sstable.ReadableFile) error {
 	}
 	handles = append(append(handles, layout.RangeDel, layout.RangeKey, layout.BlobReferenceIndex), layout.ValueBlock...)
 	var buffer []byte
-	pacer := s.engine.newBackgroundPacer()
+	pacer := s.Budget().NewPacer(class)
 	for _, handle := range handles {
 		if handle.Length == 0 {
 			continue

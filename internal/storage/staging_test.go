@@ -16,12 +16,13 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/kv/kvtest"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage/faultfs"
 )
 
 // encodeTable returns a table of the keys [first, end) with one value.
 func encodeTable(t *testing.T, store *Store, first, end int, value string) []byte {
-	encoder := store.NewTableEncoder(1)
+	encoder := store.NewTableEncoder(scheduling.MoveWork)
 	var sets kv.Batch
 	for number := first; number < end; number++ {
 		sets.Set(makeKey(number), []byte(value))

@@ -22,10 +22,9 @@ type TableEncoder struct {
 	keyCount int
 }
 
-// NewTableEncoder returns an encoder that the caller must close. It yields the processor
-// to other work, with the urgency of a scheduling.Pacer.
-func (s *Store) NewTableEncoder(urgency float64) *TableEncoder {
-	e := &TableEncoder{pacer: scheduling.NewPacer(&s.engine.idle, func() float64 { return urgency })}
+// NewTableEncoder returns an encoder that the caller must close. Its work is charged to class.
+func (s *Store) NewTableEncoder(class scheduling.WorkClass) *TableEncoder {
+	e := &TableEncoder{pacer: s.Budget().NewPacer(class)}
 	e.writer = sstable.NewWriter(&e.output, s.options.MakeWriterOptions(len(s.options.Levels)-1, s.db.TableFormat()))
 	return e
 }

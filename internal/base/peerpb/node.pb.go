@@ -151,6 +151,8 @@ type NodeReport struct {
 	Process  *ProcessReport   `protobuf:"bytes,9,opt,name=process,proto3" json:"process,omitempty"`
 	// Absent if the node does not measure its machine.
 	Machine *MachineReport `protobuf:"bytes,30,opt,name=machine,proto3" json:"machine,omitempty"`
+	// The time that the calls of the node lose to load.
+	ExcessDelayNanoseconds int64 `protobuf:"varint,31,opt,name=excess_delay_nanoseconds,json=excessDelayNanoseconds,proto3" json:"excess_delay_nanoseconds,omitempty"`
 	// The CurrentProtocol of the node's build.
 	ProtocolVersion uint32 `protobuf:"varint,10,opt,name=protocol_version,json=protocolVersion,proto3" json:"protocol_version,omitempty"`
 	// Where Prometheus and browsers reach the node. Empty if it serves no HTTP.
@@ -280,6 +282,13 @@ func (x *NodeReport) GetMachine() *MachineReport {
 		return x.Machine
 	}
 	return nil
+}
+
+func (x *NodeReport) GetExcessDelayNanoseconds() int64 {
+	if x != nil {
+		return x.ExcessDelayNanoseconds
+	}
+	return 0
 }
 
 func (x *NodeReport) GetProtocolVersion() uint32 {
@@ -2290,7 +2299,7 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\x1finternal/base/peerpb/node.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a!internal/base/peerpb/backup.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a\"internal/base/peerpb/replica.proto\"w\n" +
 	"\x14GetNodeReportRequest\x12#\n" +
 	"\rinclude_calls\x18\x01 \x01(\bR\fincludeCalls\x12:\n" +
-	"\x19include_initial_placement\x18\x14 \x01(\bR\x17includeInitialPlacement\"\xd5\x06\n" +
+	"\x19include_initial_placement\x18\x14 \x01(\bR\x17includeInitialPlacement\"\x8f\a\n" +
 	"\n" +
 	"NodeReport\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -2304,7 +2313,8 @@ const file_internal_base_peerpb_node_proto_rawDesc = "" +
 	"\fdisk_failure\x18\v \x01(\tR\vdiskFailure\x12<\n" +
 	"\breplicas\x18\b \x03(\v2 .cellindex.peer.v1.ReplicaReportR\breplicas\x12:\n" +
 	"\aprocess\x18\t \x01(\v2 .cellindex.peer.v1.ProcessReportR\aprocess\x12:\n" +
-	"\amachine\x18\x1e \x01(\v2 .cellindex.peer.v1.MachineReportR\amachine\x12)\n" +
+	"\amachine\x18\x1e \x01(\v2 .cellindex.peer.v1.MachineReportR\amachine\x128\n" +
+	"\x18excess_delay_nanoseconds\x18\x1f \x01(\x03R\x16excessDelayNanoseconds\x12)\n" +
 	"\x10protocol_version\x18\n" +
 	" \x01(\rR\x0fprotocolVersion\x12!\n" +
 	"\fhttp_address\x18( \x01(\tR\vhttpAddress\x123\n" +

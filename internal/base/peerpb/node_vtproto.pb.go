@@ -55,6 +55,7 @@ func (m *NodeReport) CloneVT() *NodeReport {
 	r.DiskFailure = m.DiskFailure
 	r.Process = m.Process.CloneVT()
 	r.Machine = m.Machine.CloneVT()
+	r.ExcessDelayNanoseconds = m.ExcessDelayNanoseconds
 	r.ProtocolVersion = m.ProtocolVersion
 	r.HttpAddress = m.HttpAddress
 	r.Calls = m.Calls.CloneVT()
@@ -920,6 +921,9 @@ func (this *NodeReport) EqualVT(that *NodeReport) bool {
 		return false
 	}
 	if !this.Machine.EqualVT(that.Machine) {
+		return false
+	}
+	if this.ExcessDelayNanoseconds != that.ExcessDelayNanoseconds {
 		return false
 	}
 	if this.HttpAddress != that.HttpAddress {
@@ -2207,6 +2211,13 @@ func (m *NodeReport) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x2
 		i--
 		dAtA[i] = 0xc2
+	}
+	if m.ExcessDelayNanoseconds != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ExcessDelayNanoseconds))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf8
 	}
 	if m.Machine != nil {
 		size, err := m.Machine.MarshalToSizedBufferVT(dAtA[:i])
@@ -4309,6 +4320,9 @@ func (m *NodeReport) SizeVT() (n int) {
 		l = m.Machine.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ExcessDelayNanoseconds != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ExcessDelayNanoseconds))
+	}
 	l = len(m.HttpAddress)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5600,6 +5614,25 @@ func (m *NodeReport) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 31:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ExcessDelayNanoseconds", wireType)
+			}
+			m.ExcessDelayNanoseconds = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ExcessDelayNanoseconds |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HttpAddress", wireType)

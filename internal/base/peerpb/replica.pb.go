@@ -1095,10 +1095,12 @@ type SnapshotHeader struct {
 	// The sender's term.
 	Term uint64 `protobuf:"varint,4,opt,name=term,proto3" json:"term,omitempty"`
 	// The last entry that the copy includes.
-	Index         uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
-	LogTerm       uint64 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Index   uint64 `protobuf:"varint,5,opt,name=index,proto3" json:"index,omitempty"`
+	LogTerm uint64 `protobuf:"varint,6,opt,name=log_term,json=logTerm,proto3" json:"log_term,omitempty"`
+	// The cell has all its voters without the recipient, so the copy is no repair.
+	IsFullyReplicated bool `protobuf:"varint,7,opt,name=is_fully_replicated,json=isFullyReplicated,proto3" json:"is_fully_replicated,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *SnapshotHeader) Reset() {
@@ -1171,6 +1173,13 @@ func (x *SnapshotHeader) GetLogTerm() uint64 {
 		return x.LogTerm
 	}
 	return 0
+}
+
+func (x *SnapshotHeader) GetIsFullyReplicated() bool {
+	if x != nil {
+		return x.IsFullyReplicated
+	}
+	return false
 }
 
 // ReplicaStatus is a running replica's view of itself and its cell.
@@ -1811,14 +1820,15 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\vSystemEntry\x127\n" +
 	"\x04cell\x18\x01 \x01(\v2!.cellindex.peer.v1.CellDescriptorH\x00R\x04cell\x12'\n" +
 	"\x0ecompute_digest\x18\x02 \x01(\bH\x00R\rcomputeDigestB\b\n" +
-	"\x06action\"\xb0\x01\n" +
+	"\x06action\"\xe0\x01\n" +
 	"\x0eSnapshotHeader\x125\n" +
 	"\x04cell\x18\x01 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12\x12\n" +
 	"\x04from\x18\x02 \x01(\x04R\x04from\x12\x0e\n" +
 	"\x02to\x18\x03 \x01(\x04R\x02to\x12\x12\n" +
 	"\x04term\x18\x04 \x01(\x04R\x04term\x12\x14\n" +
 	"\x05index\x18\x05 \x01(\x04R\x05index\x12\x19\n" +
-	"\blog_term\x18\x06 \x01(\x04R\alogTerm\"\xbf\x05\n" +
+	"\blog_term\x18\x06 \x01(\x04R\alogTerm\x12.\n" +
+	"\x13is_fully_replicated\x18\a \x01(\bR\x11isFullyReplicated\"\xbf\x05\n" +
 	"\rReplicaStatus\x125\n" +
 	"\x04cell\x18\x01 \x01(\v2!.cellindex.peer.v1.CellDescriptorR\x04cell\x12\x1d\n" +
 	"\n" +

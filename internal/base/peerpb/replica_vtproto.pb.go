@@ -261,6 +261,7 @@ func (m *SnapshotHeader) CloneVT() *SnapshotHeader {
 	r.Term = m.Term
 	r.Index = m.Index
 	r.LogTerm = m.LogTerm
+	r.IsFullyReplicated = m.IsFullyReplicated
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -814,6 +815,9 @@ func (this *SnapshotHeader) EqualVT(that *SnapshotHeader) bool {
 		return false
 	}
 	if this.LogTerm != that.LogTerm {
+		return false
+	}
+	if this.IsFullyReplicated != that.IsFullyReplicated {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1754,6 +1758,16 @@ func (m *SnapshotHeader) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFullyReplicated {
+		i--
+		if m.IsFullyReplicated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.LogTerm != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LogTerm))
 		i--
@@ -2545,6 +2559,9 @@ func (m *SnapshotHeader) SizeVT() (n int) {
 	}
 	if m.LogTerm != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LogTerm))
+	}
+	if m.IsFullyReplicated {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4477,6 +4494,26 @@ func (m *SnapshotHeader) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFullyReplicated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFullyReplicated = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -2,7 +2,7 @@
 //
 // A Loop runs the request path, as short tasks on as few threads as possible. Long-running
 // goroutines get a lower priority. The Go scheduler has no priorities, and preempts a
-// goroutine only after 10 ms, so they yield voluntarily through a Pacer.
+// goroutine only after 10 ms, so they yield voluntarily through a Pacer. They share the node's Budget.
 //
 // journal/event-loops.md and journal/tail-latency.md have the measurements.
 package scheduling

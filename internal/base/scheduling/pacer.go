@@ -1,74 +1,77 @@
 package scheduling
 
-import (
-	"math"
-	"time"
-)
+import "time"
 
 const (
-	// The share of a core grows geometrically with the urgency, from minShare to maxShare.
-	minShare = 0.2
-	maxShare = 0.8
-	// idleUrgency leaves 99% of a saturated core to other work.
-	idleUrgency = -3
-
 	minSliceDuration = 250 * time.Microsecond
 	maxSliceDuration = 10 * time.Millisecond
-	// A shorter yield shows that nothing else was ready to run.
-	idleYieldDuration = 30 * time.Microsecond
+	// A step beyond maxStepDuration has waited: for a processor, a disk, a peer or another Pacer.
+	// It counts as waitingStepCost.
+	maxStepDuration = 500 * time.Microsecond
+	waitingStepCost = 50 * time.Microsecond
 )
 
-// Pacer runs background work in the time that other goroutines leave unused. On
-// a saturated node the work keeps between a fifth and four fifths of a core. A
-// Pacer is not safe for concurrent use.
+// Pacer charges the computation of one goroutine to a Budget. It also divides that into short slices, between
+// which other goroutines run. A Pacer is not safe for concurrent use.
 type Pacer struct {
-	// yield reports false, without waiting, if there is no work to yield to.
-	yield        func() bool
-	getUrgency   func() float64
-	sliceEndTime time.Time
+	budget     *Budget
+	class      WorkClass
+	getUrgency func() float64
+	// yield returns at once if there is no work to yield to.
+	yield func()
+
+	stepStartTime time.Time
+	// The slice ends once sliceWork reaches sliceDuration.
+	sliceWork, sliceDuration time.Duration
 }
 
-// NewPacer returns a pacer whose first slice starts now. The urgency is 0 for work
-// that can wait, and 1 or more for work that has fallen behind.
-func NewPacer(idle *IdleWaiter, getUrgency func() float64) *Pacer {
+// NewPacer returns a pacer whose first slice starts now.
+func (b *Budget) NewPacer(class WorkClass) *Pacer {
+	return b.NewUrgentPacer(class, func() float64 { return 0 })
+}
+
+// NewUrgentPacer is NewPacer for work that can fall behind. Its guaranteed share grows with
+// the urgency, from that of class at 0 to four fifths of a core at 1 or more.
+func (b *Budget) NewUrgentPacer(class WorkClass, getUrgency func() float64) *Pacer {
 	var processors ProcessorGauge
-	yield := func() bool {
-		if activeCount, processorCount := processors.Read(); activeCount < processorCount {
-			return false
+	yield := func() {
+		// An idle processor is not an idle core: a virtual machine may share its cores with others.
+		if class == OptionalWork && b.idle.yieldToLoop() {
+			return
 		}
-		idle.Wait()
-		return true
+		if activeCount, processorCount := processors.Read(); activeCount >= processorCount {
+			b.idle.Wait()
+		}
 	}
-	return &Pacer{yield: yield, getUrgency: getUrgency, sliceEndTime: time.Now().Add(minSliceDuration)}
-}
-
-// NewIdlePacer returns a pacer for optional work, which yields to a busy idle.Loop even if a processor
-// is idle. An idle processor is not an idle core: a virtual machine may share its cores with others.
-func NewIdlePacer(idle *IdleWaiter) *Pacer {
-	pacer := NewPacer(idle, func() float64 { return idleUrgency })
-	yieldProcessor := pacer.yield
-	pacer.yield = func() bool { return idle.yieldToLoop() || yieldProcessor() }
-	return pacer
+	return &Pacer{
+		budget: b, class: class, getUrgency: getUrgency, yield: yield,
+		stepStartTime: time.Now(), sliceDuration: minSliceDuration,
+	}
 }
 
 // YieldIfDue yields if the current slice has ended. Call it about every 100 µs of
 // work, and never with a mutex that other work needs.
 func (p *Pacer) YieldIfDue() {
-	startTime := time.Now()
-	if startTime.Before(p.sliceEndTime) {
-		return
+	step := time.Since(p.stepStartTime)
+	p.stepStartTime = p.stepStartTime.Add(step)
+	if step > maxStepDuration {
+		step = waitingStepCost
 	}
-	share := minShare * math.Pow(maxShare/minShare, min(p.getUrgency(), 1))
-	yieldToSliceRatio := 1/share - 1
-	p.yieldWhileBusy(startTime.Add(time.Duration(float64(minSliceDuration) * yieldToSliceRatio)))
-	sliceDuration := time.Duration(float64(time.Since(startTime)) / yieldToSliceRatio)
-	p.sliceEndTime = time.Now().Add(min(max(sliceDuration, minSliceDuration), maxSliceDuration))
+	if p.sliceWork += step; p.sliceWork >= p.sliceDuration {
+		p.endSlice(p.stepStartTime)
+	}
 }
 
-func (p *Pacer) yieldWhileBusy(deadline time.Time) {
-	for startTime := time.Now(); startTime.Before(deadline); startTime = time.Now() {
-		if !p.yield() || time.Since(startTime) < idleYieldDuration {
-			return
-		}
+func (p *Pacer) endSlice(now time.Time) {
+	delay, share := p.budget.chargeWork(p.class, p.getUrgency(), now, p.sliceWork)
+	if delay > 0 {
+		time.Sleep(delay)
+	} else {
+		p.yield()
 	}
+	p.stepStartTime, p.sliceWork = time.Now(), 0
+	// The next slice is to the unplanned wait as share is to the rest, so a long run queue does not lower the share.
+	unplannedWait, share := p.stepStartTime.Sub(now)-delay, min(share, urgentShare)
+	p.sliceDuration = time.Duration(float64(unplannedWait) * share / (1 - share))
+	p.sliceDuration = min(max(p.sliceDuration, minSliceDuration), maxSliceDuration)
 }

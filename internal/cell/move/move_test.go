@@ -14,6 +14,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -164,7 +165,7 @@ func (r *region) replaceInValues(table []byte, original, replacement string) []b
 	iterator, err := reader.NewIter(sstable.NoTransforms, nil, nil, sstable.AssertNoBlobHandles)
 	require.NoError(r.t, err)
 	defer iterator.Close()
-	encoder := r.cells[1].WaitForLeader().Store().NewTableEncoder(1)
+	encoder := r.cells[1].WaitForLeader().Store().NewTableEncoder(scheduling.MoveWork)
 	var sets kv.Batch
 	for pair := iterator.First(); pair != nil; pair = iterator.Next() {
 		sets.Set(pair.K.UserKey, bytes.ReplaceAll(pair.InPlaceValue(), []byte(original), []byte(replacement)))

@@ -25,7 +25,6 @@ type CellStats struct {
 func (c *CellStats) RecordCall(request *cellindexv1.Request, arrivalTime, startTime time.Time) {
 	queued, executed := startTime.Sub(arrivalTime), time.Since(startTime)
 	c.Queue.Add(queued)
-	c.node.queueDelay.recordWait(queued)
 	phase, histogram := "read", &c.Read
 	if request.IsMutation() {
 		phase, histogram = "commit", &c.Commit

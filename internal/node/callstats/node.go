@@ -29,10 +29,9 @@ type Config struct {
 
 // NodeStats holds the statistics of one node.
 type NodeStats struct {
-	config     Config
-	cells      concurrent.Map[routing.CellID, *CellStats]
-	slowCalls  slowCallLog
-	queueDelay queueDelay
+	config    Config
+	cells     concurrent.Map[routing.CellID, *CellStats]
+	slowCalls slowCallLog
 
 	// mutex guards unreachableNodes and serializes additions to cells.
 	mutex sync.Mutex

@@ -20,6 +20,8 @@ var nodeMetrics = []definition[*peerpb.NodeReport]{
 		func(r *peerpb.NodeReport) float64 { return float64(r.Disk.GetArchivedReplicaCount()) }},
 	{"node_cpu_utilization_ratio", "Share of the node's cores that was not idle in the last second.",
 		func(r *peerpb.NodeReport) float64 { return r.Machine.GetUtilization() }},
+	{"node_excess_delay_seconds", "Time that calls lose to load, which slows the node's background work.",
+		func(r *peerpb.NodeReport) float64 { return float64(r.ExcessDelayNanoseconds) / 1e9 }},
 	{"node_routing_map_sequence", "Sequence number of the node's routing map.",
 		func(r *peerpb.NodeReport) float64 { return float64(r.RoutingMapVersion.GetSequence()) }},
 }

@@ -99,6 +99,7 @@ func (i *instance) sendForLeader(
 	defer checkpoint.Close()
 	ordered := request.Header
 	header := &peerpb.SnapshotHeader{From: ordered.GetFrom(), To: ordered.GetTo(), Term: ordered.GetTerm()}
+	header.IsFullyReplicated = ordered.GetIsFullyReplicated()
 	header.Index, header.LogTerm = checkpoint.Applied()
 	if header.Cell, err = replica.ReadDescriptor(checkpoint); err != nil {
 		return err

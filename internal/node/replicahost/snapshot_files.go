@@ -10,12 +10,20 @@ import (
 	"google.golang.org/grpc/status"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/shipping"
 )
 
 // concurrentFileCount keeps the network busy while one file is synced and verified.
 const concurrentFileCount = 2
+
+func getWorkClass(header *peerpb.SnapshotHeader) scheduling.WorkClass {
+	if header.GetIsFullyReplicated() {
+		return scheduling.MaintenanceWork
+	}
+	return scheduling.RepairWork
+}
 
 // shareFiles lists the checkpoint's files in offer, and lets the receiver fetch them until release is called.
 func (s *snapshotSender) shareFiles(
@@ -35,7 +43,10 @@ func (s *snapshotSender) shareFiles(
 		}
 		offer.Files.Files = append(offer.Files.Files, &peerpb.SnapshotFiles_File{Name: name, Size: info.Size()})
 	}
-	share := shipping.Share{Directory: checkpoint.Directory(), BypassPageCache: true, ObserveRead: s.observeRead}
+	share := shipping.Share{
+		Directory: checkpoint.Directory(), BypassPageCache: true,
+		Class: getWorkClass(offer.Header), ObserveRead: s.observeRead,
+	}
 	return s.source.host.config.Shipping.Share(offer.Files.Share, share), nil
 }
 
@@ -67,7 +78,7 @@ func (i *instance) receiveFiles(
 		incoming, err = store.ReceiveCheckpoint(header.Term, source.StoreId, names)
 	})
 	if err == nil {
-		err = i.fetchFiles(ctx, source, incoming)
+		err = i.fetchFiles(ctx, source, incoming, getWorkClass(header))
 	}
 	if err == nil {
 		err = i.replica.InstallSnapshot(ctx, header, incoming)
@@ -79,7 +90,7 @@ func (i *instance) receiveFiles(
 }
 
 func (i *instance) fetchFiles(
-	ctx context.Context, source *peerpb.SnapshotFiles, incoming *storage.IncomingCheckpoint,
+	ctx context.Context, source *peerpb.SnapshotFiles, incoming *storage.IncomingCheckpoint, class scheduling.WorkClass,
 ) error {
 	fetches, ctx := errgroup.WithContext(ctx)
 	fetches.SetLimit(concurrentFileCount)
@@ -89,7 +100,7 @@ func (i *instance) fetchFiles(
 				if err := i.checkStoreWritable(); err != nil {
 					return err
 				}
-				shipped := shipping.File{Name: file.Name, Size: file.Size}
+				shipped := shipping.File{Name: file.Name, Size: file.Size, Class: class}
 				return i.host.config.Shipping.Fetch(ctx, source.Address, source.Share, shipped, path)
 			})
 		})

@@ -42,6 +42,7 @@ func (n replicaNetwork) SendSnapshot(
 	if running == nil {
 		return replica.ErrStopped
 	}
+	header.IsFullyReplicated = isFullyReplicated(header, running.replica.Status().Members)
 	sources, err := running.listSnapshotSources(ctx, address, header)
 	var hasProgress atomic.Bool
 	reportProgress := func() { hasProgress.Store(true) }
@@ -57,6 +58,20 @@ func (n replicaNetwork) SendSnapshot(
 		}
 	}
 	return err
+}
+
+// isFullyReplicated reports whether the cell has all its voters without the recipient. An even number lacks one.
+func isFullyReplicated(header *peerpb.SnapshotHeader, members []*peerpb.MemberProgress) bool {
+	voterCount := 0
+	for _, progress := range members {
+		if id := progress.ReplicaId; header.Cell.FindMember(id).IsVoter() {
+			if id == header.To || (!progress.Active && id != header.From) {
+				return false
+			}
+			voterCount++
+		}
+	}
+	return voterCount > 1 && voterCount%2 == 1
 }
 
 // listSnapshotSources returns replica IDs: the source of an interrupted copy, the followers by call

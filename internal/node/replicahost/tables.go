@@ -4,6 +4,7 @@ import (
 	"context"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage/shipping"
 )
 
@@ -12,7 +13,9 @@ func (r *hostedReplica) getTableShareName() string { return "tables/" + r.name.C
 
 // shareTables lets the other members fetch the tables of the replica's log, until the run ends.
 func (i *instance) shareTables() {
-	share := shipping.Share{Directory: i.store.Tables().Directory(), ReportDamage: i.replica.Fail}
+	share := shipping.Share{
+		Directory: i.store.Tables().Directory(), Class: scheduling.AwaitedWork, ReportDamage: i.replica.Fail,
+	}
 	release := i.host.config.Shipping.Share(i.getTableShareName(), share)
 	defer release()
 	<-i.ctx.Done()
@@ -20,6 +23,8 @@ func (i *instance) shareTables() {
 
 // FetchTable implements replica.Network.
 func (n replicaNetwork) FetchTable(ctx context.Context, address string, table kv.Table, path string) error {
-	file := shipping.File{Name: table.FileName(), Size: table.Size, Checksum: table.Checksum}
+	file := shipping.File{
+		Name: table.FileName(), Size: table.Size, Checksum: table.Checksum, Class: scheduling.AwaitedWork,
+	}
 	return n.host.config.Shipping.Fetch(ctx, address, n.getTableShareName(), file, path)
 }

@@ -7,31 +7,29 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
-func TestBandwidthFollowsIdleCoresAndQueueDelay(t *testing.T) {
+func TestBandwidthFollowsTheBudgetUpToItsLimit(t *testing.T) {
+	coreCount := float64(scheduling.GetCoreCount())
 	for name, test := range map[string]struct {
-		machine              *peerpb.MachineReport
-		queueDelay           time.Duration
+		class                scheduling.WorkClass
+		excessDelay          time.Duration
+		limitMiB             int64
 		expectedMiBPerSecond float64
 	}{
-		"unknown":            {nil, 0, 256},
-		"one saturated core": {&peerpb.MachineReport{CoreCount: 1, Utilization: 1}, 0, 32},
-		"one half-idle core": {&peerpb.MachineReport{CoreCount: 1, Utilization: 0.45}, 0, 96},
-		"four busy cores":    {&peerpb.MachineReport{CoreCount: 4, Utilization: 0.8}, 0, 128},
-		"four idle cores":    {&peerpb.MachineReport{CoreCount: 4}, 0, 256},
-		"calls queue":        {&peerpb.MachineReport{CoreCount: 1, Utilization: 1}, 200 * time.Millisecond, 8},
-		"calls time out":     {&peerpb.MachineReport{CoreCount: 1, Utilization: 1}, 5 * time.Second, 2},
+		"idle node":             {scheduling.MoveWork, 0, 0, 256},
+		"move in an overload":   {scheduling.MoveWork, time.Second, 1 << 20, 25.6 * coreCount},
+		"repair in an overload": {scheduling.RepairWork, time.Second, 1 << 20, 51.2 * coreCount},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			limit := newBandwidth(Config{
-				GetMachine:    func() *peerpb.MachineReport { return test.machine },
-				GetQueueDelay: func() time.Duration { return test.queueDelay },
-			})
-			startTime := time.Now()
-			require.NoError(t, limit.waitForBytes(t.Context(), 1<<30))
-			require.InEpsilon(t, test.expectedMiBPerSecond, 1024/time.Since(startTime).Seconds(), 0.01, name)
+			measureDelay := func() time.Duration { return test.excessDelay }
+			budget := scheduling.NewBudget(scheduling.BudgetConfig{MeasureExcessDelay: measureDelay})
+			limit := newBandwidth(Config{BytesPerSecond: test.limitMiB << 20, Budget: budget})
+			const duration = 10 * time.Second
+			size, startTime := int(test.expectedMiBPerSecond*duration.Seconds())<<20, time.Now()
+			require.NoError(t, limit.waitForBytes(t.Context(), test.class, size))
+			require.InEpsilon(t, duration, time.Since(startTime), 0.01, name)
 		})
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/grpc"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 // idleTimeout frees the slot that a silent source holds.
@@ -35,13 +36,13 @@ func (s *Service) Fetch(ctx context.Context, address, share string, file File, p
 	}
 	defer s.fetchSlots.Release(1)
 	request := &peerpb.ReadFileRequest{Share: share, Name: file.Name, Size: file.Size, Checksum: file.Checksum}
-	err := s.resumeFile(ctx, address, request, path)
+	err := s.resumeFile(ctx, address, request, path, file.Class)
 	if errors.Is(err, errChecksumMismatch) {
 		// A power loss can leave any content in the unsynced part of a file.
 		if err := s.fs.Remove(path + PartialSuffix); err != nil {
 			return err
 		}
-		err = s.resumeFile(ctx, address, request, path)
+		err = s.resumeFile(ctx, address, request, path, file.Class)
 	}
 	if err != nil {
 		return fmt.Errorf("fetch file %s from %s: %w", file.Name, address, err)
@@ -49,7 +50,9 @@ func (s *Service) Fetch(ctx context.Context, address, share string, file File, p
 	return nil
 }
 
-func (s *Service) resumeFile(ctx context.Context, address string, request *peerpb.ReadFileRequest, path string) error {
+func (s *Service) resumeFile(
+	ctx context.Context, address string, request *peerpb.ReadFileRequest, path string, class scheduling.WorkClass,
+) error {
 	return completeFile(s.fs, path, func(output *partialFile) error {
 		if err := output.keepContent(request.Size); err != nil {
 			return err
@@ -59,7 +62,7 @@ func (s *Service) resumeFile(ctx context.Context, address string, request *peerp
 		defer cancel(nil)
 		idleTimer := time.AfterFunc(idleTimeout, func() { cancel(errSourceIdle) })
 		defer idleTimer.Stop()
-		if err := s.receiveChunks(ctx, address, request, output, idleTimer); err != nil {
+		if err := s.receiveChunks(ctx, address, request, output, idleTimer, class); err != nil {
 			return cmp.Or(context.Cause(ctx), err)
 		}
 		return nil
@@ -67,7 +70,8 @@ func (s *Service) resumeFile(ctx context.Context, address string, request *peerp
 }
 
 func (s *Service) receiveChunks(
-	ctx context.Context, address string, request *peerpb.ReadFileRequest, output *partialFile, idleTimer *time.Timer,
+	ctx context.Context, address string, request *peerpb.ReadFileRequest,
+	output *partialFile, idleTimer *time.Timer, class scheduling.WorkClass,
 ) error {
 	connection, err := s.pool.Get(address)
 	if err != nil {
@@ -85,7 +89,7 @@ func (s *Service) receiveChunks(
 			return err
 		}
 		idleTimer.Stop()
-		if err := s.incomingBandwidth.waitForBytes(ctx, len(chunk.Data)); err != nil {
+		if err := s.incomingBandwidth.waitForBytes(ctx, class, len(chunk.Data)); err != nil {
 			return err
 		}
 		if err := output.appendData(ctx, chunk.Data); err != nil {

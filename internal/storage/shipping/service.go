@@ -5,19 +5,19 @@
 // later Fetch resumes. Each chunk carries the checksum of the file up to its end,
 // which also verifies what an earlier attempt has stored.
 //
-// Copies leave room for calls: they have their own connections, share one bandwidth
-// limit in each direction, and never queue more than writebackSize of a file at the disk.
+// Copies leave room for calls: they have their own connections, share one bandwidth limit in
+// each direction, are charged to the node's budget, and never queue more than writebackSize of a file at the disk.
 package shipping
 
 import (
 	"hash/crc32"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
@@ -45,6 +45,8 @@ type File struct {
 	Size int64
 	// Checksum is 0 if unknown. The copy then equals what the source has read, which may be damaged.
 	Checksum uint32
+	// Class is charged for receiving the file.
+	Class scheduling.WorkClass
 }
 
 // Config holds the dependencies of a Service.
@@ -53,10 +55,8 @@ type Config struct {
 	Dialer transport.Dialer
 	// BytesPerSecond limits each direction. Zero selects DefaultBytesPerSecond.
 	BytesPerSecond int64
-	// GetMachine returns the current load, which can lower that limit, or nil.
-	GetMachine func() *peerpb.MachineReport
-	// GetQueueDelay returns how long the calls of the node wait, which also lowers it.
-	GetQueueDelay func() time.Duration
+	// Budget, unless it is nil, can lower that limit.
+	Budget *scheduling.Budget
 }
 
 // Service is both ends of the copies of one node. It is safe for concurrent use.

@@ -14,6 +14,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage/scrubio"
 )
 
@@ -23,6 +24,8 @@ type Share struct {
 	// BypassPageCache suits files that were not just written. Caching them would
 	// evict the pages that calls need.
 	BypassPageCache bool
+	// Class is charged for sending the files.
+	Class scheduling.WorkClass
 	// ReportDamage, unless it is nil, gets an error that wraps kv.ErrCorruption when a
 	// file differs from the size or checksum that a receiver expects.
 	ReportDamage func(error)
@@ -103,7 +106,7 @@ func (s *Service) sendFile(
 			continue
 		}
 		data = data[max(request.Offset-offset, 0):]
-		if err := s.outgoingBandwidth.waitForBytes(ctx, len(data)); err != nil {
+		if err := s.outgoingBandwidth.waitForBytes(ctx, share.Class, len(data)); err != nil {
 			return err
 		}
 		if err := stream.Send(&peerpb.FileChunk{Data: data, PrefixChecksum: checksum}); err != nil {

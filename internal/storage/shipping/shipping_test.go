@@ -31,9 +31,8 @@ type fixture struct {
 }
 
 func newFixture(t testing.TB, size int) *fixture {
-	getMachine := func() *peerpb.MachineReport { return nil }
 	f := &fixture{
-		Service:       NewService(Config{FS: vfs.Default, GetMachine: getMachine}),
+		Service:       NewService(Config{FS: vfs.Default}),
 		outputPath:    filepath.Join(t.TempDir(), "copy"),
 		content:       make([]byte, size),
 		damageReports: make(chan error, 1),
@@ -81,7 +80,6 @@ func TestFetchReceivesOnlyWhatAnInterruptedFetchLacks(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*idleTimeout)
 	defer cancel()
 	// A limiter refuses a wait that would pass the deadline, so each attempt gets three chunks.
-	f.incomingBandwidth.maxBytesPerSecond = 1
 	f.incomingBandwidth.limiter = rate.NewLimiter(1, 3*chunkSize)
 	require.Error(t, f.fetchFile(ctx))
 	require.NoFileExists(t, f.outputPath)

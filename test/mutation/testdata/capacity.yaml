@@ -22,3 +22,15 @@ ClientsKeepReservedDescriptors:
   original: if freeCount, _ := l.countFreeSlotsLocked(); freeCount < 0 {
   replacement: if freeCount := 0; freeCount < 0 {
   tests: TestServer_ClosesActiveClientsWhenMoreDescriptorsAreReserved
+
+UrgentCompactionWaitsForTheBudget:
+  package: internal/base/scheduling
+  original: if urgency >= 1 {
+  replacement: if urgency >= 100 {
+  tests: TestBudget_DividesTheTimeThatCallsLeave
+
+RepairHasNoGuarantee:
+  package: internal/node/replicahost
+  original: if header.GetIsFullyReplicated() {
+  replacement: if header != nil {
+  tests: TestOnlyTheCopyOfAMissingVoterIsARepair
