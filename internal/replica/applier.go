@@ -91,7 +91,7 @@ func (a *applier) beginServing(lead *leadership) error {
 func (a *applier) reportAppliedLocked(responses []*raftpb.Message) {
 	for _, response := range responses {
 		a.raft.stepMessage(response)
-		a.log.evictEntries(response.Entries[len(response.Entries)-1].GetIndex())
+		a.log.evictEntries(getLastIndex(response.Entries))
 	}
 	a.election.followTransferOrder()
 }

@@ -1,11 +1,22 @@
 package replica
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"sort"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // followerApplySize is the size of committed entries at which a follower applies
 // them without waiting for the next tick. Nobody waits for a follower's store,
 // so it saves a store commit for most entries.
 const followerApplySize = 64 << 10
+
+// A task applies minApplySliceSize, so that it delays reads little, or else the
+// fraction 1/applySliceDivisor of the queue, so that a backlog shrinks quickly.
+const (
+	minApplySliceSize = 4 << 10
+	applySliceDivisor = 4
+)
 
 // maxUnsyncedSize is the log backlog at which a leader waits for its own disk.
 const maxUnsyncedSize = 4 << 20
@@ -59,10 +70,25 @@ func (q *applyQueue) addEntry(entry *raftpb.Entry) {
 func (q *applyQueue) requestApply() { q.due = q.due || len(q.entries) > 0 }
 
 // recordTick makes a follower apply what it has accumulated.
-func (q *applyQueue) recordTick() { q.due = len(q.responses) > 0 }
+func (q *applyQueue) recordTick() { q.due = q.due || len(q.responses) > 0 }
 
-func (q *applyQueue) takeEntries() ([]*raftpb.Entry, []*raftpb.Message) {
-	entries, responses := q.entries, q.responses
-	*q = applyQueue{lastQueuedIndex: q.lastQueuedIndex}
-	return entries, responses
+// takeEntries removes the entries of one task, and the responses that need no later entry.
+func (q *applyQueue) takeEntries() (entries []*raftpb.Entry, responses []*raftpb.Message) {
+	count, remainingSize := 0, q.size-max(minApplySliceSize, q.size/applySliceDivisor)
+	for ; count < len(q.entries) && q.size > remainingSize; count++ {
+		q.size -= len(q.entries[count].Data)
+	}
+	entries, responses = q.entries[:count], q.responses
+	if count == len(q.entries) {
+		*q = applyQueue{lastQueuedIndex: q.lastQueuedIndex}
+		return entries, responses
+	}
+	q.entries = q.entries[count:]
+	count = sort.Search(len(responses), func(i int) bool {
+		return getLastIndex(responses[i].Entries) >= q.entries[0].GetIndex()
+	})
+	q.responses, q.due = responses[count:], true
+	return entries, responses[:count]
 }
+
+func getLastIndex(entries []*raftpb.Entry) uint64 { return entries[len(entries)-1].GetIndex() }

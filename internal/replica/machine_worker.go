@@ -1,6 +1,10 @@
 package replica
 
-import "time"
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
 
 // machineWorker runs the tasks that use the StateMachine or write to the store on the loop, one at a time.
 type machineWorker struct {
@@ -14,6 +18,8 @@ type machineWorker struct {
 
 	// isBusy is true while a task waits or runs.
 	isBusy bool
+	// task is runTask, bound once.
+	task func()
 }
 
 // getStallLocked returns the age of the task if that counts as stalled, and otherwise 0.
@@ -26,19 +32,39 @@ func (w *machineWorker) getStallLocked() time.Duration {
 
 // wakeIfNeededLocked posts a task if new work can begin.
 func (w *machineWorker) wakeIfNeededLocked() {
-	if !w.isBusy && w.executor.isRunning() && w.hasWorkLocked() {
-		w.isBusy = true
-		w.timer.restartLocked(0)
-		w.executor.postTask(w.runTask)
+	if w.isBusy || !w.hasWorkLocked() || !w.executor.isRunning() {
+		return
 	}
+	w.isBusy = true
+	w.timer.restartLocked(0)
+	if w.task == nil {
+		w.task = func() { w.executor.runWork(w.runTask) }
+	}
+	w.executor.workers.Add(1)
+	if w.isUrgentLocked() {
+		w.executor.loop.Post(w.task)
+	} else {
+		w.executor.loop.PostDeferred(w.task)
+	}
+}
+
+// isUrgentLocked reports whether writes wait for the next task, and it is short. Reads may overtake any other.
+func (w *machineWorker) isUrgentLocked() bool {
+	lead := w.role.leading
+	return lead != nil && w.committed.size < minApplySliceSize && len(lead.proposals.queued) < minPipelinedCommandCount
 }
 
 // runTask chooses its work only now, so that it covers whatever has arrived since it was posted.
 func (w *machineWorker) runTask() error {
-	var task func() error
-	w.executor.runEvent(func() { task = w.takeTaskLocked() })
-	if task != nil {
-		if err := task(); err != nil {
+	var work machineWork
+	w.executor.runEvent(func() { work = w.takeWorkLocked() })
+	switch {
+	case work.endsTerm:
+		w.term.endTerm()
+	case work.lead != nil:
+		w.proposer.evaluateBatch(work.lead, work.commands)
+	case len(work.entries)+len(work.responses) > 0:
+		if err := w.applier.applyCommitted(work.entries, work.responses); err != nil {
 			return err
 		}
 	}
@@ -46,25 +72,25 @@ func (w *machineWorker) runTask() error {
 	return nil
 }
 
-func (w *machineWorker) takeTaskLocked() func() error {
+// machineWork is the end of a term, the commands that lead evaluates, committed entries, or nothing.
+type machineWork struct {
+	endsTerm  bool
+	lead      *leadership
+	commands  []Command
+	entries   []*raftpb.Entry
+	responses []*raftpb.Message
+}
+
+func (w *machineWorker) takeWorkLocked() (work machineWork) {
 	switch {
 	case w.isTermOverLocked():
-		return func() error {
-			w.term.endTerm()
-			return nil
-		}
+		work.endsTerm = true
 	case w.canApplyLocked():
-		entries, responses := w.committed.takeEntries()
-		return func() error { return w.applier.applyCommitted(entries, responses) }
+		work.entries, work.responses = w.committed.takeEntries()
 	case w.proposer.canEvaluateLocked():
-		lead := w.role.leading
-		commands := lead.proposals.takeBatch()
-		return func() error {
-			w.proposer.evaluateBatch(lead, commands)
-			return nil
-		}
+		work.lead, work.commands = w.role.leading, w.role.leading.proposals.takeBatch()
 	}
-	return nil
+	return work
 }
 
 func (w *machineWorker) hasWorkLocked() bool {

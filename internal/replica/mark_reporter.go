@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 // markReportInterval is the minimum time between two reports, and how long an active voter may lag without one.
@@ -24,31 +24,37 @@ type markReporter struct {
 
 	// reportedIndex is the commit index of the last report.
 	reportedIndex uint64
-	// isWaiting is true during markReportInterval.
-	isWaiting bool
+	// awaitedIndex is the entry that timer checks after markReportInterval, or 0.
+	awaitedIndex uint64
+	timer        *scheduling.Timer
 }
 
 // reportIfNeeded reports at once if a voter is inactive, and otherwise if one still lags after markReportInterval.
 func (m *markReporter) reportIfNeeded() {
+	if m.awaitedIndex > m.reportedIndex && !m.needsReport(m.awaitedIndex) {
+		m.awaitedIndex = 0
+		m.timer.Stop()
+	}
 	index := m.raft.commitIndex()
-	if m.report == nil || m.isWaiting || !m.needsReport(index) {
+	if m.report == nil || m.awaitedIndex != 0 || !m.needsReport(index) {
 		return
 	}
 	peers := &m.role.leading.peers
 	if slices.ContainsFunc(peers.otherVoters, func(voter *peer) bool { return !peers.isActive(voter) }) {
 		m.reportMarks()
 	}
-	m.isWaiting = true
-	m.executor.startWorker(func() error {
-		concurrent.Sleep(m.executor.ctx, markReportInterval)
-		m.executor.runEvent(func() {
-			m.isWaiting = false
-			if m.needsReport(index) {
-				m.reportMarks()
-			}
-		})
-		return nil
-	})
+	if m.timer == nil {
+		m.timer = m.executor.loop.NewTimer(func() { m.executor.runEvent(m.finishInterval) })
+	}
+	m.awaitedIndex = index
+	m.timer.Reset(markReportInterval)
+}
+
+func (m *markReporter) finishInterval() {
+	if m.needsReport(m.awaitedIndex) {
+		m.reportMarks()
+	}
+	m.awaitedIndex = 0
 }
 
 // needsReport reports whether this replica leads, and a voter lacks the entry at index, which no report has covered.

@@ -18,7 +18,7 @@ type Ticker struct {
 	origin time.Time
 
 	mutex sync.Mutex
-	timer *time.Timer
+	timer *scheduling.Timer
 	// isRunning is true from setting timer until a tick finds no running replica.
 	isRunning  bool
 	replicas   []*Replica
@@ -29,11 +29,12 @@ type Ticker struct {
 func NewTicker(loop *scheduling.Loop) *Ticker {
 	now := time.Now()
 	t := &Ticker{origin: now.Add(-(time.Duration(now.UnixNano()) % (heartbeatTicks * tickInterval)).Abs())}
-	t.timer = newStoppedTimer(func() {
+	t.timer = loop.NewTimer(func() {
 		if t.BeforeTick != nil {
+			loop.PrepareToBlock()
 			t.BeforeTick()
 		}
-		loop.Post(t.tickReplicas)
+		t.tickReplicas()
 	})
 	return t
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"runtime"
 	"runtime/pprof"
-	"slices"
 	"sync"
 	"time"
 )
@@ -12,6 +11,8 @@ import (
 const (
 	// pollInterval is how long tasks may run before the loop looks for new input.
 	pollInterval = 500 * time.Microsecond
+	// deferredPollInterval replaces pollInterval before a deferred task.
+	deferredPollInterval = 50 * time.Microsecond
 	// A loop that has not been idle for busyTimeout adds a goroutine, up to one per core.
 	busyTimeout = time.Millisecond
 	// If no task has started for stallTimeout, the running ones are assumed to be blocked.
@@ -20,7 +21,7 @@ const (
 	taskStackSize = 16 << 10
 )
 
-// Loop is the event loop of a node. It starts tasks in the order in which they were posted, on as
+// Loop is the event loop of a node. It starts the tasks of a class in the order of their posting, on as
 // few goroutines as can keep up with them, because waking a thread costs more than a typical task.
 // Tasks can therefore run concurrently, but usually do not. A Loop is safe for concurrent use.
 //
@@ -31,11 +32,12 @@ type Loop struct {
 	// poller is nil unless the loop can watch file descriptors.
 	poller     *poller
 	goroutines sync.WaitGroup
+	// The times of the loop and its timers count from origin.
+	origin time.Time
+	timers timerSet
 
 	mutex sync.Mutex
-	// tasks[nextIndex:] have not started.
-	tasks     []func()
-	nextIndex int
+	queue taskQueue
 	// runnerCount counts the goroutines that have looked for a task in this generation. Go does
 	// not tell which goroutine blocks, so a new generation makes all of them register again.
 	runnerCount int
@@ -46,26 +48,31 @@ type Loop struct {
 	// goroutineCount includes the goroutines of earlier generations.
 	goroutineCount int
 	// busyStartTime is when the loop was last idle or last added a goroutine.
-	busyStartTime, pollTime time.Time
-	// watchdog calls recoverFromStall, unless tasks keep postponing it. They last did at postponeTime.
-	watchdog     *time.Timer
-	postponeTime time.Time
+	busyStartTime, pollTime time.Duration
+	// watchdog calls recoverFromStall, unless tasks keep postponing it. They next do at postponeTime.
+	watchdog     alarm
+	postponeTime time.Duration
 }
 
 // NewLoop returns a loop that cannot watch file descriptors. It uses only goroutines and
 // package time, so it runs in a simulation, and it holds no resources while it is idle.
 func NewLoop() *Loop {
-	l := &Loop{coreCount: GetCoreCount()}
-	l.watchdog = time.AfterFunc(time.Hour, l.recoverFromStall)
-	l.watchdog.Stop()
+	l := &Loop{coreCount: GetCoreCount(), origin: time.Now()}
+	l.watchdog, l.timers.alarm = newStoppedAlarm(l.recoverFromStall), newStoppedAlarm(l.postDueTimers)
 	return l
 }
 
 // Post queues task. It neither blocks nor calls task, so the caller may hold locks.
-func (l *Loop) Post(task func()) {
+func (l *Loop) Post(task func()) { l.postTo(&l.queue.ordinary, task) }
+
+// PostDeferred is Post for work that other tasks may overtake, because it is long or nobody
+// waits for it. Such tasks start in order, and get at least a quarter of a busy loop's time.
+func (l *Loop) PostDeferred(task func()) { l.postTo(&l.queue.deferred, task) }
+
+func (l *Loop) postTo(list *taskList, task func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.tasks = append(l.tasks, task)
+	list.addTasks(task)
 	l.ensureRunnerLocked()
 }
 
@@ -83,6 +90,7 @@ func (l *Loop) PrepareToBlock() {
 
 // Close waits for all tasks. A task that a timer posts later never runs. No descriptor may be watched any more.
 func (l *Loop) Close() {
+	l.timers.close()
 	l.mutex.Lock()
 	l.isClosed = true
 	l.interruptPollLocked()
@@ -93,7 +101,7 @@ func (l *Loop) Close() {
 	}
 }
 
-func (l *Loop) hasTasksLocked() bool { return l.nextIndex < len(l.tasks) }
+func (l *Loop) readClock() time.Duration { return time.Since(l.origin) }
 
 func (l *Loop) canPollLocked() bool { return l.poller != nil && !l.isPolling && !l.isClosed }
 
@@ -112,15 +120,15 @@ func (l *Loop) interruptPollLocked() {
 // ensureRunnerLocked makes a goroutine attend to the queued tasks and to the poller.
 func (l *Loop) ensureRunnerLocked() {
 	switch {
-	case l.isPolling && l.hasTasksLocked():
+	case l.isPolling && l.queue.hasTasks():
 		l.interruptPollLocked()
-	case l.runnerCount == 0 && (l.hasTasksLocked() || l.canPollLocked()):
+	case l.runnerCount == 0 && (l.queue.hasTasks() || l.canPollLocked()):
 		l.addRunnerLocked()
 	}
 }
 
 func (l *Loop) addRunnerLocked() {
-	l.busyStartTime = time.Now()
+	l.busyStartTime = l.readClock()
 	l.runnerCount++
 	generation := l.generation
 	l.startGoroutineLocked(func() { l.runTasks(generation) })
@@ -154,74 +162,83 @@ func growStack() {
 
 // runTasks is the body of a goroutine that is counted in generation. It returns once it is not needed.
 func (l *Loop) runTasks(generation uint64) {
+	now := l.readClock()
 	l.mutex.Lock()
 	for generation == l.generation || l.runnerCount < l.coreCount {
 		if generation != l.generation {
 			generation = l.generation
 			l.runnerCount++
 		}
-		now := time.Now()
 		switch {
-		case l.canPollLocked() && (!l.hasTasksLocked() || now.Sub(l.pollTime) >= pollInterval):
-			l.pollLocked()
-		case !l.hasTasksLocked():
+		case l.canPollLocked() && l.isPollDueLocked(now):
+			now = l.pollLocked()
+		case !l.queue.hasTasks():
 			l.runnerCount--
 			l.busyStartTime = now
 			l.mutex.Unlock()
 			return
-		case now.Sub(l.postponeTime) >= stallTimeout/4:
-			l.postponeTime, l.busyStartTime = now, now
+		case now >= l.postponeTime:
+			l.postponeTime, l.busyStartTime = now+stallTimeout/4, now
 			l.watchdog.Reset(stallTimeout)
 			l.startGenerationLocked() // Other goroutines may have blocked.
 		default:
-			l.runNextTaskLocked(now)
+			now = l.runNextTaskLocked(now)
 		}
 	}
 	l.mutex.Unlock()
 }
 
+func (l *Loop) isPollDueLocked(now time.Duration) bool {
+	interval := pollInterval
+	if l.queue.isDeferredNext() {
+		interval = deferredPollInterval
+	}
+	return !l.queue.hasTasks() || now-l.pollTime >= interval
+}
+
 // runNextTaskLocked releases the mutex during the task.
-func (l *Loop) runNextTaskLocked(now time.Time) {
-	task := l.takeTaskLocked()
-	if l.hasTasksLocked() && l.runnerCount < l.coreCount && now.Sub(l.busyStartTime) >= busyTimeout {
+func (l *Loop) runNextTaskLocked(startTime time.Duration) (endTime time.Duration) {
+	task, isDeferred := l.queue.takeTask()
+	if l.queue.hasTasks() && l.runnerCount < l.coreCount && startTime-l.busyStartTime >= busyTimeout {
 		l.addRunnerLocked()
 	}
 	l.mutex.Unlock()
 	task()
 	l.mutex.Lock()
-}
-
-func (l *Loop) takeTaskLocked() func() {
-	task := l.tasks[l.nextIndex]
-	l.nextIndex++
-	if 2*l.nextIndex >= len(l.tasks) {
-		l.tasks, l.nextIndex = slices.Delete(l.tasks, 0, l.nextIndex), 0
-	}
-	return task
+	endTime = l.readClock()
+	l.queue.recordDuration(endTime-startTime, isDeferred)
+	return endTime
 }
 
 // pollLocked queues the handlers of ready descriptors, and waits for one if there is no
 // task. It releases the mutex meanwhile.
-func (l *Loop) pollLocked() {
-	isIdle := !l.hasTasksLocked()
-	l.isPolling, l.needsInterrupt = true, isIdle
+func (l *Loop) pollLocked() (endTime time.Duration) {
+	mayWait := !l.queue.hasTasks()
+	if mayWait && l.poller.isIdle() && l.postponeTime != 0 {
+		l.postponeTime = 0
+		l.watchdog.Stop()
+	}
+	l.isPolling, l.needsInterrupt = true, mayWait
 	l.mutex.Unlock()
-	handlers := l.poller.poll(isIdle)
+	handlers := l.poller.poll(mayWait)
 	l.mutex.Lock()
-	l.isPolling, l.needsInterrupt, l.pollTime = false, false, time.Now()
-	l.tasks = append(l.tasks, handlers...)
-	if isIdle {
+	l.isPolling, l.needsInterrupt, l.pollTime = false, false, l.readClock()
+	l.queue.ordinary.addTasks(handlers...)
+	if mayWait {
 		l.busyStartTime = l.pollTime
 	}
+	return l.pollTime
 }
 
 // recoverFromStall gives each queued task its own goroutine, because the same cause may block all of them.
 func (l *Loop) recoverFromStall() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	for l.hasTasksLocked() {
-		l.startGoroutineLocked(l.takeTaskLocked())
+	for l.queue.hasTasks() {
+		task, _ := l.queue.takeTask()
+		l.startGoroutineLocked(task)
 	}
+	l.postponeTime = 0
 	l.startGenerationLocked()
 	l.ensureRunnerLocked()
 }

@@ -94,3 +94,52 @@ func TestLoop_StartsNoGoroutineAfterClose(t *testing.T) {
 		require.False(t, hasRun.Load())
 	})
 }
+
+func TestLoop_OrdinaryTaskWaitsForAtMostOneDeferredTask(t *testing.T) {
+	runWithLoop(t, 1, func(t *testing.T, loop *Loop) {
+		for range 10 {
+			loop.PostDeferred(func() { time.Sleep(time.Millisecond) })
+		}
+		time.Sleep(time.Millisecond / 4)
+		require.Equal(t, 3*time.Millisecond/4, measureDelay(loop))
+	})
+}
+
+func TestLoop_GivesDeferredTasksAQuarterOfABusyCore(t *testing.T) {
+	runWithLoop(t, 1, func(t *testing.T, loop *Loop) {
+		var ordinaryTime, deferredTime atomic.Int64
+		postBacklog := func(post func(func()), duration time.Duration, total *atomic.Int64) {
+			for range time.Second / duration {
+				post(func() {
+					time.Sleep(duration)
+					total.Add(int64(duration))
+				})
+			}
+		}
+		postBacklog(loop.PostDeferred, 2*time.Millisecond, &deferredTime)
+		postBacklog(loop.Post, 100*time.Microsecond, &ordinaryTime)
+		time.Sleep(time.Second)
+		require.InEpsilon(t, time.Second/4, deferredTime.Load(), 0.02)
+		require.InEpsilon(t, 3*time.Second/4, ordinaryTime.Load(), 0.02)
+	})
+}
+
+func TestTimer_ExpiresOnceAtItsLatestSetting(t *testing.T) {
+	runWithLoop(t, 1, func(t *testing.T, loop *Loop) {
+		startTime, expirations := time.Now(), make(chan time.Duration, 10)
+		startTimer := func(delay time.Duration) *Timer {
+			timer := loop.NewTimer(func() { expirations <- time.Since(startTime) })
+			timer.Reset(delay)
+			return timer
+		}
+		startTimer(3 * time.Second)
+		startTimer(9 * time.Second).Reset(2 * time.Second)
+		startTimer(time.Second).Reset(5 * time.Second)
+		startTimer(4 * time.Second).Stop()
+		time.Sleep(time.Minute)
+		for _, expected := range []time.Duration{2 * time.Second, 3 * time.Second, 5 * time.Second} {
+			require.Equal(t, expected, <-expirations)
+		}
+		require.Empty(t, expirations)
+	})
+}

@@ -3,47 +3,52 @@ package scheduling
 import (
 	"errors"
 	"os"
-	"runtime"
-	"runtime/metrics"
 	"sync"
+	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const (
-	hangUpEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
-	// maxWaitMilliseconds bounds the delay of a garbage collection if GODEBUG has turned off
-	// the signals with which the runtime interrupts a wait.
-	maxWaitMilliseconds = 50
-)
+const hangUpEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 
 // poller is an epoll instance. One goroutine at a time may call poll.
 //
-// That goroutine waits in a raw system call, and so keeps its Go processor, which is added for
-// the purpose. Input then wakes one thread. Through Go's own poller it would also wake a second
+// Under load that goroutine waits in a raw system call, and so keeps its Go processor, which is added
+// for the purpose. Input then wakes one thread. Through Go's own poller it would also wake a second
 // one to look for work, and the next system call would wake the runtime's monitor thread.
 type poller struct {
 	descriptor, interruptDescriptor int
 	events                          [256]unix.EpollEvent
 	handlers                        []func()
-	runnableCount                   [1]metrics.Sample
+	parking                         parking
+	// timerAlarm is watched like any descriptor. watchdog must work while nobody polls.
+	timerAlarm, watchdog kernelAlarm
+	stopWatchdog         func()
 
 	mutex   sync.Mutex
 	watches map[int32]*Watch
 }
 
-func newPoller() (*poller, error) {
+// newPoller replaces the alarms of loop.
+func newPoller(loop *Loop) (*poller, error) {
 	p := &poller{watches: make(map[int32]*Watch)}
-	p.runnableCount[0].Name = runnableMetric
 	reserveProcessors(1)
-	var epollErr, eventErr error
+	var epollErr, eventErr, timerErr, watchdogErr error
 	p.descriptor, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.interruptDescriptor, eventErr = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
-	if err := errors.Join(epollErr, eventErr, p.register(p.interruptDescriptor, unix.EPOLLIN)); err != nil {
+	p.timerAlarm, timerErr = newKernelAlarm()
+	p.watchdog, watchdogErr = newKernelAlarm()
+	p.stopWatchdog = p.watchdog.startNotifying(loop.recoverFromStall)
+	err := errors.Join(epollErr, eventErr, timerErr, watchdogErr,
+		unix.SetNonblock(p.descriptor, true), // Go's poller accepts no other descriptor.
+		p.register(p.interruptDescriptor, unix.EPOLLIN),
+		p.add(loop.NewWatch(int(p.timerAlarm), loop.postDueTimers)))
+	if err != nil {
 		p.close()
 		return nil, err
 	}
+	loop.timers.alarm, loop.watchdog = p.timerAlarm, p.watchdog
 	return p, nil
 }
 
@@ -72,15 +77,18 @@ func (p *poller) remove(watch *Watch) {
 
 // poll returns the tasks of the watches that have become ready. They are valid until the next call.
 func (p *poller) poll(mayWait bool) []func() {
-	var timeoutMilliseconds uintptr
-	if mayWait {
-		timeoutMilliseconds = maxWaitMilliseconds
-		p.yieldToRunnableGoroutines()
-	}
-	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor),
-		uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), timeoutMilliseconds, 0, 0)
-	if errno != 0 {
-		return nil // With valid arguments, the only error is EINTR.
+	var count int
+	switch {
+	case !mayWait:
+		count, _ = p.readEvents(0)
+	case p.parking.isActive():
+		count = p.parkUntilEvents()
+	default:
+		yieldProcessor()
+		var isInterrupted bool
+		if count, isInterrupted = p.readEvents(idleWaitDuration); count == 0 && !isInterrupted {
+			p.parking.start(p.descriptor)
+		}
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -100,14 +108,33 @@ func (p *poller) poll(mayWait bool) []func() {
 	return p.handlers
 }
 
-// yieldToRunnableGoroutines runs the goroutines that tasks have woken. They are queued
-// on the caller's processor, and would stay there while all others are busy.
-func (p *poller) yieldToRunnableGoroutines() {
-	metrics.Read(p.runnableCount[:])
-	if p.runnableCount[0].Value.Uint64() > 0 {
-		runtime.Gosched()
-	}
+// isIdle reports whether the next wait may be long. Only the goroutine that may call poll may call it.
+func (p *poller) isIdle() bool { return p.parking.isActive() }
+
+func (p *poller) parkUntilEvents() (count int) {
+	p.parking.waitUntil(func(uintptr) bool {
+		var isInterrupted bool
+		count, isInterrupted = p.readEvents(0)
+		return count > 0 || isInterrupted
+	})
+	return count
 }
+
+// readEvents fills events[:count]. With valid arguments, the only error is EINTR.
+func (p *poller) readEvents(timeout time.Duration) (count int, isInterrupted bool) {
+	result, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor),
+		uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeout.Milliseconds()), 0, 0)
+	if errno != 0 {
+		return 0, true
+	}
+	return int(result), false
+}
+
+// yieldProcessor runs the goroutines that tasks have woken, which are queued on the caller's processor. It also starts
+// a new time slice, so the runtime does not preempt the loop every 10 ms. runtime.Gosched would wake a thread.
+//
+//go:linkname yieldProcessor runtime.goyield
+func yieldProcessor()
 
 // interrupt ends the current or the next wait. Each write is an edge, so the counter need not be read.
 func (p *poller) interrupt() {
@@ -117,7 +144,9 @@ func (p *poller) interrupt() {
 }
 
 func (p *poller) close() {
-	_, _ = unix.Close(p.descriptor), unix.Close(p.interruptDescriptor)
+	p.stopWatchdog()
+	p.parking.stop()
+	_, _, _ = unix.Close(p.descriptor), unix.Close(p.interruptDescriptor), unix.Close(int(p.timerAlarm))
 	reserveProcessors(-1)
 }
 

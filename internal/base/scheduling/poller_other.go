@@ -7,11 +7,12 @@ import "errors"
 // poller cannot be created without epoll, so its methods are never called.
 type poller struct{}
 
-func newPoller() (*poller, error) { return nil, errors.ErrUnsupported }
+func newPoller(*Loop) (*poller, error) { return nil, errors.ErrUnsupported }
 
 func (*poller) add(*Watch) error   { return errors.ErrUnsupported }
 func (*poller) remove(*Watch)      {}
 func (*poller) poll(bool) []func() { return nil }
+func (*poller) isIdle() bool       { return false }
 func (*poller) interrupt()         {}
 func (*poller) close()             {}
 

@@ -16,5 +16,5 @@ const (
 func (l *Loop) GetTimeSlice() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return min(max(time.Duration(len(l.tasks)-l.nextIndex)*socketTaskDuration, minTimeSlice), maxTimeSlice)
+	return min(max(time.Duration(l.queue.ordinary.countTasks())*socketTaskDuration, minTimeSlice), maxTimeSlice)
 }

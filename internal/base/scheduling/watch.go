@@ -10,7 +10,7 @@ import (
 // otherwise the result of NewLoop. It raises GOMAXPROCS by one until Close; see GetCoreCount.
 func NewPollingLoop() (*Loop, error) {
 	l := NewLoop()
-	created, err := newPoller()
+	created, err := newPoller(l)
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return nil, fmt.Errorf("create event loop: %w", err)
 	}
