@@ -26,13 +26,14 @@ type poller struct {
 	timerAlarm, watchdog kernelAlarm
 	stopWatchdog         func()
 
-	mutex   sync.Mutex
-	watches map[int32]*Watch
+	mutex sync.Mutex
+	// watches is indexed by descriptor.
+	watches []*Watch
 }
 
 // newPoller replaces the alarms of loop.
 func newPoller(loop *Loop) (*poller, error) {
-	p := &poller{watches: make(map[int32]*Watch)}
+	p := &poller{}
 	reserveProcessors(1)
 	var epollErr, eventErr, timerErr, watchdogErr error
 	p.descriptor, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
@@ -62,7 +63,8 @@ func (p *poller) add(watch *Watch) error {
 	defer p.mutex.Unlock()
 	err := p.register(watch.descriptor, unix.EPOLLIN|unix.EPOLLOUT|hangUpEvents)
 	if err == nil {
-		p.watches[int32(watch.descriptor)] = watch
+		p.watches = append(p.watches, make([]*Watch, max(watch.descriptor+1-len(p.watches), 0))...)
+		p.watches[watch.descriptor] = watch
 	}
 	return err
 }
@@ -70,7 +72,9 @@ func (p *poller) add(watch *Watch) error {
 func (p *poller) remove(watch *Watch) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	delete(p.watches, int32(watch.descriptor))
+	if watch.descriptor < len(p.watches) {
+		p.watches[watch.descriptor] = nil
+	}
 	// It fails only if the watch has not started.
 	_ = unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_DEL, watch.descriptor, nil)
 }
@@ -94,10 +98,10 @@ func (p *poller) poll(mayWait bool) []func() {
 	defer p.mutex.Unlock()
 	p.handlers = p.handlers[:0]
 	for _, event := range p.events[:count] {
-		watch := p.watches[event.Fd]
-		if watch == nil {
+		if int(event.Fd) >= len(p.watches) || p.watches[event.Fd] == nil {
 			continue
 		}
+		watch := p.watches[event.Fd]
 		if event.Events&hangUpEvents != 0 {
 			watch.isHungUp.Store(true)
 		}

@@ -13,6 +13,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/tlsrecord"
 )
 
 const (
@@ -95,17 +96,15 @@ func (d Dialer) connect(stream *Stream, checkPeer PeerCheck) (*socket, error) {
 			return nil, err
 		}
 	}
-	output := newBufferedConn(conn)
-	var secure *tls.Conn
+	var session *tlsrecord.Session
 	if _, err = conn.Write([]byte{streamMarker}); err == nil && d.usesTLS() {
-		secure = tls.Client(output, d.configureTLS(address))
-		err = secure.Handshake()
+		session, err = tlsrecord.HandshakeClient(conn, d.configureTLS(address))
 	}
 	if err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
-	return newSocket(output, secure), nil
+	return newSocket(conn, session), nil
 }
 
 func (d Dialer) usesTLS() bool { return d.TLS != nil && d.TLS() != nil }
@@ -119,7 +118,6 @@ func (d Dialer) newTLSConfig() *tls.Config {
 
 func (d Dialer) configureTLS(address string) *tls.Config {
 	config := d.newTLSConfig()
-	config.DynamicRecordSizingDisabled = true
 	if config.ServerName == "" {
 		// A malformed address leaves the name empty, which the handshake rejects.
 		config.ServerName, _, _ = net.SplitHostPort(address)

@@ -8,6 +8,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 
 	"golang.org/x/sys/unix"
@@ -21,8 +22,9 @@ type polledConn struct {
 	watch *scheduling.Watch
 	// isDrained is true if a Read has emptied the socket since the last event.
 	isDrained bool
-	// events wakes a Write that waits for space in the socket.
-	events chan struct{}
+	// events wakes a Write that waits for space in the socket. It is signaled only while isWriting is true.
+	isWriting atomic.Bool
+	events    chan struct{}
 
 	// mutex is read-locked during a system call, so that none uses the number of a closed descriptor.
 	mutex sync.RWMutex
@@ -43,9 +45,11 @@ func (c *rawConn) moveToLoop(loop *scheduling.Loop, handler func()) (watchedConn
 	}
 	polled.watch = loop.NewWatch(polled.descriptor, func() {
 		polled.isDrained = false
-		select {
-		case polled.events <- struct{}{}:
-		default:
+		if polled.isWriting.Load() {
+			select {
+			case polled.events <- struct{}{}:
+			default:
+			}
 		}
 		handler()
 	})
@@ -73,6 +77,8 @@ func (c *polledConn) tryWrite(data []byte) int {
 }
 
 func (c *polledConn) Write(data []byte) (sentSize int, _ error) {
+	c.isWriting.Store(true)
+	defer c.isWriting.Store(false)
 	for sentSize < len(data) {
 		count, err := c.transferBytes("write", writeNonblocking, data[sentSize:])
 		sentSize += count

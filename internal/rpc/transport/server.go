@@ -17,6 +17,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/requestlimit"
+	"github.com/vokara/cellindex/internal/rpc/tlsrecord"
 )
 
 // acceptRetryDelay follows a failed accept, whose usual cause is the limit on file descriptors.
@@ -206,17 +207,16 @@ func (s *Server) serveConnection(conn *limitedConn) {
 
 // secureConnection performs the TLS handshake, if the server has a TLS configuration.
 func (s *Server) secureConnection(conn net.Conn) (*socket, *tls.ConnectionState, error) {
-	output := newBufferedConn(conn)
 	if s.tls == nil {
-		return newSocket(output, nil), nil, nil
+		return newSocket(conn, nil), nil, nil
 	}
-	limited, finish := s.handshakes.limitConn(output)
+	limited, finish := s.handshakes.limitConn(conn)
 	defer finish()
-	secure := tls.Server(limited, s.tls)
-	if err := secure.Handshake(); err != nil {
+	session, state, err := tlsrecord.HandshakeServer(limited, s.tls)
+	if err != nil {
 		return nil, nil, err
 	}
-	return newSocket(output, secure), new(secure.ConnectionState()), nil
+	return newSocket(conn, session), state, nil
 }
 
 func (s *Server) acceptStream(
