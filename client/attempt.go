@@ -130,9 +130,6 @@ func (s *session) buildMessageLocked(c *call, isForLeader bool) *callpb.Call {
 		message.FollowerReadCount = s.reads.takeUnreportedCount()
 	}
 	s.describeChargeLocked(c, message)
-	if !s.client.config.DisableReadLease {
-		message.SendTime = int64(max(s.now, c.startTime)) // A call can be submitted after s.now was read.
-	}
 	s.report.moveTo(message, s.now)
 	return message
 }

@@ -59,9 +59,6 @@ type Config struct {
 	// cache with the same data. Set it for bursts that are shorter than the 250 ms which that
 	// report takes. See journal/quorum-reads.md.
 	FollowerReads bool
-	// DisableReadLease makes a leader confirm every read, even if it runs with --read-lease. Set it
-	// in a process that shares its machine with a node, because a freeze stops both of their clocks.
-	DisableReadLease bool
 
 	// ObserveCall, if set, receives the result of every call. It must not block or use the
 	// Client. Package clientmetrics implements it for Prometheus.

@@ -1,5 +1,7 @@
 # A lease that two clocks check
 
+> **Deleted** once [term checks](term-checks.md#the-lease-is-deleted) gave the same latency without a clock.
+
 **Problem.** A confirmed read takes two round trips. A usual lease removes one, and returns stale data when the leader's machine is
 frozen and its monotonic clock stands still.
 

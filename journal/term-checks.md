@@ -57,3 +57,38 @@ as in the client's zone, keeps the follower's own exchange: that already crosses
 | The 10 ms monitor as the timer | Adds 5 to 15 ms to each read that meets a paused voter. Each session now has a runtime timer instead |
 | A check per read | A session has two rounds in flight, and then six per round trip, so its cost does not grow with its rate |
 | Checks for busy clients, hot leaders and proxies | Their reads share the leader's rounds, which ride on appends. They send none |
+
+## Results
+
+An idle 32-core VM, 6 nodes of 2 cores, 384 clients with TLS, three alternating runs of 8 s against the parent commit.
+Latencies include the generator's send lag, whose median is 0.2 ms.
+
+| 18,000 calls/s, round trip of 3.4 to 3.7 ms | Leader's round | Term check |
+|---|---|---|
+| GET p50, ms | 12.5, 11.7, 10.6 | 6.2, 5.3, 5.0 |
+| GET p99, ms | 23.6, 24.1, 18.6 | 15.5, 15.2, 10.2 |
+| PUT p99, ms | 34.6, 34.6, 34.6 | 39.7, 31.3, 20.5 |
+| Node CPU per call, µs | 228, 210, 214 | 213, 210, 202 |
+| Client CPU per call, µs | 247, 221, 223 | 265, 260, 255 |
+
+| 24,000 calls/s on loopback | Leader's round | Term check |
+|---|---|---|
+| GET p50, ms | 1.59, 1.09, 1.00 | 1.02, 0.84, 0.85 |
+| GET p99, ms | 5.8, 4.1, 3.5 | 6.8, 5.0, 5.0 |
+| Send lag p99, ms | 1.6, 1.4, 1.3 | 2.9, 3.6, 3.3 |
+| Node CPU per call, µs | 227, 216, 205 | 220, 204, 211 |
+| Client CPU per call, µs | 190, 173, 164 | 246, 232, 230 |
+
+## The lease is deleted
+
+Three nodes, 3,000 calls/s, a round trip of 3.3 ms, on ten cores of a busy machine. The lease ran on 404d087.
+
+| | Leader's round | Lease | Term check |
+|---|---|---|---|
+| GET p50, ms | 8.35 | 4.15, 4.32 | 4.40, 4.32 |
+| GET p99, ms | 17.2 | 15.5, 16.5 | 7.4, 16.2 |
+| Node CPU per call, µs | 389 | 320, 364 | 359, 355 |
+
+The lease still saved the check's packets, up to a tenth of the CPU, and a round for the reads of hot leaders and busy clients.
+That does not pay for two clocks in the safety argument, 600 ms more after a leader's crash, two flags and 15 mutants. A
+process still waits 600 ms before its first vote, because the one that it replaces in an upgrade may have promised a lease.

@@ -91,13 +91,12 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 		return err
 	}
 	index, err := client.New(ctx, client.Config{
-		DisableReadLease: true, // The gateway may share the machine of a node.
-		Endpoints:        strings.Fields(strings.ReplaceAll(selected.endpoints, ",", " ")),
-		RegionID:         selected.regionID,
-		Zone:             selected.zone,
-		GetTLS:           getTLS,
-		CallTimeout:      callTimeout,
-		MaxCalls:         selected.connectionLimit, // Each waiting call holds a connection.
+		Endpoints:   strings.Fields(strings.ReplaceAll(selected.endpoints, ",", " ")),
+		RegionID:    selected.regionID,
+		Zone:        selected.zone,
+		GetTLS:      getTLS,
+		CallTimeout: callTimeout,
+		MaxCalls:    selected.connectionLimit, // Each waiting call holds a connection.
 	})
 	if err != nil {
 		return err

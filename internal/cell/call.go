@@ -31,8 +31,6 @@ type Call struct {
 	ExpiryTime time.Time
 	// HandoffProof comes from the redirect that led to this cell. It may be nil.
 	HandoffProof []byte
-	// EarliestLeaseStart, unless it is zero, lets a lease that began after it confirm a read.
-	EarliestLeaseStart time.Time
 	// AllowsFollower lets any replica answer an object read.
 	AllowsFollower bool
 	// ChecksTerm lets the leader leave the confirmation of an object read to the caller; see Result.UncheckedTerm.

@@ -58,8 +58,6 @@ func (l *Leader) confirmReads(term *replica.TermState, reads []*Call) {
 		case call.ChecksTerm && call.Request.IsObjectRead() && term.CanConfirmReads():
 			call.result.UncheckedTerm = term
 			call.complete()
-		case !call.EarliestLeaseStart.IsZero() && l.getReplica().HasLeaseAfter(term.Term, call.EarliestLeaseStart):
-			call.complete()
 		default:
 			call.next, unconfirmed = unconfirmed, call
 		}

@@ -59,7 +59,6 @@ func (o *datasetOptions) buildDataset() (*workload.Dataset, error) {
 
 func (o *datasetOptions) buildClientConfig(env *environment) client.Config {
 	config := env.clientConfig()
-	config.DisableReadLease = false // As in a front end.
 	config.FollowerReads, config.Zone = o.followerReads, o.zone
 	return config
 }

@@ -17,14 +17,12 @@ import (
 )
 
 // clientConfig returns the client settings that the global flags imply.
-// It declines the read lease, because a command may share the machine and the clock of a node.
 func (e *environment) clientConfig() client.Config {
 	return client.Config{
-		Endpoints:        e.endpoints,
-		RegionID:         e.region.getID(),
-		GetTLS:           e.credentials.ClientConfig,
-		Logger:           e.logger,
-		DisableReadLease: true,
+		Endpoints: e.endpoints,
+		RegionID:  e.region.getID(),
+		GetTLS:    e.credentials.ClientConfig,
+		Logger:    e.logger,
 	}
 }
 

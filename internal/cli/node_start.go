@@ -67,8 +67,6 @@ its leaderships before it exits.`,
 		"`HOST:PORT` for health checks, metrics and the console (default: none)")
 	flags.StringSliceVar(&config.JoinAddresses, "join", nil,
 		"Addresses of any nodes of the region to join, as `HOST:PORT,...`")
-	flags.BoolVar(&config.ReadLease, "read-lease", false,
-		"Confirm reads by a lease, which saves a round trip and trusts the clock of either the leader or the client")
 	flags.BoolVar(&config.ControlOnly, "control-only", false, "Host no replicas of data cells")
 	flags.Var((*byteSize)(&memoryBudgetBytes), "memory-budget",
 		"Memory for caches, memtables and the heap (default: half of the machine's or cgroup's)")

@@ -18,9 +18,6 @@ const routerHeapBytes = 512 << 20
 // routerOptions holds the flags of "router start".
 type routerOptions struct {
 	listenAddress, mapCacheFile, zone string
-	// acceptsReadLease saves a round trip per read. It is off by default, because a router that is frozen together
-	// with a leader can get a stale read. Turn it on only on a machine without a node. See journal/read-lease.md.
-	acceptsReadLease bool
 }
 
 func (o *routerOptions) addFlags(flags *pflag.FlagSet) {
@@ -28,14 +25,11 @@ func (o *routerOptions) addFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&o.mapCacheFile, "map-cache", "",
 		"`FILE` that keeps the routing map, so that the router starts while the endpoints are down")
 	addClientZoneFlag(flags, &o.zone)
-	flags.BoolVar(&o.acceptsReadLease, "accept-read-lease", false,
-		"Let nodes with --read-lease confirm reads by their lease; only on a machine without a node")
 }
 
 func (o *routerOptions) newClientConfig(env *environment) client.Config {
 	config := env.clientConfig()
-	config.MapCacheFile, config.DisableReadLease = o.mapCacheFile, !o.acceptsReadLease
-	config.Zone = o.zone
+	config.MapCacheFile, config.Zone = o.mapCacheFile, o.zone
 	return config
 }
 

@@ -65,7 +65,7 @@ see "verify record" and "verify check".`,
 	flags.IntVar(&config.Region.BasePort, "base-port", 0, "First `PORT` of the region (default free ports)")
 	flags.BoolVar(&config.Region.TLS, "tls", false, "Use mutual TLS")
 	flags.StringArrayVar(&config.Region.NodeArguments, "node-flag", nil,
-		"`FLAG` for every node, such as --read-lease; repeatable")
+		"`FLAG` for every node, such as --memory-budget=1GiB; repeatable")
 	addExperimentFlags(flags, &config)
 	command.AddCommand(
 		newVerifyRecordCommand(env),

@@ -55,8 +55,6 @@ type Config struct {
 	// ScrubInterval is the time between two comparisons of a cell's replicas.
 	// Zero selects the default.
 	ScrubInterval time.Duration
-	// ReadLease lets a lease confirm reads; see replica.NodeConfig.GrantLeases.
-	ReadLease bool
 	// BuildVersion is shown by the status command.
 	BuildVersion string
 
@@ -70,10 +68,10 @@ type Config struct {
 	// Load is nil for a node that has no machine of its own, as in a simulation.
 	Load *resources.LoadMonitor
 
-	// FS, Network and the clocks default to those of the operating system.
-	FS                    vfs.FS
-	Network               transport.Network
-	WallClock, LeaseClock func() time.Time
+	// FS, Network and WallClock default to those of the operating system.
+	FS        vfs.FS
+	Network   transport.Network
+	WallClock func() time.Time
 	// BeforeTick, unless it is nil, lets a simulation hold the replicas' timeouts, as a paused process does.
 	BeforeTick func()
 	// WrapBackupStore, unless it is nil, lets a simulation delay and fail the calls to the backup store.
@@ -142,9 +140,6 @@ func (c Config) withDefaults() Config {
 	}
 	if c.Network == nil {
 		c.Network = transport.TCP{Logger: c.Logger}
-	}
-	if c.LeaseClock == nil {
-		c.LeaseClock = time.Now
 	}
 	if c.WallClock == nil {
 		c.WallClock = time.Now

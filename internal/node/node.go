@@ -314,7 +314,6 @@ func (n *Node) openHost() (err error) {
 		ProcessDelay:   processDelay,
 		Congestion:     &scheduling.CongestionMeter{},
 		ObserveLogSync: n.callStats.RecordLogSync,
-		GrantLeases:    n.config.ReadLease,
 		StartTime:      time.Now(),
 
 		HasOtherHotReplica: func(id routing.CellID) bool { return n.calls.HasOtherHotReplica(id) },

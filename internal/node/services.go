@@ -35,8 +35,6 @@ func (n *Node) registerServices() error {
 		CoreCount:   scheduling.GetCoreCount(),
 		ControlOnly: n.config.ControlOnly,
 		NodeDelay:   &n.delay,
-		UseLeases:   n.config.ReadLease,
-		LeaseClock:  n.config.LeaseClock,
 		Statistics:  n.callStats,
 	})
 	n.runOnExit(n.calls.Close)

@@ -2,7 +2,6 @@ package replica
 
 import (
 	"context"
-	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
@@ -71,13 +70,6 @@ func (r *Replica) AwaitBarrier(barrier *ReadBarrier, complete func(error)) {
 	if !isQueued {
 		complete(r.local.newNotLeaderError())
 	}
-}
-
-// HasLeaseAfter reports whether the replica leads in term, and a majority promised at some
-// instant after earliestStart to elect no other leader for LeaseDuration. The caller
-// decides by its own clocks whether that duration has passed.
-func (r *Replica) HasLeaseAfter(term uint64, earliestStart time.Time) bool {
-	return r.lease.startsAfter(earliestStart) && r.TermState().Term == term
 }
 
 // RetainLog makes every replica keep the entries from firstIndex, within the same limits

@@ -77,12 +77,6 @@ type NodeConfig struct {
 	GetQueueDelay func(routing.CellID) time.Duration
 	// ObserveLogSync may be nil. It must not block.
 	ObserveLogSync func(routing.CellID, time.Duration)
-	// GrantLeases makes the replica promise its leader not to vote for LeaseDuration. With a
-	// majority of such promises, a read takes one round trip instead of two. It is off by
-	// default, because a read then depends on the clock of the leader or of the client, and a
-	// crashed leader is replaced after LeaseDuration instead of at once. Turn it on where
-	// the round trip between nodes dominates the latency of reads. See journal/read-lease.md.
-	GrantLeases bool
 	// StartTime is a time at which every earlier process of the node had ended.
 	StartTime time.Time
 }

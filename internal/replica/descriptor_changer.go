@@ -81,7 +81,7 @@ func (d *descriptorChanger) applyDescriptorLocked(index uint64, next *peerpb.Cel
 	}
 	d.local.descriptor.Store(next)
 	if lead != nil {
-		lead.trackMembersLocked()
+		lead.peers.trackMembers()
 		lead.exitedJoint = nil
 		if membership.IsJoint(previous) && !membership.IsJoint(next) {
 			lead.exitedJoint = previous

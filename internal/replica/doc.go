@@ -19,8 +19,8 @@
 //
 // A leader applies a write before it acknowledges it or tells followers of the commit.
 // Its own store is therefore the barrier, unless a newer leader exists, and its reads
-// wait for no write. HasLeaseAfter excludes a newer leader without an exchange. Only
-// that involves a clock, and it needs NodeConfig.GrantLeases.
+// wait for no write. A client can exclude a newer leader itself, by the TermState of a
+// majority. No clock is involved.
 //
 // # Parts
 //
@@ -39,7 +39,6 @@
 //	leadership         one term's proposalQueue and peerSet
 //	follower           answers to the rounds of other members
 //	readQueue          the callers of ConfirmRead and AwaitBarrier
-//	lease              promises not to vote
 //	speedMonitor       the delay that this replica adds to a call
 //	roundTripMonitor   the round trip that extends the timeouts on a slow network
 //	election           campaigns and votes
@@ -149,9 +148,9 @@
 //   - A candidate sends the pre-votes of its next campaign itself, and calls Campaign at the first response
 //     (election.requestPreVotes). A voter withholds pre-votes while votes are being synced (election.awaitsVoteSyncs).
 //     TestElectionOnSlowDisksTakesOneTerm, TestLateVoterDoesNotEndAnElectionOnSlowDisks.
-//   - An empty replica, or one that has promised a lease, withholds vote requests from the
+//   - An empty replica, or one whose process has just started, withholds vote requests from the
 //     library (election.receiveVoteRequest).
-//     TestWipedReplicaDoesNotVote, TestEachGrantOfALeaseExcludesAVote.
+//     TestWipedReplicaDoesNotVote, TestNewProcessKeepsTheLeasePromiseOfItsPredecessor.
 //   - A refused pre-vote carries the voter's applied entry. The candidate commits it
 //     through a synthetic heartbeat from that voter (election.learnCommitFromVoter).
 //     TestElectionSucceedsWhenOnlyDemotedMemberKnowsLastCommit, TestRefusedPreVoteCommitsOnlyTheSameEntry.

@@ -28,6 +28,10 @@ const (
 	candidateRoundTripCount = 2
 	// minDeferralTicks is how long a pre-candidate leaves the term to another on any network.
 	minDeferralTicks = 2
+	// A process votes only after firstVoteDelay, the read lease that one of protocol version 4 may have promised.
+	firstVoteDelay = 600 * time.Millisecond
+	// transferContext marks the vote request of a successor that its leader has chosen. The Raft library defines it.
+	transferContext = "CampaignTransfer"
 )
 
 // election decides when a replica without a leader campaigns.
@@ -41,12 +45,12 @@ type election struct {
 	raft       *raftNode
 	outbox     *outbox
 	log        *logView
-	lease      *lease
 	speed      *speedMonitor
 	roundTrips *roundTripMonitor
 	// isWritingLog and isStalled describe the replica's disk.
 	isWritingLog, isStalled func() bool
 
+	firstVoteTime time.Time
 	// timer fires at deadline. It has no effect while a leader is known.
 	timer    *time.Timer
 	deadline time.Time
@@ -120,7 +124,7 @@ func (e *election) startCampaign() {
 	if e.raft.hasLeader() {
 		return
 	}
-	if remaining := e.lease.getRemainingPromise(); remaining > 0 {
+	if remaining := time.Until(e.firstVoteTime); remaining > 0 {
 		e.scheduleCampaign(remaining + e.speed.getCampaignPenalty())
 		return
 	}
@@ -233,7 +237,7 @@ func (e *election) receiveVoteRequest(message *peerpb.RaftMessage) {
 		return
 	}
 	// A leader gives up its lease before it orders a successor to campaign.
-	if e.lease.getRemainingPromise() > 0 && string(message.Context) != transferContext {
+	if time.Now().Before(e.firstVoteTime) && string(message.Context) != transferContext {
 		return
 	}
 	if message.Type == peerpb.RaftMessage_VOTE {
@@ -257,11 +261,8 @@ func (e *election) receiveVoteResponse(response *peerpb.RaftMessage) {
 	if response.Type == peerpb.RaftMessage_PRE_VOTE_RESPONSE && !response.Reject && e.isDeferring() {
 		return
 	}
-	// A pre-candidate that has since promised a lease must not vote for itself.
-	if response.Type == peerpb.RaftMessage_VOTE_RESPONSE || e.lease.getRemainingPromise() <= 0 {
-		e.raft.stepPeerMessage(response)
-		e.learnCommitFromVoter(response)
-	}
+	e.raft.stepPeerMessage(response)
+	e.learnCommitFromVoter(response)
 }
 
 // preparePreVoteResponse yields after a grant, and adds the applied entry to a refusal.

@@ -123,7 +123,7 @@ func (r *Replica) tickLeaderLocked(lead *leadership, heartbeatDue bool) {
 // sendHeartbeatLocked ticks raft less often on a slow network. That extends the
 // quorum check, and the timeout of a transfer, by about two round trips.
 func (r *Replica) sendHeartbeatLocked(lead *leadership) {
-	// A new round makes the heartbeat measure the round trips and renew the lease.
+	// A new round makes the heartbeat measure the round trips.
 	r.quorum.requestRound()
 	if lead.skippedRaftTickCount < r.local.slowRoundTripTicks/quorumCheckHeartbeats {
 		lead.skippedRaftTickCount++

@@ -6,7 +6,6 @@ import "github.com/vokara/cellindex/internal/base/peerpb"
 type follower struct {
 	raft   *raftNode
 	outbox *outbox
-	lease  *lease
 
 	// readRound is the highest read confirmation round received in readTerm.
 	readTerm, readRound uint64
@@ -34,9 +33,6 @@ func (f *follower) isLogVerified(logEnd logPosition) bool {
 
 // observeReadRound takes an append or a heartbeat before raft can answer it.
 func (f *follower) observeReadRound(message *peerpb.RaftMessage) {
-	if message.Term >= f.raft.term() {
-		f.lease.renewPromise()
-	}
 	if message.Term > f.readTerm || (message.Term == f.readTerm && message.ReadRound > f.readRound) {
 		f.readTerm, f.readRound = message.Term, message.ReadRound
 	}
@@ -46,7 +42,7 @@ func (f *follower) observeReadRound(message *peerpb.RaftMessage) {
 func (f *follower) attachReadRound(response *peerpb.RaftMessage) {
 	// A response can wait for a sync until after its term has ended.
 	if response.Term == f.readTerm && response.Term == f.raft.term() {
-		response.ReadRound, response.GrantsLease = f.readRound, f.lease.isEnabled
+		response.ReadRound = f.readRound
 	}
 }
 
@@ -55,9 +51,6 @@ func (f *follower) answerReadCheck(check *peerpb.RaftMessage, own readAnswer) {
 	isFromLeader := check.Term != 0
 	if isFromLeader && check.Term < own.term {
 		return
-	}
-	if isFromLeader {
-		f.lease.renewPromise()
 	}
 	if check.Term > own.term && own.basis == peerpb.RaftMessage_LEADER {
 		// The response has the term of check, whose barrier a deposed leader does not know.
@@ -68,7 +61,6 @@ func (f *follower) answerReadCheck(check *peerpb.RaftMessage, own readAnswer) {
 		To:            check.From,
 		Term:          max(check.Term, own.term),
 		ReadRound:     check.ReadRound,
-		GrantsLease:   isFromLeader && f.lease.isEnabled,
 		Basis:         own.basis,
 		LogTerm:       own.position.term,
 		Index:         own.position.index,

@@ -271,19 +271,6 @@ func TestPendingSystemEntryAffectsEveryRead(t *testing.T) {
 	})
 }
 
-func TestReadsOfFollowersDoNotProlongALease(t *testing.T) {
-	runGroup(t, withLeases, func(t *testing.T, g *group, leader *node) {
-		time.Sleep(time.Second)
-		leader.Crash()
-		followers, term := g.ListOthers(leader), getTerm(g.ListOthers(leader)[0])
-		for i := range 20 {
-			requireValue(t, followers[i%2], "key", "")
-			time.Sleep(100 * time.Millisecond)
-		}
-		require.Greater(t, getTerm(followers[0]), term)
-	})
-}
-
 // hookedMachine calls onApplied when the store has an entry that the replica has not yet counted as applied.
 type hookedMachine struct {
 	replicatest.StatelessMachine

@@ -22,11 +22,9 @@ const (
 type leadership struct {
 	executor *executor
 	local    *localState
-	lease    *lease
 
 	term      uint64
 	startTick uint64
-	startTime time.Time
 	// ctx ends with the leadership.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -38,8 +36,6 @@ type leadership struct {
 	servingIndex uint64
 	// transferring is true while raft refuses proposals because of a leadership transfer.
 	transferring bool
-	// hasOrderedTransfer is true from the start of the term's first transfer.
-	hasOrderedTransfer bool
 	// earlyOrderTick is 0, or the tick from which the transfer does not wait for the successor's acknowledgement.
 	earlyOrderTick uint64
 	// hasReplacedAllLogs caches a false result of MayHaveDiscardedEntries.
@@ -141,12 +137,6 @@ func (l *leadership) canEvaluateLocked() bool {
 	return l.serving && !l.transferring && l.proposals.hasBatch()
 }
 
-// trackMembersLocked must follow each change of the descriptor.
-func (l *leadership) trackMembersLocked() {
-	l.peers.trackMembers()
-	l.updateLeaseLocked()
-}
-
 // recordResponseLocked takes a response of this term. It returns the sender's record, or nil if it is not a member.
 func (l *leadership) recordResponseLocked(response *peerpb.RaftMessage) *peer {
 	peer := l.peers.byID[response.From]
@@ -155,24 +145,6 @@ func (l *leadership) recordResponseLocked(response *peerpb.RaftMessage) *peer {
 	}
 	peer.isDisconnected = false
 	peer.lastResponseTick = l.local.tickCount
-	sendTime := l.peers.quorum.recordAnswer(response)
-	if response.GrantsLease && sendTime.After(l.startTime) {
-		peer.promiseOffset = sendTime.Sub(l.startTime)
-		l.updateLeaseLocked()
-	}
+	l.peers.quorum.recordAnswer(response)
 	return peer
-}
-
-// updateLeaseLocked must follow each change of the voters and of their promises.
-func (l *leadership) updateLeaseLocked() {
-	// The order to campaign can reach a successor at any later time of the term.
-	if l.ended || l.hasOrderedTransfer {
-		l.lease.startTime.Store(nil)
-		return
-	}
-	var startTime *time.Time
-	if offset := l.peers.findMajorityValue(func(p *peer) uint64 { return uint64(p.promiseOffset) }); offset > 0 {
-		startTime = new(l.startTime.Add(time.Duration(offset)))
-	}
-	l.lease.startTime.Store(startTime)
 }

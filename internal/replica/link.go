@@ -14,9 +14,6 @@ type link struct {
 	unansweredCount int
 
 	// One round is timed at a time. timedRound is 0 if there is none.
-	//
-	// Invariant: no message carried timedRound to the member before timedSendTime.
-	// A lease starts at that time, and would otherwise outlast the member's promise.
 	timedRound    uint64
 	timedSendTime time.Time
 	roundTrip     scheduling.RecentDelay
@@ -38,19 +35,16 @@ func (l *link) awaitsAnswer(round uint64) bool {
 // resetTiming discards measurements, which can be arbitrarily old on a replica that has not led.
 func (l *link) resetTiming() { *l = link{sentRound: l.sentRound, answeredRound: l.answeredRound} }
 
-// recordAnswer returns the send time of the timed round if round answers it, and otherwise the zero time.
-func (l *link) recordAnswer(round uint64, now time.Time) (sendTime time.Time) {
+func (l *link) recordAnswer(round uint64, now time.Time) {
 	if !l.awaitsAnswer(round) {
-		return time.Time{}
+		return
 	}
 	l.answeredRound = round
 	l.unansweredCount = int(min(uint64(max(l.unansweredCount-1, 0)), l.sentRound-round))
-	if l.timedRound == 0 || round < l.timedRound {
-		return time.Time{}
+	if l.timedRound != 0 && round >= l.timedRound {
+		l.timedRound = 0
+		l.roundTrip.Add(now.Sub(l.timedSendTime))
 	}
-	l.timedRound = 0
-	l.roundTrip.Add(now.Sub(l.timedSendTime))
-	return l.timedSendTime
 }
 
 // estimateRoundTrip grows for as long as the member is silent.

@@ -70,7 +70,7 @@ func newResponse(request *message, responseType peerpb.RaftMessage_Type) *messag
 	return &message{Type: responseType, From: request.To, Term: request.Term, ReadRound: request.ReadRound}
 }
 
-// leaderlessFollower has heard from no member for longer than an election timeout and a lease.
+// leaderlessFollower has heard from no member for longer than an election timeout.
 type leaderlessFollower struct {
 	*isolatedReplica
 	formerLeader, peer *node
@@ -208,28 +208,13 @@ func TestFollowerStopsWhenAHeartbeatContradictsItsLog(t *testing.T) {
 	}
 }
 
-func TestEachGrantOfALeaseExcludesAVote(t *testing.T) {
-	for _, messageType := range []peerpb.RaftMessage_Type{peerpb.RaftMessage_HEARTBEAT, peerpb.RaftMessage_READ_CHECK} {
-		runLeaderlessFollower(t, withLeases, func(t *testing.T, f leaderlessFollower) {
-			preVote := f.takeSent(peerpb.RaftMessage_PRE_VOTE)[0]
-			f.deliverMessage(&message{Type: messageType, From: f.formerLeader.ReplicaID(), Term: f.term})
-			f.Replica().ReportDisconnected(f.formerLeader.Member().Address)
-
-			f.deliverMessage(newResponse(preVote, peerpb.RaftMessage_PRE_VOTE_RESPONSE))
-			require.Equal(t, f.term, getTerm(f.node), messageType)
-			require.False(t, f.requestVote(f.peer, f.term+1), messageType)
-			time.Sleep(replica.LeaseDuration)
-			require.True(t, f.requestVote(f.peer, f.term+1), messageType)
-		})
-	}
-}
-
-func TestLeaseCoversOnlyItsTermAndPeriod(t *testing.T) {
-	runGroup(t, withLeases, func(t *testing.T, _ *group, leader *node) {
-		startTime := time.Now()
-		time.Sleep(time.Second)
-		require.True(t, leader.Replica().HasLeaseAfter(getTerm(leader), startTime))
-		require.False(t, leader.Replica().HasLeaseAfter(getTerm(leader)-1, startTime))
-		require.False(t, leader.Replica().HasLeaseAfter(getTerm(leader), time.Now()))
+func TestNewProcessKeepsTheLeasePromiseOfItsPredecessor(t *testing.T) {
+	runLeaderlessFollower(t, replicatest.Options{VotesLate: true}, func(t *testing.T, f leaderlessFollower) {
+		f.Crash()
+		f.Restart()
+		time.Sleep(500 * time.Millisecond)
+		require.False(t, f.requestVote(f.peer, f.term+1))
+		time.Sleep(100 * time.Millisecond)
+		require.True(t, f.requestVote(f.peer, f.term+1))
 	})
 }

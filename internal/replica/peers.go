@@ -134,10 +134,6 @@ type peer struct {
 	localDelay, probedRoundTrip, queueDelay time.Duration
 	declinesLeadership                      bool
 
-	// promiseOffset, if positive, is a time since the start of the term at or after
-	// which the member has promised a lease.
-	promiseOffset time.Duration
-
 	// probeAllowed is true while raft handles a response that calls for a probe.
 	probeAllowed bool
 	// transfer is non-nil while a large entry is being sent.

@@ -144,11 +144,10 @@ func (q *readQuorum) sendChecksIfDue(leaderTerm uint64, now time.Time) {
 	}
 }
 
-// recordAnswer returns the result of link.recordAnswer.
-func (q *readQuorum) recordAnswer(response *peerpb.RaftMessage) (sendTime time.Time) {
+func (q *readQuorum) recordAnswer(response *peerpb.RaftMessage) {
 	sender, round := q.members[response.From], response.ReadRound
 	if sender == nil || !sender.awaitsAnswer(round) {
-		return time.Time{}
+		return
 	}
 	sender.answer = readAnswer{
 		term:          response.Term,
@@ -157,12 +156,11 @@ func (q *readQuorum) recordAnswer(response *peerpb.RaftMessage) (sendTime time.T
 		appliedIndex:  response.Commit,
 		lastSentIndex: response.LastSentIndex,
 	}
-	sendTime = sender.recordAnswer(round, time.Now())
+	sender.recordAnswer(round, time.Now())
 	if round > q.confirmedRound && q.hasMajority(true, func(r *respondent) bool { return r.answeredRound >= round }) {
 		q.confirmedRound = round
 		q.local.counters.ReadRounds++
 	}
-	return sendTime
 }
 
 // findBarrier returns the zero position unless the answers to round suffice. own is this replica's.

@@ -25,7 +25,6 @@ type Replica struct {
 	executor executor
 	raft     raftNode
 	log      logView
-	lease    lease
 	quorum   readQuorum
 
 	// Roles and their changes.

@@ -3,7 +3,6 @@ package replica
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"go.etcd.io/raft/v3"
 	"golang.org/x/sync/semaphore"
@@ -18,7 +17,6 @@ type role struct {
 	local    *localState
 	raft     *raftNode
 	quorum   *readQuorum
-	lease    *lease
 
 	// leading is nil unless the replica is the leader.
 	leading *leadership
@@ -53,17 +51,15 @@ func (r *role) beginLeadershipLocked() {
 	lead := &leadership{
 		executor:       r.executor,
 		local:          r.local,
-		lease:          r.lease,
 		term:           r.raft.term(),
 		startTick:      r.local.tickCount,
-		startTime:      time.Now(),
 		peers:          newPeerSet(r.local, r.quorum, r.raft.commitIndex()),
 		descriptorSlot: semaphore.NewWeighted(1),
 		digestSlot:     semaphore.NewWeighted(1),
 	}
 	lead.ctx, lead.cancel = context.WithCancel(r.executor.ctx)
 	r.leading = lead
-	lead.trackMembersLocked()
+	lead.peers.trackMembers()
 	r.local.logger.Info("became leader", "term", lead.term)
 }
 
@@ -74,7 +70,6 @@ func (r *role) endLeadershipLocked() {
 		return
 	}
 	r.leading, lead.ended = nil, true
-	lead.updateLeaseLocked()
 	r.publishTermStateLocked()
 	lead.cancel()
 

@@ -40,19 +40,17 @@ func TestSlowLeaderTransfersAndIsNotChosenAgain(t *testing.T) {
 }
 
 func TestSlowVoterDoesNotReplaceALostLeader(t *testing.T) {
-	for _, grantsLeases := range []bool{false, true} {
-		runGroup(t, replicatest.Options{GrantLeases: grantsLeases}, func(t *testing.T, g *group, slow *node) {
-			require.Same(t, g.Nodes()[0], slow, "expected the first voter in descriptor order")
-			delayMessages(g, func(sender *node) bool { return sender == slow })
-			time.Sleep(3 * time.Second)
-			g.SetFilter(nil)
-			time.Sleep(time.Second)
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, slow *node) {
+		require.Same(t, g.Nodes()[0], slow, "expected the first voter in descriptor order")
+		delayMessages(g, func(sender *node) bool { return sender == slow })
+		time.Sleep(3 * time.Second)
+		g.SetFilter(nil)
+		time.Sleep(time.Second)
 
-			g.WaitForLeader(slow).Crash()
+		g.WaitForLeader(slow).Crash()
 
-			require.NotEqual(t, slow.Name, g.WaitForLeader().Name)
-		})
-	}
+		require.NotEqual(t, slow.Name, g.WaitForLeader().Name)
+	})
 }
 
 func TestLeaderStaysUnlessAnotherVoterIsMuchFaster(t *testing.T) {

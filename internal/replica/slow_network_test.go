@@ -40,9 +40,9 @@ func measureFailover(g *group, leader *node) (*node, time.Duration) {
 }
 
 func TestFailoverWithLongRoundTripsTakesOneElection(t *testing.T) {
-	for _, options := range []replicatest.Options{{VoterCount: 3}, {VoterCount: 5}, {GrantLeases: true}} {
+	for _, options := range []replicatest.Options{{VoterCount: 3}, {VoterCount: 5}} {
 		for _, roundTrip := range []time.Duration{400 * time.Millisecond, time.Second, 2 * time.Second} {
-			name := fmt.Sprintf("%d voters, leases %t, %v", max(options.VoterCount, 3), options.GrantLeases, roundTrip)
+			name := fmt.Sprintf("%d voters, %v", options.VoterCount, roundTrip)
 			t.Run(name, func(t *testing.T) {
 				runGroup(t, options, func(t *testing.T, g *group, _ *node) {
 					g.SetFilter(newDelayFilter(roundTrip))

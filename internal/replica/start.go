@@ -23,7 +23,6 @@ const (
 func Start(config Config) (*Replica, error) {
 	r := &Replica{config: config}
 	r.connectParts()
-	r.lease.restorePromise(config.Node.StartTime)
 	config.Store.Tables().RetainAll(config.Log.LastIndex())
 	loadErr := r.loadState()
 	if err := cmp.Or(loadErr, r.Err()); err != nil {

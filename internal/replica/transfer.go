@@ -94,9 +94,8 @@ func (t *transferrer) canTakeOverLocked(lead *leadership, voter *peer) bool {
 }
 
 func (t *transferrer) startTransferLocked(lead *leadership, successorID uint64) {
-	lead.transferring, lead.hasOrderedTransfer = true, true
+	lead.transferring = true
 	lead.earlyOrderTick = t.local.tickCount + earlyOrderTicks
-	lead.updateLeaseLocked()
 	t.raft.TransferLeader(successorID)
 }
 

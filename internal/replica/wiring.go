@@ -37,27 +37,26 @@ func (r *Replica) connectBase() {
 	r.executor.ctx, r.executor.cancel = context.WithCancelCause(context.Background())
 	r.raft = raftNode{isRunning: r.executor.isRunning, handleReady: r.handleReadyLocked}
 	r.log = logView{durable: config.Log}
-	r.lease = lease{isEnabled: config.Node.GrantLeases}
 	r.quorum = newReadQuorum(&r.local, &r.outbox)
 }
 
 func (r *Replica) connectRoles() {
-	r.role = role{executor: &r.executor, local: &r.local, raft: &r.raft, quorum: &r.quorum, lease: &r.lease}
-	r.follower = follower{raft: &r.raft, outbox: &r.outbox, lease: &r.lease}
+	r.role = role{executor: &r.executor, local: &r.local, raft: &r.raft, quorum: &r.quorum}
+	r.follower = follower{raft: &r.raft, outbox: &r.outbox}
 	r.roundTrips = roundTripMonitor{
 		local: &r.local, outbox: &r.outbox, quorum: &r.quorum, samples: make(map[uint64]*roundTripSamples),
 	}
 	r.election = election{
-		roundTrips:   &r.roundTrips,
-		outbox:       &r.outbox,
-		local:        &r.local,
-		raft:         &r.raft,
-		log:          &r.log,
-		lease:        &r.lease,
-		speed:        &r.speed,
-		isWritingLog: r.writer.isBusyLocked,
-		isStalled:    r.isStalledLocked,
-		timer:        newStoppedTimer(func() { r.executor.runEvent(r.election.startCampaign) }),
+		roundTrips:    &r.roundTrips,
+		outbox:        &r.outbox,
+		local:         &r.local,
+		raft:          &r.raft,
+		log:           &r.log,
+		firstVoteTime: r.config.Node.StartTime.Add(firstVoteDelay),
+		speed:         &r.speed,
+		isWritingLog:  r.writer.isBusyLocked,
+		isStalled:     r.isStalledLocked,
+		timer:         newStoppedTimer(func() { r.executor.runEvent(r.election.startCampaign) }),
 	}
 	r.speed = speedMonitor{
 		local: &r.local, outbox: &r.outbox, process: r.config.Node.ProcessDelay, congestion: r.config.Node.Congestion,

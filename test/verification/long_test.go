@@ -13,7 +13,3 @@ func init() { *dataSize = "1GiB" }
 func TestEveryFault(t *testing.T) {
 	requireNoViolation(t, faults.ListKinds(), "--duration=3m", "--tls")
 }
-
-func TestEveryFaultWithReadLeases(t *testing.T) {
-	requireNoViolation(t, faults.ListKinds(), "--duration=3m", "--node-flag=--read-lease")
-}

@@ -644,9 +644,6 @@ type RaftMessage struct {
 	Stalled bool `protobuf:"varint,15,opt,name=stalled,proto3" json:"stalled,omitempty"`
 	// Identifies the region. The node sets and checks it.
 	RegionHash uint64 `protobuf:"fixed64,16,opt,name=region_hash,json=regionHash,proto3" json:"region_hash,omitempty"`
-	// In a response to a leader: the sender votes for no candidate during the lease
-	// duration after it received read_round.
-	GrantsLease bool `protobuf:"varint,30,opt,name=grants_lease,json=grantsLease,proto3" json:"grants_lease,omitempty"`
 	// In HEARTBEAT: asks for round_trip_nanoseconds.
 	RequestsRoundTrip bool `protobuf:"varint,31,opt,name=requests_round_trip,json=requestsRoundTrip,proto3" json:"requests_round_trip,omitempty"`
 	// In HEARTBEAT_RESPONSE: the delay of the sender's process plus one log sync.
@@ -824,13 +821,6 @@ func (x *RaftMessage) GetRegionHash() uint64 {
 		return x.RegionHash
 	}
 	return 0
-}
-
-func (x *RaftMessage) GetGrantsLease() bool {
-	if x != nil {
-		return x.GrantsLease
-	}
-	return false
 }
 
 func (x *RaftMessage) GetRequestsRoundTrip() bool {
@@ -1745,7 +1735,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0enew_replica_id\x18\x02 \x01(\x04R\fnewReplicaId\"A\n" +
 	"\x06Permit\x12!\n" +
 	"\foperation_id\x18\x01 \x01(\tR\voperationId\x12\x14\n" +
-	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xc0\v\n" +
+	"\x05nodes\x18\x02 \x03(\tR\x05nodes\"\xa3\v\n" +
 	"\vRaftMessage\x12\x17\n" +
 	"\acell_id\x18\x01 \x01(\rR\x06cellId\x12 \n" +
 	"\vincarnation\x18\x02 \x01(\x04R\vincarnation\x12\x12\n" +
@@ -1769,8 +1759,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x0flast_sent_index\x18\x12 \x01(\x04R\rlastSentIndex\x12\x18\n" +
 	"\astalled\x18\x0f \x01(\bR\astalled\x12\x1f\n" +
 	"\vregion_hash\x18\x10 \x01(\x06R\n" +
-	"regionHash\x12!\n" +
-	"\fgrants_lease\x18\x1e \x01(\bR\vgrantsLease\x12.\n" +
+	"regionHash\x12.\n" +
 	"\x13requests_round_trip\x18\x1f \x01(\bR\x11requestsRoundTrip\x126\n" +
 	"\x17local_delay_nanoseconds\x18  \x01(\x03R\x15localDelayNanoseconds\x124\n" +
 	"\x16round_trip_nanoseconds\x18! \x01(\x03R\x14roundTripNanoseconds\x12/\n" +
@@ -1807,7 +1796,7 @@ const file_internal_base_peerpb_replica_proto_rawDesc = "" +
 	"\x04NONE\x10\x00\x12\a\n" +
 	"\x03LOG\x10\x01\x12\n" +
 	"\n" +
-	"\x06LEADER\x10\x02\"i\n" +
+	"\x06LEADER\x10\x02J\x04\b\x1e\x10\x1f\"i\n" +
 	"\tEntryPart\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x1d\n" +
 	"\n" +

@@ -141,7 +141,6 @@ func (m *RaftMessage) CloneVT() *RaftMessage {
 	r.LastSentIndex = m.LastSentIndex
 	r.Stalled = m.Stalled
 	r.RegionHash = m.RegionHash
-	r.GrantsLease = m.GrantsLease
 	r.RequestsRoundTrip = m.RequestsRoundTrip
 	r.LocalDelayNanoseconds = m.LocalDelayNanoseconds
 	r.RoundTripNanoseconds = m.RoundTripNanoseconds
@@ -640,9 +639,6 @@ func (this *RaftMessage) EqualVT(that *RaftMessage) bool {
 		return false
 	}
 	if this.CommitChecksum != that.CommitChecksum {
-		return false
-	}
-	if this.GrantsLease != that.GrantsLease {
 		return false
 	}
 	if this.RequestsRoundTrip != that.RequestsRoundTrip {
@@ -1406,18 +1402,6 @@ func (m *RaftMessage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf8
-	}
-	if m.GrantsLease {
-		i--
-		if m.GrantsLease {
-			dAtA[i] = 1
-		} else {
-			dAtA[i] = 0
-		}
-		i--
-		dAtA[i] = 0x1
-		i--
-		dAtA[i] = 0xf0
 	}
 	if m.CommitChecksum != 0 {
 		i -= 4
@@ -2435,9 +2419,6 @@ func (m *RaftMessage) SizeVT() (n int) {
 	}
 	if m.CommitChecksum != 0 {
 		n += 6
-	}
-	if m.GrantsLease {
-		n += 3
 	}
 	if m.RequestsRoundTrip {
 		n += 3
@@ -3823,26 +3804,6 @@ func (m *RaftMessage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.CommitChecksum = uint32(binary.LittleEndian.Uint32(dAtA[iNdEx:]))
 			iNdEx += 4
-		case 30:
-			if wireType != 0 {
-				return fmt.Errorf("proto: wrong wireType = %d for field GrantsLease", wireType)
-			}
-			var v int
-			for shift := uint(0); ; shift += 7 {
-				if shift >= 64 {
-					return protohelpers.ErrIntOverflow
-				}
-				if iNdEx >= l {
-					return io.ErrUnexpectedEOF
-				}
-				b := dAtA[iNdEx]
-				iNdEx++
-				v |= int(b&0x7F) << shift
-				if b < 0x80 {
-					break
-				}
-			}
-			m.GrantsLease = bool(v != 0)
 		case 31:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field RequestsRoundTrip", wireType)

@@ -19,7 +19,6 @@ type connection struct {
 	server   *Server
 	stream   *transport.Stream
 	caller   caller
-	clock    clientClock
 	randomID uint32
 	// zonePool is nil unless the client has named its zone.
 	zonePool atomic.Pointer[proxyPool]
@@ -120,10 +119,6 @@ func (c *connection) admitCall(received *call, size int, now time.Time) *cellind
 	received.prepare(routingMap.Hasher(), size, now)
 	if hosted != nil {
 		hosted.RecordArrival(&received.cellCall)
-	}
-	if c.server.config.UseLeases {
-		sendTime := time.Duration(received.message.SendTime)
-		received.cellCall.EarliestLeaseStart = c.clock.recordCall(sendTime, c.server.config.LeaseClock())
 	}
 	c.admitted = append(c.admitted, &received.ticket)
 	return nil

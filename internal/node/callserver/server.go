@@ -57,10 +57,6 @@ type Config struct {
 	ControlOnly bool
 	// NodeDelay may be nil.
 	NodeDelay *scheduling.DelayMeter
-	// UseLeases lets a lease replace the confirmation of a read; see replica.NodeConfig.GrantLeases.
-	UseLeases bool
-	// LeaseClock is the monotonic clock by which leases expire on this node. UseLeases requires it.
-	LeaseClock func() time.Time
 	// Statistics receives the durations of calls and the reports of clients.
 	Statistics *callstats.NodeStats
 }
@@ -126,7 +122,7 @@ func (s *Server) getForwarder(ctx context.Context) (_ *client.Client, err error)
 	if s.forwarder == nil {
 		dialer := s.config.Dialer
 		s.forwarder, err = client.New(ctx, client.Config{
-			Endpoints: []string{s.config.Address}, Network: dialer.Network, GetTLS: dialer.TLS, DisableReadLease: true,
+			Endpoints: []string{s.config.Address}, Network: dialer.Network, GetTLS: dialer.TLS,
 		})
 	}
 	return s.forwarder, err

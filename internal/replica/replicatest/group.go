@@ -36,8 +36,9 @@ type Options struct {
 	// Incarnation defaults to that of a new cell.
 	Incarnation uint64
 	// Latency delays every message.
-	Latency     time.Duration
-	GrantLeases bool
+	Latency time.Duration
+	// VotesLate makes each start of a node that of a new process, which at first does not vote.
+	VotesLate bool
 	// GetQueueDelay, if set, supplies replica.NodeConfig.GetQueueDelay.
 	GetQueueDelay func(*Node) time.Duration
 	// NewStateMachine is called at each start of a node, whose Store is open. The

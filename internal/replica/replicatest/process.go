@@ -80,7 +80,10 @@ func (p *process) startRun() error {
 		ReplicaID: node.replicaID, Descriptor: node.descriptor, Log: files.log, Store: files.store,
 		StateMachine: StatelessMachine{}, Network: p.endpoint,
 	}
-	config.Node = replica.NodeConfig{GrantLeases: options.GrantLeases, Congestion: &scheduling.CongestionMeter{}}
+	config.Node = replica.NodeConfig{Congestion: &scheduling.CongestionMeter{}}
+	if options.VotesLate {
+		config.Node.StartTime = time.Now()
+	}
 	if options.GetQueueDelay != nil {
 		config.Node.GetQueueDelay = func(routing.CellID) time.Duration { return options.GetQueueDelay(node) }
 	}

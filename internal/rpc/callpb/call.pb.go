@@ -106,8 +106,7 @@ type Call struct {
 	SupportsPartitions bool `protobuf:"varint,50,opt,name=supports_partitions,json=supportsPartitions,proto3" json:"supports_partitions,omitempty"`
 	// Asks for Reply.span.
 	ReportSpan bool `protobuf:"varint,9,opt,name=report_span,json=reportSpan,proto3" json:"report_span,omitempty"`
-	// The client's monotonic time in nanoseconds, no earlier than the start of the call.
-	// A lease covers a read only if it is valid by this clock too.
+	// The client's clock, for a read lease of protocol version 4. A proxy must clear it.
 	SendTime int64 `protobuf:"fixed64,14,opt,name=send_time,json=sendTime,proto3" json:"send_time,omitempty"`
 	// Allows any replica to answer an object read. Other calls need the leader.
 	AllowFollower bool `protobuf:"varint,12,opt,name=allow_follower,json=allowFollower,proto3" json:"allow_follower,omitempty"`

@@ -1,7 +1,6 @@
 package simulation
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"io"
@@ -32,14 +31,11 @@ type Machine struct {
 	region        *Region
 	rack, zone    string
 	isControlOnly bool
-	usesLeases    bool
 	disk          *faultfs.FS
 	// These three hold a time.Duration.
 	clockOffset, extraSyncDuration, extraUploadDuration atomic.Int64
 	isStoreUnreachable                                  atomic.Bool
 	isStoreFull, refusesDeletions                       atomic.Bool
-	// frozenTime is nil while the clock of leases runs.
-	frozenTime atomic.Pointer[time.Time]
 	// resumed is nil or closed, except while the process is paused.
 	resumed atomic.Pointer[chan struct{}]
 	// process is nil unless the node is running.
@@ -77,12 +73,10 @@ func (m *Machine) Start() {
 		JoinAddresses:   m.region.listAddresses(),
 		ControlOnly:     m.isControlOnly,
 		CacheSizeBytes:  cacheSizeBytes,
-		ReadLease:       m.usesLeases,
 		Logger:          m.region.logger,
 		AuditOutput:     io.Discard,
 		FS:              m.delayLogSyncs(),
 		Network:         endpoint,
-		LeaseClock:      func() time.Time { return *cmp.Or(m.frozenTime.Load(), new(time.Now())) },
 		WallClock:       func() time.Time { return time.Now().Add(time.Duration(m.clockOffset.Load())) },
 		BeforeTick:      m.waitUntilResumed,
 		WrapBackupStore: func(store blob.Store) blob.Store { return storeConnection{store, m, hasEnded} },
@@ -199,6 +193,3 @@ func (m *Machine) StepClock(offset time.Duration) (restore func()) {
 	m.clockOffset.Store(int64(offset))
 	return func() { m.clockOffset.Store(0) }
 }
-
-// FreezeLeaseClock stops the clock by which the node's leases expire, as a frozen virtual machine does.
-func (m *Machine) FreezeLeaseClock() { m.frozenTime.Store(new(time.Now())) }

@@ -32,14 +32,6 @@ var regionShapes = []Config{
 // between. Once they end, the region must recover unattended and have lost nothing.
 func TestRandomFaults(t *testing.T) { runSeeds(t, regionShapes, runRandomFaults) }
 
-func TestRandomFaultsWithReadLeases(t *testing.T) {
-	runSeeds(t, []Config{
-		{NodeCount: 3, CellCount: 2, LeaseNodeCount: 3},
-		{NodeCount: 4, CellCount: 2, LeaseNodeCount: 3},
-		{NodeCount: 6, CellCount: 2, ReplicaCount: 5, LeaseNodeCount: 6},
-	}, runRandomFaults)
-}
-
 func runSeeds(t *testing.T, shapes []Config, test func(*testing.T, *Region)) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {

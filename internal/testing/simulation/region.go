@@ -47,8 +47,6 @@ type Config struct {
 	NodeCount, CellCount, ReplicaCount int
 	// ZoneCount zones, if any, take the racks round-robin.
 	ZoneCount int
-	// LeaseNodeCount is the number of data nodes that run with read leases.
-	LeaseNodeCount int
 	// StartsAtProtocolV4 keeps the data cells at that version until Region.FinishUpgrade. It needs three data nodes.
 	StartsAtProtocolV4 bool
 }
@@ -87,7 +85,7 @@ func Run(t *testing.T, config Config, test func(*testing.T, *Region)) {
 		r.pool = r.newPool(r.newEndpoint("operator"))
 		for i := range config.NodeCount {
 			r.addMachine(&Machine{
-				Name: fmt.Sprint("node-", i+1), rack: fmt.Sprint("rack-", i+1), usesLeases: i < config.LeaseNodeCount,
+				Name: fmt.Sprint("node-", i+1), rack: fmt.Sprint("rack-", i+1),
 			})
 		}
 		for i := range controlNodeCount {

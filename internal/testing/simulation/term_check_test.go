@@ -65,6 +65,20 @@ func TestReadTakesOneRoundTrip(t *testing.T) {
 	}
 }
 
+func TestFiveReplicasAreLinearizableUnderDepositions(t *testing.T) {
+	runSeeds(t, []Config{{ReplicaCount: 5}}, func(_ *testing.T, region *Region) {
+		load := region.StartLoad(region.DataMachines()...)
+		for range 5 {
+			heal := region.Depose(region.WaitForVoters(faultedCell)[0])
+			time.Sleep(2 * time.Second)
+			load.RequireProgress()
+			heal()
+			region.WaitUntilHealthy()
+		}
+		load.RequireValidHistory()
+	})
+}
+
 // With five voters, one follower stays with the deposed leader, and answers a check with its term.
 func TestDeposedLeaderAndItsMinorityConfirmNoStaleRead(t *testing.T) {
 	for _, replicaCount := range []int{3, 5} {

@@ -1,24 +1,3 @@
-FrozenLeaderTrustsItsOwnClock:
-  package: internal/node/callserver
-  original: sendTime-reading.sendTime < usableLeaseDuration
-  replacement: 'true'
-  test_package: internal/testing/simulation
-  tests: TestLeaderWhoseClockStandsStillServesNoStaleRead
-
-UnaryReadUsesLease:
-  package: internal/node/callserver
-  original: 'DisableReadLease: true'
-  replacement: 'DisableReadLease: false'
-  test_package: internal/testing/simulation
-  tests: TestUnaryReadUsesNoLease
-
-VoterWithoutLeasesCountsForLease:
-  package: internal/replica
-  original: response.GrantsLease &&
-  replacement: ''
-  test_package: internal/testing/simulation
-  tests: TestFiveReplicasWithMixedLeaseSettingsAreLinearizable
-
 ProxyReportsLostReplyAsNotApplied:
   package: internal/node/callserver
   original: 'cellindexv1.Error_OUTCOME_UNKNOWN, "forward call: %v"'

@@ -33,5 +33,5 @@ DeletionPartsHaveTheirOwnRequestIDs:
 DeletionIgnoresTheCoveredKeys:
   package: client
   original: '&& part.response.GetCovered().Contains(entry.GetKey())'
-  replacement: ''
+  replacement: '&& entry != nil'
   tests: TestPartitions_DeletionAppliesEachEntryOnceAndKeepsTheOrder

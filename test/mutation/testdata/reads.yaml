@@ -1,4 +1,4 @@
-# Reads on the leader, under a lease, and on followers.
+# Reads on the leader and on followers.
 
 LeaderSkipsConfirmation:
   package: internal/cell
@@ -193,18 +193,6 @@ RangeDeletionAffectsNoRead:
   replacement: ''
   tests: TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn
 
-ReadCheckGrantsLeaseWithoutPromise:
-  package: internal/replica
-  original: 'if isFromLeader { f.lease.renewPromise() }'
-  replacement: ''
-  tests: TestEachGrantOfALeaseExcludesAVote
-
-FollowerCheckRenewsPromise:
-  package: internal/replica
-  original: 'if isFromLeader { f.lease.renewPromise() }'
-  replacement: 'f.lease.renewPromise()'
-  tests: TestReadsOfFollowersDoNotProlongALease
-
 ResponseCarriesRoundOfOtherTerm:
   package: internal/replica
   original: response.Term == f.readTerm && response.Term == f.raft.term()
@@ -223,65 +211,11 @@ CommitIndexExceedsAppliedIndex:
   replacement: ''
   tests: TestFollowerWaitsForTheEntryThatItsLeaderIsApplying
 
-LeaseNeverExpires:
-  package: internal/replica
-  original: '&& startTime.After(earliestStart)'
-  replacement: ''
-  tests: TestLeaseCoversOnlyItsTermAndPeriod
-
-LeaseCoversOtherTerm:
-  package: internal/replica
-  original: '&& r.TermState().Term == term'
-  replacement: ''
-  tests: TestLeaseCoversOnlyItsTermAndPeriod
-
-LeaseOutlivesTransfer:
-  package: internal/replica
-  original: l.ended || l.hasOrderedTransfer
-  replacement: l.ended
-  tests: TestTransferEndsTheLeaseBeforeTheSuccessorLeads
-
 VoteBreaksPromise:
   package: internal/replica
-  original: e.lease.getRemainingPromise() > 0 && string(message.Context) != transferContext
+  original: time.Now().Before(e.firstVoteTime) && string(message.Context) != transferContext
   replacement: 'false'
-  tests: TestNoTermBeginsDuringALease
-
-PreCandidateBreaksPromise:
-  package: internal/replica
-  original: e.lease.getRemainingPromise() <= 0
-  replacement: 'true'
-  tests: TestEachGrantOfALeaseExcludesAVote
-
-RestartForgetsPromise:
-  package: internal/replica
-  original: l.renewPromise()
-  replacement: ''
-  tests: TestNoTermBeginsDuringALease
-
-HeartbeatGrantsLeaseWithoutPromise:
-  package: internal/replica
-  original: message.Term >= f.raft.term()
-  replacement: 'false'
-  tests: TestEachGrantOfALeaseExcludesAVote
-
-LeaseIgnoresClientClock:
-  package: internal/node/callserver
-  original: '&& sendTime-reading.sendTime < usableLeaseDuration'
-  replacement: ''
-  tests: TestClientClock_LeaseCoversAReadOnlyByBothClocks
-
-LeaseIgnoresNodeClock:
-  package: internal/node/callserver
-  original: now.Sub(reading.arrivalTime) < usableLeaseDuration
-  replacement: 'true'
-  tests: TestClientClock_LeaseCoversAReadOnlyByBothClocks
-
-LeaseStartsAtTheAnswer:
-  package: internal/replica
-  original: return l.timedSendTime
-  replacement: return now
-  tests: TestLeaseStartsWhenItsRoundWasSent
+  tests: TestNewProcessKeepsTheLeasePromiseOfItsPredecessor
 
 LaterRoundGetsAnEarlierBarrier:
   package: internal/replica
