@@ -78,6 +78,8 @@ type Agent struct {
 	// newerMapAnnounced signals that a peer has a newer routing map.
 	newerMapAnnounced chan struct{}
 
+	cachedWitnesses atomic.Pointer[witnessList]
+
 	rejections rejectionTable
 	startTime  time.Time
 	// firstContactTime and lastContactTime are of the rounds in which a witness has accepted the claim.

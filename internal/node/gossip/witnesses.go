@@ -8,23 +8,41 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// listWitnesses returns the peers and some further nodes, and the rule by which
-// they form a quorum. The caller adds the control nodes.
+// witnessList is the result of computeWitnesses for routingMap and peers. It is immutable.
+type witnessList struct {
+	routingMap       *routing.Map
+	peers, witnesses []routing.Node
+	rule             restartquorum.Rule
+}
+
+// listWitnesses returns the peers and some further nodes, and the rule by which they form a quorum. The caller adds
+// the control nodes. Only a change of the map or the peers costs time in proportion to the size of the region.
 func (a *Agent) listWitnesses() ([]routing.Node, restartquorum.Rule) {
+	routingMap, peers, cached := a.config.Maps.Current(), a.config.Host.ListPeers(), a.cachedWitnesses.Load()
+	if cached == nil || cached.routingMap != routingMap || !slices.Equal(cached.peers, peers) {
+		cached = &witnessList{routingMap: routingMap, peers: peers}
+		cached.witnesses, cached.rule = computeWitnesses(a.config.Self, routingMap, peers)
+		a.cachedWitnesses.Store(cached)
+	}
+	return slices.Clone(cached.witnesses), cached.rule
+}
+
+func computeWitnesses(
+	self routing.Node, routingMap *routing.Map, peers []routing.Node,
+) ([]routing.Node, restartquorum.Rule) {
 	var nodes []routing.Node
 	var roles routing.NodeRoles
 	var controlCell routing.Cell
-	if routingMap := a.config.Maps.Current(); routingMap != nil {
+	if routingMap != nil {
 		nodes = routingMap.Nodes()
 		controlCell, _ = routingMap.Cell(routing.ControlCell)
 		roles = peerpb.FindNodeRoles(peerpb.ReadSettings(routingMap.ControlBackup()), routingMap)
 	}
-	peers := a.config.Host.ListPeers()
-	rule := restartquorum.NewRule(nodes, roles, append(slices.Clip(peers), a.config.Self))
+	rule := restartquorum.NewRule(nodes, roles, append(slices.Clip(peers), self))
 	if len(peers) == 0 {
 		return nil, rule
 	}
-	return rule.AddWitnesses(a.config.Self.Name, peers, controlCell.Nodes), rule
+	return rule.AddWitnesses(self.Name, peers, controlCell.Nodes), rule
 }
 
 // witnessPoll records which witnesses have accepted the claim of this process.

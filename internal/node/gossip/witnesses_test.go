@@ -2,11 +2,16 @@ package gossip
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/routing/routingtest"
+	"github.com/vokara/cellindex/internal/rpc/mapstore"
 )
 
 func TestRevertedProcessDoesNotCountPastTheEvidence(t *testing.T) {
@@ -25,4 +30,38 @@ func TestRevertedProcessDoesNotCountPastTheEvidence(t *testing.T) {
 		time.Sleep(3 * roundInterval)
 		require.True(t, node.isSuspect.Load())
 	})
+}
+
+// newAgentInRegion returns an agent with 20 peers, in a region whose nodes have 24 replicas each.
+func newAgentInRegion(t testing.TB, nodeCount int) *Agent {
+	const rackCount, cellsPerNode = 25, 8
+	config := routing.MapConfig{
+		RegionID: "east", Version: routing.Version{ControlEpoch: 1, Sequence: 1},
+		Hasher: routingtest.NewHasher(t, 1), Routes: routing.InitialRoutes(cellsPerNode * nodeCount),
+	}
+	formatName := func(index int) string { return fmt.Sprintf("node-%04d", index%nodeCount) }
+	for i := range nodeCount {
+		node := routing.Node{Name: formatName(i), Rack: fmt.Sprint("rack-", i%rackCount), Address: formatName(i)}
+		config.Nodes = append(config.Nodes, node)
+	}
+	for i := range cellsPerNode*nodeCount + 1 {
+		nodes := []string{formatName(i), formatName(i + 1), formatName(i + 2)}
+		config.Cells = append(config.Cells, routing.Cell{ID: routing.CellID(i), Nodes: nodes})
+	}
+	routingMap, err := routing.NewMap(config)
+	require.NoError(t, err)
+	maps := mapstore.Open(mapstore.Config{})
+	require.NoError(t, maps.Set(routingMap))
+	return &Agent{config: Config{Self: config.Nodes[0], Maps: maps, Host: &testNode{peers: config.Nodes[1:21]}}}
+}
+
+func TestRoundAllocatesTheSameInARegionOfAnySize(t *testing.T) {
+	countAllocations := func(agent *Agent) float64 { return testing.AllocsPerRun(10, func() { agent.listWitnesses() }) }
+	large := newAgentInRegion(t, 1024)
+	require.Equal(t, countAllocations(newAgentInRegion(t, 32)), countAllocations(large))
+
+	host := large.config.Host.(*testNode)
+	host.peers = large.config.Maps.Current().Nodes()[500:520]
+	witnesses, _ := large.listWitnesses()
+	require.Subset(t, witnesses, host.peers)
 }

@@ -8,8 +8,13 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// redialInterval is the minimum time between two connection attempts to one peer.
-const redialInterval = 100 * time.Millisecond
+// The time between two connection attempts to one peer is 1/redialDivisor of its outage, within these bounds. That
+// lengthens no outage by more than that fraction, and a peer that restarts dials by itself.
+const (
+	redialInterval    = 100 * time.Millisecond
+	maxRedialInterval = 5 * time.Second
+	redialDivisor     = 20
+)
 
 // maxRedialRate bounds the attempts per second to all peers that are down, however many those are.
 const maxRedialRate = 200
@@ -53,6 +58,20 @@ type Mesh struct {
 type meshPeer struct {
 	dialed, accepted *Stream
 	dialTime         time.Time
+	// outageStartTime is that of the first of the attempts that have failed since the last connection.
+	outageStartTime time.Time
+}
+
+func (p *meshPeer) hasFailedToConnect() bool {
+	return p.dialed != nil && errors.Is(p.dialed.Err(), ErrNotConnected)
+}
+
+func (p *meshPeer) isBackingOff() bool {
+	interval := redialInterval
+	if p.hasFailedToConnect() && p.accepted == nil {
+		interval = min(max(p.dialTime.Sub(p.outageStartTime)/redialDivisor, redialInterval), maxRedialInterval)
+	}
+	return time.Since(p.dialTime) < interval
 }
 
 // NewMesh returns a mesh without streams. Register Accept with a Server.
@@ -99,9 +118,12 @@ func (m *Mesh) Stream(address string) *Stream {
 		return closed
 	case m.config.FallbackProtocol != "" && peer.dialed != nil && isUnservedError(peer.dialed.Err(), m.config.Protocol):
 		m.dialLocked(peer, address, m.config.FallbackProtocol, m.config.CheckFallback)
-	case time.Since(peer.dialTime) < redialInterval:
-	case peer.dialed != nil && errors.Is(peer.dialed.Err(), ErrNotConnected) && !m.redials.Allow():
+	case peer.isBackingOff():
+	case peer.hasFailedToConnect() && !m.redials.Allow():
 	default:
+		if !peer.hasFailedToConnect() || peer.accepted != nil {
+			peer.outageStartTime, peer.accepted = time.Now(), nil
+		}
 		m.dialLocked(peer, address, m.config.Protocol, nil)
 	}
 	return peer.dialed
