@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -23,11 +24,28 @@ Each cell counts separately: a bucket is in one cell, and an account in those th
 			Example: "  cellindex limit set acme/logs 5000",
 			Args:    cobra.ExactArgs(2),
 			RunE: func(command *cobra.Command, arguments []string) error {
-				callsPerSecond, err := strconv.ParseUint(arguments[1], 10, 31)
-				if err != nil || callsPerSecond == 0 {
-					return newUsageError("CALLS_PER_SECOND", arguments[1], "an integer from 1 to 2147483647")
+				callsPerSecond, err := parseCallRate(arguments[1])
+				if err != nil {
+					return err
 				}
-				return setRateLimit(command.Context(), env, arguments[0], uint32(callsPerSecond))
+				return setRateLimit(command.Context(), env, arguments[0], callsPerSecond)
+			},
+		},
+		&cobra.Command{
+			Use:   "default CALLS_PER_SECOND|none",
+			Short: "Limit each account that has no limit of its own",
+			Long: `Limit each account that has no limit of its own, as "limit set ACCOUNT" would.
+The limits of its buckets apply in addition. "none" removes the default.`,
+			Example: "  cellindex limit default 2000",
+			Args:    cobra.ExactArgs(1),
+			RunE: func(command *cobra.Command, arguments []string) (err error) {
+				limit := &cellindexv1.RateLimit{}
+				if arguments[0] != "none" {
+					if limit.CallsPerSecond, err = parseCallRate(arguments[0]); err != nil {
+						return err
+					}
+				}
+				return sendRateLimit(command.Context(), env, limit)
 			},
 		},
 		&cobra.Command{
@@ -54,6 +72,14 @@ Each cell counts separately: a bucket is in one cell, and an account in those th
 		})
 }
 
+func parseCallRate(text string) (uint32, error) {
+	callsPerSecond, err := strconv.ParseUint(text, 10, 31)
+	if err != nil || callsPerSecond == 0 {
+		return 0, newUsageError("CALLS_PER_SECOND", text, "an integer from 1 to 2147483647")
+	}
+	return uint32(callsPerSecond), nil
+}
+
 func setRateLimit(ctx context.Context, env *environment, scope string, callsPerSecond uint32) error {
 	account, bucket, hasBucket := strings.Cut(scope, "/")
 	if account == "" || (hasBucket && bucket == "") || strings.Contains(bucket, "/") {
@@ -62,11 +88,15 @@ func setRateLimit(ctx context.Context, env *environment, scope string, callsPerS
 	if err := index.ValidateBucketName(account, bucket); hasBucket && err != nil {
 		return withExitCode(exitUsage, err)
 	}
+	limit := &cellindexv1.RateLimit{Account: account, Bucket: bucket, CallsPerSecond: callsPerSecond}
+	return sendRateLimit(ctx, env, limit)
+}
+
+func sendRateLimit(ctx context.Context, env *environment, limit *cellindexv1.RateLimit) error {
 	return env.withControl(ctx, func(control *controlConnection) error {
-		limit := &cellindexv1.RateLimit{Account: account, Bucket: bucket, CallsPerSecond: callsPerSecond}
 		limits, err := control.admin().SetRateLimit(ctx, limit)
 		if err != nil {
-			return err
+			return explainRefusal(env, "limit", err)
 		}
 		return printRateLimits(env, limits)
 	})
@@ -82,7 +112,8 @@ func printRateLimits(env *environment, limits *cellindexv1.RateLimits) error {
 func tabulateRateLimits(limits []*cellindexv1.RateLimit) table {
 	rows := table{{"RATE LIMIT", "CALLS/S PER CELL"}}
 	for _, limit := range limits {
-		rows.addRow(strings.TrimSuffix(limit.Account+"/"+limit.Bucket, "/"), fmt.Sprint(limit.CallsPerSecond))
+		scope := strings.TrimSuffix(limit.Account+"/"+limit.Bucket, "/")
+		rows.addRow(cmp.Or(scope, "(default of each account)"), fmt.Sprint(limit.CallsPerSecond))
 	}
 	return rows
 }

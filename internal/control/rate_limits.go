@@ -3,6 +3,7 @@ package control
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"slices"
 
 	"google.golang.org/grpc/codes"
@@ -23,6 +24,11 @@ func (c *Controller) SetRateLimit(ctx context.Context, limit *cellindexv1.RateLi
 		return nil, err
 	}
 	return runCommand(ctx, c, func(ctx context.Context, l *leader) (*cellindexv1.RateLimits, error) {
+		// An older node would apply the default to the calls that have no account, such as those of the collector.
+		if limit.Account == "" && limit.CallsPerSecond > 0 && !l.isRegionUpgraded() {
+			return nil, newRefusal(fmt.Sprintf(
+				"a default limit requires that every node answers with protocol version %d", peerpb.ProtocolV5), nil)
+		}
 		limits := replaceRateLimit(l.state.RateLimits, limit)
 		if len(limits) > maxRateLimitCount {
 			return nil, grpcstatus.Errorf(codes.InvalidArgument,
@@ -33,8 +39,11 @@ func (c *Controller) SetRateLimit(ctx context.Context, limit *cellindexv1.RateLi
 	})
 }
 
-// validateLimitScope accepts the names that a call could have.
+// validateLimitScope accepts the names that a call could have, and those of the default.
 func validateLimitScope(limit *cellindexv1.RateLimit) error {
+	if limit.Account == "" && limit.Bucket == "" {
+		return nil
+	}
 	request := &cellindexv1.GetBucketRequest{Account: limit.Account, Bucket: cmp.Or(limit.Bucket, "any-bucket")}
 	return index.Validate(request.Envelope())
 }

@@ -39,4 +39,10 @@ func TestRateLimitHoldsAfterARestartWithoutTheControlCell(t *testing.T) {
 	for range 20 {
 		require.False(t, isLimited())
 	}
+
+	// It is refused until the control leader has the report of every node.
+	waitUntil(t, "the default is set", func() bool { return region.RunCLI("limit", "default", "1").ExitCode == 0 })
+	waitUntil(t, "the default refuses a call", isLimited)
+	require.Regexp(t, `default of each account\) +1\n`, region.RequireCLI("account", "locate", "acme"))
+	require.Contains(t, region.RequireCLI("limit", "default", "none"), "No account or bucket is limited")
 }

@@ -61,5 +61,11 @@ func LocateAccount(
 			location.RateLimits = append(location.RateLimits, limit)
 		}
 	}
+	// The default sorts first.
+	isOfAccount := func(limit *cellindexv1.RateLimit) bool { return limit.Bucket == "" }
+	if limits := region.RateLimits; len(limits) > 0 && limits[0].Account == "" &&
+		!slices.ContainsFunc(location.RateLimits, isOfAccount) {
+		location.RateLimits = slices.Insert(location.RateLimits, 0, limits[0])
+	}
 	return location
 }

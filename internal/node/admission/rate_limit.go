@@ -19,7 +19,7 @@ type RateLimits struct {
 	current atomic.Pointer[limitTable]
 }
 
-// limitScope has an empty bucket for the limit of an account.
+// limitScope has an empty bucket for the limit of an account. The zero value is the default of accounts.
 type limitScope struct{ account, bucket string }
 
 // limitTable holds the limits of one routing map.
@@ -32,15 +32,8 @@ type rateLimit struct {
 	callsPerSecond uint32
 	refusal        *cellindexv1.Error
 
-	mutex    sync.Mutex
-	limiters map[allowanceKey]*allowance
-}
-
-// allowanceKey separates the reads that a replica answers as a follower. Clients report those to
-// the leader, which the same replica may have become by then.
-type allowanceKey struct {
-	cell           routing.CellID
-	isFollowerRead bool
+	mutex      sync.Mutex
+	allowances allowanceTable
 }
 
 // AdmitCall charges call to its bucket and then to its account, so that the excess of a
@@ -53,17 +46,23 @@ func (r *RateLimits) AdmitCall(
 		return nil, false
 	}
 	account, bucket := call.Request.Account(), call.Request.Bucket()
+	if account == "" {
+		return nil, false // The call spans accounts.
+	}
 	accountLimit := limits[limitScope{account: account}]
+	if accountLimit == nil {
+		accountLimit = limits[limitScope{}]
+	}
 	if bucket != "" {
 		bucketLimit := limits[limitScope{account, bucket}]
 		refusal = bucketLimit.chargeCall(call)
-		bucketLimit.chargeFollowerReads(call.Cell, call.BucketFollowerReadCount, call.BucketFollowerReadAgeMilliseconds)
+		bucketLimit.chargeFollowerReads(call, call.BucketFollowerReadCount, call.BucketFollowerReadAgeMilliseconds)
 	}
 	if refusal == nil {
 		refusal = accountLimit.chargeCall(call)
 		isAccountLimited = refusal != nil
 	}
-	accountLimit.chargeFollowerReads(call.Cell, call.AccountFollowerReadCount, call.AccountFollowerReadAgeMilliseconds)
+	accountLimit.chargeFollowerReads(call, call.AccountFollowerReadCount, call.AccountFollowerReadAgeMilliseconds)
 	return refusal, isAccountLimited
 }
 
@@ -89,12 +88,13 @@ func newRateLimit(setting *cellindexv1.RateLimit) *rateLimit {
 	subject := fmt.Sprintf("account %q", setting.Account)
 	if setting.Bucket != "" {
 		subject = fmt.Sprintf("bucket %q", setting.Bucket)
+	} else if setting.Account == "" {
+		subject = "each account"
 	}
 	return &rateLimit{
 		callsPerSecond: setting.CallsPerSecond,
 		refusal: cellindexv1.Errorf(cellindexv1.Error_RATE_LIMITED,
 			"an operator has limited %s to %d calls/s", subject, setting.CallsPerSecond),
-		limiters: make(map[allowanceKey]*allowance),
 	}
 }
 
@@ -109,28 +109,22 @@ func (l *rateLimit) chargeCall(call *callpb.Call) *cellindexv1.Error {
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	key := allowanceKey{routing.CellID(call.Cell), call.AllowFollower && call.Request.IsObjectRead()}
-	if !l.getAllowanceLocked(key).chargeCall(call, float64(l.callsPerSecond), time.Now()) {
+	now, isFollowerRead := time.Now(), call.AllowFollower && call.Request.IsObjectRead()
+	key := allowanceKey{call.Request.Account(), routing.CellID(call.Cell), isFollowerRead}
+	if !l.allowances.findAllowance(key, now).chargeCall(call, float64(l.callsPerSecond), now) {
 		return l.refusal
 	}
 	return nil
 }
 
 // chargeFollowerReads does nothing if l is nil.
-func (l *rateLimit) chargeFollowerReads(cell, count, ageMilliseconds uint32) {
+func (l *rateLimit) chargeFollowerReads(call *callpb.Call, count, ageMilliseconds uint32) {
 	if l == nil || count == 0 {
 		return
 	}
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	age := time.Duration(ageMilliseconds) * time.Millisecond
-	key := allowanceKey{cell: routing.CellID(cell)}
-	l.getAllowanceLocked(key).chargeFollowerReads(count, age, float64(l.callsPerSecond), time.Now())
-}
-
-func (l *rateLimit) getAllowanceLocked(key allowanceKey) *allowance {
-	if l.limiters[key] == nil {
-		l.limiters[key] = new(allowance)
-	}
-	return l.limiters[key]
+	now, key := time.Now(), allowanceKey{account: call.Request.Account(), cell: routing.CellID(call.Cell)}
+	l.allowances.findAllowance(key, now).chargeFollowerReads(count, age, float64(l.callsPerSecond), now)
 }

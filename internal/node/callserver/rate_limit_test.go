@@ -65,6 +65,11 @@ func TestRateLimitsRefuseOnlyTheirScopeAndAreReported(t *testing.T) {
 			refusedCount += int(totals[callpb.NewResult("GetObject", cellindexv1.Error_RATE_LIMITED, 0)])
 		}
 		require.Equal(t, 9000-counts[0]-counts[2]-counts[3], refusedCount, "most were refused in the client")
+
+		node.setRateLimits(
+			&cellindexv1.RateLimit{CallsPerSecond: 100}, &cellindexv1.RateLimit{Account: "globex", CallsPerSecond: 200})
+		require.InDeltaSlice(t, []int{400, 400, 400, 800},
+			countAnswers("acme/logs", "initech/logs", "umbrella/logs", "globex/logs"), 40, "a default for each account")
 	})
 }
 
