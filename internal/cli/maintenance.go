@@ -50,6 +50,9 @@ wave. The plan reserves nothing: run "maintenance begin" for each wave.`,
 				if err != nil {
 					return explainRefusal(env, "plan", err)
 				}
+				for _, warning := range plan.HeadroomWarnings {
+					fmt.Fprintf(env.stderr, "Warning: %s.\n", warning)
+				}
 				rows := table{{"WAVE", "NODES"}}
 				for i, wave := range plan.Waves {
 					rows.addRow(fmt.Sprint(i+1), strings.Join(wave.Nodes, " "))

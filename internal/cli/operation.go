@@ -92,6 +92,9 @@ func (o *operationOptions) runOperation(
 		if err != nil {
 			return explainRefusal(env, status.FormatEnum(request.Kind), err)
 		}
+		if operation.HeadroomWarning != "" {
+			fmt.Fprintf(env.stderr, "Warning: %s.\n", operation.HeadroomWarning)
+		}
 		if !o.dryRun && operation.Kind != cellindexv1.Operation_MAINTENANCE {
 			acceptedNodes := operation.Nodes
 			err := o.waitUntil(ctx, env, func(ctx context.Context) (progress string, isDone bool, err error) {

@@ -12,6 +12,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/control/capacity"
 	"github.com/vokara/cellindex/internal/control/placement"
 	"github.com/vokara/cellindex/internal/control/status"
 )
@@ -202,8 +203,12 @@ func (g *guard) planWaves() (*cellindexv1.MaintenancePlan, error) {
 		return nil, g.checkStop(slices.DeleteFunc(cells, survivesAnySingleStop), blocked, reserved)
 	}
 	plan := &cellindexv1.MaintenancePlan{}
-	for _, wave := range waves {
+	for i, wave := range waves {
 		plan.Waves = append(plan.Waves, &cellindexv1.NodeSelector{Nodes: wave})
+		absence := capacity.Absence{Nodes: wave}
+		if warning := g.costs.DescribeMissingHeadroom(g.listDataCells(), g.reports, absence); warning != "" {
+			plan.HeadroomWarnings = append(plan.HeadroomWarnings, fmt.Sprintf("in wave %d, %s", i+1, warning))
+		}
 	}
 	return plan, nil
 }

@@ -41,6 +41,7 @@ const (
 type leaderBalancer struct {
 	*region
 	terms conditionTimer[cellTerm]
+	ramp  leaderRamp
 	// formerLeaders are the sources of transfers.
 	formerLeaders backoff[cellNode]
 	// refusedNodes are the destinations of failed transfers.
@@ -62,6 +63,7 @@ type cellNode struct {
 func newLeaderBalancer(region *region) *leaderBalancer {
 	return &leaderBalancer{
 		region:        region,
+		ramp:          leaderRamp{region, map[string]rampStep{}},
 		formerLeaders: newBackoff[cellNode](minTransferDelay, maxTransferDelay),
 		refusedNodes:  newBackoff[string](minTransferDelay, maxTransferDelay),
 		declinedNodes: map[string]bool{},
@@ -107,7 +109,7 @@ func (b *leaderBalancer) spreadLeaders(ctx context.Context) error {
 		return nil
 	}
 	transfers := placement.PlanLeaderTransfers(b.describeLeaderships(), b.costs.GetNodeCost)
-	transfers = transfers[:min(len(transfers), max(minTransferLimit, len(b.reports)/nodesPerTransfer))]
+	transfers = b.ramp.admitTransfers(transfers, max(minTransferLimit, len(b.reports)/nodesPerTransfer))
 	transfers = b.dropSilentDestinations(ctx, transfers)
 	for _, transfer := range transfers {
 		b.formerLeaders.recordAction(cellNode{transfer.Cell, transfer.From})
@@ -161,6 +163,7 @@ func (b *leaderBalancer) describeLeaderships() (cells []placement.CellLeadership
 			continue
 		}
 		next := placement.CellLeadership{ID: cell.ID, Leader: cell.Status.Leader, Work: b.costs.GetCellWork(cell.ID)}
+		next.HasSlowCalls = b.getExcessDelay(next.Leader) > ordinaryExcessDelay
 		// All replicas of a hot cell serve its reads, so other leaders leave all of its nodes.
 		isHot := slices.Contains(hotCells, cell.ID)
 		if isHot {

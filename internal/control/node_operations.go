@@ -10,6 +10,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/capacity"
 	"github.com/vokara/cellindex/internal/control/placement"
 )
 
@@ -35,6 +36,8 @@ func (n *nodeOperator) startNodeOperation(
 		return cmp.Or(n.recordContention(ctx, operation), err)
 	}
 	operation.TotalCount = n.countReplicas(operation.Nodes)
+	operation.HeadroomWarning = n.costs.DescribeMissingHeadroom(n.listDataCells(), n.reports,
+		capacity.Absence{Nodes: operation.Nodes, MovesReplicas: movesReplicas(operation.Kind)})
 	withdrawal := describeNodeWithdrawal(n.region, operation.Nodes)
 	if movesReplicas(operation.Kind) {
 		if err := n.planEvacuation(operation); err != nil {

@@ -223,6 +223,8 @@ type Operation struct {
 	// Set for an operation that takes nodes or cells out of the region.
 	ExposureBefore *Exposure `protobuf:"bytes,11,opt,name=exposure_before,json=exposureBefore,proto3" json:"exposure_before,omitempty"`
 	ExposureAfter  *Exposure `protobuf:"bytes,12,opt,name=exposure_after,json=exposureAfter,proto3" json:"exposure_after,omitempty"`
+	// Set if the remaining nodes lacked the CPU for the calls of these nodes when the operation started.
+	HeadroomWarning string `protobuf:"bytes,19,opt,name=headroom_warning,json=headroomWarning,proto3" json:"headroom_warning,omitempty"`
 	// Set for an ADD_CELLS with which the balancer gives this bucket its own cell.
 	Account       string `protobuf:"bytes,13,opt,name=account,proto3" json:"account,omitempty"`
 	Bucket        string `protobuf:"bytes,14,opt,name=bucket,proto3" json:"bucket,omitempty"`
@@ -342,6 +344,13 @@ func (x *Operation) GetExposureAfter() *Exposure {
 		return x.ExposureAfter
 	}
 	return nil
+}
+
+func (x *Operation) GetHeadroomWarning() string {
+	if x != nil {
+		return x.HeadroomWarning
+	}
+	return ""
 }
 
 func (x *Operation) GetAccount() string {
@@ -1024,9 +1033,11 @@ func (*PlanMaintenanceRequest) Descriptor() ([]byte, []int) {
 type MaintenancePlan struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The nodes of each wave may be stopped together. The first wave is a canary.
-	Waves         []*NodeSelector `protobuf:"bytes,1,rep,name=waves,proto3" json:"waves,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Waves []*NodeSelector `protobuf:"bytes,1,rep,name=waves,proto3" json:"waves,omitempty"`
+	// One for each wave whose calls the remaining nodes lack the CPU for at present.
+	HeadroomWarnings []string `protobuf:"bytes,2,rep,name=headroom_warnings,json=headroomWarnings,proto3" json:"headroom_warnings,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *MaintenancePlan) Reset() {
@@ -1062,6 +1073,13 @@ func (*MaintenancePlan) Descriptor() ([]byte, []int) {
 func (x *MaintenancePlan) GetWaves() []*NodeSelector {
 	if x != nil {
 		return x.Waves
+	}
+	return nil
+}
+
+func (x *MaintenancePlan) GetHeadroomWarnings() []string {
+	if x != nil {
+		return x.HeadroomWarnings
 	}
 	return nil
 }
@@ -1149,8 +1167,9 @@ func (x *Automation) GetAcceptExposure() bool {
 
 // RateLimit bounds the calls that each cell accepts for an account or bucket.
 type RateLimit struct {
-	state   protoimpl.MessageState `protogen:"open.v1"`
-	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty, together with bucket, for the default of each account that has no limit of its own.
+	Account string `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	// Empty for all buckets of the account together.
 	Bucket string `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	// In a request, 0 removes the limit.
@@ -1649,7 +1668,7 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\fNodeSelector\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x14\n" +
 	"\x05racks\x18\x02 \x03(\tR\x05racks\x12\x14\n" +
-	"\x05zones\x18\x03 \x03(\tR\x05zones\"\xf7\x05\n" +
+	"\x05zones\x18\x03 \x03(\tR\x05zones\"\xa2\x06\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.cellindex.v1.Operation.KindR\x04kind\x123\n" +
@@ -1666,7 +1685,8 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\rplanned_moves\x18\n" +
 	" \x03(\v2\x19.cellindex.v1.ReplicaMoveR\fplannedMoves\x12?\n" +
 	"\x0fexposure_before\x18\v \x01(\v2\x16.cellindex.v1.ExposureR\x0eexposureBefore\x12=\n" +
-	"\x0eexposure_after\x18\f \x01(\v2\x16.cellindex.v1.ExposureR\rexposureAfter\x12\x18\n" +
+	"\x0eexposure_after\x18\f \x01(\v2\x16.cellindex.v1.ExposureR\rexposureAfter\x12)\n" +
+	"\x10headroom_warning\x18\x13 \x01(\tR\x0fheadroomWarning\x12\x18\n" +
 	"\aaccount\x18\r \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x0e \x01(\tR\x06bucket\"e\n" +
 	"\x04Kind\x12\x14\n" +
@@ -1745,9 +1765,10 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"start_time\x18\x05 \x01(\v2\x1a.google.protobuf.TimestampR\tstartTime\x125\n" +
 	"\bend_time\x18\x06 \x01(\v2\x1a.google.protobuf.TimestampR\aendTime\"\x18\n" +
-	"\x16PlanMaintenanceRequest\"C\n" +
+	"\x16PlanMaintenanceRequest\"p\n" +
 	"\x0fMaintenancePlan\x120\n" +
-	"\x05waves\x18\x01 \x03(\v2\x1a.cellindex.v1.NodeSelectorR\x05waves\"\x88\x02\n" +
+	"\x05waves\x18\x01 \x03(\v2\x1a.cellindex.v1.NodeSelectorR\x05waves\x12+\n" +
+	"\x11headroom_warnings\x18\x02 \x03(\tR\x10headroomWarnings\"\x88\x02\n" +
 	"\n" +
 	"Automation\x12\x1b\n" +
 	"\x06paused\x18\x01 \x01(\bH\x00R\x06paused\x88\x01\x01\x12<\n" +

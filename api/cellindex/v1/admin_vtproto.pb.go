@@ -69,6 +69,7 @@ func (m *Operation) CloneVT() *Operation {
 	r.StartTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.StartTime).CloneVT())
 	r.ExposureBefore = m.ExposureBefore.CloneVT()
 	r.ExposureAfter = m.ExposureAfter.CloneVT()
+	r.HeadroomWarning = m.HeadroomWarning
 	r.Account = m.Account
 	r.Bucket = m.Bucket
 	if rhs := m.Nodes; rhs != nil {
@@ -376,6 +377,11 @@ func (m *MaintenancePlan) CloneVT() *MaintenancePlan {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Waves = tmpContainer
+	}
+	if rhs := m.HeadroomWarnings; rhs != nil {
+		tmpContainer := make([]string, len(rhs))
+		copy(tmpContainer, rhs)
+		r.HeadroomWarnings = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -687,6 +693,9 @@ func (this *Operation) EqualVT(that *Operation) bool {
 		return false
 	}
 	if this.Bucket != that.Bucket {
+		return false
+	}
+	if this.HeadroomWarning != that.HeadroomWarning {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1107,6 +1116,15 @@ func (this *MaintenancePlan) EqualVT(that *MaintenancePlan) bool {
 			}
 		}
 	}
+	if len(this.HeadroomWarnings) != len(that.HeadroomWarnings) {
+		return false
+	}
+	for i, vx := range this.HeadroomWarnings {
+		vy := that.HeadroomWarnings[i]
+		if vx != vy {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1463,6 +1481,15 @@ func (m *Operation) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.HeadroomWarning) > 0 {
+		i -= len(m.HeadroomWarning)
+		copy(dAtA[i:], m.HeadroomWarning)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeadroomWarning)))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0x9a
 	}
 	if len(m.Bucket) > 0 {
 		i -= len(m.Bucket)
@@ -2293,6 +2320,15 @@ func (m *MaintenancePlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.HeadroomWarnings) > 0 {
+		for iNdEx := len(m.HeadroomWarnings) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.HeadroomWarnings[iNdEx])
+			copy(dAtA[i:], m.HeadroomWarnings[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.HeadroomWarnings[iNdEx])))
+			i--
+			dAtA[i] = 0x12
+		}
+	}
 	if len(m.Waves) > 0 {
 		for iNdEx := len(m.Waves) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Waves[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -2862,6 +2898,10 @@ func (m *Operation) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	l = len(m.HeadroomWarning)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3152,6 +3192,12 @@ func (m *MaintenancePlan) SizeVT() (n int) {
 	if len(m.Waves) > 0 {
 		for _, e := range m.Waves {
 			l = e.SizeVT()
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	if len(m.HeadroomWarnings) > 0 {
+		for _, s := range m.HeadroomWarnings {
+			l = len(s)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
@@ -3924,6 +3970,38 @@ func (m *Operation) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.Bucket = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 19:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadroomWarning", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeadroomWarning = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -5717,6 +5795,38 @@ func (m *MaintenancePlan) UnmarshalVT(dAtA []byte) error {
 			if err := m.Waves[len(m.Waves)-1].UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
+			iNdEx = postIndex
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field HeadroomWarnings", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.HeadroomWarnings = append(m.HeadroomWarnings, string(dAtA[iNdEx:postIndex]))
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

@@ -40,6 +40,8 @@ type Machine struct {
 	IsLagging bool
 	// CallDelay is what leaders measure for the replicas on the node.
 	CallDelay time.Duration
+	// ExcessDelay is what the node reports for its own calls.
+	ExcessDelay time.Duration
 	// IsRefusedAsLeader makes every cell refuse a transfer to the node.
 	IsRefusedAsLeader bool
 	// DeclinesLeadership applies to the replicas that the node has had since their cell was created.

@@ -68,6 +68,7 @@ func (n *node) GetNodeReport(context.Context, *peerpb.GetNodeReportRequest) (*pe
 		Process: &peerpb.ProcessReport{UptimeSeconds: uint64(time.Since(n.startTime).Seconds())},
 	}
 	report.Disk.Full, report.Machine = n.machine.IsDiskFull, n.reportMachineLocked()
+	report.ExcessDelayNanoseconds = int64(n.machine.ExcessDelay)
 	report.ControlOnly, report.RegionId = n.machine.IsControlOnly, n.machine.RegionID
 	for _, id := range slices.Sorted(maps.Keys(n.cells)) {
 		if replica := n.cells[id].reportReplicaLocked(n.self.Name); replica != nil {

@@ -36,6 +36,8 @@ type CellLeadership struct {
 	Candidates []string
 	Voters     []string
 	Work       Work
+	// HasSlowCalls means that the leader's node lacks headroom. It then sheds leaders at any load above the mean.
+	HasSlowCalls bool
 }
 
 // LeaderTransfer moves the leadership of a cell between two nodes.
@@ -73,7 +75,7 @@ func planTransfers(
 		initialLoads[node] = planner.predictLoad(node, 0)
 		meanLoad += initialLoads[node] / float64(len(planner.workByNode))
 	}
-	planner.minSourceLoad = (1 + sourceToleranceFactor*tolerance) * meanLoad
+	planner.meanLoad = meanLoad
 	for pass, improved := 0, true; improved && pass < maxLeaderPasses; pass++ {
 		improved = false
 		for i := range planner.cells {
@@ -92,12 +94,12 @@ func planTransfers(
 }
 
 type leaderPlanner struct {
-	minSourceLoad float64
-	cells         []CellLeadership
-	ledCells      map[string][]*CellLeadership
-	workByNode    map[string]float64
-	getCost       func(node string) float64
-	tolerance     float64
+	meanLoad   float64
+	cells      []CellLeadership
+	ledCells   map[string][]*CellLeadership
+	workByNode map[string]float64
+	getCost    func(node string) float64
+	tolerance  float64
 }
 
 func (p *leaderPlanner) predictLoad(node string, addedWork float64) float64 {
@@ -108,7 +110,11 @@ func (p *leaderPlanner) predictLoad(node string, addedWork float64) float64 {
 // load of its leader, if need be by also transferring a cell of the new leader.
 func (p *leaderPlanner) reduceLeaderLoad(cell *CellLeadership) bool {
 	loadLimit := p.predictLoad(cell.Leader, 0) * (1 - p.tolerance)
-	if cell.Leader == "" || cell.Work.Leader <= 0 || p.predictLoad(cell.Leader, 0) < p.minSourceLoad {
+	minSourceLoad := p.meanLoad
+	if !cell.HasSlowCalls {
+		minSourceLoad *= 1 + sourceToleranceFactor*p.tolerance
+	}
+	if cell.Leader == "" || cell.Work.Leader <= 0 || p.predictLoad(cell.Leader, 0) < minSourceLoad {
 		return false
 	}
 	if target := p.findTarget(cell, loadLimit); target != "" {

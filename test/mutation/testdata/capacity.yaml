@@ -34,3 +34,15 @@ RepairHasNoGuarantee:
   original: if header.GetIsFullyReplicated() {
   replacement: if header != nil {
   tests: TestOnlyTheCopyOfAMissingVoterIsARepair
+
+ColdNodeGetsEveryLeader:
+  package: internal/control
+  original: if r.getExcessDelay(transfer.To) > max(r.getExcessDelay(transfer.From), ordinaryExcessDelay) {
+  replacement: if false {
+  tests: TestReturningNodeGetsLeadersOnlyWhileItsCallsAreFast
+
+WitnessesIgnoreNewPeers:
+  package: internal/node/gossip
+  original: ' || !slices.Equal(cached.peers, peers)'
+  replacement: ''
+  tests: TestRoundAllocatesTheSameInARegionOfAnySize
