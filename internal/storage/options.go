@@ -8,6 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/sstable/block"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 )
@@ -27,6 +29,13 @@ const (
 	firstBulkKeyspace = 0x10
 )
 
+// compressionProfile lowers Pebble's minimum saving of 12%, which is about what a block of objects reaches.
+var compressionProfile = func() sstable.CompressionProfile {
+	profile := *block.FastestCompression
+	profile.MinReductionPercent = 4
+	return profile
+}()
+
 // newOptions returns the Pebble options of s. journal/storage.md has the
 // measurements behind them.
 func (s *Store) newOptions() *pebble.Options {
@@ -43,8 +52,8 @@ func (s *Store) newOptions() *pebble.Options {
 		L0StopWritesThreshold:       math.MaxInt32,
 		L0CompactionThreshold:       2 * compactedSublevelCount, // Pebble counts each sublevel twice.
 		CompactionConcurrencyRange:  func() (usual, withBacklog int) { return 1, 2 },
-		// Each compaction of L0 rewrites the base level, so small memtables need a small one.
-		LBaseMaxBytes: min(s.engine.config.CacheSize/8, 128<<20),
+		// Each compaction of L0 rewrites the base level. A small one gains only together with splitTablesAtKeyspaces.
+		LBaseMaxBytes: min(s.engine.config.CacheSize/8, 16<<20),
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.health.fail(classifyError(info.Details)) },
 			// Pebble calls these two on the job's goroutine, before it reads any input.
@@ -78,8 +87,9 @@ func (s *Store) newOptions() *pebble.Options {
 		BlockSize:      8 << 10,
 		IndexBlockSize: 32 << 10,
 		FilterPolicy:   bloom.FilterPolicy(10),
+		Compression:    func() *sstable.CompressionProfile { return &compressionProfile },
 	}
-	options.Experimental.SpanPolicyFunc = splitTablesAtBulkData
+	options.Experimental.SpanPolicyFunc = splitTablesAtKeyspaces
 	// Without a write-ahead log, a crash would undo an ingestion that waits among the memtables.
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// An ingested table reaches the last level, and so needs no compaction, even if a table there spans its range.
@@ -91,11 +101,11 @@ func (s *Store) newOptions() *pebble.Options {
 	return options
 }
 
-// splitTablesAtBulkData ends each table before firstBulkKeyspace, so that expired
-// retry results can be compacted away without rewriting objects.
-func splitTablesAtBulkData(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
-	if kv.GetKeyspace(startKey) < firstBulkKeyspace {
-		endKey = []byte{firstBulkKeyspace}
+// splitTablesAtKeyspaces ends each table with its keyspace, from firstBulkKeyspace on. Pebble compacts a table
+// with many tombstones early, so those of retry results and garbage records would otherwise rewrite objects.
+func splitTablesAtKeyspaces(startKey []byte) (_ pebble.SpanPolicy, endKey []byte, _ error) {
+	if next := max(kv.GetKeyspace(startKey)+1, firstBulkKeyspace); next <= math.MaxUint8 {
+		endKey = []byte{byte(next)}
 	}
 	return pebble.SpanPolicy{}, endKey, nil
 }
