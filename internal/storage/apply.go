@@ -6,22 +6,22 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
-	"golang.org/x/sync/errgroup"
-
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage/memtable"
 )
 
 // rangeDeletionCost is what a range deletion counts toward the flush threshold.
-// It limits a memtable to a few hundred, because the first read after each one
-// fragments them all again.
+// It limits a memtable to a few hundred, because each Apply with one
+// copies the list of them.
 const rangeDeletionCost = 64 << 10
 
 // Applying longTaskEffectsSize bytes delays the event loop by about a millisecond.
-const longTaskEffectsSize = 64 << 10
+const longTaskEffectsSize = 128 << 10
 
 const compactionPollInterval = 10 * time.Millisecond
+
+var errWriteAborted = errors.New("a panic has interrupted a write to the store")
 
 // appliedKey holds the position of the last applied entry.
 var appliedKey = []byte{0x00}
@@ -51,54 +51,117 @@ func decodePosition(encoded []byte) (position, error) {
 // no key from disk. An error fails the store.
 //
 // Only the first of effects may complete a table, whose keys become visible first.
-func (s *Store) Apply(index, term uint64, effects ...kv.Batch) error {
-	if err := s.health.getFailure(); err != nil {
-		return err
-	}
-	size := len(appliedKey) + positionSize
+func (s *Store) Apply(index, term uint64, effects ...kv.Batch) (err error) {
+	s.runWithWriteLock(func() {
+		if err = s.health.getFailure(); err != nil {
+			return
+		}
+		defer func() {
+			if err != nil {
+				s.health.fail(err)
+			}
+		}()
+		err = errWriteAborted
+		err = s.applyEffects(position{index, term}, effects)
+	})
+	return err
+}
+
+func (s *Store) applyEffects(applied position, effects []kv.Batch) error {
+	appliedWrite := make(kv.Batch, 0, 2*positionSize)
+	appliedWrite.Set(appliedKey, applied.encode())
+	summary := effectsSummary{Demand: memtable.Demand{Size: len(appliedWrite), OperationCount: 1}}
 	for _, batch := range effects {
-		size += len(batch)
+		if err := summary.addBatch(batch); err != nil {
+			return err
+		}
 	}
-	if size >= longTaskEffectsSize {
+	if summary.Size >= longTaskEffectsSize || len(summary.tableOperations) > 0 {
 		s.engine.config.Loop.PrepareToBlock()
 	}
-	err := s.limitUnflushedSize(size)
-	if err == nil {
-		s.unflushed.appliedSize.Add(uint64(size))
-		pin := s.state.Load().pin
-		pin.seal()
-		defer pin.release()
-		err = s.commitEffects(position{index, term}, effects, size)
+	if err := s.limitUnflushedSize(summary.Demand); err != nil {
+		return err
 	}
+
+	next := *s.state.Load()
+	if applied.index <= next.applied.index {
+		next.caches = s.engine.newCachePartitions(applied.index) // Their versions must increase.
+	}
+	next.applied = applied
+	next.caches.ranges.BeginVersion(applied.index)
+	ingested, err := s.applyTableOperations(&next, summary.tableOperations)
 	if err != nil {
-		s.health.fail(err)
+		return err
 	}
-	return err
+	if s.active == nil {
+		s.createMemtable(summary.Demand)
+	}
+	s.memtables.recordEffects(summary.Size)
+	s.unflushed.appliedSize.Add(uint64(summary.Size))
+	s.sizeUntilFlush -= summary.Size + rangeDeletionCost*len(summary.deletedRanges)
+	for _, bounds := range summary.deletedRanges {
+		s.reclaimer.recordRangeDeletion(bounds)
+	}
+	for _, batch := range effects {
+		s.writeBatch(&next, batch)
+	}
+	s.writeBatch(&next, appliedWrite)
+	if err := s.publishState(next); err != nil {
+		return err
+	}
+	s.warmTables(ingested)
+	return nil
+}
+
+// effectsSummary is what Apply must know before it writes.
+type effectsSummary struct {
+	memtable.Demand
+	deletedRanges   []kv.Range
+	tableOperations []kv.Operation
+}
+
+// addBatch fails if batch is malformed.
+func (e *effectsSummary) addBatch(batch kv.Batch) error {
+	e.Size += len(batch)
+	for operation, err := range batch.All() {
+		if err != nil {
+			return err
+		}
+		e.OperationCount++
+		switch operation.Kind {
+		case kv.OperationDeleteRange:
+			e.deletedRanges = append(e.deletedRanges, kv.Range{Start: operation.Key, End: operation.End})
+		case kv.OperationIngestTable, kv.OperationTableChunk:
+			e.tableOperations = append(e.tableOperations, operation)
+		}
+	}
+	return nil
+}
+
+// writeBatch adds a valid batch to the memtable, and to the caches of state.
+func (s *Store) writeBatch(state *storeState, batch kv.Batch) {
+	s.active.Write(batch)
+	state.caches.rows.PrefetchUpdates(batch)
+	for operation := range batch.All() {
+		state.caches.recordWrite(operation, state.applied.index)
+	}
 }
 
 // limitUnflushedSize starts a flush at each threshold, after the previous one
 // has finished. At most two thresholds of effects are therefore unflushed.
-func (s *Store) limitUnflushedSize(addedSize int) (err error) {
-	s.memtables.recordEffects(addedSize)
-	s.sizeUntilFlush -= addedSize
-	if s.sizeUntilFlush >= 0 && !s.ingestions.isFlushDue() {
+func (s *Store) limitUnflushedSize(added memtable.Demand) error {
+	if s.active == nil || added.Size <= s.sizeUntilFlush && s.active.HasSpace(added) && !s.ingestions.isFlushDue() {
 		return nil
 	}
 	s.engine.config.Loop.PrepareToBlock()
-	if s.lastFlush != nil {
-		if err := s.health.waitForFlush(s.lastFlush); err != nil {
-			return err
-		}
+	if err := s.waitForLastFlush(); err != nil {
+		return err
 	}
 	if err := errors.Join(s.waitForCompactions(), s.rotateStagedFiles()); err != nil {
 		return err
 	}
-	s.ingestions.recordFlush()
-	s.lastFlush, err = s.flushAndResizeMemtable()
-	threshold, state := s.memtables.drawFlushThreshold(), *s.state.Load()
-	s.sizeUntilFlush, state.filter = threshold-addedSize, state.filter.rotate(threshold)
-	s.state.Store(&state)
-	return err
+	s.startFlush()
+	return s.health.getFailure()
 }
 
 // waitForCompactions bounds the depth of L0. It fails if it would wait for a failing compaction.
@@ -110,100 +173,7 @@ func (s *Store) waitForCompactions() error {
 		if !concurrent.Sleep(s.health.failed, compactionPollInterval) {
 			return s.health.getFailure()
 		}
+		s.republishState() // A compaction may need the space of the tables that the last one has replaced.
 	}
 	return nil
-}
-
-func (s *Store) commitEffects(applied position, effects []kv.Batch, size int) error {
-	next := *s.state.Load()
-	if applied.index <= next.applied.index {
-		next.caches = s.engine.newCachePartitions(applied.index) // Their versions must increase.
-	}
-	next.applied, next.pin = applied, &versionPin{db: s.db}
-	next.caches.ranges.BeginVersion(applied.index)
-
-	batch := s.newBatch(size)
-	defer batch.Close()
-	for _, entryEffects := range effects {
-		for operation, err := range entryEffects.All() {
-			if err == nil {
-				err = s.stageOperation(batch, &next, operation)
-			}
-			if err != nil {
-				return err
-			}
-		}
-	}
-	appliedWrite := kv.Operation{Kind: kv.OperationSet, Key: appliedKey, Value: applied.encode()}
-	next.recordWrite(appliedWrite)
-	if err := s.stageOperation(batch, &next, appliedWrite); err != nil {
-		return err
-	}
-	if err := s.commitAndRecord(batch, &next, effects); err != nil {
-		return err
-	}
-	s.state.Store(&next)
-	return nil
-}
-
-// newBatch allocates a large batch once, and not by doubling. Pebble encodes a write in as many bytes as kv.Batch.
-func (s *Store) newBatch(effectsSize int) *pebble.Batch {
-	const batchOverhead = 4 << 10
-	if effectsSize <= maxReusedEffectsSize {
-		return s.db.NewBatch()
-	}
-	return s.db.NewBatchWithSize(effectsSize + batchOverhead)
-}
-
-// commitAndRecord adds effects to the memtable, through batch, and to the filter and caches of state.
-// Both mostly wait for memory, so a large batch uses two cores.
-func (s *Store) commitAndRecord(batch *pebble.Batch, state *storeState, effects []kv.Batch) error {
-	if batch.Len() < longTaskEffectsSize {
-		return errors.Join(state.recordEffects(effects), batch.Commit(pebble.NoSync))
-	}
-	var recording errgroup.Group
-	recording.Go(func() (err error) {
-		defer s.health.containPanic(&err)
-		return state.recordEffects(effects)
-	})
-	return errors.Join(batch.Commit(pebble.NoSync), recording.Wait())
-}
-
-func (s *storeState) recordEffects(effects []kv.Batch) error {
-	for _, entryEffects := range effects {
-		s.caches.rows.PrefetchUpdates(entryEffects)
-		for operation, err := range entryEffects.All() {
-			if err != nil {
-				return err
-			}
-			s.recordWrite(operation)
-		}
-	}
-	return nil
-}
-
-func (s *storeState) recordWrite(operation kv.Operation) {
-	s.filter.active.add(operation)
-	s.caches.recordWrite(operation, s.applied.index)
-}
-
-// stageOperation adds operation to the batch that leads to state.
-func (s *Store) stageOperation(batch *pebble.Batch, state *storeState, operation kv.Operation) error {
-	switch operation.Kind {
-	case kv.OperationSet:
-		return batch.Set(operation.Key, operation.Value, nil)
-	case kv.OperationDelete:
-		return batch.Delete(operation.Key, nil)
-	case kv.OperationIngestTable:
-		s.engine.config.Loop.PrepareToBlock()
-		return s.applyIngestion(state, operation.Table())
-	case kv.OperationTableChunk:
-		s.engine.config.Loop.PrepareToBlock()
-		return s.applyTableChunk(state, operation)
-	default:
-		s.sizeUntilFlush -= rangeDeletionCost
-		bounds := kv.Range{Start: operation.Key, End: operation.End}
-		s.reclaimer.recordRangeDeletion(bounds)
-		return batch.DeleteRange(operation.Key, operation.End, nil)
-	}
 }

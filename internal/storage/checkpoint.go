@@ -52,8 +52,9 @@ func (s *Store) getCheckpointsDirectory() string {
 // NewCheckpoint flushes the store and returns a checkpoint that includes every entry
 // applied before the call. The caller must close it before the store.
 func (s *Store) NewCheckpoint() (*Checkpoint, error) {
+	pacer := s.Budget().NewPacer(scheduling.MaintenanceWork)
 	c := &Checkpoint{
-		Snapshot:  Snapshot{View: &View{store: s, pacer: s.Budget().NewPacer(scheduling.MaintenanceWork)}},
+		Snapshot:  Snapshot{View: &View{store: s, err: errViewClosed, pacer: pacer}},
 		directory: s.engine.config.FS.PathJoin(s.getCheckpointsDirectory(), rand.Text()),
 	}
 	if err := c.create(); err != nil {
@@ -88,9 +89,11 @@ func (c *Checkpoint) create() (err error) {
 	if err != nil {
 		return classifyError(err)
 	}
-	if c.iterator, err = c.db.NewIter(nil); err != nil {
+	sources, err := newReadSources(c.db)
+	if err != nil {
 		return err
 	}
+	c.state, c.err = &storeState{sources: sources}, nil
 	if c.applied, err = c.readApplied(); err != nil {
 		return err
 	}

@@ -1,5 +1,6 @@
-// Package storage keeps the applied state of each replica in its own Pebble
-// database, behind a cache of recently read rows.
+// Package storage keeps the applied state of each replica in a memtable and its own
+// Pebble database, behind a cache of recently read rows. Pebble receives whole memtables,
+// and compacts and scans the tables. Lookups search them directly.
 //
 // Pebble's write-ahead log is off: the applied position is written atomically
 // with the data, and the Raft log restores whatever followed the last flush.
@@ -27,10 +28,11 @@ import (
 
 const (
 	defaultCacheSize = 256 << 20
-	// The divisors give shares of EngineConfig.CacheSize. Pebble charges memtables to
-	// the block cache, so blocks get the rest and whatever the memtables leave unused.
-	rowCacheDivisor   = 5
-	rangeCacheDivisor = 16
+	// The divisors give shares of EngineConfig.CacheSize. Memtables and filters are charged to
+	// the block cache, so blocks get the rest and whatever those leave unused.
+	rowCacheDivisor    = 5
+	rangeCacheDivisor  = 16
+	filterCacheDivisor = 3
 )
 
 // EngineConfig configures an Engine. Each zero field selects a default.
@@ -53,10 +55,13 @@ type Engine struct {
 	rows        *rowcache.Cache
 	ranges      *rangecache.Cache
 	blocks      *pebble.Cache
+	filters     filterCache
 	files       *pebble.FileCache
 	compactions *compactionPool
 	warmup      *warmup
 	memtables   memtableBudget
+	// lookupDescriptors limits the files that tableReader values keep open.
+	lookupDescriptors *semaphore.Weighted
 	// preloadSlot lets one store at a time run PreloadMetadata.
 	preloadSlot *semaphore.Weighted
 	// diskSize is that of all open stores, and so about what the block cache could hold.
@@ -73,17 +78,21 @@ func NewEngine(config EngineConfig) *Engine {
 		config.Budget = scheduling.NewBudget(scheduling.BudgetConfig{Loop: config.Loop})
 	}
 	rowCacheSize, rangeCacheSize := config.CacheSize/rowCacheDivisor, config.CacheSize/rangeCacheDivisor
+	blocks := newBlockCache(config.CacheSize - rowCacheSize - rangeCacheSize)
+	tableFileLimit := descriptors.GetTableFileLimit() / 2 // For lookups, and again for iterators.
 	return &Engine{
 		config:      config,
 		memtables:   memtableBudget{cacheSize: config.CacheSize},
 		rows:        rowcache.New(rowCacheSize),
 		ranges:      rangecache.New(rangeCacheSize / 2), // The garbage collector needs as much again.
-		blocks:      newBlockCache(config.CacheSize - rowCacheSize - rangeCacheSize),
-		files:       pebble.NewFileCache(scheduling.GetCoreCount(), descriptors.GetTableFileLimit()),
+		blocks:      blocks,
+		filters:     filterCache{maxSize: int(config.CacheSize / filterCacheDivisor), blocks: blocks},
+		files:       pebble.NewFileCache(scheduling.GetCoreCount(), tableFileLimit),
 		compactions: &compactionPool{freeSlotCount: max(1, scheduling.GetCoreCount()/2)},
 		preloadSlot: semaphore.NewWeighted(1),
 		warmup:      &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},
 
+		lookupDescriptors:    semaphore.NewWeighted(int64(tableFileLimit)),
 		restoreBlockCapacity: func() {},
 	}
 }

@@ -3,13 +3,10 @@ package storage
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math/rand/v2"
-	"os"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -19,14 +16,14 @@ import (
 // which the log keeps their files. A flush for each table would multiply compactions.
 const ingestionFlushDelay = 5 * time.Second
 
-// ingestionOrder relates ingestions to flushes. Only Apply uses it.
+// ingestionOrder relates ingestions to flushes. The write lock guards it.
 //
 // An ingestion can survive a crash that loses earlier writes. A replay then repeats
 // both in order.
 type ingestionOrder struct {
 	// barrierIndex is an entry that must be flushed before the next ingestion.
 	barrierIndex uint64
-	// firstUnflushedTime is that of the first ingestion since Apply began a flush, or zero.
+	// firstUnflushedTime is that of the first ingestion since a flush began, or zero.
 	firstUnflushedTime time.Time
 }
 
@@ -49,50 +46,60 @@ func (t *Transaction) IngestTable(table kv.Table) { t.effects.IngestTable(table)
 func (t *Transaction) HasTables() bool { return len(t.effects.Tables()) > 0 }
 
 // IngestionEpoch serves kv.GetIngestionEpoch.
-func (v *View) IngestionEpoch() uint64 { return v.ingestionEpoch }
+func (v *View) IngestionEpoch() uint64 {
+	if v.state == nil {
+		return 0
+	}
+	return v.state.ingestionEpoch
+}
 
-// applyIngestion applies an operation of the entries that lead to state.
-func (s *Store) applyIngestion(state *storeState, table kv.Table) error {
-	err := classifyError(s.ingestFile(state, s.tables.getPath(table)))
-	if errors.Is(err, os.ErrNotExist) {
-		err = fmt.Errorf("%w: %w", kv.ErrCorruption, err)
+// applyTableOperations applies those of the entries that lead to state, and returns the bounds of the added tables.
+func (s *Store) applyTableOperations(state *storeState, operations []kv.Operation) (ingested []kv.Range, err error) {
+	for _, operation := range operations {
+		var path string
+		if operation.Kind == kv.OperationIngestTable {
+			path = s.tables.getPath(operation.Table())
+		} else if path, err = s.stageTableChunk(operation); err != nil {
+			return nil, err
+		} else if path == "" {
+			continue
+		}
+		bounds, err := s.ingestFile(state, path)
+		if err != nil {
+			return nil, fmt.Errorf("ingest table %s: %w", s.engine.config.FS.PathBase(path), classifyError(err))
+		}
+		ingested = append(ingested, bounds)
 	}
-	if err != nil {
-		return fmt.Errorf("ingest table %s: %w", table.FileName(), err)
-	}
-	return nil
+	return ingested, nil
 }
 
 // ingestFile ingests a second link to a synced file, because Pebble removes its
 // input and a replay needs the file.
-func (s *Store) ingestFile(state *storeState, path string) error {
+func (s *Store) ingestFile(state *storeState, path string) (bounds kv.Range, err error) {
 	fs, order := s.engine.config.FS, &s.ingestions
 	if err := fs.MkdirAll(s.getIncomingDirectory(), 0o700); err != nil {
-		return err
+		return bounds, err
 	}
-	bounds, err := s.readFileBounds(path)
-	if err != nil {
-		return err
+	if bounds, err = s.readFileBounds(path); err != nil {
+		return bounds, err
 	}
-	if s.FlushedIndex() < order.barrierIndex {
-		if err := s.Flush(); err != nil {
-			return err
+	// A memtable would hide the newer keys of the table.
+	if s.FlushedIndex() < order.barrierIndex || s.hasUnflushedWrites(bounds) {
+		if err := s.flushWithWriteLock(); err != nil {
+			return bounds, err
 		}
 	}
 	linkPath := fs.PathJoin(s.getIncomingDirectory(), fs.PathBase(path))
 	if err := vfs.LinkOrCopy(fs, path, linkPath); err != nil {
-		return err
+		return bounds, err
 	}
 	state.ingestionEpoch = rand.Uint64()
 	state.caches.recordIngestion(bounds, state.applied.index)
-	if err := s.ingestOrFail(linkPath); err != nil {
-		return err
-	}
+	s.haveTablesChanged.Store(true)
 	if order.firstUnflushedTime.IsZero() {
 		order.firstUnflushedTime = time.Now()
 	}
-	s.warmTable(bounds.Start)
-	return nil
+	return bounds, s.ingestOrFail(linkPath)
 }
 
 // ingestOrFail fails the store if a flush fails during the ingestion. Pebble flushes the memtables
@@ -111,12 +118,15 @@ func (s *Store) ingestOrFail(path string) error {
 	return cmp.Or(s.health.getFailure(), err)
 }
 
-// warmTable opens the table that holds key, and loads its filter and top-level index
-// into the block cache while the file is still in the page cache. A follower would
-// otherwise do that for all tables of a move in its first reads after the cutover.
-// It ignores errors, which a later read meets again.
-func (s *Store) warmTable(key []byte) {
-	view := s.newUncachedView(&pebble.IterOptions{UseL6Filters: true})
-	defer view.Close()
-	_, _, _ = view.getUncached(key)
+// warmTables opens the tables at the start of each range, and loads their filters while the files are still in the
+// page cache. A follower would otherwise do that for all tables of a move in its first reads after the cutover.
+// It requires the write lock.
+func (s *Store) warmTables(ranges []kv.Range) {
+	for _, bounds := range ranges {
+		for _, run := range s.state.Load().sources.tables.runs {
+			if table := run.findTable(bounds.Start); table != nil {
+				table.reader.warmUp(table.isLastLevel)
+			}
+		}
+	}
 }

@@ -28,13 +28,9 @@ func TestLargeEffectsAreNotCopiedRepeatedly(t *testing.T) {
 	require.Less(t, allocatedSize, 7*transaction.Size()/2, "bytes allocated by the transaction")
 
 	allocatedSize = measureAllocatedSize(func() {
-		batch := store.newBatch(transaction.Size())
-		defer batch.Close()
-		for i := range 1000 {
-			require.NoError(t, batch.Set(makeKey(i), value, nil))
-		}
+		require.NoError(t, store.Apply(1, 1, transaction.GetEffects()))
 	})
-	require.Less(t, allocatedSize, 3*transaction.Size()/2, "bytes allocated by the batch")
+	require.Less(t, allocatedSize, transaction.Size()/2, "bytes allocated by Apply")
 }
 
 func TestRepeatedEffectsLeaveLittleUnusedCapacity(t *testing.T) {

@@ -4,22 +4,23 @@ import (
 	"math"
 	"math/rand/v2"
 	"sync/atomic"
+
+	"github.com/vokara/cellindex/internal/storage/memtable"
 )
 
 const (
-	// A memtable starts at 256 KiB and doubles up to its store's limit.
 	minMemtableSize = 512 << 10
 	maxMemtableSize = 48 << 20
-	// memtablesPerStore counts the active memtable, and one that is flushed or recycled.
+	// memtablesPerStore counts the active memtable, and one that is flushed.
 	memtablesPerStore = 2
 	// The divisors give shares of EngineConfig.CacheSize. A store gets its equal part of the
 	// first or its part of the second by written bytes, as far as all stores stay within the third.
 	equalMemtablesDivisor   = 3
 	writtenMemtablesDivisor = 6
 	allMemtablesDivisor     = 2
-	// A store's fraction of the writes is rounded, because Pebble reuses a memtable only for one of the same size.
+	// A store's fraction of the writes is rounded, so that equally busy stores get equal sizes.
 	writeFractionStepCount = 8
-	// memtableBytesPerEffectByte is the overhead of a skip list for typical effects.
+	// memtableBytesPerEffectByte leaves room for the hash table and the headers of typical effects.
 	memtableBytesPerEffectByte = 1.7
 	// typicalStoreCount is that of a node in a full region. A node with fewer keeps memory for the others.
 	typicalStoreCount = 25
@@ -95,17 +96,22 @@ func (s *memtableShare) drawFlushThreshold() int {
 	return limit - rand.IntN(limit/4)
 }
 
-// flushAndResizeMemtable is startFlush with a new limit for the following memtables.
-func (s *Store) flushAndResizeMemtable() (<-chan struct{}, error) {
-	size := s.memtables.chooseSize(s.engine.memtables.storeCount.Load())
-	sizing := accessMemtableSizing(s.db)
-	sizing.setLimit(size)
-	flushed, err := s.startFlush()
-	// After a memtable that is less than half full, Pebble allocates one of the same size.
-	if actualSize := sizing.getNextSize(); actualSize > size {
-		size = actualSize
-		sizing.setLimit(size)
+// createMemtable sets the active memtable, with space for first.
+func (s *Store) createMemtable(first memtable.Demand) {
+	// The first one keeps the size of addStore.
+	if s.unflushed.appliedSize.Load() > 0 {
+		s.memtables.setSize(s.memtables.chooseSize(s.engine.memtables.storeCount.Load()))
 	}
-	s.memtables.setSize(size)
-	return flushed, err
+	s.active = memtable.New(int(s.memtables.size), first, s.reserveMemtableMemory)
+	s.sizeUntilFlush = s.memtables.drawFlushThreshold()
+}
+
+// reserveMemtableMemory takes the memory from the block cache.
+func (s *Store) reserveMemtableMemory(size int) (release func()) {
+	unreserve := s.engine.blocks.Reserve(size)
+	s.memtableSize.Add(int64(size))
+	return func() {
+		s.memtableSize.Add(-int64(size))
+		unreserve()
+	}
 }

@@ -48,15 +48,10 @@ func TestMemtablesFollowTheWrites(t *testing.T) {
 			}
 		}
 	}
-	getMemtableSize := func(store *Store) uint64 {
-		require.NoError(t, store.Flush())
-		return store.db.Metrics().MemTable.Size
-	}
-
 	writeInTurn(stores[:1], hotSize)
-	require.EqualValues(t, hotSize, getMemtableSize(stores[0]))
+	require.EqualValues(t, hotSize, stores[0].memtables.size)
 	writeInTurn(stores, 3*hotSize/2)
 	for _, store := range stores {
-		require.EqualValues(t, equalSize, getMemtableSize(store))
+		require.EqualValues(t, equalSize, store.memtables.size)
 	}
 }

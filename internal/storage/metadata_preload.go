@@ -2,7 +2,6 @@ package storage
 
 import (
 	"context"
-	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -15,28 +14,29 @@ const (
 	preloadChunkSize = 128 << 10
 )
 
-// PreloadMetadata reads the indexes of the store's tables into the page cache, and their filters
-// into the block cache, in idle time. It returns early once ctx has ended, or once the
-// blocks fill half of their cache, because it would then evict those that calls have read.
+// PreloadMetadata reads the indexes of the store's tables into the page cache, and loads their filters, in
+// idle time. It returns early once ctx has ended, or once the filters fill their cache.
 func (s *Store) PreloadMetadata(ctx context.Context) {
 	defer s.health.containPanic(new(error))
 	if s.engine.preloadSlot.Acquire(ctx, 1) != nil {
 		return
 	}
 	defer s.engine.preloadSlot.Release(1)
-	levels, err := s.db.SSTables()
-	if err != nil {
+	pacer, buffer := s.Budget().NewPacer(scheduling.OptionalWork), make([]byte, preloadChunkSize)
+	view := s.NewView()
+	defer view.Close()
+	if view.err != nil {
 		return
 	}
-	pacer, buffer := s.Budget().NewPacer(scheduling.OptionalWork), make([]byte, preloadChunkSize)
-	for _, table := range slices.Concat(levels...) {
-		if ctx.Err() != nil || s.engine.blocks.Size() >= s.engine.blocks.MaxSize()/2 {
-			return
+	for _, run := range view.state.sources.tables.runs {
+		for _, table := range run {
+			if ctx.Err() != nil || !s.engine.filters.hasSpace(preloadChunkSize) {
+				return
+			}
+			preloadFileEnd(s.engine.config.FS, table.reader.path, buffer, pacer)
+			table.reader.warmUp(table.isLastLevel)
 		}
-		preloadFileEnd(s.engine.config.FS, s.getTablePath(table), buffer, pacer)
-		s.warmTable(table.Smallest.UserKey)
 	}
-	s.filterRamp.finish()
 }
 
 // preloadFileEnd ignores errors: a compaction may have deleted the file, and a call meets any other again.

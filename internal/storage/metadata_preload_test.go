@@ -7,17 +7,18 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestStore_PreloadMetadataLoadsAndEnablesTheFilters(t *testing.T) {
-	store := openColdStore(t)
+func TestStore_PreloadMetadataLoadsTheFilters(t *testing.T) {
+	store, readSize := openFilteredStore(t, largeCacheSize)
 	store.PreloadMetadata(t.Context())
-	require.Positive(t, store.db.Metrics().Filter.Misses, "the filter was not consulted")
-	require.EqualValues(t, coldLookupCount, countFilterUses(t, store, 0))
+	readSize.Store(0)
+	lookUpAbsentKeys(t, store, 0, 10)
+	require.Less(t, readSize.Load(), int64(3*blockSize), "only a false positive reads blocks")
 }
 
-func TestStore_InterruptedPreloadLeavesTheFiltersGradual(t *testing.T) {
-	store := openColdStore(t)
+func TestStore_InterruptedPreloadReadsNothing(t *testing.T) {
+	store, readSize := openFilteredStore(t, largeCacheSize)
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
 	store.PreloadMetadata(ctx)
-	require.Less(t, countFilterUses(t, store, 0), int64(coldLookupCount/2))
+	require.Zero(t, readSize.Load())
 }

@@ -31,6 +31,10 @@ var (
 	})
 )
 
+type uncachedReader struct{ *View }
+
+func (r uncachedReader) Get(key []byte) ([]byte, bool, error) { return r.getUncached(key) }
+
 func requireEqualReads(t *rapid.T, expected, actual kv.Reader) {
 	bounds := rangeGenerator.Draw(t, "bounds")
 	require.Equal(t, readAll(t, expected, bounds), readAll(t, actual, bounds))
@@ -39,6 +43,10 @@ func requireEqualReads(t *rapid.T, expected, actual kv.Reader) {
 	}
 	requireEqualValue(t, expected, actual, bounds.Start)
 	requireEqualValue(t, expected, actual, bounds.End)
+	if view, isView := actual.(*View); isView {
+		requireEqualValue(t, expected, uncachedReader{view}, bounds.Start)
+		requireEqualValue(t, expected, uncachedReader{view}, bounds.End)
+	}
 }
 
 // Old and new views read, and so fill, the same caches.
@@ -63,6 +71,22 @@ func TestEachViewEqualsTheModelAtItsCreation(t *testing.T) {
 				))
 			},
 			"flush": func(t *rapid.T) { require.NoError(t, store.Flush()) },
+			"flush and drop the memtable": func(t *rapid.T) {
+				require.NoError(t, store.Flush())
+				refreshSources(store)
+			},
+			"freeze": func(t *rapid.T) {
+				store.runWithWriteLock(func() {
+					require.NoError(t, store.waitForLastFlush())
+					store.startFlush()
+					store.republishState()
+				})
+			},
+			"compact": func(t *rapid.T) {
+				if bounds := rangeGenerator.Draw(t, "bounds"); !bounds.IsEmpty() {
+					store.compactRange(bounds)
+				}
+			},
 			"": func(t *rapid.T) {
 				views, expected = append(views, openView(t, store)), append(expected, model.Clone())
 				for i := max(0, len(views)-4); i < len(views); i++ {

@@ -27,6 +27,10 @@ const (
 	maxSublevelCount = 64
 	// firstBulkKeyspace follows the keyspaces of a cell's own, short-lived state.
 	firstBulkKeyspace = 0x10
+	// pebbleMemtableSize is small because Pebble gets one batch for each flush. See Store.commitMemtable.
+	pebbleMemtableSize = 32 << 10
+	blockSize          = 8 << 10
+	filterPolicy       = bloom.FilterPolicy(10)
 )
 
 // compressionProfile lowers Pebble's minimum saving of 12%, which is about what a block of objects reaches.
@@ -46,7 +50,7 @@ func (s *Store) newOptions() *pebble.Options {
 		Logger:             pebbleLogger{s.logger, s.health},
 		DisableWAL:         true,
 		FormatMajorVersion: formatVersion,
-		MemTableSize:       uint64(s.memtables.size),
+		MemTableSize:       pebbleMemtableSize,
 		// Store.limitUnflushedSize waits first, because Pebble's waits cannot fail.
 		MemTableStopWritesThreshold: math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32,
@@ -65,6 +69,7 @@ func (s *Store) newOptions() *pebble.Options {
 			},
 			CompactionEnd: func(info pebble.CompactionInfo) {
 				s.health.recordCompaction(info.Err)
+				s.signalTableChange()
 				s.scheduler.signalChange()
 			},
 			BackgroundError: func(err error) {
@@ -84,9 +89,9 @@ func (s *Store) newOptions() *pebble.Options {
 	options.Local.ReadaheadConfig.Set(objstorageprovider.SysReadahead, objstorageprovider.SysReadahead)
 	// Each level inherits the options of the one above.
 	options.Levels[0] = pebble.LevelOptions{
-		BlockSize:      8 << 10,
+		BlockSize:      blockSize,
 		IndexBlockSize: 32 << 10,
-		FilterPolicy:   bloom.FilterPolicy(10),
+		FilterPolicy:   filterPolicy,
 		Compression:    func() *sstable.CompressionProfile { return &compressionProfile },
 	}
 	options.Experimental.SpanPolicyFunc = splitTablesAtKeyspaces

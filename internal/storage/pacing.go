@@ -35,13 +35,10 @@ func (s *Store) NewPacedView(class scheduling.WorkClass) *View {
 
 // NewPacedReader returns a reader of v whose iterators are like those of NewPacedView. It is valid until v is closed.
 func (v *View) NewPacedReader(class scheduling.WorkClass) kv.Reader {
-	if v.iterator == nil && v.err == nil {
-		v.iterator, v.err = v.openIterator(v.store.newLookupOptions())
-	}
 	paced := *v
 	paced.pacer = v.store.Budget().NewPacer(class)
 	// The copy must retain no iterator of its own, which Close would miss.
-	paced.filter, paced.idleIterator = nil, nil
+	paced.idleIterator = nil
 	return &paced
 }
 

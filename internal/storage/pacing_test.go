@@ -35,8 +35,7 @@ func TestFlushUrgencyGrowsWithLaterWrites(t *testing.T) {
 		applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(0), make([]byte, size)) })
 	}
 	applyValue(40_000)
-	_, err := store.startFlush()
-	require.NoError(t, err)
+	store.runWithWriteLock(store.startFlush)
 
 	category := <-categories
 	for _, expected := range []float64{0, 0.5, 1} {

@@ -81,11 +81,7 @@ func (r *reclaimer) reclaimAfterDelay() {
 }
 
 func (r *reclaimer) reclaimRanges(ranges []kv.Range) {
-	flushed, err := r.store.db.AsyncFlush()
-	if err != nil {
-		return
-	}
-	if err := concurrent.WaitForClose(r.store.health.closing, flushed); err != nil {
+	if r.store.flushInBackground() != nil {
 		return
 	}
 	if !concurrent.Sleep(r.store.health.closing, tableDeletionDelay) {

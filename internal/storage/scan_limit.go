@@ -34,18 +34,18 @@ func (b *scanBudget) countKey([]byte) bool {
 
 // limitedIterator converts a scanLimitPanic to kv.ErrScanLimit.
 type limitedIterator struct {
-	*rangeIterator
+	*scanIterator
 	isStopped bool
 }
 
 func (i *limitedIterator) SeekGE(key []byte) bool {
 	defer i.recoverScanLimit()
-	return !i.isStopped && i.rangeIterator.SeekGE(key)
+	return !i.isStopped && i.scanIterator.SeekGE(key)
 }
 
 func (i *limitedIterator) Next() bool {
 	defer i.recoverScanLimit()
-	return !i.isStopped && i.rangeIterator.Next()
+	return !i.isStopped && i.scanIterator.Next()
 }
 
 func (i *limitedIterator) recoverScanLimit() {
@@ -61,7 +61,7 @@ func (i *limitedIterator) recoverScanLimit() {
 // Close requests no sweep after a stop, because the end of the tombstones is unknown.
 func (i *limitedIterator) Close() error {
 	if i.isStopped {
-		return cmp.Or(classifyError(i.Iterator.Close()), kv.ErrScanLimit)
+		return cmp.Or(classifyError(i.tables.Close()), kv.ErrScanLimit)
 	}
-	return i.rangeIterator.Close()
+	return i.scanIterator.Close()
 }

@@ -7,7 +7,6 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/sstable/block"
 	"golang.org/x/time/rate"
@@ -72,7 +71,7 @@ func (s *Store) verifyListedFiles(
 }
 
 func (s *Store) listIncompleteTables() (fileVerifiers, error) {
-	view, verifiers := s.newUncachedView(&pebble.IterOptions{}), fileVerifiers{}
+	view, verifiers := s.NewView(), fileVerifiers{}
 	defer view.Close()
 	return verifiers, scanPartialTables(view, func(tableKey []byte, expected fileChecksum) error {
 		verifiers.addChecksum(s.getStagedPath(tableKey), expected)

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/base/atomicfile"
@@ -38,21 +37,20 @@ func (s *Store) getStagedPath(tableKey []byte) string {
 	return s.engine.config.FS.PathJoin(s.getStagingDirectory(), hex.EncodeToString(tableKey))
 }
 
-// applyTableChunk applies an operation of the entries that lead to state.
-func (s *Store) applyTableChunk(state *storeState, operation kv.Operation) error {
+// stageTableChunk returns the path of the synced file if operation completes it, and otherwise "".
+func (s *Store) stageTableChunk(operation kv.Operation) (completePath string, _ error) {
 	chunk, err := operation.DecodeTableChunk()
 	if err != nil {
-		return err
+		return "", err
 	}
-	if err := s.writeStagedFile(chunk); err != nil {
-		return fmt.Errorf("stage table %x: %w", chunk.Key, err)
+	if err = s.writeStagedFile(chunk); err == nil && chunk.IsLast {
+		completePath = s.getStagedPath(chunk.Key)
+		err = errors.Join(s.updateFile(completePath, vfs.File.Sync), s.health.getFailure())
 	}
-	if chunk.IsLast {
-		if err := s.ingestStagedFile(state, s.getStagedPath(chunk.Key)); err != nil {
-			return fmt.Errorf("ingest table %x: %w", chunk.Key, classifyError(err))
-		}
+	if err != nil {
+		return "", fmt.Errorf("stage table %x: %w", chunk.Key, err)
 	}
-	return nil
+	return completePath, nil
 }
 
 func (s *Store) writeStagedFile(chunk kv.TableChunk) error {
@@ -85,13 +83,6 @@ func (s *Store) updateFile(path string, update func(vfs.File) error) error {
 		return err
 	}
 	return errors.Join(update(file), file.Close())
-}
-
-func (s *Store) ingestStagedFile(state *storeState, path string) error {
-	if err := errors.Join(s.updateFile(path, vfs.File.Sync), s.health.getFailure()); err != nil {
-		return err
-	}
-	return s.ingestFile(state, path)
 }
 
 // listStagedKeys returns the table key of each staged file.
@@ -135,7 +126,7 @@ func (s *Store) rotateStagedFiles() error {
 	if err != nil || len(keys) == 0 {
 		return err
 	}
-	view := s.newUncachedView(&pebble.IterOptions{})
+	view := s.NewView()
 	defer view.Close()
 	for _, key := range keys {
 		_, isIncomplete, err := view.Get(key)

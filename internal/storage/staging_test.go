@@ -10,7 +10,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
@@ -252,12 +251,8 @@ func TestIngestionLoadsTheFilterOfItsTable(t *testing.T) {
 		writeTableChunk(t, transaction, chunk)
 		applyNext(t, store, func(effects *kv.Batch) { *effects = transaction.Commit() })
 	}
-	view := store.newUncachedView(&pebble.IterOptions{UseL6Filters: true})
-	defer view.Close()
-	_, found, err := view.Get(kv.Successor(makeKey(10)))
-	require.NoError(t, err)
-	require.False(t, found)
-	blocks := view.iterator.Stats().InternalStats
-	require.NotZero(t, blocks.BlockBytes)
-	require.Equal(t, blocks.BlockBytes, blocks.BlockBytesInCache)
+	table := openView(t, store).state.sources.tables.runs[0].findTable(makeKey(10)).reader.opened.Load()
+	require.NotNil(t, table)
+	isExcluded, isLoaded := table.filter.excludesKey(kv.Successor(makeKey(10)))
+	require.True(t, isExcluded && isLoaded)
 }

@@ -16,7 +16,7 @@ func (s *Store) MeasureStats() *Stats {
 	metrics := s.db.Metrics()
 	stats := &Stats{
 		DiskBytes:           metrics.DiskSpaceUsage(),
-		MemtableBytes:       metrics.MemTable.Size,
+		MemtableBytes:       metrics.MemTable.Size + uint64(s.memtableSize.Load()),
 		CompactionDebtBytes: metrics.Compact.EstimatedDebt,
 		ReadAmplification:   metrics.ReadAmp(),
 		FlushCount:          metrics.Flush.Count,

@@ -5,11 +5,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage/memtable"
 )
 
 // ErrCrashed is the result of the first attempt to open a store after it has ended the process,
@@ -36,12 +38,24 @@ type Store struct {
 	state       atomic.Pointer[storeState]
 	isIngesting atomic.Bool
 	unflushed   unflushedCounter
-	filterRamp  filterRamp
+	readers     *tableReaders
+	// memtableSize is the memory of the memtables that the store or a view holds.
+	memtableSize atomic.Int64
 
-	// Only Apply uses these. lastFlush is nil before its first flush.
+	// background counts the goroutines that flush, and that replace and free readSources.
+	background   sync.WaitGroup
+	tableChanges chan struct{}
+	// haveTablesChanged makes publishState open new sources.
+	haveTablesChanged atomic.Bool
+
+	// writeLock guards the following fields and changes of state. Its holder may wait for the disk,
+	// and a goroutine that waits for a mutex would stop the time of a simulation.
+	writeLock chan struct{}
+	// active is nil from a flush until the next write.
+	active         *memtable.Table
+	frozen         frozenMemtable
 	memtables      *memtableShare
 	sizeUntilFlush int
-	lastFlush      <-chan struct{}
 	ingestions     ingestionOrder
 	staging        staging
 
@@ -51,12 +65,13 @@ type Store struct {
 }
 
 // storeState is what a new View reads. It is immutable. Apply replaces it once the
-// database, the caches and the filter all have the next version.
+// memtable and the caches have the next version.
 type storeState struct {
 	applied position
-	pin     *versionPin
-	caches  cachePartitions
-	filter  memtableFilter
+	sources *readSources
+	// memtables holds the active one and then the frozen one.
+	memtables [2]memtable.Snapshot
+	caches    cachePartitions
 	// ingestionEpoch gets a random value at each ingestion.
 	ingestionEpoch uint64
 }
@@ -71,6 +86,7 @@ func (e *Engine) Open(directory string) (*Store, error) {
 	}
 	e.config.Crashes.LabelGoroutine(directory)
 	s := &Store{engine: e, directory: directory, logger: e.config.Logger.With("store", directory), health: newHealth()}
+	s.writeLock, s.tableChanges = make(chan struct{}, 1), make(chan struct{}, 1)
 	s.memtables = e.memtables.addStore()
 	if err := s.open(); err != nil {
 		s.memtables.release()
@@ -97,13 +113,15 @@ func (s *Store) open() (err error) {
 	if s.db, err = pebble.Open(s.directory, s.options); err != nil {
 		return err
 	}
-	// Until Pebble has locked the directory, another process can be using its scratch copy.
-	err = errors.Join(s.loadState(), s.removeObsoleteStagedFiles(), fs.RemoveAll(s.getScratchDirectory()))
-	if err != nil {
-		return errors.Join(err, s.db.Close())
+	s.readers, s.sweeper, s.reclaimer = newTableReaders(s), newSweeper(s), &reclaimer{store: s}
+	if err = s.loadState(); err == nil {
+		// Until Pebble has locked the directory, another process can be using its scratch copy.
+		err = errors.Join(s.removeObsoleteStagedFiles(), fs.RemoveAll(s.getScratchDirectory()))
 	}
-	s.sweeper, s.reclaimer = newSweeper(s), &reclaimer{store: s}
-	s.filterRamp.start(s.DiskUsage())
+	if err != nil {
+		return errors.Join(err, s.closeDatabase())
+	}
+	s.background.Go(s.followTables)
 	s.scheduler.start(s.db)
 	return nil
 }
@@ -118,23 +136,22 @@ func (s *Store) getTablePath(table pebble.SSTableInfo) string {
 	return s.engine.config.FS.PathJoin(s.directory, table.BackingSSTNum.String()+".sst")
 }
 
-// loadState reads the applied position and starts with empty caches. The
-// memtables must be empty.
+// loadState reads the applied position and starts with empty caches.
 func (s *Store) loadState() error {
-	applied, err := s.readApplied(&pebble.IterOptions{})
-	if err == nil {
-		s.sizeUntilFlush = s.memtables.drawFlushThreshold()
-		filter := memtableFilter{}.rotate(s.sizeUntilFlush)
-		caches := s.engine.newCachePartitions(applied.index)
-		s.state.Store(&storeState{applied: applied, pin: &versionPin{db: s.db}, caches: caches, filter: filter})
+	s.unflushed.start(0)
+	s.haveTablesChanged.Store(true)
+	if err := s.publishState(storeState{}); err != nil {
+		return err
 	}
-	return err
-}
-
-func (s *Store) readApplied(options *pebble.IterOptions) (position, error) {
-	view := s.newUncachedView(options)
+	view := s.NewView()
 	defer view.Close()
-	return view.readApplied()
+	applied, err := view.readApplied()
+	if err != nil {
+		return err
+	}
+	s.unflushed.start(applied.index)
+	caches := s.engine.newCachePartitions(applied.index)
+	return s.publishState(storeState{applied: applied, sources: view.state.sources, caches: caches})
 }
 
 // Close discards unflushed writes. Close every View first.
@@ -145,6 +162,18 @@ func (s *Store) Close() error {
 	s.sweeper.wait()
 	s.reclaimer.wait()
 	s.tables.removals.Wait()
+	return s.closeDatabase()
+}
+
+func (s *Store) closeDatabase() error {
+	s.background.Wait()
+	if state := s.state.Load(); state != nil {
+		s.releaseSources(state.sources)
+	}
+	s.active.Release()
+	s.frozen.table.Release()
+	s.active, s.frozen = nil, frozenMemtable{}
+	s.background.Wait()
 	return s.db.Close()
 }
 
@@ -160,29 +189,26 @@ func (s *Store) Applied() (index, term uint64) {
 	return applied.index, applied.term
 }
 
-// Flush makes every applied entry durable.
-func (s *Store) Flush() error {
-	flushed, err := s.startFlush()
-	if err != nil {
-		return err
-	}
-	return s.health.waitForFlush(flushed)
-}
-
 // compactRange returns early if the store closes. It logs an error, which costs only speed or space.
 func (s *Store) compactRange(bounds kv.Range) {
 	const parallelize = false
-	err := s.db.Compact(s.health.closing, bounds.Start, bounds.End, parallelize)
+	var err error
+	if s.hasUnflushedWrites(bounds) {
+		err = s.flushInBackground()
+	}
+	if err == nil {
+		err = s.db.Compact(s.health.closing, bounds.Start, bounds.End, parallelize)
+	}
 	if err != nil && s.health.closing.Err() == nil {
 		s.logger.Warn("compaction of deleted keys failed", "error", err)
 	}
 }
 
-// FlushedIndex returns an index up to which the log is no longer needed. A read
-// error yields 0, which is always safe.
-func (s *Store) FlushedIndex() uint64 {
-	flushed, _ := s.readApplied(&pebble.IterOptions{OnlyReadGuaranteedDurable: true})
-	return flushed.index
+// hasUnflushedWrites reports whether a published memtable has a write within bounds. It may take long.
+func (s *Store) hasUnflushedWrites(bounds kv.Range) bool {
+	view := s.NewView()
+	defer view.Close()
+	return view.err == nil && (view.state.memtables[0].Overlaps(bounds) || view.state.memtables[1].Overlaps(bounds))
 }
 
 // DiskUsage returns the size of the store's files in bytes.

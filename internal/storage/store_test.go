@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -70,15 +69,16 @@ func TestViewsAreAtomicAndFreshDuringApply(t *testing.T) {
 	require.NoError(t, readers.Wait())
 }
 
-func TestRepeatedReadsDoNotReachPebble(t *testing.T) {
+func TestRepeatedReadsHitTheRowCache(t *testing.T) {
 	store := openStore(t, vfs.NewMem())
 	for round := range byte(3) {
 		applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(1), []byte{round}) })
 		view := openView(t, store)
+		_, isCached := view.state.caches.rows.Get(makeKey(1), view.state.applied.index)
+		require.Equal(t, round > 0, isCached)
 		actual, _, err := view.Get(makeKey(1))
 		require.NoError(t, err)
 		require.Equal(t, []byte{round}, actual)
-		require.Equal(t, round == 0, view.iterator != nil || view.tableIterator != nil)
 	}
 }
 
@@ -117,7 +117,7 @@ func TestScanAcrossTombstonesHasThemCompacted(t *testing.T) {
 			defer func() { require.NoError(t, iterator.Close()) }()
 			require.True(t, iterator.SeekGE(testKeys.Start))
 			require.Equal(t, makeKey(deletedCount), iterator.Key())
-			return iterator.(*rangeIterator).Stats().ForwardStepCount[pebble.InternalIterCall]
+			return iterator.(*scanIterator).countSteps()
 		}
 		require.Greater(t, countSteps(), minTombstoneRunLength)
 		require.Zero(t, countSteps())
@@ -167,8 +167,7 @@ func TestCacheSizeBoundsTheBlocksAndMemtablesOfAllStores(t *testing.T) {
 		}
 		require.NoError(t, store.Flush())
 		readAll(t, openView(t, store), testKeys)
-		memtables := store.db.Metrics().MemTable
-		memtableSize += memtables.Size + memtables.ZombieSize
+		memtableSize += store.MeasureStats().MemtableBytes
 	}
 	// Each shard of the cache may exceed its share by one block.
 	const expectedSize = cacheSize - cacheSize/rowCacheDivisor + 1<<20

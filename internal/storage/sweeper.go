@@ -1,11 +1,8 @@
 package storage
 
 import (
-	"bytes"
 	"sync"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/scheduling"
@@ -22,39 +19,6 @@ const (
 	sweepTimeShare = 0.1
 	sweepBurst     = 2 * time.Second
 )
-
-// rangeIterator is the kv.Iterator of a View. It reports runs of tombstones.
-type rangeIterator struct {
-	*pebble.Iterator
-	view *View
-	// start is the argument of the first SeekGE, and end the upper bound.
-	start, end []byte
-}
-
-// SeekGE keeps an earlier read error for Close, where Pebble's would clear it.
-func (i *rangeIterator) SeekGE(key []byte) bool {
-	if i.start == nil {
-		i.start = bytes.Clone(key)
-	}
-	return i.Error() == nil && i.Iterator.SeekGE(key)
-}
-
-// Next uses NextPrefix, which seeks past the overwritten values of a hot key
-// where Pebble's Next visits each. A key's prefix is the whole key.
-func (i *rangeIterator) Next() bool { return i.NextPrefix() }
-
-func (i *rangeIterator) Close() error {
-	stats := i.Stats()
-	callCount := stats.ForwardSeekCount[pebble.InterfaceCall] + stats.ForwardStepCount[pebble.InterfaceCall]
-	if stats.ForwardStepCount[pebble.InternalIterCall] > callCount*maxStepsPerKey+minTombstoneRunLength {
-		end := i.end
-		if i.Valid() {
-			end = kv.Successor(i.Key())
-		}
-		i.view.store.sweeper.requestSweep(kv.Range{Start: i.start, End: bytes.Clone(end)})
-	}
-	return i.view.releaseScanIterator(i.Iterator)
-}
 
 // sweeper compacts ranges in which scans meet many tombstones. Pebble's own
 // heuristics miss those in the memtable and those that are few for their table.

@@ -10,46 +10,58 @@ type unflushedCounter struct {
 	lastFlush   atomic.Pointer[flushMark]
 }
 
-// flushMark holds the durable part of appliedSize before and after one flush.
+// flushProgress is a value of appliedSize, and the applied index at that time.
+type flushProgress struct{ size, index uint64 }
+
+// flushMark holds what is durable before and after one flush.
 type flushMark struct {
-	sizeBefore, sizeAfter uint64
-	done                  <-chan struct{}
+	before, after flushProgress
+	done          <-chan struct{}
 }
 
-func (c *unflushedCounter) getFlushedSize() uint64 {
-	mark := c.lastFlush.Load()
-	if mark == nil {
-		return 0
-	}
+func (m *flushMark) isDone() bool {
 	select {
-	case <-mark.done:
-		return mark.sizeAfter
+	case <-m.done:
+		return true
 	default:
-		return mark.sizeBefore
+		return false
 	}
+}
+
+// start must precede all other calls.
+func (c *unflushedCounter) start(flushedIndex uint64) {
+	done := make(chan struct{})
+	close(done)
+	c.lastFlush.Store(&flushMark{after: flushProgress{index: flushedIndex}, done: done})
+}
+
+// recordFlush requires that the last flush is done.
+func (c *unflushedCounter) recordFlush(appliedIndex uint64, done <-chan struct{}) {
+	c.lastFlush.Store(&flushMark{c.getLastFlush().after, flushProgress{c.appliedSize.Load(), appliedIndex}, done})
+}
+
+func (c *unflushedCounter) getLastFlush() *flushMark { return c.lastFlush.Load() }
+
+func (c *unflushedCounter) getFlushed() flushProgress {
+	mark := c.getLastFlush()
+	if mark.isDone() {
+		return mark.after
+	}
+	return mark.before
 }
 
 // getFlushUrgency reaches 1 when the next flush is half due while the last still runs.
 func (c *unflushedCounter) getFlushUrgency() float64 {
-	mark := c.lastFlush.Load()
-	if mark == nil || c.getFlushedSize() >= mark.sizeAfter {
+	mark := c.getLastFlush()
+	if mark == nil || mark.isDone() {
 		return 0
 	}
-	return 2 * float64(c.appliedSize.Load()-mark.sizeAfter) / float64(max(mark.sizeAfter-mark.sizeBefore, 1))
+	return 2 * float64(c.appliedSize.Load()-mark.after.size) / float64(max(mark.after.size-mark.before.size, 1))
 }
 
-// startFlush returns a channel that is closed once every applied entry is durable.
-func (s *Store) startFlush() (<-chan struct{}, error) {
-	flushedSize, appliedSize := s.unflushed.getFlushedSize(), s.unflushed.appliedSize.Load()
-	done, err := s.db.AsyncFlush()
-	s.unflushed.lastFlush.Store(&flushMark{flushedSize, appliedSize, done})
-	return done, err
-}
-
-// UnflushedSize returns the bytes of effects that a restart would replay. It does
-// not block. It ignores the flushes that Pebble starts, and so can be too high.
+// UnflushedSize returns the bytes of effects that a restart would replay. It does not block.
 func (s *Store) UnflushedSize() uint64 {
 	// appliedSize only grows, so reading it last keeps the difference positive.
-	flushedSize := s.unflushed.getFlushedSize()
+	flushedSize := s.unflushed.getFlushed().size
 	return s.unflushed.appliedSize.Load() - flushedSize
 }

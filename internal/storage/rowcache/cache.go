@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage/offheap"
 )
 
 const (
@@ -36,7 +37,7 @@ type Cache struct {
 // New returns a cache of about size bytes, which become resident as they are used.
 func New(size int64) *Cache {
 	shardSize := int(min(max(size/shardCount, minShardSize), maxShardSize)) &^ (setSize - 1)
-	memory, freeMemory := allocateMemory(shardSize * shardCount)
+	memory, freeMemory := offheap.Allocate(shardSize * shardCount)
 	c := &Cache{seed: maphash.MakeSeed(), freeMemory: freeMemory}
 	indexSize := shardSize / indexDivisor &^ (setSize - 1)
 	ringSize := shardSize - indexSize
@@ -47,9 +48,9 @@ func New(size int64) *Cache {
 	// The first calls would otherwise each touch a new page of the index, which takes
 	// 20 µs in a virtual machine, just when their other caches are cold too.
 	c.population.Go(func() {
-		requestHugePages(indexes)
+		offheap.RequestHugePages(indexes)
 		for chunk := range slices.Chunk(indexes, populationChunkSize) {
-			populateMemory(chunk)
+			offheap.Populate(chunk)
 		}
 	})
 	return c

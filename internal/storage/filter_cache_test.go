@@ -1,0 +1,139 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/base/descriptors"
+	"github.com/vokara/cellindex/internal/base/kv"
+)
+
+const filteredKeyCount, filteredTableCount = 200_000, 4
+
+// readCountingFS adds the bytes that ReadAt returns to size.
+type readCountingFS struct {
+	vfs.FS
+	size *atomic.Int64
+}
+
+type readCountingFile struct {
+	vfs.File
+	size *atomic.Int64
+}
+
+func (fs readCountingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
+	file, err := fs.FS.Open(path, options...)
+	return readCountingFile{file, fs.size}, err
+}
+
+func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
+	f.size.Add(int64(len(buffer)))
+	return f.File.ReadAt(buffer, offset)
+}
+
+// openFilteredStore returns a reopened store, each of whose tables has a filter of about 8 blocks.
+func openFilteredStore(t *testing.T, cacheSize int64) (_ *Store, readSize *atomic.Int64) {
+	fs := vfs.NewMem()
+	store, err := newEngineWithCache(t, fs, largeCacheSize).Open(storeDirectory)
+	require.NoError(t, err)
+	const keysPerTable = filteredKeyCount / filteredTableCount
+	for first := 0; first < filteredKeyCount; first += keysPerTable {
+		applyNext(t, store, func(effects *kv.Batch) {
+			for number := range keysPerTable {
+				effects.Set(makeKey(first+number), nil)
+			}
+		})
+		store.compactRange(kv.Range{Start: makeKey(first), End: makeKey(first + keysPerTable - 1)})
+	}
+	require.NoError(t, store.Close())
+
+	readSize = new(atomic.Int64)
+	store = openStoreIn(t, newEngineWithCache(t, readCountingFS{fs, readSize}, cacheSize), storeDirectory)
+	waitForTableStats(t, store)
+	readSize.Store(0)
+	return store, readSize
+}
+
+func waitForTableStats(t *testing.T, store *Store) {
+	require.Eventually(t, func() bool {
+		return store.db.Metrics().Table.InitialStatsCollectionComplete
+	}, time.Minute, time.Millisecond)
+}
+
+func lookUpAbsentKeys(t *testing.T, store *Store, seed uint64, count int) {
+	view, random := store.NewView(), rand.New(rand.NewPCG(seed, 0))
+	defer view.Close()
+	for range count {
+		_, found, err := view.getUncached(kv.Successor(makeKey(random.IntN(filteredKeyCount))))
+		require.NoError(t, err)
+		require.False(t, found)
+	}
+}
+
+func TestLookupsOfPresentKeysLoadNoFilter(t *testing.T) {
+	t.Parallel()
+	store, _ := openFilteredStore(t, largeCacheSize)
+	view, initialSize := openView(t, store), store.engine.filters.size
+	for number := 0; number < filteredKeyCount; number += 1000 {
+		_, found, err := view.Get(makeKey(number))
+		require.NoError(t, err)
+		require.True(t, found)
+	}
+	require.Equal(t, initialSize, store.engine.filters.size)
+	lookUpAbsentKeys(t, store, 0, 100)
+	require.InEpsilon(t, filteredKeyCount*10/8, store.engine.filters.size, 0.05)
+}
+
+func TestLookupsReloadNoFilterWhenOnlySomeFit(t *testing.T) {
+	t.Parallel()
+	const lookupCount = 1000
+	store, readSize := openFilteredStore(t, filterCacheDivisor*filteredKeyCount*10/8*3/5)
+	lookUpAbsentKeys(t, store, 1, lookupCount)
+	readSize.Store(0)
+	lookUpAbsentKeys(t, store, 2, lookupCount)
+	require.Equal(t, filteredTableCount/2, store.engine.filters.lastLevel.Len())
+	require.Less(t, readSize.Load()/lookupCount, int64(blockSize))
+}
+
+func TestFilterCacheReplacesOnlyUnusedFiltersOrThoseOfTheLastLevel(t *testing.T) {
+	const filterSize, lastLevel, upperLevel = 69, true, false
+	blocks := pebble.NewCache(1 << 20)
+	defer blocks.Unref()
+	cache := filterCache{maxSize: filterSize, blocks: blocks}
+	bits := append(make([]byte, filterSize-5), 1, 1, 0, 0, 0) // One probe in one line.
+	tryLoad := func(filter *tableFilter, isLastLevel bool) (isLoaded bool) {
+		cache.loadFilter(filter, isLastLevel, func(use func([]byte)) { use(bits) })
+		_, isLoaded = filter.excludesKey(nil)
+		return isLoaded
+	}
+	first, second := &tableFilter{size: filterSize}, &tableFilter{size: filterSize}
+
+	for range 3 {
+		require.True(t, tryLoad(first, lastLevel))
+		require.False(t, tryLoad(second, lastLevel), "the first is in use")
+	}
+	require.True(t, tryLoad(second, lastLevel), "the first is unused")
+	require.True(t, tryLoad(first, upperLevel))
+	require.False(t, tryLoad(second, upperLevel))
+
+	cache.removeFilter(first)
+	cache.removeFilter(second)
+	require.Zero(t, cache.size)
+}
+
+func TestLookupsNeedNoLastingDescriptor(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	require.True(t, store.engine.lookupDescriptors.TryAcquire(int64(descriptors.GetTableFileLimit()/2)))
+	applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(1), []byte("value")) })
+	require.NoError(t, store.Flush())
+	refreshSources(store)
+	value, result := openView(t, store).state.sources.tables.lookUpKey(makeKey(1))
+	require.Equal(t, keyPresent, result)
+	require.Equal(t, "value", string(value))
+}

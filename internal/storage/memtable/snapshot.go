@@ -1,0 +1,89 @@
+package memtable
+
+import (
+	"hash/maphash"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+)
+
+// State is what a Snapshot says about a key.
+type State byte
+
+// The values of State. Older data decides an Unwritten key.
+const (
+	Unwritten State = iota
+	Present
+	Deleted
+)
+
+// yieldStepCount is the number of keys and comparisons between two calls of the yield function of Export.
+const yieldStepCount = 256
+
+// Snapshot is the content of a Table at one time. Its zero value is empty. It, and the keys and values
+// that it returns, are valid while the Table has a reference. It is safe for concurrent use.
+type Snapshot struct {
+	table *Table
+	// end follows the snapshot's records.
+	end       address
+	deletions deletions
+}
+
+// Get returns the state of key, and its value if it is Present.
+func (s *Snapshot) Get(key []byte) ([]byte, State) {
+	if s.table == nil {
+		return nil, Unwritten
+	}
+	deleted := s.deletions.findCovering(key)
+	if record, _ := s.table.findKey(key, maphash.Bytes(s.table.seed, key)); record != 0 {
+		if value, state := s.readRecord(record, deleted); state != Unwritten {
+			return value, state
+		}
+	}
+	if deleted != nil {
+		return nil, Deleted
+	}
+	return nil, Unwritten
+}
+
+// readRecord returns Unwritten if the key has no version in s that follows deleted, which may be nil.
+func (s *Snapshot) readRecord(record address, deleted *deletion) ([]byte, State) {
+	version := s.table.arena.findVersion(record, s.end)
+	if version == 0 || deleted != nil && version < deleted.end {
+		return nil, Unwritten
+	}
+	return s.table.arena.getValue(version)
+}
+
+// Overlaps reports whether s has a write within bounds. It may take long.
+func (s *Snapshot) Overlaps(bounds kv.Range) bool {
+	var cursor Cursor
+	cursor.Open(s, bounds, func() {})
+	cursor.SeekGE(bounds.Start)
+	return cursor.State != Unwritten || len(cursor.deletions) > 0
+}
+
+// Export passes the range deletions to writer, and then the last write of each key that they do not hide,
+// in key order. It calls yield every few microseconds.
+func (s *Snapshot) Export(writer kv.Writer, yield func()) {
+	for _, deleted := range s.deletions {
+		writer.DeleteRange(deleted.Range)
+	}
+	stepCount := 0
+	step := func() {
+		if stepCount++; stepCount%yieldStepCount == 0 {
+			yield()
+		}
+	}
+	for keyspace := range len(s.table.order.keyspaces) {
+		for _, entry := range s.table.sortKeyspace(keyspace, step) {
+			step()
+			key := s.table.arena.getKey(entry.record)
+			switch value, state := s.readRecord(entry.record, s.deletions.findCovering(key)); state {
+			case Present:
+				writer.Set(key, value)
+			case Deleted:
+				writer.Delete(key)
+			}
+		}
+	}
+}

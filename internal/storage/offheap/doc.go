@@ -1,0 +1,2 @@
+// Package offheap allocates memory that the garbage collector does not manage.
+package offheap

@@ -1,0 +1,157 @@
+package storage
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/storage/memtable"
+)
+
+// scanIterator is the kv.Iterator of a View. It merges the memtables with the tables, and reports
+// runs of tombstones.
+type scanIterator struct {
+	view           *View
+	bounds         kv.Range
+	active, frozen memtable.Cursor
+	tables         *pebble.Iterator
+	// tableState is pebble.IterAtLimit if tables must step before its next use.
+	tableState pebble.IterValidityState
+
+	// written is the cursor with the next write, or nil. limit is the successor of its key, or nil.
+	// tables stops there, because it could cross any number of tombstones that the scan does not need.
+	written            *memtable.Cursor
+	limit, limitBuffer []byte
+
+	key, value []byte
+	isValid    bool
+
+	// start is the argument of the first SeekGE.
+	start                 []byte
+	callCount, writeCount int
+}
+
+func (v *View) newScanIterator(bounds kv.Range) (*scanIterator, error) {
+	tables, err := v.takeTableIterator(bounds)
+	if err != nil {
+		return nil, err
+	}
+	keys := slices.Concat(bounds.Start, bounds.End) // The caller may reuse their memory.
+	bounds = kv.Range{Start: keys[:len(bounds.Start)], End: keys[len(bounds.Start):]}
+	i := &scanIterator{view: v, bounds: bounds, tables: tables}
+	prepareToBlock := v.store.engine.config.Loop.PrepareToBlock
+	i.active.Open(&v.state.memtables[0], i.bounds, prepareToBlock)
+	i.frozen.Open(&v.state.memtables[1], i.bounds, prepareToBlock)
+	return i, nil
+}
+
+func (i *scanIterator) Key() []byte   { return i.key }
+func (i *scanIterator) Value() []byte { return i.value }
+
+// SeekGE keeps an earlier read error for Close, where Pebble's would clear it.
+func (i *scanIterator) SeekGE(key []byte) bool {
+	if i.start == nil {
+		i.start = bytes.Clone(key)
+	}
+	if i.tables.Error() != nil {
+		return false
+	}
+	if bytes.Compare(key, i.bounds.Start) < 0 {
+		key = i.bounds.Start
+	}
+	i.active.SeekGE(key)
+	i.frozen.SeekGE(key)
+	i.selectWrite()
+	i.tableState = i.tables.SeekGEWithLimit(key, i.limit)
+	return i.Next()
+}
+
+func (i *scanIterator) Next() bool {
+	i.callCount++
+	for i.isValid = false; !i.isValid; {
+		i.positionTables()
+		order := 1
+		switch {
+		case i.tableState == pebble.IterValid && i.written == nil:
+			order = -1
+		case i.tableState == pebble.IterValid:
+			order = bytes.Compare(i.tables.Key(), i.written.Key)
+		case i.written == nil || i.tables.Error() != nil:
+			return false
+		}
+		if order <= 0 {
+			i.tableState = pebble.IterAtLimit
+		}
+		if order < 0 {
+			i.key, i.value, i.isValid = i.tables.Key(), i.tables.Value(), true
+		} else {
+			i.takeWrite()
+		}
+	}
+	return true
+}
+
+// positionTables moves tables to its next key that no range deletion of a memtable hides, or to limit.
+func (i *scanIterator) positionTables() {
+	if i.tableState == pebble.IterAtLimit {
+		i.tableState = i.tables.NextWithLimit(i.limit)
+	}
+	for i.tableState == pebble.IterValid {
+		end := i.active.FindDeletionEnd(i.tables.Key())
+		if end == nil {
+			end = i.frozen.FindDeletionEnd(i.tables.Key())
+		}
+		if end == nil {
+			return
+		}
+		i.tableState = i.tables.SeekGEWithLimit(end, i.limit)
+	}
+}
+
+// takeWrite moves the cursors past the next write, which becomes the current row unless it is deleted.
+func (i *scanIterator) takeWrite() {
+	i.key, i.value = i.written.Key, i.written.Value
+	isHidden := i.written == &i.frozen && i.active.FindDeletionEnd(i.key) != nil
+	if !isHidden {
+		i.view.budget.countKey(i.key)
+	}
+	i.isValid = i.written.State == memtable.Present && !isHidden
+	i.writeCount++
+	if i.written == &i.active && i.frozen.State != memtable.Unwritten && bytes.Equal(i.frozen.Key, i.key) {
+		i.frozen.Next()
+	}
+	i.written.Next()
+	i.selectWrite()
+}
+
+func (i *scanIterator) selectWrite() {
+	i.written, i.limit = nil, nil
+	if i.active.State != memtable.Unwritten {
+		i.written = &i.active
+	}
+	if i.frozen.State != memtable.Unwritten && (i.written == nil || bytes.Compare(i.frozen.Key, i.active.Key) < 0) {
+		i.written = &i.frozen
+	}
+	if i.written != nil {
+		i.limitBuffer = append(append(i.limitBuffer[:0], i.written.Key...), 0)
+		i.limit = i.limitBuffer
+	}
+}
+
+// countSteps includes the deleted and overwritten keys that the scan has passed.
+func (i *scanIterator) countSteps() int {
+	return i.tables.Stats().ForwardStepCount[pebble.InternalIterCall] + i.writeCount
+}
+
+func (i *scanIterator) Close() error {
+	if i.countSteps() > i.callCount*maxStepsPerKey+minTombstoneRunLength {
+		end := i.bounds.End
+		if i.isValid {
+			end = kv.Successor(i.key)
+		}
+		i.view.store.sweeper.requestSweep(kv.Range{Start: i.start, End: end})
+	}
+	return i.view.releaseTableIterator(i.tables)
+}
