@@ -56,8 +56,7 @@ func (s *Store) newOptions() *pebble.Options {
 		L0StopWritesThreshold:       math.MaxInt32,
 		L0CompactionThreshold:       2 * compactedSublevelCount, // Pebble counts each sublevel twice.
 		CompactionConcurrencyRange:  func() (usual, withBacklog int) { return 1, 2 },
-		// Each compaction of L0 rewrites the base level. A small one gains only together with splitTablesAtKeyspaces.
-		LBaseMaxBytes: min(s.engine.config.CacheSize/8, 16<<20),
+		LBaseMaxBytes:               chooseBaseLevelSize(s.memtables.size),
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.health.fail(classifyError(info.Details)) },
 			// Pebble calls these two on the job's goroutine, before it reads any input.
@@ -104,6 +103,13 @@ func (s *Store) newOptions() *pebble.Options {
 	options.Experimental.CompactionScheduler = s.scheduler
 	options.EnsureDefaults()
 	return options
+}
+
+// chooseBaseLevelSize returns about the effects that one compaction of L0 receives. That compaction rewrites
+// the base level, so a larger one costs more, and a smaller one adds a level through which all data passes.
+func chooseBaseLevelSize(memtableSize int64) int64 {
+	const minBaseLevelSize = 8 << 20
+	return max(int64(compactedSublevelCount*float64(memtableSize)/memtableBytesPerEffectByte), minBaseLevelSize)
 }
 
 // splitTablesAtKeyspaces ends each table with its keyspace, from firstBulkKeyspace on. Pebble compacts a table

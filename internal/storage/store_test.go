@@ -57,7 +57,7 @@ func TestViewsAreAtomicAndFreshDuringApply(t *testing.T) {
 				effects.DeleteRange(testKeys) // Makes the readers fill the cache again.
 			}
 			if index%25 == 0 {
-				// Makes Apply update the caches on a second goroutine.
+				// Makes Apply flush.
 				effects.Set([]byte{firstBulkKeyspace}, make([]byte, longTaskEffectsSize))
 			}
 			for number := range keyCount {

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"errors"
-	"reflect"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -31,12 +30,6 @@ func newTableReaders(store *Store) *tableReaders {
 	r := &tableReaders{store: store, options: store.options.MakeReaderOptions(), byNumber: map[uint64]*tableReader{}}
 	copyField(&r.options.CacheOpts.CacheHandle, store.db, "cacheHandle")
 	return r
-}
-
-// copyField reads an unexported field of Pebble, which has no accessor. It panics unless the field has type T.
-func copyField[T, Source any](destination *T, source *Source, name string) {
-	field := reflect.ValueOf(source).Elem().FieldByName(name)
-	*destination = *reflect.NewAt(field.Type(), field.Addr().UnsafePointer()).Interface().(*T)
 }
 
 func (r *tableReaders) acquireReader(info pebble.SSTableInfo) *tableReader {

@@ -18,6 +18,9 @@ const (
 	maxSortedGroupCount = 1_000_000
 	// firstPreloadedVersionID has the size of the IDs that a cell assigns, and precedes them.
 	firstPreloadedVersionID = 1 << 50
+	// Preloaded objects were modified at any time of 2023.
+	firstPreloadedTimeMs = 1_672_531_200_000
+	preloadedPeriodMs    = 365 * 24 * 3600 * 1000
 )
 
 // IdentifyContent returns a digest of what determines the preloaded objects of a bucket.
@@ -74,6 +77,8 @@ func (d *Dataset) newPreloadedVersion(id objectID, key string) *cellindexv1.Obje
 		Location:     put.Location,
 		ContentType:  put.ContentType,
 		UserMetadata: put.UserMetadata,
+		// Equal times would compress better than real ones.
+		LastModifiedMs: firstPreloadedTimeMs + int64(xxhash.Sum64String(key)%preloadedPeriodMs),
 	}
 	if d.Buckets[id.bucketIndex].IsVersioned {
 		version.VersionId = hex.EncodeToString(binary.BigEndian.AppendUint64(nil, firstPreloadedVersionID+id.index))

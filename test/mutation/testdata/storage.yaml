@@ -1,0 +1,49 @@
+# The memtable, its flush, and lookups in tables.
+
+FrozenMemtableIsDroppedBeforeItsFlushEnds:
+  package: internal/storage
+  original: if s.unflushed.getLastFlush().isDone() { s.frozen.table.Release()
+  replacement: if true { s.frozen.table.Release()
+  tests: TestMemtableIsReadAndLogIsNeededUntilTheFlushEnds
+
+RunningFlushCountsAsDurable:
+  package: internal/storage
+  original: return mark.before
+  replacement: return flushProgress{mark.before.size, mark.after.index}
+  tests: TestMemtableIsReadAndLogIsNeededUntilTheFlushEnds
+
+MemtableHidesAnIngestedTable:
+  package: internal/storage
+  original: '|| s.hasUnflushedWrites(bounds)'
+  replacement: ''
+  tests: TestIngestedKeysReplaceUnflushedDeletions
+
+PanicLeavesPartOfAnEntry:
+  package: internal/storage
+  original: err = errWriteAborted
+  replacement: ''
+  tests: TestPanicDuringApplyFailsTheStore
+
+LookupIgnoresTheDeletedRangesOfATable:
+  package: internal/storage
+  original: '|| table.isInDeletedRange(key)'
+  replacement: ''
+  tests: TestViewsAreExactDuringFlushesAndCompactions
+
+LookupBeginsWithTheOldestTable:
+  package: internal/storage
+  original: slices.Reverse(runs)
+  replacement: ''
+  tests: TestViewsAreExactDuringFlushesAndCompactions
+
+SnapshotSeesLaterVersions:
+  package: internal/storage/memtable
+  original: for version >= end {
+  replacement: for false {
+  tests: TestEachSnapshotEqualsTheWritesBeforeIt
+
+RangeDeletionHidesLaterWrites:
+  package: internal/storage/memtable
+  original: deleted != nil && version < deleted.end
+  replacement: deleted != nil
+  tests: TestEachSnapshotEqualsTheWritesBeforeIt
