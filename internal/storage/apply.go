@@ -142,7 +142,7 @@ func (e *effectsSummary) addBatch(batch kv.Batch) error {
 func (s *Store) writeBatch(state *storeState, batch kv.Batch) {
 	s.active.Write(batch)
 	state.caches.rows.PrefetchUpdates(batch)
-	for operation := range batch.All() {
+	for operation := range batch.AllValid() {
 		state.caches.recordWrite(operation, state.applied.index)
 	}
 }

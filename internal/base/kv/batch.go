@@ -91,6 +91,22 @@ func (b Batch) All() iter.Seq2[Operation, error] {
 	}
 }
 
+// AllValid is All for a batch that is known to be valid.
+func (b Batch) AllValid() iter.Seq[Operation] {
+	return func(yield func(Operation) bool) {
+		for remaining := b; len(remaining) > 0; {
+			operation, next, ok := decodeOperation(remaining)
+			if !ok {
+				panic(fmt.Errorf("%w: at offset %d of %d", ErrMalformedBatch, len(b)-len(remaining), len(b)))
+			}
+			if !yield(operation) {
+				return
+			}
+			remaining = next
+		}
+	}
+}
+
 // DecodeFirst returns the first write of a batch that is not empty, and whether it is valid.
 func (b Batch) DecodeFirst() (_ Operation, isValid bool) {
 	first, _, isValid := decodeOperation(b)

@@ -128,7 +128,7 @@ type hashedWrite struct {
 // Write adds a valid batch, without its tables.
 func (t *Table) Write(batch kv.Batch) {
 	group := make([]hashedWrite, 0, prefetchGroupSize)
-	for operation := range batch.All() {
+	for operation := range batch.AllValid() {
 		switch operation.Kind {
 		case kv.OperationSet, kv.OperationDelete:
 			hash := maphash.Bytes(t.seed, operation.Key)

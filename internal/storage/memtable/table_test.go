@@ -40,7 +40,7 @@ var batchGenerator = rapid.Custom(func(t *rapid.T) (batch kv.Batch) {
 
 // findLastWrite is the model of Snapshot.Get.
 func findLastWrite(writes kv.Batch, key []byte) (value string, state State, isRangeDeletion bool) {
-	for write := range writes.All() {
+	for write := range writes.AllValid() {
 		switch {
 		case write.Kind == kv.OperationSet && bytes.Equal(write.Key, key):
 			value, state, isRangeDeletion = string(write.Value), Present, false
@@ -52,7 +52,7 @@ func findLastWrite(writes kv.Batch, key []byte) (value string, state State, isRa
 }
 
 func listWrittenKeys(writes kv.Batch) (keys [][]byte) {
-	for write := range writes.All() {
+	for write := range writes.AllValid() {
 		keys = append(keys, write.Key)
 	}
 	slices.SortFunc(keys, bytes.Compare)
@@ -70,8 +70,8 @@ func requireEqualScan(t *rapid.T, writes kv.Batch, snapshot *Snapshot, bounds kv
 		if bounds.Contains(key) && isRangeDeletion {
 			require.NotNil(t, cursor.FindDeletionEnd(key), "key %x", key)
 		} else if bounds.Contains(key) {
-			require.Equal(t, fmt.Sprint(key, expectedValue, expectedState),
-				fmt.Sprint(cursor.Key, string(cursor.Value), cursor.State))
+			require.Equal(t, fmt.Sprint(string(key), expectedValue, expectedState),
+				fmt.Sprint(string(cursor.Key), string(cursor.Value), cursor.State))
 			cursor.Next()
 		}
 	}
