@@ -158,7 +158,7 @@ func (r *followerReads) evaluateInView(view *storage.View, confirmed []*Call) er
 			return err
 		}
 	}
-	readSet := kv.NewReadSet(view)
+	readSet := kv.NewReadSet(view, len(r.unconfirmed))
 	for _, call := range r.unconfirmed {
 		readSet.AddKey(ownershipKey)
 		if err := r.cell.evaluateFollowerRead(view, readSet, state, call); err != nil {

@@ -28,7 +28,7 @@ func readValue(n *node, r *replica.Replica, key string) (string, error) {
 	readView := func() (string, *kv.ReadSet, error) {
 		view := n.Store().NewView()
 		defer view.Close()
-		reads := kv.NewReadSet(view)
+		reads := kv.NewReadSet(view, 0)
 		value, _, err := reads.Get([]byte(key))
 		if err != nil {
 			err = errors.Join(errStoreRead, err)

@@ -1,10 +1,17 @@
 package kv
 
+import "slices"
+
+// A ReadSet that is full grows by at least these.
+const minAddedDependencyCount, minAddedKeySize = 8, 1 << 10
+
 // Dependency is a range of keys on which a result depends.
 type Dependency struct {
 	Range
 	// If valuePrefix is set, the range is one key, and any value that begins with it gives the same result.
 	valuePrefix []byte
+	// keyHash is the hashKey of Start if the range is that one key, and otherwise 0.
+	keyHash uint64
 }
 
 // ReadSet is a Reader that records the keys on which its results depend, absent keys included.
@@ -17,9 +24,15 @@ type ReadSet struct {
 	keys []byte
 }
 
-// NewReadSet returns an empty set that reads from reader.
-func NewReadSet(reader Reader) *ReadSet {
-	return &ReadSet{reader: reader, dependencies: make([]Dependency, 0, 4), keys: make([]byte, 0, 256)}
+// NewReadSet returns an empty set that reads from reader, with space for about readCount reads of objects.
+func NewReadSet(reader Reader, readCount int) *ReadSet {
+	const dependenciesPerRead, keyBytesPerRead, spareReadCount = 2, 128, 2
+	readCount += spareReadCount
+	return &ReadSet{
+		reader:       reader,
+		dependencies: make([]Dependency, 0, readCount*dependenciesPerRead),
+		keys:         make([]byte, 0, readCount*keyBytesPerRead),
+	}
 }
 
 // TakeDependencies returns the keys that were read since its previous call. All iterators must be closed.
@@ -32,7 +45,7 @@ func (s *ReadSet) TakeDependencies() []Dependency {
 // AddKey records a key that was read from the same state by other means.
 func (s *ReadSet) AddKey(key []byte) {
 	successor := s.copySuccessor(key)
-	s.addRange(Range{Start: successor[:len(key)], End: successor})
+	s.addDependency(Dependency{Range: Range{Start: successor[:len(key)], End: successor}, keyHash: hashKey(key)})
 }
 
 // NarrowLastGet records that the result uses only valuePrefix of the value that the
@@ -41,11 +54,18 @@ func (s *ReadSet) NarrowLastGet(valuePrefix []byte) {
 	s.dependencies[len(s.dependencies)-1].valuePrefix = valuePrefix
 }
 
-func (s *ReadSet) addRange(read Range) {
-	s.dependencies = append(s.dependencies, Dependency{Range: read})
+// addDependency, like copySuccessor, does not copy what was taken from a full buffer.
+func (s *ReadSet) addDependency(added Dependency) {
+	if len(s.dependencies) == cap(s.dependencies) {
+		s.dependencies, s.takenCount = slices.Grow(s.dependencies[s.takenCount:], minAddedDependencyCount), 0
+	}
+	s.dependencies = append(s.dependencies, added)
 }
 
 func (s *ReadSet) copySuccessor(key []byte) []byte {
+	if len(s.keys)+len(key) >= cap(s.keys) {
+		s.keys = make([]byte, 0, len(key)+minAddedKeySize)
+	}
 	offset := len(s.keys)
 	s.keys = append(append(s.keys, key...), 0)
 	return s.keys[offset:]
@@ -112,6 +132,6 @@ func (i *recordingIterator) recordScan() {
 	if i.isValid {
 		scanned.End = i.set.copySuccessor(i.Key())
 	}
-	i.set.addRange(scanned)
+	i.set.addDependency(Dependency{Range: scanned})
 	i.start = nil
 }

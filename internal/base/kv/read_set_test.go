@@ -16,7 +16,7 @@ func TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn(t *testing.T) {
 	for _, key := range []string{"b", "d", "f", "m", "p"} {
 		store.Set([]byte(key), nil)
 	}
-	reads := kv.NewReadSet(store)
+	reads := kv.NewReadSet(store, 0)
 	reads.AddKey([]byte("b"))
 	require.Len(t, reads.TakeDependencies(), 1)
 	_, _, err := reads.Get([]byte("absent"))
@@ -46,7 +46,7 @@ func TestWriteSet_AffectsOnlyTheKeysThatAReadDependsOn(t *testing.T) {
 
 func TestWriteSet_AffectsANarrowedReadUnlessEveryValueKeepsThePrefix(t *testing.T) {
 	key := []byte("key")
-	reads := kv.NewReadSet(nil)
+	reads := kv.NewReadSet(nil, 0)
 	reads.AddKey(key)
 	reads.NarrowLastGet([]byte("header"))
 	dependencies := reads.TakeDependencies()
@@ -69,7 +69,7 @@ func BenchmarkWriteSet(b *testing.B) {
 		return fmt.Appendf([]byte{keyspace}, "%016x/%d", uint64(number)*0x9e3779b97f4a7c15, number)
 	}
 	var effects kv.Batch
-	reads, dependencies := kv.NewReadSet(nil), make([][]kv.Dependency, 100)
+	reads, dependencies := kv.NewReadSet(nil, 0), make([][]kv.Dependency, 100)
 	for i := range dependencies {
 		for _, keyspace := range []byte{0x10, objectKeyspace, 0x17} {
 			effects.Set(makeKey(keyspace, 2*i), nil)

@@ -40,7 +40,7 @@ func TestGetOfAbsentKeyDependsOnlyOnThatKeyAndTheBucketHeader(t *testing.T) {
 		f.enableVersioning()
 		get := &pb.GetObjectRequest{Key: "absent"}
 		before := f.getRejection(get)
-		reads := kv.NewReadSet(f.store)
+		reads := kv.NewReadSet(f.store, 0)
 		_, err := f.read(reads, f.buildScope(get.Envelope()), get.Envelope())
 		require.ErrorIs(t, err, pb.Error_NO_SUCH_KEY)
 

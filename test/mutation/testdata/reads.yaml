@@ -57,7 +57,7 @@ AbsentKeyIgnoresPendingMarker:
 
 AbsentKeyIgnoresPendingBucketDeletion:
   package: internal/base/kv
-  original: ' || !bytes.HasPrefix(g.writes[index].value, read.valuePrefix)'
+  original: ' || !bytes.HasPrefix(write.Value, read.valuePrefix)'
   replacement: ''
   tests: TestWriteSet_AffectsANarrowedReadUnlessEveryValueKeepsThePrefix
 
