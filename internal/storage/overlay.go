@@ -12,6 +12,9 @@ import (
 // maxReusedEffectsSize is the largest buffer that an Overlay keeps for later transactions.
 const maxReusedEffectsSize = 4 << 20
 
+// maxReusedKeyCount bounds the map that an Overlay keeps, because each later transaction clears all of it.
+const maxReusedKeyCount = 2048
+
 const (
 	minDoubledEffectsSize = 1 << 20
 	// minSpareSize leaves room for the header of a write, and for the deletions that follow it.
@@ -67,6 +70,9 @@ func (o *Overlay) release(layerIndex int) {
 	t.effects, t.rangeDeletions = t.effects[:0], t.rangeDeletions[:0]
 	t.offsets = t.offsets[:0]
 	t.scanned.reset()
+	if len(t.latest) > maxReusedKeyCount {
+		t.latest = map[uint64]int{}
+	}
 	clear(t.latest)
 }
 

@@ -163,3 +163,25 @@ func TestPanicDuringApplyFailsTheStore(t *testing.T) {
 	store.reclaimer = &reclaimer{store: store}
 	require.ErrorIs(t, store.Flush(), errWriteAborted)
 }
+
+func TestReadsAfterTheirViewIsClosedTouchNoFreedMemtable(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := openStore(t, vfs.NewMem())
+		applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(1), nil) })
+		view := store.NewView()
+		paced := view.NewPacedReader(1)
+		iterator, err := view.NewIterator(testKeys)
+		require.NoError(t, err)
+		view.Close()
+		require.NoError(t, store.Flush())
+		synctest.Wait()
+		require.True(t, iterator.SeekGE(nil))
+		require.NoError(t, iterator.Close())
+
+		synctest.Wait()
+		_, _, err = paced.Get(makeKey(1))
+		require.ErrorIs(t, err, errViewClosed)
+		_, err = paced.NewIterator(testKeys)
+		require.ErrorIs(t, err, errViewClosed)
+	})
+}

@@ -13,7 +13,9 @@ import (
 // scanIterator is the kv.Iterator of a View. It merges the memtables with the tables, and reports
 // runs of tombstones.
 type scanIterator struct {
-	view           *View
+	view *View
+	// sources is nil after Close. Its reference keeps the memtables mapped even if view is closed first.
+	sources        *readSources
 	bounds         kv.Range
 	active, frozen memtable.Cursor
 	tables         *pebble.Iterator
@@ -34,13 +36,18 @@ type scanIterator struct {
 }
 
 func (v *View) newScanIterator(bounds kv.Range) (*scanIterator, error) {
+	sources := v.state.sources
+	if !sources.tryAcquire() {
+		return nil, errViewClosed // v is a paced reader.
+	}
 	tables, err := v.takeTableIterator(bounds)
 	if err != nil {
+		v.store.releaseSources(sources)
 		return nil, err
 	}
 	keys := slices.Concat(bounds.Start, bounds.End) // The caller may reuse their memory.
 	bounds = kv.Range{Start: keys[:len(bounds.Start)], End: keys[len(bounds.Start):]}
-	i := &scanIterator{view: v, bounds: bounds, tables: tables}
+	i := &scanIterator{view: v, sources: sources, bounds: bounds, tables: tables}
 	prepareToBlock := v.store.engine.config.Loop.PrepareToBlock
 	i.active.Open(&v.state.memtables[0], i.bounds, prepareToBlock)
 	i.frozen.Open(&v.state.memtables[1], i.bounds, prepareToBlock)
@@ -145,7 +152,16 @@ func (i *scanIterator) countSteps() int {
 	return i.tables.Stats().ForwardStepCount[pebble.InternalIterCall] + i.writeCount
 }
 
+func (i *scanIterator) releaseSources() {
+	i.view.store.releaseSources(i.sources)
+	i.sources = nil
+}
+
 func (i *scanIterator) Close() error {
+	if i.sources == nil {
+		return nil
+	}
+	defer i.releaseSources()
 	if i.countSteps() > i.callCount*maxStepsPerKey+minTombstoneRunLength {
 		end := i.bounds.End
 		if i.isValid {

@@ -60,7 +60,8 @@ func (i *limitedIterator) recoverScanLimit() {
 
 // Close requests no sweep after a stop, because the end of the tombstones is unknown.
 func (i *limitedIterator) Close() error {
-	if i.isStopped {
+	if i.isStopped && i.sources != nil {
+		defer i.releaseSources()
 		return cmp.Or(classifyError(i.tables.Close()), kv.ErrScanLimit)
 	}
 	return i.scanIterator.Close()

@@ -81,6 +81,12 @@ func (v *View) getUncached(key []byte) ([]byte, bool, error) {
 	if v.err != nil {
 		return nil, false, v.err
 	}
+	if v.pacer != nil { // A paced reader has no reference of its own.
+		if !v.state.sources.tryAcquire() {
+			return nil, false, errViewClosed
+		}
+		defer v.store.releaseSources(v.state.sources)
+	}
 	for i := range v.state.memtables {
 		if value, state := v.state.memtables[i].Get(key); state != memtable.Unwritten {
 			return bytes.Clone(value), state == memtable.Present, nil
