@@ -59,6 +59,7 @@ func BenchmarkWorkload(b *testing.B) {
 		b.Run(shape.name, func(b *testing.B) {
 			dataset.Spec = shape.spec
 			generator, startReadCount := workload.NewGenerator(dataset, rand.Uint64()), leader.fs.readCount.Load()
+			startReadSize := leader.fs.readSize.Load()
 			leader.readDuration = 0
 			cpu := measureCPU(func() {
 				for b.Loop() {
@@ -69,6 +70,7 @@ func BenchmarkWorkload(b *testing.B) {
 			b.ReportMetric(float64(cpu)/float64(b.N), "cpu-ns/op")
 			b.ReportMetric(float64(leader.readDuration)/float64(b.N), "read-ns/op")
 			b.ReportMetric(float64(leader.fs.readCount.Load()-startReadCount)/float64(b.N), "file-reads/op")
+			b.ReportMetric(float64(leader.fs.readSize.Load()-startReadSize)/1024/float64(b.N), "file-KiB/op")
 		})
 	}
 }
@@ -198,7 +200,7 @@ func (l *leader) timeRead(
 
 type countingFS struct {
 	vfs.FS
-	readCount atomic.Int64
+	readCount, readSize atomic.Int64
 }
 
 func (fs *countingFS) Open(path string, options ...vfs.OpenOption) (vfs.File, error) {
@@ -216,5 +218,6 @@ type countingFile struct {
 
 func (f countingFile) ReadAt(data []byte, offset int64) (int, error) {
 	f.fs.readCount.Add(1)
+	f.fs.readSize.Add(int64(len(data)))
 	return f.File.ReadAt(data, offset)
 }
