@@ -28,11 +28,11 @@ import (
 
 const (
 	defaultCacheSize = 256 << 20
-	// The divisors give shares of EngineConfig.CacheSize. Memtables and filters are charged to
+	// These give shares of EngineConfig.CacheSize. Memtables and metadata are charged to
 	// the block cache, so blocks get the rest and whatever those leave unused.
-	rowCacheDivisor    = 5
-	rangeCacheDivisor  = 16
-	filterCacheDivisor = 3
+	rowCacheDivisor      = 5
+	rangeCacheDivisor    = 16
+	metadataCacheEighths = 3
 )
 
 // EngineConfig configures an Engine. Each zero field selects a default.
@@ -55,7 +55,7 @@ type Engine struct {
 	rows        *rowcache.Cache
 	ranges      *rangecache.Cache
 	blocks      *pebble.Cache
-	filters     filterCache
+	metadata    metadataCache
 	files       *pebble.FileCache
 	compactions *compactionPool
 	warmup      *warmup
@@ -86,7 +86,7 @@ func NewEngine(config EngineConfig) *Engine {
 		rows:        rowcache.New(rowCacheSize),
 		ranges:      rangecache.New(rangeCacheSize / 2), // The garbage collector needs as much again.
 		blocks:      blocks,
-		filters:     filterCache{maxSize: int(config.CacheSize / filterCacheDivisor), blocks: blocks},
+		metadata:    metadataCache{maxSize: int(config.CacheSize / 8 * metadataCacheEighths), blocks: blocks},
 		files:       pebble.NewFileCache(scheduling.GetCoreCount(), tableFileLimit),
 		compactions: &compactionPool{freeSlotCount: max(1, scheduling.GetCoreCount()/2)},
 		preloadSlot: semaphore.NewWeighted(1),

@@ -14,8 +14,8 @@ const (
 	preloadChunkSize = 128 << 10
 )
 
-// PreloadMetadata reads the indexes of the store's tables into the page cache, and loads their filters, in
-// idle time. It returns early once ctx has ended, or once the filters fill their cache.
+// PreloadMetadata loads the indexes and filters of the store's tables in idle time, through the page
+// cache, where scans find the index blocks. It returns early once ctx has ended or their cache is full.
 func (s *Store) PreloadMetadata(ctx context.Context) {
 	defer s.health.containPanic(new(error))
 	if s.engine.preloadSlot.Acquire(ctx, 1) != nil {
@@ -30,11 +30,11 @@ func (s *Store) PreloadMetadata(ctx context.Context) {
 	}
 	for _, run := range view.state.sources.tables.runs {
 		for _, table := range run {
-			if ctx.Err() != nil || !s.engine.filters.hasSpace(preloadChunkSize) {
+			if ctx.Err() != nil || !s.engine.metadata.hasSpace(preloadChunkSize) {
 				return
 			}
 			preloadFileEnd(s.engine.config.FS, table.reader.path, buffer, pacer)
-			table.reader.warmUp(table.isLastLevel)
+			table.reader.warmUp(table.filterPriority)
 		}
 	}
 }

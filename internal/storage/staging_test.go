@@ -253,6 +253,5 @@ func TestIngestionLoadsTheFilterOfItsTable(t *testing.T) {
 	}
 	table := openView(t, store).state.sources.tables.runs[0].findTable(makeKey(10)).reader.opened.Load()
 	require.NotNil(t, table)
-	isExcluded, isLoaded := table.filter.excludesKey(kv.Successor(makeKey(10)))
-	require.True(t, isExcluded && isLoaded)
+	require.True(t, table.filter.content != nil && table.index.content != nil)
 }

@@ -36,8 +36,8 @@ type tableRun []boundedTable
 // boundedTable is a table, or the part of its file that an ingestion has left of it.
 type boundedTable struct {
 	kv.Range
-	reader      *tableReader
-	isLastLevel bool
+	reader         *tableReader
+	filterPriority metadataPriority
 }
 
 // newTableSet returns a set that the caller must release. It reads no file.
@@ -45,8 +45,12 @@ func (r *tableReaders) newTableSet(levels [][]pebble.SSTableInfo) *tableSet {
 	var runs []tableRun
 	for level, tables := range slices.Backward(levels) {
 		var sublevels []tableRun
+		filterPriority := highPriority
+		if level == len(levels)-1 {
+			filterPriority = lowPriority
+		}
 		for _, info := range tables {
-			table := boundedTable{getTableBounds(info), r.acquireReader(info), level == len(levels)-1}
+			table := boundedTable{getTableBounds(info), r.acquireReader(info), filterPriority}
 			sublevels = addNewestTable(sublevels, table)
 		}
 		runs = append(runs, sublevels...)
@@ -102,7 +106,7 @@ func (s *tableSet) lookUpKey(key []byte) ([]byte, lookupResult) {
 	}
 	for _, run := range s.runs {
 		if table := run.findTable(key); table != nil {
-			if value, result := table.reader.lookUpKey(key, table.isLastLevel); result != keyUnwritten {
+			if value, result := table.reader.lookUpKey(key, table.filterPriority); result != keyUnwritten {
 				return value, result
 			}
 		}

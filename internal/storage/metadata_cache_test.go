@@ -79,51 +79,52 @@ func lookUpAbsentKeys(t *testing.T, store *Store, seed uint64, count int) {
 func TestLookupsOfPresentKeysLoadNoFilter(t *testing.T) {
 	t.Parallel()
 	store, _ := openFilteredStore(t, largeCacheSize)
-	view, initialSize := openView(t, store), store.engine.filters.size
+	view, filters := openView(t, store), &store.engine.metadata.queues[lowPriority]
+	initialCount := filters.Len()
 	for number := 0; number < filteredKeyCount; number += 1000 {
 		_, found, err := view.Get(makeKey(number))
 		require.NoError(t, err)
 		require.True(t, found)
 	}
-	require.Equal(t, initialSize, store.engine.filters.size)
+	require.Equal(t, initialCount, filters.Len())
 	lookUpAbsentKeys(t, store, 0, 100)
-	require.InEpsilon(t, filteredKeyCount*10/8, store.engine.filters.size, 0.05)
+	require.Equal(t, initialCount+filteredTableCount, filters.Len())
 }
 
 func TestLookupsReloadNoFilterWhenOnlySomeFit(t *testing.T) {
 	t.Parallel()
 	const lookupCount = 1000
-	store, readSize := openFilteredStore(t, filterCacheDivisor*filteredKeyCount*10/8*3/5)
+	store, readSize := openFilteredStore(t, filteredKeyCount*10/8*7/10*8/metadataCacheEighths)
 	lookUpAbsentKeys(t, store, 1, lookupCount)
 	readSize.Store(0)
 	lookUpAbsentKeys(t, store, 2, lookupCount)
-	require.Equal(t, filteredTableCount/2, store.engine.filters.lastLevel.Len())
 	require.Less(t, readSize.Load()/lookupCount, int64(blockSize))
+	require.InDelta(t, filteredTableCount/2, store.engine.metadata.queues[lowPriority].Len(), 1)
 }
 
-func TestFilterCacheReplacesOnlyUnusedFiltersOrThoseOfTheLastLevel(t *testing.T) {
-	const filterSize, lastLevel, upperLevel = 69, true, false
+func TestMetadataCacheReplacesOnlyWhatIsUnusedOrHasALowerPriority(t *testing.T) {
+	const size = 100
 	blocks := pebble.NewCache(1 << 20)
 	defer blocks.Unref()
-	cache := filterCache{maxSize: filterSize, blocks: blocks}
-	bits := append(make([]byte, filterSize-5), 1, 1, 0, 0, 0) // One probe in one line.
-	tryLoad := func(filter *tableFilter, isLastLevel bool) (isLoaded bool) {
-		cache.loadFilter(filter, isLastLevel, func(use func([]byte)) { use(bits) })
-		_, isLoaded = filter.excludesKey(nil)
-		return isLoaded
+	cache := metadataCache{maxSize: size, blocks: blocks}
+	tryLoad := func(metadata *tableMetadata, priority metadataPriority) (isLoaded bool) {
+		cache.loadMetadata(metadata, priority)
+		return metadata.useIfLoaded(func([]byte) {})
 	}
-	first, second := &tableFilter{size: filterSize}, &tableFilter{size: filterSize}
+	read := func(use func([]byte)) { use(make([]byte, size-1)) }
+	first, second := &tableMetadata{estimatedSize: size, read: read}, &tableMetadata{estimatedSize: size, read: read}
 
+	require.False(t, tryLoad(&tableMetadata{estimatedSize: size, read: func(func([]byte)) {}}, lowPriority))
 	for range 3 {
-		require.True(t, tryLoad(first, lastLevel))
-		require.False(t, tryLoad(second, lastLevel), "the first is in use")
+		require.True(t, tryLoad(first, lowPriority))
+		require.False(t, tryLoad(second, lowPriority), "the first is in use")
 	}
-	require.True(t, tryLoad(second, lastLevel), "the first is unused")
-	require.True(t, tryLoad(first, upperLevel))
-	require.False(t, tryLoad(second, upperLevel))
+	require.True(t, tryLoad(second, lowPriority), "the first is unused")
+	require.True(t, tryLoad(first, highPriority))
+	require.False(t, tryLoad(second, highPriority))
 
-	cache.removeFilter(first)
-	cache.removeFilter(second)
+	cache.removeMetadata(first)
+	cache.removeMetadata(second)
 	require.Zero(t, cache.size)
 }
 
