@@ -153,8 +153,6 @@ func (r *followerReads) evaluateInView(view *storage.View, confirmed []*Call) er
 	if err != nil {
 		return err
 	}
-	prefetchRows(view, confirmed)
-	prefetchRows(view, r.unconfirmed)
 	for _, call := range confirmed {
 		if err := r.cell.evaluateFollowerRead(view, view, state, call); err != nil {
 			return err

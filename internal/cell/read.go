@@ -87,7 +87,6 @@ func (l *Leader) evaluateReads(
 		return l.evaluateReads(term, current, reads, mode)
 	}
 
-	prefetchRows(view, reads)
 	now := l.readClock()
 	for _, call := range reads {
 		record := l.cell.findOwnedRecord(state, call)

@@ -141,11 +141,7 @@ func (e *effectsSummary) addBatch(batch kv.Batch) error {
 // writeBatch adds a valid batch to the memtable, and to the caches of state.
 func (s *Store) writeBatch(state *storeState, batch kv.Batch) {
 	s.active.Write(batch)
-	prefetcher := state.caches.rows.NewPrefetcher()
-	for operation := range batch.AllValid() {
-		prefetcher.AddKey(operation.Key)
-	}
-	prefetcher.Finish()
+	state.caches.rows.PrefetchUpdates(batch)
 	for operation := range batch.AllValid() {
 		state.caches.recordWrite(operation, state.applied.index)
 	}

@@ -69,14 +69,6 @@ func (v *View) Get(key []byte) ([]byte, bool, error) {
 	return value, found, err
 }
 
-// NewPrefetcher lets a batch of calls of Get overlap their waits for memory.
-func (v *View) NewPrefetcher() rowcache.Prefetcher {
-	if v.err != nil {
-		return rowcache.Prefetcher{}
-	}
-	return v.state.caches.rows.NewPrefetcher()
-}
-
 func (v *View) getUncached(key []byte) ([]byte, bool, error) {
 	if v.err != nil {
 		return nil, false, v.err

@@ -9,39 +9,23 @@ import (
 // prefetchGroupSize is about the number of cache misses that a core can overlap.
 const prefetchGroupSize = 32
 
-// typicalRecordLineCount is the number of cache lines that the row of an object touches.
-const typicalRecordLineCount = 4
-
-// Prefetcher loads the memory that Get and Update need for some keys into the CPU's caches. Those alone
-// wait for one miss at a time, because their atomic operations order them. See journal/saturated-cell.md.
-// The zero Prefetcher does nothing.
-type Prefetcher struct {
-	partition *Partition
-	hashes    [prefetchGroupSize]uint64
-	count     int
-}
-
-// NewPrefetcher returns a Prefetcher for p, which may be nil. The caller must call Finish.
-func (p *Partition) NewPrefetcher() Prefetcher { return Prefetcher{partition: p} }
-
-// AddKey does not retain key.
-func (f *Prefetcher) AddKey(key []byte) {
-	if f.partition == nil || !f.partition.filledKeyspaces[kv.GetKeyspace(key)].Load() {
-		return
+// PrefetchUpdates loads the memory that Update needs for writes into the CPU's caches.
+// Update alone waits for one miss at a time, because its atomic operations order them.
+// See journal/saturated-cell.md.
+func (p *Partition) PrefetchUpdates(writes kv.Batch) {
+	hashes := make([]uint64, 0, prefetchGroupSize)
+	for write, err := range writes.All() {
+		if err != nil || !p.filledKeyspaces[kv.GetKeyspace(write.Key)].Load() {
+			continue
+		}
+		id, _, _ := p.locateKey(write.Key)
+		hashes = append(hashes, id.hash)
+		if len(hashes) == prefetchGroupSize {
+			p.cache.prefetchRecords(hashes)
+			hashes = hashes[:0]
+		}
 	}
-	id, _, _ := f.partition.locateKey(key)
-	f.hashes[f.count] = id.hash
-	if f.count++; f.count == prefetchGroupSize {
-		f.Finish()
-	}
-}
-
-// Finish loads the memory of the remaining keys.
-func (f *Prefetcher) Finish() {
-	if f.count > 0 {
-		f.partition.cache.prefetchRecords(f.hashes[:f.count])
-		f.count = 0
-	}
+	p.cache.prefetchRecords(hashes)
 }
 
 // prefetchRecords reads without the shards' mutexes, which is harmless because any slot gives a valid
@@ -58,9 +42,7 @@ func (c *Cache) prefetchRecords(hashes []uint64) (sum byte) {
 		for set := shard.locateSet(hash); len(set) > 0; set = set[slotSize:] {
 			if content := binary.LittleEndian.Uint64(set); content&^positionMask == (rowID{hash: hash}).tag() {
 				offset := content & positionMask % uint64(len(shard.ring))
-				for line := range uint64(typicalRecordLineCount) {
-					sum += shard.ring[min(offset+line*setSize, uint64(len(shard.ring)-1))]
-				}
+				sum += shard.ring[offset] + shard.ring[min(offset+setSize, uint64(len(shard.ring)-1))]
 			}
 		}
 	}
