@@ -16,8 +16,9 @@ const (
 	// A key record is these words and the key. Only its first word ever changes.
 	newestVersionWord = 0
 	previousKeyWord   = 1
-	keySizeWord       = 2
-	keyHeaderLength   = 3
+	keyNumberWord     = 2
+	keySizeWord       = 3
+	keyHeaderLength   = 4
 
 	// A version record is these words and the value.
 	previousVersionWord = 0
@@ -60,6 +61,7 @@ func (a *arena) copyBytes(data []byte) (copied []byte) {
 func (a *arena) appendKey(key []byte, previousKey address) address {
 	record := a.end
 	a.words[record+previousKeyWord], a.words[record+keySizeWord] = uint32(previousKey), uint32(len(key))
+	a.words[record+keyNumberWord] = uint32(a.getKeyNumber(previousKey) + 1)
 	a.end += keyHeaderLength
 	a.copyBytes(key)
 	return record
@@ -85,6 +87,14 @@ func (a *arena) getKey(record address) []byte {
 // getPreviousKey returns the record that precedes record among those of its keyspace, in the order of writes.
 func (a *arena) getPreviousKey(record address) address {
 	return address(a.words[record+previousKeyWord])
+}
+
+// getKeyNumber counts the records of a keyspace through record, which may be 0.
+func (a *arena) getKeyNumber(record address) int {
+	if record == 0 {
+		return 0
+	}
+	return int(a.words[record+keyNumberWord])
 }
 
 // findVersion returns the last version of keyRecord that precedes end, or 0.

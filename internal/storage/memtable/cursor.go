@@ -49,7 +49,7 @@ func (c *Cursor) SeekGE(key []byte) {
 	c.remaining = c.remaining[:0]
 	prefix := newKeyPrefix(key)
 	for _, entries := range c.runs {
-		c.remaining = append(c.remaining, c.snapshot.table.arena.seekRun(entries, key, prefix))
+		c.remaining = append(c.remaining, c.snapshot.table.arena.seekRun(entries, key, &prefix))
 	}
 	c.Next()
 }
@@ -73,7 +73,7 @@ func (c *Cursor) Next() {
 func (c *Cursor) takeFirstRecord() address {
 	var first *run
 	for i, entries := range c.remaining {
-		if len(entries) > 0 && (first == nil || c.snapshot.table.arena.compareEntries(entries[0], (*first)[0]) < 0) {
+		if len(entries) > 0 && (first == nil || c.snapshot.table.arena.compareEntries(&entries[0], &(*first)[0]) < 0) {
 			first = &c.remaining[i]
 		}
 	}

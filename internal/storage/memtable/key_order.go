@@ -2,51 +2,35 @@ package memtable
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 	"slices"
+	"sort"
 	"sync"
 	"sync/atomic"
 )
 
-// Each run of a keyspace is over runSizeRatio times as long as the next, so a scan searches about four.
-const runSizeRatio = 16
+const (
+	// Each run of a keyspace is over runSizeRatio times as long as the next, so a scan searches about five.
+	runSizeRatio = 6
+	// prefixSize makes a runEntry one cache line. In the index it covers the routing key and most
+	// directories, so few comparisons read the arena, where each would miss the CPU's caches.
+	prefixSize = 60
+)
 
-// keyPrefix holds the first bytes of a key, padded with zeros. In the index those include
-// the routing key, so only a comparison within one bucket reads the arena.
-type keyPrefix struct {
-	high, middle uint64
-	low          uint32
+// keyPrefix holds the first bytes of a key, padded with zeros.
+type keyPrefix [prefixSize]byte
+
+func newKeyPrefix(key []byte) (prefix keyPrefix) {
+	copy(prefix[:], key)
+	return prefix
 }
 
-func newKeyPrefix(key []byte) keyPrefix {
-	var padded [20]byte
-	copy(padded[:], key)
-	order := binary.BigEndian
-	return keyPrefix{order.Uint64(padded[:]), order.Uint64(padded[8:]), order.Uint32(padded[16:])}
-}
-
-// runEntry repeats the fields of keyPrefix, whose padding would make it a third larger.
 type runEntry struct {
-	high, middle uint64
-	low          uint32
-	record       address
+	prefix keyPrefix
+	record address
 }
 
-// comparePrefix returns 0 if the order depends on the remaining bytes.
-func (e runEntry) comparePrefix(other keyPrefix) int {
-	switch {
-	case e.high != other.high:
-		return cmp.Compare(e.high, other.high)
-	case e.middle != other.middle:
-		return cmp.Compare(e.middle, other.middle)
-	default:
-		return cmp.Compare(e.low, other.low)
-	}
-}
-
-func (a *arena) compareEntries(x, y runEntry) int {
-	if order := x.comparePrefix(keyPrefix{y.high, y.middle, y.low}); order != 0 {
+func (a *arena) compareEntries(x, y *runEntry) int {
+	if order := bytes.Compare(x.prefix[:], y.prefix[:]); order != 0 {
 		return order
 	}
 	return bytes.Compare(a.getKey(x.record), a.getKey(y.record))
@@ -56,27 +40,39 @@ func (a *arena) compareEntries(x, y runEntry) int {
 type run []runEntry
 
 // seekRun returns the entries from key on.
-func (a *arena) seekRun(entries run, key []byte, prefix keyPrefix) run {
-	index, _ := slices.BinarySearchFunc(entries, key, func(entry runEntry, key []byte) int {
-		if order := entry.comparePrefix(prefix); order != 0 {
-			return order
+func (a *arena) seekRun(entries run, key []byte, prefix *keyPrefix) run {
+	return entries[sort.Search(len(entries), func(i int) bool {
+		if order := bytes.Compare(entries[i].prefix[:], prefix[:]); order != 0 {
+			return order > 0
 		}
-		return bytes.Compare(a.getKey(entry.record), key)
-	})
-	return entries[index:]
+		return bytes.Compare(a.getKey(entries[i].record), key) >= 0
+	}):]
 }
 
-// listKeys returns unsorted entries for the records of a keyspace that follow sorted, through newest.
-func (a *arena) listKeys(sorted, newest address) (entries []runEntry) {
-	for record := newest; record != sorted; record = a.getPreviousKey(record) {
-		prefix := newKeyPrefix(a.getKey(record))
-		entries = append(entries, runEntry{prefix.high, prefix.middle, prefix.low, record})
+// sortKeys returns the count records of a keyspace that end with newest. It calls step for each comparison.
+func (a *arena) sortKeys(newest address, count int, step func()) run {
+	unsorted, order := make([]runEntry, count), make([]int32, count)
+	for i, record := count-1, newest; i >= 0; i, record = i-1, a.getPreviousKey(record) {
+		unsorted[i], order[i] = runEntry{newKeyPrefix(a.getKey(record)), record}, int32(i)
 	}
-	return entries
+	slices.SortFunc(order, func(x, y int32) int {
+		step()
+		return a.compareEntries(&unsorted[x], &unsorted[y])
+	})
+	// Each cycle of the permutation moves in place.
+	for start := range int32(count) {
+		first, i := unsorted[start], start
+		for order[i] != start {
+			source := order[i]
+			unsorted[i], order[i], i = unsorted[source], i, source
+		}
+		unsorted[i], order[i] = first, i
+	}
+	return unsorted
 }
 
-// mergeRuns compares each entry of short with a logarithmic number of entries of long.
-func mergeRuns(long, short run, compare func(x, y runEntry) int) run {
+// mergeRuns compares each entry of the shorter run with a logarithmic number of the other's.
+func (a *arena) mergeRuns(long, short run, step func()) run {
 	if len(long) < len(short) {
 		long, short = short, long
 	}
@@ -84,15 +80,34 @@ func mergeRuns(long, short run, compare func(x, y runEntry) int) run {
 		return long
 	}
 	merged, stride := make(run, 0, len(long)+len(short)), len(long)/len(short)
-	for _, entry := range short {
-		start := 0
-		for start+stride <= len(long) && compare(long[start+stride-1], entry) < 0 {
+	for i := range short {
+		step()
+		entry, start := &short[i], 0
+		for start+stride <= len(long) && a.compareEntries(&long[start+stride-1], entry) < 0 {
 			start += stride
 		}
-		offset, _ := slices.BinarySearchFunc(long[start:min(start+stride-1, len(long))], entry, compare)
-		merged, long = append(append(merged, long[:start+offset]...), entry), long[start+offset:]
+		window := long[start:min(start+stride-1, len(long))]
+		end := start + sort.Search(len(window), func(j int) bool { return a.compareEntries(&window[j], entry) > 0 })
+		merged, long = append(append(merged, long[:end]...), *entry), long[end:]
 	}
 	return append(merged, long...)
+}
+
+// prefetchRecords overlaps the cache misses of reading the keys and newest values of entries.
+// Its result only keeps the compiler from removing the loads.
+//
+//go:noinline
+func (a *arena) prefetchRecords(entries run) (sum uint32) {
+	const lineLength = 64 / wordSize
+	last := address(len(a.words) - 1)
+	for i := range entries {
+		sum += a.words[entries[i].record] + a.words[min(entries[i].record+lineLength, last)]
+	}
+	for i := range entries {
+		version := address(a.words[entries[i].record+newestVersionWord])
+		sum += a.words[version] + a.words[min(version+lineLength, last)]
+	}
+	return sum
 }
 
 // keyOrder holds the order of a table's keys, as far as scans have needed it.
@@ -104,9 +119,9 @@ type keyOrder struct {
 type keyspaceOrder struct {
 	// newestKey is the address from which arena.getPreviousKey reaches every record of the keyspace.
 	newestKey atomic.Uint32
-	// runs holds the records through newestSortedKey. The mutex guards both.
-	newestSortedKey address
-	runs            []run
+	// runs holds the first sortedCount records. The mutex guards both.
+	sortedCount int
+	runs        []run
 }
 
 // longSortLength keys take about a millisecond to sort.
@@ -120,35 +135,32 @@ func (t *Table) appendRuns(runs []run, keyspace int, prepareToBlock func()) []ru
 	}
 	t.order.mutex.Lock()
 	defer t.order.mutex.Unlock()
-	if newest := address(order.newestKey.Load()); newest != order.newestSortedKey {
-		added := run(t.arena.listKeys(order.newestSortedKey, newest))
-		if len(added) >= longSortLength {
+	newest := address(order.newestKey.Load())
+	if count := t.arena.getKeyNumber(newest) - order.sortedCount; count > 0 {
+		if count >= longSortLength {
 			prepareToBlock()
 		}
-		slices.SortFunc(added, t.arena.compareEntries)
+		added := t.arena.sortKeys(newest, count, func() {})
 		last := len(order.runs) - 1
 		for ; last >= 0 && len(order.runs[last]) <= runSizeRatio*len(added); last-- {
-			added = mergeRuns(order.runs[last], added, t.arena.compareEntries)
+			added = t.arena.mergeRuns(order.runs[last], added, func() {})
 		}
-		order.runs, order.newestSortedKey = append(slices.Delete(order.runs, last+1, len(order.runs)), added), newest
+		order.runs = append(slices.Delete(order.runs, last+1, len(order.runs)), added)
+		order.sortedCount += count
 	}
 	return append(runs, order.runs...)
 }
 
-// sortKeyspace returns all keys of keyspace. It does not block scans, and calls step for each comparison.
+// sortKeyspace returns all keys of keyspace. It does not block scans, and calls step often.
 func (t *Table) sortKeyspace(keyspace int, step func()) run {
 	order := &t.order.keyspaces[keyspace]
 	t.order.mutex.Lock()
-	runs, sorted := slices.Clone(order.runs), order.newestSortedKey
+	runs, sortedCount := slices.Clone(order.runs), order.sortedCount
 	t.order.mutex.Unlock()
-	compare := func(x, y runEntry) int {
-		step()
-		return t.arena.compareEntries(x, y)
-	}
-	all := run(t.arena.listKeys(sorted, address(order.newestKey.Load())))
-	slices.SortFunc(all, compare)
+	newest := address(order.newestKey.Load())
+	all := t.arena.sortKeys(newest, t.arena.getKeyNumber(newest)-sortedCount, step)
 	for _, earlier := range slices.Backward(runs) {
-		all = mergeRuns(earlier, all, compare)
+		all = t.arena.mergeRuns(earlier, all, step)
 	}
 	return all
 }

@@ -63,7 +63,7 @@ func (s *Snapshot) Overlaps(bounds kv.Range) bool {
 }
 
 // Export passes the range deletions to writer, and then the last write of each key that they do not hide,
-// in key order. It calls yield every few microseconds.
+// in key order. It calls yield every few microseconds. The Table must get no further write.
 func (s *Snapshot) Export(writer kv.Writer, yield func()) {
 	for _, deleted := range s.deletions {
 		writer.DeleteRange(deleted.Range)
@@ -75,8 +75,12 @@ func (s *Snapshot) Export(writer kv.Writer, yield func()) {
 		}
 	}
 	for keyspace := range len(s.table.order.keyspaces) {
-		for _, entry := range s.table.sortKeyspace(keyspace, step) {
+		entries := s.table.sortKeyspace(keyspace, step)
+		for i, entry := range entries {
 			step()
+			if i%prefetchGroupSize == 0 {
+				s.table.arena.prefetchRecords(entries[i:min(i+prefetchGroupSize, len(entries))])
+			}
 			key := s.table.arena.getKey(entry.record)
 			switch value, state := s.readRecord(entry.record, s.deletions.findCovering(key)); state {
 			case Present:

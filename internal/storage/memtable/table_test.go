@@ -20,7 +20,8 @@ func reserveNothing(int) (release func()) { return func() {} }
 
 // The keys are in three keyspaces, and are shorter or longer than a keyPrefix.
 var keyGenerator = rapid.Custom(func(t *rapid.T) []byte {
-	prefix := bytes.Repeat([]byte{rapid.ByteRange(0, 2).Draw(t, "keyspace")}, rapid.IntRange(0, 2).Draw(t, "length")*10)
+	length := rapid.IntRange(0, 2).Draw(t, "length") * (prefixSize - 1) / 2
+	prefix := bytes.Repeat([]byte{rapid.ByteRange(0, 2).Draw(t, "keyspace")}, length)
 	return append(prefix, rapid.SliceOfN(rapid.ByteRange(0, 3), 0, 3).Draw(t, "suffix")...)
 })
 
