@@ -109,7 +109,9 @@ func (s *Store) applyEffects(applied position, effects []kv.Batch) error {
 	if err := s.publishState(next); err != nil {
 		return err
 	}
-	s.warmTables(ingested)
+	for _, bounds := range ingested {
+		s.warmTables(bounds.Start)
+	}
 	return nil
 }
 

@@ -54,7 +54,10 @@ func (s *Store) flushWithWriteLock() error {
 	return s.waitForLastFlush()
 }
 
+// waitForLastFlush is for the holder of the write lock, whose wait delays every write.
 func (s *Store) waitForLastFlush() error {
+	s.unflushed.isAwaited.Store(true)
+	defer s.unflushed.isAwaited.Store(false)
 	return s.health.waitForFlush(s.unflushed.getLastFlush().done)
 }
 
@@ -101,7 +104,7 @@ func (s *Store) commitMemtable(frozen frozenMemtable) (flushed <-chan struct{}, 
 	size := frozen.table.EstimateFlushedSize()
 	batch := s.db.NewBatchWithSize(size + size/spareSizeDivisor)
 	defer batch.Close()
-	pacer := scheduling.NewPacer(&s.engine.idle, s.unflushed.getFlushUrgency)
+	pacer := s.Budget().NewUrgentPacer(scheduling.FlushWork, s.unflushed.getFlushUrgency)
 	frozen.snapshot.Export(batchWriter{batch}, pacer.YieldIfDue)
 	if err := batch.Commit(pebble.NoSync); err != nil {
 		return nil, err

@@ -118,15 +118,17 @@ func (s *Store) ingestOrFail(path string) error {
 	return cmp.Or(s.health.getFailure(), err)
 }
 
-// warmTables opens the tables at the start of each range, and loads their metadata while the files are still in the
-// page cache. A follower would otherwise do that for all tables of a move in its first reads after the cutover.
-// It requires the write lock.
-func (s *Store) warmTables(ranges []kv.Range) {
-	for _, bounds := range ranges {
-		for _, run := range s.state.Load().sources.tables.runs {
-			if table := run.findTable(bounds.Start); table != nil {
-				table.reader.warmUp(table.filterPriority)
-			}
+// warmTables opens the tables that may hold key, and loads their metadata while the files are still in the page
+// cache. A follower would otherwise do that for all tables of a move in its first reads after the cutover.
+func (s *Store) warmTables(key []byte) {
+	view := s.NewView()
+	defer view.Close()
+	if view.err != nil {
+		return
+	}
+	for _, run := range view.state.sources.tables.runs {
+		if table := run.findTable(key); table != nil {
+			table.reader.warmUp(table.filterPriority)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"context"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -23,19 +24,16 @@ func (s *Store) PreloadMetadata(ctx context.Context) {
 	}
 	defer s.engine.preloadSlot.Release(1)
 	pacer, buffer := s.Budget().NewPacer(scheduling.OptionalWork), make([]byte, preloadChunkSize)
-	view := s.NewView()
-	defer view.Close()
-	if view.err != nil {
+	levels, err := s.db.SSTables()
+	if err != nil {
 		return
 	}
-	for _, run := range view.state.sources.tables.runs {
-		for _, table := range run {
-			if ctx.Err() != nil || !s.engine.metadata.hasSpace(preloadChunkSize) {
-				return
-			}
-			preloadFileEnd(s.engine.config.FS, table.reader.path, buffer, pacer)
-			table.reader.warmUp(table.filterPriority)
+	for _, table := range slices.Concat(levels...) {
+		if ctx.Err() != nil || !s.engine.metadata.hasSpace(preloadChunkSize) {
+			return
 		}
+		preloadFileEnd(s.engine.config.FS, s.getTablePath(table), buffer, pacer)
+		s.warmTables(table.Smallest.UserKey)
 	}
 }
 

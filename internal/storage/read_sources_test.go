@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 // rotatingKeyCount is the number of keys of which the entry with index i sets number i, and deletes number i+1.
@@ -169,7 +170,7 @@ func TestReadsAfterTheirViewIsClosedTouchNoFreedMemtable(t *testing.T) {
 		store := openStore(t, vfs.NewMem())
 		applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(1), nil) })
 		view := store.NewView()
-		paced := view.NewPacedReader(1)
+		paced := view.NewPacedReader(scheduling.MaintenanceWork)
 		iterator, err := view.NewIterator(testKeys)
 		require.NoError(t, err)
 		view.Close()

@@ -8,6 +8,8 @@ type unflushedCounter struct {
 	// appliedSize counts from the opening of the store.
 	appliedSize atomic.Uint64
 	lastFlush   atomic.Pointer[flushMark]
+	// isAwaited is set while Apply waits for the last flush.
+	isAwaited atomic.Bool
 }
 
 // flushProgress is a value of appliedSize, and the applied index at that time.
@@ -55,6 +57,9 @@ func (c *unflushedCounter) getFlushUrgency() float64 {
 	mark := c.getLastFlush()
 	if mark == nil || mark.isDone() {
 		return 0
+	}
+	if c.isAwaited.Load() {
+		return 1
 	}
 	return 2 * float64(c.appliedSize.Load()-mark.after.size) / float64(max(mark.after.size-mark.before.size, 1))
 }

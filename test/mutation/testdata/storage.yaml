@@ -36,6 +36,12 @@ LookupBeginsWithTheOldestTable:
   replacement: ''
   tests: TestViewsAreExactDuringFlushesAndCompactions
 
+IndexSkipsTheEntriesBeforeARestart:
+  package: internal/storage
+  original: getEntriesFrom(max(nextRestart-1, 0))
+  replacement: getEntriesFrom(max(min(nextRestart, restartCount-1), 0))
+  tests: TestLookupsFindEveryKeyOfATableWithTwoIndexLevels
+
 SnapshotSeesLaterVersions:
   package: internal/storage/memtable
   original: for version >= end {
