@@ -2,6 +2,7 @@ package storage
 
 import (
 	"testing"
+	"testing/synctest"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
@@ -10,6 +11,10 @@ import (
 )
 
 func TestShrunkBlockCacheEvictsBlocksUntilItsCapacityIsRestored(t *testing.T) {
+	synctest.Test(t, testShrunkBlockCache)
+}
+
+func testShrunkBlockCache(t *testing.T) {
 	const cacheSize, shrunkSize, tolerance = 8 << 20, 1 << 20, 256 << 10
 	engine := newEngineWithCache(t, vfs.NewMem(), cacheSize)
 	store := openStoreIn(t, engine, storeDirectory)
@@ -19,6 +24,7 @@ func TestShrunkBlockCacheEvictsBlocksUntilItsCapacityIsRestored(t *testing.T) {
 		}
 	})
 	require.NoError(t, store.Flush())
+	synctest.Wait() // Another goroutine returns the memory of the memtable.
 	fillCache := func() int64 {
 		view := store.NewView()
 		defer view.Close()

@@ -56,12 +56,6 @@ func openView(t testingT, store *Store) *View {
 	return view
 }
 
-// refreshSources gives new views the current tables, without waiting for Store.followTables.
-func refreshSources(store *Store) {
-	store.haveTablesChanged.Store(true)
-	store.runWithWriteLock(store.republishState)
-}
-
 // applyNext applies what write adds to a batch, as the next entry.
 func applyNext(t testingT, store *Store, write func(*kv.Batch)) {
 	var effects kv.Batch

@@ -17,7 +17,7 @@ type frozenMemtable struct {
 	snapshot memtable.Snapshot
 }
 
-// Flush makes every applied entry durable.
+// Flush makes every applied entry durable. Later views read those entries from tables.
 func (s *Store) Flush() error { return s.flushAppliedEntries(s.health.waitForFlush) }
 
 // flushInBackground is Flush, but outlasts failed attempts, and ends when the store closes.
@@ -32,8 +32,12 @@ func (s *Store) flushAppliedEntries(wait func(flushed <-chan struct{}) error) (e
 	for appliedSize := s.unflushed.appliedSize.Load(); ; {
 		isFlushed := s.unflushed.getFlushed().size >= appliedSize
 		// The flush of a failed store can appear to succeed.
-		if err = cmp.Or(err, s.health.getFailure(), s.health.closing.Err()); err != nil || isFlushed {
+		if err = cmp.Or(err, s.health.getFailure(), s.health.closing.Err()); err != nil {
 			return err
+		}
+		if isFlushed {
+			s.refreshSources()
+			return nil
 		}
 		s.runWithWriteLock(func() {
 			if s.unflushed.getLastFlush().isDone() {

@@ -133,7 +133,6 @@ func TestLookupsNeedNoLastingDescriptor(t *testing.T) {
 	require.True(t, store.engine.lookupDescriptors.TryAcquire(int64(descriptors.GetTableFileLimit()/2)))
 	applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(1), []byte("value")) })
 	require.NoError(t, store.Flush())
-	refreshSources(store)
 	value, result := openView(t, store).state.sources.tables.lookUpKey(makeKey(1))
 	require.Equal(t, keyPresent, result)
 	require.Equal(t, "value", string(value))

@@ -71,10 +71,6 @@ func TestEachViewEqualsTheModelAtItsCreation(t *testing.T) {
 				))
 			},
 			"flush": func(t *rapid.T) { require.NoError(t, store.Flush()) },
-			"flush and drop the memtable": func(t *rapid.T) {
-				require.NoError(t, store.Flush())
-				refreshSources(store)
-			},
 			"freeze": func(t *rapid.T) {
 				store.runWithWriteLock(func() {
 					require.NoError(t, store.waitForLastFlush())

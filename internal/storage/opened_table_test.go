@@ -55,7 +55,6 @@ func TestLookupsFindEveryKeyOfATableWithTwoIndexLevels(t *testing.T) {
 		}
 	})
 	require.NoError(t, store.Flush())
-	refreshSources(store)
 	view := openView(t, store)
 	for number := range keyCount {
 		value, result := view.state.sources.tables.lookUpKey(makeLongKey(number))

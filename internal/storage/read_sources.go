@@ -139,9 +139,14 @@ func (s *Store) followTables() {
 		}
 		// Pebble reports the end of a compaction before it installs the result, under the mutex that this takes.
 		s.db.Metrics()
-		s.haveTablesChanged.Store(true)
-		s.runWithWriteLock(s.republishState)
+		s.refreshSources()
 	}
+}
+
+// refreshSources gives new views the current tables.
+func (s *Store) refreshSources() {
+	s.haveTablesChanged.Store(true)
+	s.runWithWriteLock(s.republishState)
 }
 
 func (s *Store) runWithWriteLock(run func()) {

@@ -146,7 +146,6 @@ func TestScanCrossesNoTombstonesAfterItsLastKey(t *testing.T) {
 		}
 	})
 	require.NoError(t, store.Flush())
-	refreshSources(store)
 	applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(0), nil) })
 
 	view := openView(t, store)

@@ -199,7 +199,9 @@ func (s *Store) compactRange(bounds kv.Range) {
 	if err == nil {
 		err = s.db.Compact(s.health.closing, bounds.Start, bounds.End, parallelize)
 	}
-	if err != nil && s.health.closing.Err() == nil {
+	if err == nil {
+		s.refreshSources()
+	} else if s.health.closing.Err() == nil {
 		s.logger.Warn("compaction of deleted keys failed", "error", err)
 	}
 }
