@@ -1,8 +1,11 @@
 package cell
 
 import (
+	"context"
+
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
@@ -26,4 +29,12 @@ func (l *Leader) PlanMigrationStep(span routing.Span) (propose func() *Proposal,
 	state := l.applied.Load()
 	step, err := l.migrator.planStep(state, span)
 	return func() *Proposal { return l.migrator.proposeStep(state, step) }, err
+}
+
+// BeginSplit performs only the first step of Split.
+func (p *Partitions) BeginSplit(ctx context.Context, boundary routing.Position) error {
+	return p.execute(ctx, boundary, func(transaction kv.Transaction, e *entry, scope index.Scope) error {
+		_, err := e.evaluator.BeginSplit(transaction, scope, boundary.ObjectKey)
+		return err
+	})
 }

@@ -36,25 +36,30 @@ func readReleaseRecord(reader kv.Reader, id routing.CellID) (*peerpb.ReleaseReco
 
 type releaseGrant = peerpb.GrantReleaseLimitsRequest_Grant
 
-// isRegionUpgraded is false while a node is unreachable.
+// isRegionUpgraded is false while a node is unreachable, unless a cell has learned the result earlier.
 func (r *region) isRegionUpgraded() bool {
-	return !slices.ContainsFunc(r.routingMap.Nodes(), func(node routing.Node) bool {
+	hasLearned := func(observed *status.CellView) bool {
+		return observed.Leader.GetCell().GetReleaseLimit().GetCommitted().GetIsRegionUpgraded()
+	}
+	return slices.ContainsFunc(r.listDataCells(), hasLearned) || !slices.ContainsFunc(r.routingMap.Nodes(), func(node routing.Node) bool {
 		return r.reports[node.Name].GetProtocolVersion() < peerpb.ProtocolV5
 	})
 }
 
 // grantReleaseLimits commits the requested limits in one entry, and makes one call to the node of each leader.
 func (r *region) grantReleaseLimits(ctx context.Context) error {
+	isRegionUpgraded := r.isRegionUpgraded()
 	requesting := slices.DeleteFunc(slices.Clone(r.listDataCells()), func(observed *status.CellView) bool {
 		limits := observed.Leader.GetCell().GetReleaseLimit()
-		return limits == nil || (limits.RequestedCellTime == nil &&
+		// A cell whose garbage is paused requests no limit, but a split needs is_region_upgraded.
+		knowsUpgrade := !isRegionUpgraded || limits.GetCommitted().GetIsRegionUpgraded()
+		return limits == nil || (limits.RequestedCellTime == nil && knowsUpgrade &&
 			limits.Committed.GetEffectiveControlEpoch() >= r.controlEpoch())
 	})
 	// Without the quorum, the reports can lack the fence of a recovery that could not reach this control cell.
 	if len(requesting) == 0 || r.mapQuorumErr != nil {
 		return nil
 	}
-	isRegionUpgraded := r.isRegionUpgraded()
 	var grantsByNode map[string][]*releaseGrant
 	err := r.log.Execute(ctx, func(transaction kv.Transaction) error {
 		grantsByNode = map[string][]*releaseGrant{}

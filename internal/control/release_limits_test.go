@@ -100,3 +100,23 @@ func TestRegionIsUpgradedOnlyOnceEveryNodeHasReportedIt(t *testing.T) {
 		require.True(t, observed.isRegionUpgraded())
 	})
 }
+
+func TestCellWithPausedGarbageLearnsThatTheRegionIsUpgraded(t *testing.T) {
+	runInRegion(t, smallRegion, func(t *testing.T, r *testRegion) {
+		observed := r.observeRequests(2, 1, 0)
+		var limits []*peerpb.ReleaseLimit
+		for _, dataCell := range observed.listDataCells() {
+			limits = append(limits, &peerpb.ReleaseLimit{ControlEpoch: observed.controlEpoch()})
+			dataCell.Leader.Cell.ReleaseLimit = &peerpb.ReleaseLimitStatus{Committed: limits[len(limits)-1]}
+		}
+		countEntries := func() int {
+			require.NoError(t, observed.grantReleaseLimits(t.Context()))
+			return observed.log.(*countingLog).entryCount
+		}
+		require.Equal(t, 0, countEntries(), "no node has reported its protocol version")
+		limits[0].IsRegionUpgraded = true
+		require.Equal(t, 1, countEntries())
+		limits[1].IsRegionUpgraded = true
+		require.Equal(t, 1, countEntries())
+	})
+}

@@ -45,6 +45,8 @@ type Options struct {
 	HoldsGarbage bool
 	// PeriodicEntries, if set, is the cell.Config.PeriodicEntries of each node.
 	PeriodicEntries *cell.EntryLimiter
+	// ExchangeBucketState is the field of cell.Config.
+	ExchangeBucketState cell.ExchangeFunc
 	// Lead, if set, is the cell.Config.Lead of each node.
 	Lead func(context.Context, *replicatest.Node, *cell.Leader)
 }
@@ -97,6 +99,8 @@ func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *ce
 		IsAnyDiskFull:   c.IsDiskFull.Load,
 		WallClock:       func() time.Time { return time.Now().Add(options.WallClockOffset) },
 		PeriodicEntries: options.PeriodicEntries,
+
+		ExchangeBucketState: options.ExchangeBucketState,
 	}
 	if options.WallClock != nil {
 		config.WallClock = options.WallClock
@@ -104,7 +108,9 @@ func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *ce
 	config.ReadWallClock = func(context.Context, *peerpb.Member) (time.Time, error) { return config.WallClock(), nil }
 	config.Lead = func(ctx context.Context, leader *cell.Leader) {
 		if !options.HoldsGarbage {
-			leader.Limiter.Grant(&peerpb.ReleaseLimit{ControlEpoch: 1, CellTime: new(int64(distantCellTime))})
+			leader.Limiter.Grant(&peerpb.ReleaseLimit{
+				ControlEpoch: 1, CellTime: new(int64(distantCellTime)), IsRegionUpgraded: true,
+			})
 		}
 		if options.Lead != nil {
 			options.Lead(ctx, node, leader)
