@@ -1,0 +1,213 @@
+SplitIgnoresWritesDuringItsCount:
+  package: internal/cell/index
+  original: 't.upperChange.add(change)'
+  replacement: '_ = change'
+  tests: TestSplitBucketMatchesModel
+
+SplitCountsEarlierWritesTwice:
+  package: internal/cell/index
+  original: 's.upperBase = new(upper.subtract(&bucket.transfer.upperChange))'
+  replacement: 's.upperBase = &upper'
+  tests: TestSplitBucketMatchesModel
+
+SplitLeavesTheNewestGarbageBehind:
+  package: internal/cell/index
+  original: 'if err := lower.applyTransferStep(step); err != nil {'
+  replacement: 'if err := error(nil); err != nil {'
+  tests: TestSplitBucketMatchesModel
+
+SplitOmitsTheConfiguration:
+  package: internal/cell/index
+  original: 'transaction.Set(upper.encodeConfigurationKey(), configuration)'
+  replacement: '_ = configuration'
+  tests: TestEachRecordKindIsWrittenFromItsProtocolVersion
+
+SplitKeepsIDsWithoutAKey:
+  package: internal/cell/index
+  original: 'lower.transfer, lower.firstKeyedIDChunk, lower.confirmedHistoryID = nil, 1, scope.HistoryID'
+  replacement: 'lower.transfer, lower.confirmedHistoryID = nil, scope.HistoryID'
+  tests: TestSplitWaitsForTheAcknowledgementOfAnIDWithoutAKey
+
+SplitIgnoresDeliveredIDsWithoutAKey:
+  package: internal/cell/index
+  original: 'case hasKeylessGarbage || hasKeylessIDs:'
+  replacement: 'case hasKeylessGarbage || (hasKeylessIDs && false):'
+  tests: TestSplitWaitsForTheAcknowledgementOfAnIDWithoutAKey
+
+SplitPrecedesTheMigration:
+  package: internal/cell/index
+  original: 'if b.rows != orderedRows { return newUnavailable('
+  replacement: 'if false { return newUnavailable('
+  tests: TestSplitWaitsForTheUpgradeAndTheMigration
+
+SplitSurvivesADeletionOfItsBucket:
+  package: internal/cell/index
+  original: 'd.abandonSplit()'
+  replacement: ''
+  tests: TestDeletionOrImportOfTheBucketAbandonsASplit
+
+SplitSurvivesAnImport:
+  package: internal/cell/index
+  original: 'bucket.abandonSplit()'
+  replacement: ''
+  tests: TestDeletionOrImportOfTheBucketAbandonsASplit
+
+DeliveryStaysInTheOldStream:
+  package: internal/cell/index
+  original: 'b.writer.Set(keys[i][1], nil)'
+  replacement: '_ = keys'
+  tests: TestEachRecordOfAKeyMovesWithItsPartition
+
+OutdatedTransferStepIsApplied:
+  package: internal/cell/index
+  original: 'bucket.transfer == nil || bucket.transfer.transferProgress != step.planned'
+  replacement: 'bucket.transfer == nil'
+  tests: TestOutdatedTransferStepLosesNoGarbage
+
+GarbageIsDeliveredDuringASplit:
+  package: internal/cell/index
+  original: 'if bucket.transfer != nil { continue'
+  replacement: 'if false { continue'
+  tests: TestPageThatPrecedesASplitDeliversNothing
+
+SecondStreamIsNotSearched:
+  package: internal/cell/index
+  original: 'return visit(b.getPosition(b.transfer.boundary))'
+  replacement: 'return nil'
+  tests: TestMergeOfALongStreamContinuesInSteps
+
+MergeShortensAGracePeriod:
+  package: internal/cell/index
+  original: 'len(joined.items) == 0 || chunk.spanTime > joined.spanTime'
+  replacement: 'len(joined.items) == 0'
+  tests: TestMergeKeepsTheRecordsOfEqualSequencesApart
+
+MergeReusesSequences:
+  package: internal/cell/index
+  original: 'b.lastSequence = max(b.lastSequence, upper.lastSequence)'
+  replacement: ''
+  tests: TestMergeKeepsTheLaterSequenceAndCollectedTime
+
+MergeForgetsDeliveries:
+  package: internal/cell/index
+  original: 'b.delivered.addRange(upper.delivered)'
+  replacement: ''
+  tests: TestMergeOfALongStreamContinuesInSteps
+
+MergeRejectsUndeliveredLocations:
+  package: internal/cell/index
+  original: 'if err == nil && isCollected && bucket.hasBeenSplit {'
+  replacement: 'if false {'
+  tests: TestMergeRejectsOnlyDeliveredLocations
+
+MergeJoinsDifferentStates:
+  package: internal/cell/index
+  original: 'lower.stateRevision != upper.stateRevision || lower.isUnpublished || lower.isClosed'
+  replacement: 'lower.isUnpublished || lower.isClosed'
+  tests: TestChangeOfConfigurationIsAcknowledgedOnceEveryPartitionHasIt
+  test_package: internal/cell
+
+CursorOmitsGarbageAfterAMerge:
+  package: internal/cell/index
+  original: 'remaining.Last, remaining.EndKey = c.routingKey, c.endKey'
+  replacement: ''
+  tests: TestScanOmitsNoGarbageAfterAMerge
+
+ListingEndsWithItsPartition:
+  package: internal/cell/index
+  original: 'result.nextPartitionKey = l.findNextPartitionKey(result.lastCommonPrefix)'
+  replacement: ''
+  tests: TestListingPassesOverThePartitionsOfOneCommonPrefix
+
+ListingReadsTheNextPartition:
+  package: internal/cell/index
+  original: 'end.ObjectKey = min(end.ObjectKey, l.partition.EndKey)'
+  replacement: ''
+  tests: TestSplitBucketMatchesModel
+
+DeleteObjectsAppliesForeignKeys:
+  package: internal/cell/index
+  original: 'return !covered.Contains(object.Key)'
+  replacement: 'return false'
+  tests: TestRetriedDeleteObjectsAppliesEachEntryOnce
+  test_package: internal/cell
+
+RetriedDeleteObjectsRepeatsEntries:
+  package: internal/cell
+  original: 'scope.UnappliedKeys = match.UnappliedKeys'
+  replacement: ''
+  tests: TestRetriedDeleteObjectsAppliesEachEntryOnce
+
+PartialResultsCountAsCopies:
+  package: internal/cell/dedup
+  original: 'contentHash ^= xxhash.Sum64(stored.message)'
+  replacement: '_ = xxhash.Sum64'
+  tests: TestRetriedDeleteObjectsAppliesEachEntryOnce
+  test_package: internal/cell
+
+RefusalOfAClosedPartitionIsRetained:
+  package: internal/cell
+  original: 'm.result.Error.GetReason() == cellindexv1.Error_UNAVAILABLE'
+  replacement: 'm.result.Error == errNeedsClosing'
+  tests: TestWriteThatPrecedesTheClosingOfItsPartitionRefusesDeleteBucket
+
+ChangeIsAcknowledgedBeforeItsPublication:
+  package: internal/cell
+  original: 'if m.needsPublication {'
+  replacement: 'if false {'
+  tests: TestChangeOfConfigurationIsAcknowledgedOnceEveryPartitionHasIt
+
+BucketIsDeletedBeforeAllPartitionsAreClosed:
+  package: internal/cell/index
+  original: 'b.isPartial() && (!b.isClosed || b.isUnpublished)'
+  replacement: 'b.isPartial() && !b.isClosed'
+  tests: TestClosedPartitionsRefuseWritesAndBoundaryChanges
+
+ClosedPartitionAcceptsWrites:
+  package: internal/cell/index
+  original: 'case b.isClosed:'
+  replacement: 'case false:'
+  tests: TestClosedPartitionsRefuseWritesAndBoundaryChanges
+
+PartitionWithVersionsIsClosed:
+  package: internal/cell/index
+  original: 'if endsGeneration || received.IsClosed {'
+  replacement: 'if endsGeneration {'
+  tests: TestWriteThatPrecedesTheClosingOfItsPartitionRefusesDeleteBucket
+  test_package: internal/cell
+
+AbandonedDeletionStaysClosed:
+  package: internal/cell
+  original: 'case isFirst && isOverdue:'
+  replacement: 'case false:'
+  tests: TestDeleteBucketRollsBackAfterACrashInItsFirstPhase
+
+RecordWithOtherBoundsIsUsed:
+  package: internal/cell/index
+  original: 'return b.end == partition.EndKey && (b.hasBeenSplit || b.start == "")'
+  replacement: 'return b.hasBeenSplit || b.start == ""'
+  tests: TestRecoveryThatForgetsASplitDeliversNoGarbageOfTheOtherPartition
+
+RepairKeepsForeignGarbage:
+  package: internal/cell/index
+  original: 'return !b.hasBeenSplit || (item.hasKey() && b.containsKey(string(item.key)))'
+  replacement: 'return true'
+  tests: TestRecoveryThatForgetsASplitDeliversNoGarbageOfTheOtherPartition
+
+PartitionWithoutARecordHasNoBucket:
+  package: internal/cell/index
+  original: 'if b.hasBounds(partition) && !b.lacksState {'
+  replacement: 'if b.hasBounds(partition) {'
+  tests: TestPartitionWhoseRecordLeftWithAnotherKeepsItsVersions
+
+RecoveredPartitionWritesWithAnOldState:
+  package: internal/cell/index
+  original: '(b.lacksState || b.confirmedHistoryID != historyID)'
+  replacement: 'b.lacksState'
+  tests: TestRecoveredPartitionGetsTheAcknowledgedConfiguration
+
+UnconfirmedStateConfirms:
+  package: internal/cell/index
+  original: '&& !received.IsUnconfirmed &&'
+  replacement: '&&'
+  tests: TestRecoveredPartitionIsNotConfirmedByAnUnconfirmedOne
