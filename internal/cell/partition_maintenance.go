@@ -8,6 +8,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/storage"
@@ -109,7 +110,7 @@ func (p *Partitions) maintainPartition(start routing.Position) {
 
 // readStatus returns the zero status unless an owned partition starts at start.
 func (p *Partitions) readStatus(start routing.Position) (status index.PartitionStatus, _ error) {
-	err := p.readView(p.term, func(view *storage.View) error {
+	err := p.readView(p.term, scheduling.AwaitedWork, func(view *storage.View) error {
 		state, err := p.cell.readCachedOwnership(view)
 		if err != nil {
 			return err
@@ -137,7 +138,7 @@ func (p *Partitions) finishTransfer(start routing.Position) error {
 func (p *Partitions) repairPartition(start routing.Position) error {
 	var repair *index.Repair
 	var counted ownership.Record
-	err := p.readView(p.term, func(view *storage.View) error {
+	err := p.readView(p.term, scheduling.AwaitedWork, func(view *storage.View) error {
 		state, err := p.cell.readCachedOwnership(view)
 		if err != nil {
 			return err

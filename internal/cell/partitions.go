@@ -7,13 +7,16 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/storage"
 )
+
+// transferLimits let one step per commit outpace the garbage that a saturated cell creates.
+var transferLimits = index.MigrationLimits{WriteCount: 512, WriteSize: 1 << 20, ScanCount: 16 << 10}
 
 // Partitions splits and merges the partitions of a leader's buckets, and keeps their records consistent with the
 // ownership and with each other. It is safe for concurrent use.
@@ -66,12 +69,12 @@ func (p *Partitions) findScope(e *entry, state *ownership.State, position routin
 }
 
 // readView fails the replica if read returns a storage failure.
-func (p *Partitions) readView(ctx context.Context, read func(*storage.View) error) error {
+func (p *Partitions) readView(ctx context.Context, class scheduling.WorkClass, read func(*storage.View) error) error {
 	if !p.cell.storeUsers.TryRLock() {
 		return errPartitionWorkStopped
 	}
 	defer p.cell.storeUsers.RUnlock()
-	view := p.cell.config.Store.NewBackgroundView()
+	view := p.cell.config.Store.NewPacedView(class)
 	defer view.Close()
 	err := read(view)
 	if _, isRejection := errors.AsType[*cellindexv1.Error](err); err != nil && !isRejection && ctx.Err() == nil {
@@ -100,7 +103,7 @@ func (p *Partitions) FindSplitKey(ctx context.Context, position routing.Position
 	if !isOwned {
 		return "", p.cell.newRedirect(state, position).Error
 	}
-	err := p.readView(ctx, func(view *storage.View) (err error) {
+	err := p.readView(ctx, scheduling.MoveWork, func(view *storage.View) (err error) {
 		boundary, err = index.FindSplitKey(view, p.cell.config.Store.EstimateSize, partition.Span)
 		return err
 	})
@@ -128,7 +131,7 @@ func (p *Partitions) Split(ctx context.Context, boundary routing.Position) error
 	if err != nil || split == nil {
 		return err
 	}
-	err = p.readView(ctx, func(view *storage.View) error {
+	err = p.readView(ctx, scheduling.MoveWork, func(view *storage.View) error {
 		return split.CountRecords(view, p.cell.config.Store.EstimateSize, p.newPause(ctx))
 	})
 	if err != nil {
@@ -188,24 +191,20 @@ func (p *Partitions) transferGarbage(ctx context.Context, position routing.Posit
 		if !isOwned {
 			return p.cell.newRedirect(state, position).Error
 		}
-		start, startTime := partition.Span.Start(), time.Now()
+		start := partition.Span.Start()
 		var step *index.TransferStep
-		err := p.readView(ctx, func(view *storage.View) (err error) {
-			step, err = index.PlanGarbageTransfer(view, start, prepared, migrationLimits)
+		err := p.readView(ctx, scheduling.MoveWork, func(view *storage.View) (err error) {
+			step, err = index.PlanGarbageTransfer(view, start, prepared, transferLimits)
 			return err
 		})
 		if err != nil || step == nil {
 			return err
 		}
-		planDuration := time.Since(startTime)
 		err = p.execute(ctx, start, func(transaction kv.Transaction, e *entry, _ index.Scope) error {
 			return e.evaluator.ApplyGarbageTransfer(transaction, step)
 		})
 		if err != nil || (prepared != nil && step.IsLast) {
 			return err
-		}
-		if !concurrent.Sleep(ctx, planDuration) {
-			return errPartitionWorkStopped
 		}
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
-	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -66,7 +65,7 @@ func (f *fixture) fetchGarbageKeys() (keys []string) {
 func TestSplitUnderWritesLeavesExactUsageAndAllGarbage(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		f.requireSuccess(f.newKeyedCall(&cellindexv1.PutBucketVersioningRequest{Account: account, Bucket: bucket}))
-		const putCount = 600 // Their garbage takes several steps.
+		const putCount = 1200 // Their garbage takes several steps.
 		var expectedKeys []string
 		split := make(chan error, 1)
 		for i := range putCount {
@@ -114,7 +113,8 @@ func TestRetryGetsItsResultAfterASplitAndAMerge(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		var calls []cell.Call
 		var expectedIDs []string
-		for _, change := range []func(){func() { f.splitAt("m") }, func() { f.powerCycle(0) }, func() { f.mergeAt("m") }} {
+		changes := []func(){func() { f.splitAt("m") }, func() { f.powerCycle(0) }, func() { f.mergeAt("m") }}
+		for _, change := range changes {
 			for _, key := range []string{"a", "z"} {
 				calls = append(calls, f.newKeyedCall(newObjectPut(key)))
 				expectedIDs = append(expectedIDs, f.requireSuccess(calls[len(calls)-1]).GetPutObject().VersionId)
@@ -143,7 +143,7 @@ func TestRetriedDeleteObjectsAppliesEachEntryOnce(t *testing.T) {
 				require.Equal(t, markerIDs[result.Key], result.DeleteMarkerVersionId)
 				actual += result.Key
 			}
-			require.Equal(t, expected, fmt.Sprintf("%s-%s:%s", response.Covered.GetStart(), response.Covered.GetEnd(), actual))
+			require.Equal(t, expected, response.Covered.GetStart()+"-"+response.Covered.GetEnd()+":"+actual)
 		}
 		for _, boundary := range []string{"c", "g", "p", "x"} {
 			f.splitAt(boundary)
@@ -190,7 +190,8 @@ func runInSplitRegion(t *testing.T, test func(*testing.T, *splitRegion)) {
 func (r *splitRegion) startCell(cellIndex int) *fixture {
 	bounds := []routing.Position{{}, toPosition("m"), routing.EndPosition}
 	started := startFixtureWithOptions(r.t, celltest.Options{
-		ID: routing.CellID(cellIndex + 1), Spans: []routing.Span{routing.NewSpan(bounds[cellIndex], bounds[cellIndex+1])},
+		ID:                  routing.CellID(cellIndex + 1),
+		Spans:               []routing.Span{routing.NewSpan(bounds[cellIndex], bounds[cellIndex+1])},
 		ExchangeBucketState: r.exchangeBucketState,
 	})
 	r.cells[cellIndex].Store(started)
@@ -274,12 +275,13 @@ func (r *splitRegion) requireWritable() {
 
 func TestChangeOfConfigurationIsAcknowledgedOnceEveryPartitionHasIt(t *testing.T) {
 	runInSplitRegion(t, func(t *testing.T, r *splitRegion) {
-		r.failExchanges(func(position routing.Position, _ *peerpb.BucketState) bool { return position.ObjectKey == "t" })
+		r.failExchanges(func(target routing.Position, _ *peerpb.BucketState) bool { return target.ObjectKey == "t" })
 		change := r.lower.newKeyedCall(newVersioningChange())
 		r.lower.requireFailure(change, cellindexv1.Error_OUTCOME_UNKNOWN)
 		r.lower.requireFailure(change, cellindexv1.Error_OUTCOME_UNKNOWN)
 		r.requireFailure(newVersioningChange(), cellindexv1.Error_OUTCOME_UNKNOWN)
-		require.ErrorIs(t, r.upper.leader.Load().Partitions.Merge(t.Context(), toPosition("t")), cellindexv1.Error_UNAVAILABLE)
+		mergeErr := r.upper.leader.Load().Partitions.Merge(t.Context(), toPosition("t"))
+		require.ErrorIs(t, mergeErr, cellindexv1.Error_UNAVAILABLE)
 		r.requireWritable()
 		r.interceptExchange.Store(nil)
 		r.lower.requireSuccess(change)

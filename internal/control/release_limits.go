@@ -41,7 +41,10 @@ func (r *region) isRegionUpgraded() bool {
 	hasLearned := func(observed *status.CellView) bool {
 		return observed.Leader.GetCell().GetReleaseLimit().GetCommitted().GetIsRegionUpgraded()
 	}
-	return slices.ContainsFunc(r.listDataCells(), hasLearned) || !slices.ContainsFunc(r.routingMap.Nodes(), func(node routing.Node) bool {
+	if slices.ContainsFunc(r.listDataCells(), hasLearned) {
+		return true
+	}
+	return !slices.ContainsFunc(r.routingMap.Nodes(), func(node routing.Node) bool {
 		return r.reports[node.Name].GetProtocolVersion() < peerpb.ProtocolV5
 	})
 }

@@ -164,8 +164,10 @@ func TestMergeKeepsTheLaterSequenceAndCollectedTime(t *testing.T) {
 	f.splitAt("m")
 	f.scope.MinIdentifier, f.scope.WallTime = 1000, f.scope.WallTime.Add(time.Hour)
 	f.deleteObject("z", f.putObject("z", "A"))
-	latestID := f.putObject("z", "B")
 	f.acknowledgeGarbage(f.fetchGarbage(0)...)
+	f.scope.MinIdentifier = 2000
+	latestID := f.putObject("z", "B")
+	f.deleteObject("z", latestID)
 	collectedTimeMs := f.scope.WallTime.UnixMilli()
 	f.scope.MinIdentifier, f.scope.WallTime = 0, f.scope.WallTime.Add(-time.Hour)
 	f.mergeAll()

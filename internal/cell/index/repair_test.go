@@ -202,3 +202,11 @@ func TestClosedPartitionsRefuseWritesAndBoundaryChanges(t *testing.T) {
 	require.ErrorIs(t, f.tryMerge("m"), pb.Error_UNAVAILABLE)
 	require.Zero(t, f.getUsage().GarbageRecordCount, "a later attempt can still store the location")
 }
+
+func TestPartitionWithAVersionRefusesToClose(t *testing.T) {
+	f := newSplitFixture(t)
+	f.splitAt("m")
+	f.putKeys("z")
+	f.requireRejection(pb.Error_BUCKET_NOT_EMPTY, &pb.DeleteBucketRequest{})
+	f.putKeys("a", "y")
+}

@@ -173,8 +173,7 @@ PartitionWithVersionsIsClosed:
   package: internal/cell/index
   original: 'if endsGeneration || received.IsClosed {'
   replacement: 'if endsGeneration {'
-  tests: TestWriteThatPrecedesTheClosingOfItsPartitionRefusesDeleteBucket
-  test_package: internal/cell
+  tests: TestPartitionWithAVersionRefusesToClose
 
 AbandonedDeletionStaysClosed:
   package: internal/cell
