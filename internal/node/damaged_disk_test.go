@@ -136,7 +136,8 @@ func TestDamagedReplicaIsRebuiltAndItsNeighborIsNot(t *testing.T) {
 	for name, damage := range map[string]func(*testing.T, *testRegion){
 		"corrupt manifest": func(_ *testing.T, r *testRegion) { r.b.rewriteFiles("", "manifest", flipFirstByte) },
 		"corrupt table":    func(_ *testing.T, r *testRegion) { r.b.rewriteFiles("store", ".sst", flipFirstByte) },
-		"corrupt log entry": func(_ *testing.T, r *testRegion) {
+		"corrupt log entry": func(t *testing.T, r *testRegion) {
+			completeLog(t, r.b.disk)
 			r.b.rewriteFiles("log", "", func(content []byte) []byte {
 				return bytes.ReplaceAll(content, []byte("first-key"), []byte("wrong-key"))
 			})

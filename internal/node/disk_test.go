@@ -16,10 +16,12 @@ const testDiskBytes = 100 << 30
 type testDisk struct {
 	vfs.FS
 	content *vfs.MemFS
-	// copyCount is the inode number of every file.
-	copyCount uint64
-	usedBytes atomic.Uint64
-	fault     atomic.Pointer[writeFault]
+	// copyCount is the inode number of every file. Those of the journal add journalCopyCount.
+	copyCount, journalCopyCount uint64
+	usedBytes                   atomic.Uint64
+	fault                       atomic.Pointer[writeFault]
+	// hasFailingJournal makes the logs write their own files, so that a fault of those affects each write.
+	hasFailingJournal atomic.Bool
 	// The next ReadAt of a path that starts with unreadablePrefix fails with readErrno, by default EIO.
 	unreadablePrefix atomic.Pointer[string]
 	readErrno        atomic.Uintptr
@@ -36,9 +38,11 @@ type writeFault struct {
 func newTestDisk(content *vfs.MemFS) *testDisk {
 	disk := &testDisk{content: content}
 	disk.FS = errorfs.Wrap(content, errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		fault := disk.fault.Load()
-		if fault != nil && operation.Kind.ReadOrWrite() == errorfs.OpIsWrite &&
-			strings.Contains(operation.Path, fault.pathPart) {
+		fault, isWrite := disk.fault.Load(), operation.Kind.ReadOrWrite() == errorfs.OpIsWrite
+		if isWrite && disk.hasFailingJournal.Load() && strings.HasPrefix(operation.Path, testJournalPath) {
+			return syscall.EIO
+		}
+		if fault != nil && isWrite && strings.Contains(operation.Path, fault.pathPart) {
 			return fault.inject()
 		}
 		prefix := disk.unreadablePrefix.Load()
@@ -60,7 +64,7 @@ func newTestDisk(content *vfs.MemFS) *testDisk {
 // copySyncedData returns what a power loss would leave.
 func (d *testDisk) copySyncedData() *testDisk {
 	copied := newTestDisk(d.content.CrashClone(vfs.CrashCloneCfg{}))
-	copied.copyCount = d.copyCount
+	copied.copyCount, copied.journalCopyCount = d.copyCount, d.journalCopyCount
 	return copied
 }
 
@@ -82,6 +86,9 @@ func (d *testDisk) Stat(path string) (vfs.FileInfo, error) {
 	info, err := d.FS.Stat(path)
 	if err != nil {
 		return nil, err
+	}
+	if strings.HasPrefix(path, testJournalPath) {
+		return fileInfoWithInode{info, d.copyCount + d.journalCopyCount}, nil
 	}
 	return fileInfoWithInode{info, d.copyCount}, nil
 }

@@ -25,6 +25,7 @@ func TestFailingReplicaIsQuarantinedAndRestarted(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			runInRegion(t, 2, func(t *testing.T, r *testRegion) {
 				var once sync.Once
+				r.a.disk.hasFailingJournal.Store(true)
 				r.a.disk.fault.Store(&writeFault{testReplicaPath + "/log", func() (err error) {
 					once.Do(func() { err = inject() })
 					return err
@@ -45,6 +46,7 @@ func TestFailingReplicaIsQuarantinedAndRestarted(t *testing.T) {
 
 func TestReplicaThatKeepsFailingIsRebuiltUnlessItsDiskIsFull(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.b.disk.hasFailingJournal.Store(true)
 		r.b.disk.fault.Store(&writeFault{testReplicaPath + "/log", func() error { return syscall.ENOSPC }})
 		require.NoError(t, r.putObject(testCell, "key"))
 		r.b.disk.usedBytes.Store(testDiskBytes)
@@ -88,6 +90,7 @@ func TestFullMinorityFailsNoCallAndFullMajorityRefusesOnlyNewData(t *testing.T) 
 
 func TestRebuildSparesAFailingReplicaThatRecoversAndIsNeeded(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.b.disk.hasFailingJournal.Store(true)
 		r.b.disk.fault.Store(&writeFault{"/log", func() error { return syscall.EIO }})
 		require.NoError(t, r.putObject(testCell, "key"))
 		r.waitUntil("the rebuild has begun", func() bool {

@@ -62,6 +62,7 @@ func TestCellKeepsItsProtocolWhileAMemberCanBeRolledBack(t *testing.T) {
 		require.False(t, isRaised(), "c is stopped")
 		require.NoError(t, r.putObject(testCell, "key"))
 		requireFormatVersion(t, r.c.disk, "3")
+		require.Empty(t, r.c.listDirectory(testJournalPath), "the previous release would ignore a journal")
 
 		r.c.start()
 		r.waitUntil("the protocol version is raised", isRaised)

@@ -10,8 +10,10 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
-// restoreReplica replaces the test cell's directory by the one on source.
+// restoreReplica replaces the test cell's directory by the one on source. That is
+// complete, because the node's journal could otherwise add the writes that the test needs it to lack.
 func (m *testMachine) restoreReplica(source *testDisk) {
+	completeLog(m.region.t, source)
 	require.NoError(m.region.t, m.disk.RemoveAll(testReplicaPath))
 	_, err := vfs.Clone(source, m.disk, testReplicaPath, testReplicaPath)
 	require.NoError(m.region.t, err)

@@ -17,6 +17,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
@@ -43,6 +44,7 @@ import (
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/crashlog"
 	"github.com/vokara/cellindex/internal/storage/directio"
+	"github.com/vokara/cellindex/internal/storage/raftlog"
 	"github.com/vokara/cellindex/internal/storage/shipping"
 )
 
@@ -320,11 +322,17 @@ func (n *Node) openHost() (err error) {
 		GetQueueDelay:      func(id routing.CellID) time.Duration { return n.calls.GetQueueDelay(id) },
 	}
 	shared.Ticker.BeforeTick = n.config.BeforeTick
+	journal := raftlog.OpenJournal(raftlog.JournalConfig{
+		FS: n.config.FS, Directory: n.directory.Path(datadir.JournalName), Loop: n.loop, Queue: n.logWrites,
+		IsEnabled: func() bool { return n.directory.HasFormatOf(peerpb.ProtocolV5) }, Logger: n.config.Logger,
+	})
+	n.closeOnExit(journal)
 	n.host, err = replicahost.Open(replicahost.Config{
 		Replicas:            shared,
 		Self:                n.self,
 		Directory:           n.directory,
 		Engine:              n.engine,
+		Journal:             journal,
 		Maps:                n.maps,
 		Fences:              n.fences,
 		Disk:                n.disk,

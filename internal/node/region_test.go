@@ -71,6 +71,7 @@ func runInRegion(t *testing.T, cellCount int, test func(*testing.T, *testRegion)
 		region := newTestRegion(t)
 		region.startAll()
 		region.initialize(cellCount)
+		region.startUsingJournals()
 		test(t, region)
 	})
 }

@@ -131,7 +131,7 @@ func TestUncommittedEntriesDoNotHideARollback(t *testing.T) {
 func TestMarkOfALeadersFirstEntryHasItsTerm(t *testing.T) {
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		// The entry must commit more than 10 ms after the election, or its report waits until the leader serves.
-		slowLog := &writeFault{"/log/", func() error { time.Sleep(20 * time.Millisecond); return nil }}
+		slowLog := &writeFault{testJournalPath, func() error { time.Sleep(20 * time.Millisecond); return nil }}
 		r.b.disk.fault.Store(slowLog)
 		r.c.disk.fault.Store(slowLog)
 		former := r.a.findReplica(testCell).Status

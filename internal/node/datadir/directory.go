@@ -197,12 +197,17 @@ func (d *Directory) BindRegion(ctx context.Context, regionID string) error {
 	return d.writeIdentity(next)
 }
 
+// HasFormatOf reports whether the releases before protocol refuse the directory.
+func (d *Directory) HasFormatOf(protocol uint32) bool {
+	return d.identity.Load().FormatVersion >= peerpb.FindStoredFormats(protocol).Directory
+}
+
 // RaiseFormatVersion durably makes the releases before protocol refuse the directory. It is idempotent.
 func (d *Directory) RaiseFormatVersion(ctx context.Context, protocol uint32) error {
-	version := peerpb.FindStoredFormats(protocol).Directory
-	if d.identity.Load().FormatVersion >= version {
+	if d.HasFormatOf(protocol) {
 		return nil
 	}
+	version := peerpb.FindStoredFormats(protocol).Directory
 	if err := d.bindSlot.Acquire(ctx, 1); err != nil {
 		return err
 	}

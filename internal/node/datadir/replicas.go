@@ -16,6 +16,8 @@ import (
 const (
 	// ReplicasName is the subdirectory that holds the replicas in use.
 	ReplicasName = "replicas"
+	// JournalName is the subdirectory that holds the latest writes of their logs.
+	JournalName = "journal"
 	// temporarySuffix marks a replica directory that is being created or deleted.
 	temporarySuffix = ".tmp"
 )

@@ -56,9 +56,17 @@ func OpenArchive(fs vfs.FS, path string, use func(Archive) error) error {
 	if err != nil || manifest.UnmarshalVT(content) != nil {
 		manifest = nil
 	}
-	engine := storage.NewEngine(storage.EngineConfig{FS: fs, Logger: slog.New(slog.DiscardHandler)})
+	logger := slog.New(slog.DiscardHandler)
+	engine := storage.NewEngine(storage.EngineConfig{FS: fs, Logger: logger})
 	defer engine.Close()
-	files, err := Directory{fs, path}.openFiles(engine, trimAndOpenLog)
+	// An operator may have moved the directory here from a node that did not stop cleanly.
+	journal := raftlog.OpenJournal(raftlog.JournalConfig{
+		FS: fs, Directory: fs.PathJoin(path, "..", "..", datadir.JournalName),
+		IsEnabled: func() bool { return false }, Logger: logger,
+	})
+	defer journal.Close()
+	options := OpenOptions{Log: raftlog.OpenOptions{Journal: journal}}
+	files, err := Directory{fs, path}.openFiles(engine, options.trimAndOpenLog)
 	if err != nil {
 		return err
 	}

@@ -36,8 +36,15 @@ type Files struct {
 	Store *storage.Store
 }
 
-// OpenLogFunc opens the log of a store that has flushed the entries up to flushedIndex.
-type OpenLogFunc func(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.Log, error)
+// openLogFunc opens the log of a store that has flushed the entries up to flushedIndex.
+type openLogFunc func(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.Log, error)
+
+// OpenOptions holds the arguments of Open.
+type OpenOptions struct {
+	Log raftlog.OpenOptions
+	// AfterStoreOpen may be nil.
+	AfterStoreOpen func()
+}
 
 func (d Directory) joinPath(name string) string { return d.FS.PathJoin(d.Path, name) }
 
@@ -52,13 +59,8 @@ func (d Directory) Create(engine *storage.Engine, adoptedStorePath string) (*Fil
 }
 
 // Open returns kv.ErrCorruption if a file is missing.
-func (d Directory) Open(engine *storage.Engine) (*Files, error) {
-	return d.OpenWithLog(engine, trimAndOpenLog)
-}
-
-// OpenWithLog is like Open, but leaves the log to openLog.
-func (d Directory) OpenWithLog(engine *storage.Engine, openLog OpenLogFunc) (*Files, error) {
-	files, err := d.openFiles(engine, openLog)
+func (d Directory) Open(engine *storage.Engine, options OpenOptions) (*Files, error) {
+	files, err := d.openFiles(engine, options.trimAndOpenLog)
 	if errors.Is(err, os.ErrNotExist) {
 		// A replica's directory gets its name only once it is complete.
 		return nil, fmt.Errorf("%w: %w", kv.ErrCorruption, err)
@@ -70,14 +72,29 @@ func createLog(fs vfs.FS, directory string, _ uint64) (*raftlog.Log, error) {
 	return raftlog.Create(fs, directory)
 }
 
-func trimAndOpenLog(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.Log, error) {
+func (o OpenOptions) trimAndOpenLog(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.Log, error) {
+	if o.AfterStoreOpen != nil {
+		o.AfterStoreOpen()
+	}
 	if err := raftlog.Trim(fs, directory, flushedIndex); err != nil {
 		return nil, err
 	}
-	return raftlog.Open(fs, directory)
+	return raftlog.OpenWithOptions(fs, directory, o.Log)
 }
 
-func (d Directory) openFiles(engine *storage.Engine, openLog OpenLogFunc) (*Files, error) {
+// CompleteLog copies what journal holds for the closed log to its files, so that the directory can move.
+func (d Directory) CompleteLog(journal *raftlog.Journal) error {
+	if !journal.HasStream(d.joinPath(logName)) {
+		return nil
+	}
+	log, err := raftlog.OpenWithOptions(d.FS, d.joinPath(logName), raftlog.OpenOptions{Journal: journal})
+	if err != nil {
+		return err
+	}
+	return log.Close()
+}
+
+func (d Directory) openFiles(engine *storage.Engine, openLog openLogFunc) (*Files, error) {
 	store, err := engine.Open(d.joinPath(storeName))
 	if err != nil {
 		return nil, err

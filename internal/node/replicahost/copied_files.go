@@ -43,13 +43,17 @@ func (r *hostedReplica) clearStorageIDIfUnpublished() {
 
 // compareStorageID sets isUnverifiedCopy if the manifest identifies other files than the present ones.
 // A manifest of protocol version 3 or earlier has no StorageId. Only the file times can then reveal a copy.
-func (r *hostedReplica) compareStorageID() {
+// A copied journal may lack the latest writes of any log, so it changes the StorageId of original files too.
+func (r *hostedReplica) compareStorageID(isJournalCopy bool) {
 	isUpgraded := r.getManifest().StorageId == nil && !r.isSuspect()
 	if isUpgraded && r.getDirectory().IsModifiedBeforeCreation() {
 		r.writeStorageID(copiedStorageID)
 	}
-	expected := r.getManifest().StorageId
-	r.isUnverifiedCopy.Store(expected != nil && *expected != r.getDirectory().ComputeStorageID())
+	expected, actual := r.getManifest().StorageId, r.getDirectory().ComputeStorageID()
+	if isJournalCopy && expected != nil && *expected == actual {
+		r.writeStorageID(actual ^ 1)
+	}
+	r.isUnverifiedCopy.Store(expected != nil && (isJournalCopy || *expected != actual))
 }
 
 // HasCopiedReplicas implements gossip.Host.

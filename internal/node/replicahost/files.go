@@ -2,10 +2,12 @@ package replicahost
 
 import (
 	"context"
+	"errors"
+	"os"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
+	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/node/replicadir"
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/raftlog"
@@ -16,21 +18,28 @@ func (r *hostedReplica) getDirectory() replicadir.Directory {
 }
 
 func (r *hostedReplica) openFiles() (*replicadir.Files, error) {
-	return r.getDirectory().Open(r.host.config.Engine)
+	options := replicadir.OpenOptions{Log: raftlog.OpenOptions{Journal: r.host.config.Journal}}
+	return r.getDirectory().Open(r.host.config.Engine, options)
 }
 
 // openFilesForRun reads the log in a replay slot. storeOpenDuration does not depend on the size of the store.
 func (r *hostedReplica) openFilesForRun() (_ *replicadir.Files, storeOpenDuration time.Duration, _ error) {
 	startTime := time.Now()
-	openLog := func(fs vfs.FS, directory string, flushedIndex uint64) (*raftlog.Log, error) {
-		storeOpenDuration = time.Since(startTime)
-		if err := raftlog.Trim(fs, directory, flushedIndex); err != nil {
-			return nil, err
-		}
-		return raftlog.OpenWithReadLimit(fs, directory, r.runInReplaySlot)
-	}
-	files, err := r.getDirectory().OpenWithLog(r.host.config.Engine, openLog)
+	files, err := r.getDirectory().Open(r.host.config.Engine, replicadir.OpenOptions{
+		Log:            raftlog.OpenOptions{Journal: r.host.config.Journal, LimitRead: r.runInReplaySlot},
+		AfterStoreOpen: func() { storeOpenDuration = time.Since(startTime) },
+	})
 	return files, storeOpenDuration, err
+}
+
+// completeLog precedes archiving. A damaged log is archived as it is, and fails each attempt to read it.
+func (r *hostedReplica) completeLog() error {
+	err := r.getDirectory().CompleteLog(r.host.config.Journal)
+	if errors.Is(err, kv.ErrCorruption) || errors.Is(err, os.ErrNotExist) || atomicfile.IsUnreadable(err) {
+		r.logger.Warn("the log of the archived replica is damaged", "error", err)
+		return nil
+	}
+	return err
 }
 
 // archiveStore adds a replica with the current content of store to the archive. It consists of hard links.

@@ -38,6 +38,7 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/mapstore"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/storage"
+	"github.com/vokara/cellindex/internal/storage/raftlog"
 	"github.com/vokara/cellindex/internal/storage/shipping"
 )
 
@@ -72,6 +73,7 @@ type Config struct {
 	Self      routing.Node
 	Directory *datadir.Directory
 	Engine    *storage.Engine
+	Journal   *raftlog.Journal
 	Maps      *mapstore.Store
 	Fences    *fence.Store
 	Disk      *diskspace.Monitor
@@ -144,6 +146,7 @@ func Open(config Config) (*Host, error) {
 	}
 	h.ctx, h.cancel = context.WithCancel(context.Background())
 	h.admitted, h.admitAll = context.WithCancel(context.Background())
+	isJournalCopy := config.Journal.IsCopy()
 	for _, name := range names {
 		manifest, err := replicadir.ReadManifest(config.Directory, name, config.Directory.ReplicaPath(name))
 		if err != nil {
@@ -154,7 +157,7 @@ func Open(config Config) (*Host, error) {
 		stored.isStored = true
 		h.addReplica(stored)
 		stored.clearStorageIDIfUnpublished()
-		stored.compareStorageID()
+		stored.compareStorageID(isJournalCopy)
 	}
 	return h, nil
 }

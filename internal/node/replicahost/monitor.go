@@ -215,6 +215,9 @@ func (r *hostedReplica) removeDirectory(outcome disposition) error {
 	defer r.manifestSlot.Release(1)
 	directory := r.host.config.Directory
 	if outcome == archiveDirectory || r.getManifest().Suspicion.GetConflicting() {
+		if err := r.completeLog(); err != nil {
+			return err
+		}
 		path, err := directory.ArchiveReplica(r.name)
 		if err != nil {
 			return err

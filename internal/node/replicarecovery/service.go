@@ -85,7 +85,7 @@ func (s *Service) InspectArchives(
 }
 
 func (s *Service) inspectArchive(path string, target *peerpb.HostTarget, inspection *peerpb.ReplicaInspection) error {
-	files, err := replicadir.Directory{FS: s.Directory.FS(), Path: path}.Open(s.Engine)
+	files, err := replicadir.Directory{FS: s.Directory.FS(), Path: path}.Open(s.Engine, replicadir.OpenOptions{})
 	if err != nil {
 		return err
 	}

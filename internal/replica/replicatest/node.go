@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	logDirectory   = "/log"
-	storeDirectory = "/store"
-	cacheSize      = 1 << 20
+	logDirectory     = "/log"
+	journalDirectory = "/journal"
+	storeDirectory   = "/store"
+	cacheSize        = 1 << 20
 )
 
 // Node is a machine with at most one replica.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,6 +24,7 @@ import (
 type process struct {
 	endpoint
 	engine     *storage.Engine
+	journal    *raftlog.Journal
 	ctx        context.Context
 	cancel     context.CancelFunc
 	supervisor sync.WaitGroup
@@ -51,6 +53,10 @@ func (n *Node) newProcess() *process {
 		endpoint: endpoint{n, n.disk, n.Member().Address},
 		engine:   storage.NewEngine(storage.EngineConfig{FS: n.disk, CacheSize: cacheSize}),
 	}
+	p.journal = raftlog.OpenJournal(raftlog.JournalConfig{
+		FS: n.disk, Directory: journalDirectory, Loop: scheduling.NewLoop(), IsEnabled: func() bool { return true },
+		Logger: slog.New(slog.DiscardHandler),
+	})
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	return p
 }
@@ -59,10 +65,12 @@ func (p *process) stop() {
 	p.cancel()
 	p.supervisor.Wait()
 	p.engine.Close()
+	assert.NoError(p.node.group.t, p.journal.Close())
 }
 
 func (p *process) openFiles() (files replicaFiles, err error) {
-	if files.log, err = raftlog.Open(p.disk, logDirectory); err != nil {
+	files.log, err = raftlog.OpenWithOptions(p.disk, logDirectory, raftlog.OpenOptions{Journal: p.journal})
+	if err != nil {
 		return files, err
 	}
 	files.store, err = p.engine.Open(storeDirectory)

@@ -40,6 +40,15 @@ func (r *crashRecorder) takeDisks() (disks []*faultfs.FS) {
 	return disks
 }
 
+// addSmallSpares makes rotations frequent, and avoids a crash at each block of a zero-filled file.
+func addSmallSpares(t *testing.T, log *Log, count int, random *rand.Rand) {
+	for range count {
+		sparePath := log.newSparePath()
+		require.NoError(t, createZeroedFile(log.fs, sparePath, random.Int64N(minSegmentCapacity), vfs.File.Sync))
+		log.spares.addPath(sparePath)
+	}
+}
+
 // The log is never reopened, so overwrites and resets fall into every step of a rotation or truncation.
 func TestPowerLossDuringConcurrentRotationAndTruncationKeepsOldOrNewState(t *testing.T) {
 	for seed := range uint64(4) {
@@ -47,11 +56,7 @@ func TestPowerLossDuringConcurrentRotationAndTruncationKeepsOldOrNewState(t *tes
 			fs, random := faultfs.New(seed), rand.New(rand.NewPCG(seed, 0))
 			log, err := Create(fs, testDirectory)
 			require.NoError(t, err)
-			for range 30 {
-				sparePath := log.newSparePath()
-				require.NoError(t, createZeroedFile(fs, sparePath, random.Int64N(minSegmentCapacity), vfs.File.Sync))
-				log.spares.addPath(sparePath)
-			}
+			addSmallSpares(t, log, 30, random)
 			recorder := &crashRecorder{random: rand.New(rand.NewPCG(seed, 1))}
 			recorder.recordCrashes(fs)
 

@@ -135,6 +135,8 @@ const (
 	operationEntry     operationKind = 1 // index, term, entry type
 	operationHardState operationKind = 2 // term, vote, commit index
 	operationReset     operationKind = 3 // index, term, 0
+	// Only a data directory of format version 4 has this kind.
+	operationJournalLink operationKind = 4 // stream ID, record number, 0
 )
 
 // operation is one change of the log. Its fourth number is the length of data.
@@ -158,17 +160,13 @@ func (o operation) appendTo(payload []byte) []byte {
 
 // decodeOperation splits a payload that is not empty into its first operation and the rest.
 func decodeOperation(payload []byte) (operation, []byte, error) {
-	kind, rest := operationKind(payload[0]), payload[1:]
 	var numbers [4]uint64
-	for i := range numbers {
-		number, size := binary.Uvarint(rest)
-		if size <= 0 {
-			return operation{}, nil, fmt.Errorf("%w: operation is incomplete", kv.ErrCorruption)
-		}
-		numbers[i], rest = number, rest[size:]
+	rest, isComplete := decodeUvarints(payload[1:], numbers[:])
+	if !isComplete {
+		return operation{}, nil, fmt.Errorf("%w: operation is incomplete", kv.ErrCorruption)
 	}
-	length := numbers[3]
-	if kind < operationEntry || kind > operationReset || length > uint64(len(rest)) {
+	kind, length := operationKind(payload[0]), numbers[3]
+	if kind < operationEntry || kind > operationJournalLink || length > uint64(len(rest)) {
 		return operation{}, nil, fmt.Errorf(
 			"%w: operation has kind %d and length %d, with %d bytes left",
 			kv.ErrCorruption,
@@ -178,4 +176,16 @@ func decodeOperation(payload []byte) (operation, []byte, error) {
 		)
 	}
 	return operation{kind, [3]uint64(numbers[:3]), rest[:length]}, rest[length:], nil
+}
+
+// decodeUvarints fills numbers from the start of data.
+func decodeUvarints(data []byte, numbers []uint64) (rest []byte, isComplete bool) {
+	for i := range numbers {
+		number, size := binary.Uvarint(data)
+		if size <= 0 {
+			return nil, false
+		}
+		numbers[i], data = number, data[size:]
+	}
+	return data, true
 }

@@ -11,6 +11,7 @@ import (
 // logIndex is the in-memory result of all operations.
 type logIndex struct {
 	hardState hardState
+	link      journalLink
 	// The entry (baseIndex, baseTerm) precedes locations[0].
 	baseIndex, baseTerm uint64
 	locations           []entryLocation
@@ -24,6 +25,8 @@ type entryLocation struct {
 	offset, size, checksum uint32
 	entryType              raftpb.EntryType
 }
+
+func (e entryLocation) getEndOffset() uint32 { return e.offset + e.size }
 
 func (x *logIndex) lastIndex() uint64 { return x.baseIndex + uint64(len(x.locations)) }
 
@@ -48,6 +51,8 @@ func (x *logIndex) applyRecord(payload []byte, sequence uint64, endOffset int64)
 			x.hardState = hardState{numbers[0], numbers[1], numbers[2]}
 		case operationReset:
 			x.reset(numbers[0], numbers[1])
+		case operationJournalLink:
+			x.link = journalLink{numbers[0], numbers[1]}
 		case operationEntry:
 			err = x.addEntry(numbers[0], entryLocation{
 				term:      numbers[1],
@@ -77,6 +82,14 @@ func (x *logIndex) addEntry(index uint64, location entryLocation) error {
 		x.locations = append(x.locations[:index-x.baseIndex-1], location)
 	}
 	return nil
+}
+
+// moveJournaled follows the write of the journaled operations to offset of a segment. Their entries are the last.
+func (x *logIndex) moveJournaled(sequence uint64, offset int64) {
+	for i := len(x.locations) - 1; i >= 0 && x.locations[i].sequence == journaledSequence; i-- {
+		x.locations[i].sequence = sequence
+		x.locations[i].offset += uint32(offset)
+	}
 }
 
 func (x *logIndex) reset(index, term uint64) {

@@ -11,7 +11,10 @@
 //
 // A Sync waits for the duration of one sync of the disk, also when it changes the segment. See rotation.go.
 //
-// One goroutine at a time may call Append, Sync, Reset and Close, and only Close after an
+// A log that a Journal has opened can instead commit small writes together with the node's other logs. They
+// become part of its next record. See journaled.go.
+//
+// One goroutine at a time may call Append, Sync, RequestCommit, Reset and Close, and only Close after an
 // error. One other may call Truncate meanwhile, but not during Close. The other methods are safe
 // for concurrent use and see synced state. Of those, only Entries waits for I/O.
 package raftlog
@@ -37,8 +40,16 @@ type Log struct {
 	fs        vfs.FS
 	directory string
 
-	// record is the next record: space for its header, then the unsynced operations.
+	// record is the next record: space for its header, then the journaled operations, then the unsynced ones.
 	record []byte
+	// isWriting is true from the start of a record's write until it has succeeded.
+	isWriting bool
+	// isOpen is false during Open and Close, whose records start no background work and name no stream.
+	isOpen bool
+	// journal and stream may be nil. link is that of the last record.
+	journal *Journal
+	stream  *stream
+	link    journalLink
 	// slot is the buffer in which a tail slot is encoded.
 	slot   []byte
 	spares sparePool
@@ -52,10 +63,12 @@ type Log struct {
 
 	// filesMu is read-locked during reads of segment files, and locked to close one.
 	filesMu sync.RWMutex
-	// mu guards index, segments and their extents. It is never held during I/O. The
-	// writer reads the extent of active without it.
+	// mu guards index, journaled, segments and their extents. It is never held during I/O. The
+	// writer reads journaled and the extent of active without it.
 	mu    sync.RWMutex
 	index logIndex
+	// journaled holds the operations that are durable only in the journal.
+	journaled []byte
 	// segments have consecutive sequence numbers. Records go to the last.
 	segments []*segment
 }
@@ -85,9 +98,10 @@ func (l *Log) Sync() error { return l.SyncWithQueue(nil) }
 
 // SyncWithQueue is Sync with its writes passed to queue where possible. queue may be nil.
 func (l *Log) SyncWithQueue(queue *directio.Queue) error {
-	if len(l.record) == recordHeaderSize {
+	if len(l.getUnsyncedOperations()) == 0 {
 		return nil
 	}
+	l.appendLink()
 	previous, target := l.rotation, l.active
 	if previous != nil {
 		if err := previous.header.wait(); err != nil {
@@ -98,7 +112,7 @@ func (l *Log) SyncWithQueue(queue *directio.Queue) error {
 	tail, err := l.writeRecord(queue, target)
 	err = cmp.Or(err, l.markerSync.wait())
 	if previous != nil {
-		err = cmp.Or(err, l.finishRotation(previous))
+		err = l.finishRotation(previous, err)
 	}
 	if err == nil {
 		err = l.publishRecord(target, tail)
@@ -131,6 +145,7 @@ func (l *Log) finishSync(active *segment, err error) error {
 	if err != nil {
 		return fmt.Errorf("write %s: %w", l.getSegmentPath(active.sequence), err)
 	}
+	l.isWriting = false
 	return nil
 }
 
@@ -145,6 +160,7 @@ func (l *Log) syncRecord(active *segment) error {
 
 // publishRecord makes the durable l.record visible.
 func (l *Log) publishRecord(active *segment, tail []byte) error {
+	l.releaseJournaled()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	active.tail = tail
@@ -153,9 +169,10 @@ func (l *Log) publishRecord(active *segment, tail []byte) error {
 
 // applyRecordLocked adds l.record to the records of target, and empties it.
 func (l *Log) applyRecordLocked(target *segment) error {
+	l.index.moveJournaled(target.sequence, target.size+recordHeaderSize)
 	target.size += int64(len(l.record))
-	err := l.index.applyRecord(l.record[recordHeaderSize:], target.sequence, target.size)
-	l.record = l.record[:recordHeaderSize]
+	err := l.index.applyRecord(l.getUnsyncedOperations(), target.sequence, target.size)
+	l.record, l.journaled = l.record[:recordHeaderSize], nil
 	if cap(l.record) > maxIdleBufferSize {
 		l.record = make([]byte, recordHeaderSize)
 	}
@@ -182,28 +199,33 @@ func (l *Log) Truncate(index uint64) error {
 	return l.removeExcessSpare()
 }
 
+func (l *Log) hasTruncatedSegment() bool {
+	l.mu.RLock()
+	defer l.mu.RUnlock()
+	return len(l.segments) > 1 && l.segments[1].header.LastIndex <= l.index.baseIndex
+}
+
 // removeTruncatedSegment returns the first segment after it has removed it, or nil if that holds an entry.
 func (l *Log) removeTruncatedSegment() *segment {
-	l.mu.RLock()
-	oldest, isTruncated := l.segments[0], len(l.segments) > 1 && l.segments[1].header.LastIndex <= l.index.baseIndex
-	l.mu.RUnlock()
-	if !isTruncated {
+	if !l.hasTruncatedSegment() {
 		return nil
 	}
 	l.filesMu.Lock()
 	defer l.filesMu.Unlock()
 	l.mu.Lock()
 	defer l.mu.Unlock()
+	oldest := l.segments[0]
 	l.segments = l.segments[1:]
 	return oldest
 }
 
-// Close closes the files without syncing.
+// Close discards the unsynced operations. It writes the journaled ones to the log's own files, unless a
+// write has failed.
 func (l *Log) Close() error {
+	errs := []error{callWithoutPanic(l.leaveJournal)}
 	l.awaitBackgroundSteps()
 	l.filesMu.Lock()
 	defer l.filesMu.Unlock()
-	var errs []error
 	if l.marker.file != nil {
 		errs = append(errs, l.marker.file.Close())
 	}

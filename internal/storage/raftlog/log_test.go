@@ -83,7 +83,7 @@ func (m model) applyWrite(t *testing.T, log *Log, random *rand.Rand, choice int)
 		m.terms = append(m.terms, m.stateTerm)
 		log.Append(&raftpb.HardState{Term: &m.stateTerm}, []*raftpb.Entry{newEntry(m.lastIndex(), m.stateTerm)})
 	}
-	require.NoError(t, log.Sync())
+	require.NoError(t, commitOrSync(log))
 	return m
 }
 

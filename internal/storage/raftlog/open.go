@@ -24,16 +24,33 @@ func Create(fs vfs.FS, directory string) (*Log, error) {
 // last record. Other damage is an error that wraps kv.ErrCorruption, and a
 // missing log one that wraps os.ErrNotExist.
 func Open(fs vfs.FS, directory string) (*Log, error) {
-	return OpenWithReadLimit(fs, directory, func(read func() error) error { return read() })
+	return OpenWithOptions(fs, directory, OpenOptions{})
 }
 
-// OpenWithReadLimit is Open with all reads of segments, and none of its syncs, inside one call of limitRead.
-func OpenWithReadLimit(fs vfs.FS, directory string, limitRead func(read func() error) error) (*Log, error) {
+// OpenOptions holds the optional arguments of OpenWithOptions.
+type OpenOptions struct {
+	// Journal completes the log, and then takes its small writes. Without it, a log that needs one is corrupt.
+	Journal *Journal
+	// LimitRead is called once. All reads of segments, and none of the syncs, happen inside read.
+	LimitRead func(read func() error) error
+}
+
+// OpenWithOptions is Open with options.
+func OpenWithOptions(fs vfs.FS, directory string, options OpenOptions) (*Log, error) {
+	if options.LimitRead == nil {
+		options.LimitRead = func(read func() error) error { return read() }
+	}
 	return newLog(fs, directory, "open", func(l *Log) error {
-		if err := limitRead(l.load); err != nil {
+		if err := options.LimitRead(l.load); err != nil {
 			return err
 		}
-		return l.resumeWriting()
+		if err := l.resumeWriting(options.Journal); err != nil {
+			return err
+		}
+		l.journal = options.Journal
+		l.journal.removeStreams(directory)
+		l.stream = l.journal.addStream(directory)
+		return nil
 	})
 }
 
@@ -42,6 +59,7 @@ func newLog(fs vfs.FS, directory, verb string, initialize func(*Log) error) (*Lo
 	if err := initialize(l); err != nil {
 		return nil, errors.Join(fmt.Errorf("%s log %s: %w", verb, directory, err), l.Close())
 	}
+	l.isOpen = true
 	return l, nil
 }
 

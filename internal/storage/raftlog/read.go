@@ -61,14 +61,16 @@ func (l *Log) FindChecksum(index, term uint64) (checksum uint32, found bool) {
 func (l *Log) Entries(low, high, maxSize uint64) ([]*raftpb.Entry, error) {
 	l.filesMu.RLock()
 	defer l.filesMu.RUnlock()
-	source, locations, err := l.locateEntries(low, high, maxSize)
+	source, locations, content, err := l.locateEntries(low, high, maxSize)
 	if err != nil {
 		return nil, err
 	}
-	start, last := locations[0].offset, locations[len(locations)-1]
-	content := make([]byte, last.offset+last.size-start)
-	if err := l.readRecords(source, content, int64(start)); err != nil {
-		return nil, fmt.Errorf("read log entry %d: %w", low, err)
+	start := locations[0].offset
+	if source != nil {
+		content = make([]byte, locations[len(locations)-1].getEndOffset()-start)
+		if err := l.readRecords(source, content, int64(start)); err != nil {
+			return nil, fmt.Errorf("read log entry %d: %w", low, err)
+		}
 	}
 
 	entries := make([]*raftpb.Entry, len(locations))
@@ -111,22 +113,27 @@ func (l *Log) getExtent(target *segment) (synced extent, isLive bool) {
 	return target.extent, target.sequence >= l.segments[0].sequence
 }
 
-func (l *Log) locateEntries(low, high, maxSize uint64) (*segment, []entryLocation, error) {
+// locateEntries returns either the segment of the entries, or a copy of the journaled bytes that they span.
+func (l *Log) locateEntries(low, high, maxSize uint64) (*segment, []entryLocation, []byte, error) {
 	l.mu.RLock()
 	defer l.mu.RUnlock()
 	switch {
 	case low <= l.index.baseIndex:
-		return nil, nil, raft.ErrCompacted
+		return nil, nil, nil, raft.ErrCompacted
 	case low >= high || high-1 > l.index.lastIndex():
-		return nil, nil, raft.ErrUnavailable
+		return nil, nil, nil, raft.ErrUnavailable
 	}
 	locations := l.index.locations[low-l.index.baseIndex-1 : high-l.index.baseIndex-1]
 	first, count := locations[0], 1
 	for _, next := range locations[1:] {
-		if next.sequence != first.sequence || uint64(next.offset+next.size-first.offset) > maxSize {
+		if next.sequence != first.sequence || uint64(next.getEndOffset()-first.offset) > maxSize {
 			break
 		}
 		count++
 	}
-	return l.segments[first.sequence-l.segments[0].sequence], slices.Clone(locations[:count]), nil
+	locations = slices.Clone(locations[:count])
+	if first.sequence == journaledSequence {
+		return nil, locations, slices.Clone(l.journaled[first.offset:locations[count-1].getEndOffset()]), nil
+	}
+	return l.segments[first.sequence-l.segments[0].sequence], locations, nil, nil
 }

@@ -16,16 +16,15 @@ const settledRecordCount = 3
 // After a failed sync the page cache can hold that record although the disk does not, and a further sync does
 // not write it. Rewriting it in place could destroy it. Unless the disk is known to have it, it therefore
 // moves to a new segment, which takes three syncs.
-func (l *Log) resumeWriting() error {
+//
+// The operations that journal holds for the log are written too. journal may be nil.
+func (l *Log) resumeWriting(journal *Journal) error {
 	last := l.active
-	validSize, syncContent := last.size, (*segment).syncFile
-	if len(l.record) > recordHeaderSize {
-		validSize, syncContent = last.size+int64(len(l.record)), l.syncRecord
-	}
-	if err := l.openMarker(); err != nil {
+	if err := l.verifyMarker(); err != nil {
 		return err
 	}
-	if err := l.marker.verifySize(last, validSize); err != nil {
+	journaled, recordSize, err := l.readStream(journal)
+	if err != nil {
 		return err
 	}
 	if last.header.Version == formatVersion && last.loadedRecordCount >= settledRecordCount &&
@@ -36,10 +35,41 @@ func (l *Log) resumeWriting() error {
 		case err != nil:
 			return err
 		case isDurable:
-			return l.publishRecord(last, copyPartialBlock(blocks))
+			if err := l.publishRecord(last, copyPartialBlock(blocks)); err != nil {
+				return err
+			}
+			l.record = append(l.record, journaled...)
+			return l.Sync()
 		}
 	}
+	syncContent := (*segment).syncFile
+	if l.record = append(l.record[:recordSize], journaled...); len(l.record) > recordHeaderSize {
+		syncContent = l.syncRecord
+	}
 	return l.addSegment(last.sequence+1, last.size, syncContent)
+}
+
+// verifyMarker opens the marker, and fails if the loaded records end before the synced ones.
+func (l *Log) verifyMarker() error {
+	if err := l.openMarker(); err != nil {
+		return err
+	}
+	validSize := l.active.size
+	if len(l.record) > recordHeaderSize {
+		validSize += int64(len(l.record))
+	}
+	return l.marker.verifySize(l.active, validSize)
+}
+
+// loadForReading opens a log that takes no writes, so its last record may be only in the page cache.
+func (l *Log) loadForReading() error {
+	if err := l.load(); err != nil {
+		return err
+	}
+	if err := l.verifyMarker(); err != nil || len(l.record) == recordHeaderSize {
+		return err
+	}
+	return l.publishRecord(l.active, copyPartialBlock(slices.Concat(l.active.tail, l.record)))
 }
 
 // isLastRecordDurable takes the last record, preceded by the earlier bytes of its first block.

@@ -40,13 +40,14 @@ func TestOpenContinuesTheLastSegmentOnlyIfTheDiskHasItsLastRecord(t *testing.T) 
 			require.NoError(t, log.marker.recordSize(&segment{sequence: 1, header: log.active.header}))
 			require.NoError(t, log.Close())
 
-			reopened, err := OpenWithReadLimit(vfs.Default, log.directory, func(read func() error) error {
+			limitRead := func(read func() error) error {
 				require.NoError(t, read())
 				if !isOnDisk {
 					eraseLastWrite(t, log)
 				}
 				return nil
-			})
+			}
+			reopened, err := OpenWithOptions(vfs.Default, log.directory, OpenOptions{LimitRead: limitRead})
 			require.NoError(t, err)
 			require.Equal(t, isOnDisk, reopened.active.sequence == 1, "records of %d bytes", recordSize)
 			entries, err := reopened.Entries(settledRecordCount, settledRecordCount+1, 1)

@@ -28,7 +28,10 @@ func (l *Log) SizeBetween(low, high uint64) (size int64) {
 		return 0
 	}
 	first, last := l.index.locations[low-l.index.baseIndex], l.index.locations[high-1-l.index.baseIndex]
-	for sequence := first.sequence; sequence <= last.sequence; sequence++ {
+	if last.sequence == journaledSequence {
+		size, last.sequence = int64(len(l.journaled)), l.active.sequence
+	}
+	for sequence := first.sequence; sequence != journaledSequence && sequence <= last.sequence; sequence++ {
 		size += l.segments[sequence-l.segments[0].sequence].size
 	}
 	return size

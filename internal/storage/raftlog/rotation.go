@@ -1,6 +1,8 @@
 package raftlog
 
 import (
+	"cmp"
+
 	"github.com/vokara/cellindex/internal/storage/directio"
 )
 
@@ -45,7 +47,7 @@ func (l *Log) startRotation(queue *directio.Queue, full *segment) error {
 	if started.sparePath == "" {
 		return nil
 	}
-	if err := result.applyRecord(l.record[recordHeaderSize:], full.sequence, size); err != nil {
+	if err := result.applyRecord(l.getUnsyncedOperations(), full.sequence, size); err != nil {
 		return err
 	}
 	l.rotation, started.header = started, startBackgroundStep(func() (err error) {
@@ -78,11 +80,11 @@ func (l *Log) startNaming(started *rotation, full *segment) {
 	})
 }
 
-// finishRotation follows the write of the new segment's first record. Only a named segment
-// may be listed, because Truncate deletes its predecessor.
-func (l *Log) finishRotation(started *rotation) error {
+// finishRotation follows the write of the new segment's first record, whose result was writeErr. Only a named
+// segment with a record may be listed, because Truncate deletes its predecessor, and with it the last journalLink.
+func (l *Log) finishRotation(started *rotation, writeErr error) error {
 	l.markerSync = started.marker
-	if err := started.name.wait(); err != nil {
+	if err := cmp.Or(writeErr, started.name.wait()); err != nil {
 		_ = started.next.close() // It has no synced record.
 		return err
 	}

@@ -16,7 +16,9 @@ import (
 
 // VerifyFiles reads every synced record, which otherwise only the next Open would
 // do. Damage is an error that wraps kv.ErrCorruption. It never delays the writer.
+// Damage to the journal is repaired instead.
 func (l *Log) VerifyFiles(ctx context.Context, limiter *rate.Limiter) error {
+	l.journal.repairFiles(ctx, limiter)
 	l.mu.RLock()
 	segments := slices.Clone(l.segments)
 	l.mu.RUnlock()

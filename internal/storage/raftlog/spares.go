@@ -88,7 +88,7 @@ func (l *Log) prepareSpareIfNeeded(active *segment) {
 	if active.capacity-active.size > max(active.capacity/2, leadSize) || !l.spares.preparation.hasSucceeded() {
 		return
 	}
-	if count, _ := l.spares.countPaths(); count > 0 {
+	if count, _ := l.spares.countPaths(); count > 0 || !l.isOpen {
 		return
 	}
 	capacity := max(2*active.capacity, minSegmentCapacity)

@@ -26,8 +26,8 @@ SegmentNameIsNotSynced:
 
 RecordPrecedesTheNameOfItsSegment:
   package: internal/storage/raftlog
-  original: err := started.name.wait(); err != nil { _ = started.next.close()
-  replacement: err := error(nil); err != nil { _ = started.next.close()
+  original: cmp.Or(writeErr, started.name.wait())
+  replacement: cmp.Or(writeErr)
   tests: TestPowerLossDuringARotationLosesNoSyncedEntry
 
 SegmentIsNamedBeforeItsPredecessorIsSynced:
@@ -208,6 +208,6 @@ LogRewritesOnlyCopyOfItsTail:
 
 LastRecordIsNotMoved:
   package: internal/storage/raftlog
-  original: last.size+int64(len(l.record)), l.syncRecord
-  replacement: last.size+int64(len(l.record)), (*segment).syncFile
+  original: syncContent = l.syncRecord
+  replacement: l.record = l.record[:recordHeaderSize]
   tests: TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState

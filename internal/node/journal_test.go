@@ -1,0 +1,191 @@
+package node
+
+import (
+	"bytes"
+	"log/slog"
+	"path"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/node/replicadir"
+	"github.com/vokara/cellindex/internal/storage/raftlog"
+)
+
+const testJournalPath = "/data/journal"
+
+// startUsingJournals writes the records after which the logs of a region without initialSettings use the journal.
+func (r *testRegion) startUsingJournals() {
+	for _, dataCell := range r.routingMap.DataCells() {
+		r.waitUntil("the protocol version is raised", func() bool {
+			return r.findLeader(dataCell.ID).Descriptor().SupportsProtocol(peerpb.CurrentProtocol)
+		})
+		for range 3 {
+			time.Sleep(time.Millisecond)
+			_, err := r.client.DeleteObject(r.t.Context(), &cellindexv1.DeleteObjectRequest{
+				Account: testAccount, Bucket: r.findBucket(dataCell.ID), Key: "absent",
+			})
+			require.NoError(r.t, err)
+		}
+	}
+}
+
+// findFilesContaining returns the files in directory and its subdirectories that contain text.
+func (m *testMachine) findFilesContaining(directory, text string) (paths []string) {
+	for _, filePath := range m.listFiles(directory) {
+		if bytes.Contains(m.readFile(filePath), []byte(text)) {
+			paths = append(paths, filePath)
+		}
+	}
+	return paths
+}
+
+// requireOnlyInJournal keeps a test from passing because the log's own files have key.
+func (m *testMachine) requireOnlyInJournal(key string) {
+	require.NotEmpty(m.region.t, m.findFilesContaining(testJournalPath, key))
+	require.Empty(m.region.t, m.findFilesContaining("/data/replicas", key))
+}
+
+// completeLog makes the test cell's log on the disk of a stopped node independent of the journal.
+func completeLog(t *testing.T, disk *testDisk) {
+	journal := raftlog.OpenJournal(raftlog.JournalConfig{
+		FS: disk, Directory: testJournalPath, IsEnabled: func() bool { return false }, Logger: slog.Default(),
+	})
+	require.NoError(t, replicadir.Directory{FS: disk, Path: testReplicaPath}.CompleteLog(journal))
+	require.NoError(t, journal.Close())
+}
+
+func TestJournaledWritesSurviveThePowerLossOfAllNodes(t *testing.T) {
+	runInRegion(t, 2, func(t *testing.T, r *testRegion) {
+		require.NoError(t, r.putObject(testCell, "first-key"))
+		require.NoError(t, r.putObject(testCell+1, "second-key"))
+		r.restartOnly()
+		r.b.requireOnlyInJournal("first-key")
+		r.b.requireOnlyInJournal("second-key")
+		r.startAll()
+		r.waitUntilHealthy()
+		r.requireKeys(testCell, "first-key")
+		r.requireKeys(testCell+1, "second-key")
+	})
+}
+
+func TestReplicaWithADamagedJournalDoesNotElectALaggingOne(t *testing.T) {
+	for name, damage := range map[string]func(*testing.T, *testMachine){
+		"missing": func(t *testing.T, m *testMachine) { require.NoError(t, m.disk.RemoveAll(testJournalPath)) },
+		"corrupt": func(t *testing.T, m *testMachine) {
+			for _, filePath := range m.findFilesContaining(testJournalPath, "first-key") {
+				content := bytes.ReplaceAll(m.readFile(filePath), []byte("first-key"), []byte("wrong-key"))
+				require.NoError(t, atomicfile.Write(m.disk, filePath, content))
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInRegion(t, 2, func(t *testing.T, r *testRegion) {
+				reconnect := r.c.isolate()
+				require.NoError(t, r.putObject(testCell, "first-key"))
+				r.writeOnlyToAAndB("second-key") // After a power loss, a damaged last record counts as torn.
+				reconnect()
+				r.b.requireOnlyInJournal("first-key")
+				damage(t, r.b)
+				r.b.start()
+				r.requireNoLeaderFor(20 * time.Second)
+				require.Contains(t, r.b.findReplica(testCell).Detail, "which /data/journal lacks")
+
+				r.a.start()
+				r.waitForRebuild(r.b, testCell)
+				r.waitForRebuild(r.b, testCell+1)
+				r.requireKeys(testCell, "first-key", "second-key")
+			})
+		})
+	}
+}
+
+func TestOldCopyOfOnlyTheJournalWaitsForASilentReplica(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		oldCopy := r.b.disk.copySyncedData()
+		r.writeOnlyToAAndB("first-key")
+		r.b.requireOnlyInJournal("first-key")
+		require.NoError(t, r.b.disk.RemoveAll(testJournalPath))
+		_, err := vfs.Clone(oldCopy, r.b.disk, testJournalPath, testJournalPath, vfs.CloneSync)
+		require.NoError(t, err)
+		r.b.disk.journalCopyCount++
+		for range 2 { // A restart must not end the wait.
+			r.restartOnly("b", "c", "w")
+			r.requireNoLeaderFor(20 * time.Second)
+		}
+
+		r.a.start()
+		r.waitUntilHealthy()
+		r.requireKeys(testCell, "first-key")
+		require.EqualValues(t, 2, r.b.findReplica(testCell).ReplicaId, "the copy catches up without a rebuild")
+	})
+}
+
+func TestFailingJournalsFailNoReplicaAndNoCall(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		expectedTerm := r.a.findReplica(testCell).Status.Term
+		for _, machine := range r.listMachines() {
+			machine.disk.hasFailingJournal.Store(true)
+		}
+		for _, key := range []string{"first-key", "second-key"} {
+			require.NoError(t, r.putObject(testCell, key))
+			time.Sleep(2 * time.Second)
+		}
+		require.Equal(t, expectedTerm, r.a.findReplica(testCell).Status.Term)
+		require.NotEmpty(t, r.b.findFilesContaining(testReplicaPath, "first-key"))
+
+		r.b.disk.hasFailingJournal.Store(false)
+		for range 2 {
+			require.NoError(t, r.putObject(testCell, "second-key"))
+			time.Sleep(2 * time.Second)
+		}
+		require.NoError(t, r.putObject(testCell, "third-key"))
+		r.restartOnly()
+		r.b.requireOnlyInJournal("third-key")
+		r.startAll()
+		r.waitUntilHealthy()
+		r.requireKeys(testCell, "first-key", "second-key", "third-key")
+	})
+}
+
+func requireKeyInArchive(t *testing.T, disk vfs.FS, key string) {
+	archivePath := path.Join("/data/archive", path.Base(testReplicaPath))
+	require.NoError(t, replicadir.OpenArchive(disk, archivePath, func(archive replicadir.Archive) error {
+		return archive.Read(nil, func(reader kv.Reader) error {
+			const objectKeyspace = 0x11
+			objects, err := kv.ReadKeyspaces(reader, []byte{objectKeyspace})
+			require.Contains(t, string(objects), key)
+			return err
+		})
+	}))
+}
+
+func TestArchiveOfAReplicaThatNeverReopenedNeedsNoJournal(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.writeOnlyToAAndB("first-key")
+		r.b.requireOnlyInJournal("first-key")
+		r.b.rewriteFiles("", "manifest", flipFirstByte)
+		r.b.start()
+		require.NoError(t, r.b.node.host.ArchiveSuspectReplicas(testCell))
+		r.b.powerOff()
+		require.NoError(t, r.b.disk.RemoveAll(testJournalPath))
+		requireKeyInArchive(t, r.b.disk, "first-key")
+	})
+}
+
+func TestReplicaThatAnOperatorArchivesAfterACrashIsReadWithTheJournal(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.writeOnlyToAAndB("first-key")
+		r.b.requireOnlyInJournal("first-key")
+		_, err := vfs.Clone(r.b.disk, r.b.disk, testReplicaPath, strings.Replace(testReplicaPath, "replicas", "archive", 1))
+		require.NoError(t, err)
+		requireKeyInArchive(t, r.b.disk, "first-key")
+	})
+}

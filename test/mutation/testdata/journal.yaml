@@ -1,0 +1,107 @@
+# The journal that the logs of a node share.
+
+OpenIgnoresTheJournal:
+  package: internal/storage/raftlog
+  original: return slices.Clone(found.operations), nil
+  replacement: return slices.Clone(found.operations[:0]), nil
+  tests: TestJournal_SyncsDoNotGrowWithTheLogs
+
+MissingStreamCountsAsEmpty:
+  package: internal/storage/raftlog
+  original: 'case found == nil:'
+  replacement: 'case found == nil: return nil, nil; case false:'
+  tests: TestJournal_DamageNeverShortensALog
+
+StreamCompletesAnOlderLog:
+  package: internal/storage/raftlog
+  original: 'case found.recordNumber > link.recordNumber:'
+  replacement: 'case false:'
+  tests: TestJournal_DoesNotCompleteAnOldCopyOfALog
+
+ObsoleteOperationsAreReplayed:
+  package: internal/storage/raftlog
+  original: 'case found.recordNumber < link.recordNumber:'
+  replacement: 'case false:'
+  tests: TestJournal_FailureStopsNoLog
+
+StreamFollowsASingleLink:
+  package: internal/storage/raftlog
+  original: minLinkedRecordCount = 2
+  replacement: minLinkedRecordCount = 1
+  tests: TestJournal_LossOfTheLastRecordOfALogIsCorruption
+
+RecordNamesAnUnsyncedStream:
+  package: internal/storage/raftlog
+  original: if !source.isDurable {
+  replacement: if false {
+  tests: TestJournal_IsNamedByNoLogBeforeItIsDurable
+
+FailedCommitIsAcknowledged:
+  package: internal/storage/raftlog
+  original: writer.FinishCommit(err == nil && source.publishJournaled())
+  replacement: writer.FinishCommit(source.publishJournaled())
+  tests: TestJournal_FailureStopsNoLog
+
+JournalIsTruncatedPastItsSnapshots:
+  package: internal/storage/raftlog
+  original: 'c.obsoleteIndex = c.lastIndex j.queueAllSnapshotsLocked()'
+  replacement: 'c.obsoleteIndex = c.lastIndex'
+  tests: TestJournal_StaysSmallBesideIdleStalledAndDeletedLogs
+
+UnreadableJournalIsDiscarded:
+  package: internal/storage/raftlog
+  original: if errors.Is(err, kv.ErrCorruption) || errors.Is(err, os.ErrNotExist) { j.config
+  replacement: if err != nil { j.config
+  tests: TestJournal_IsKeptWhileItIsUnreadable
+
+RebuildDropsTheStreamsOfClosedLogs:
+  package: internal/storage/raftlog
+  original: 'if _, err := fs.Stat(path); errors.Is(err, os.ErrNotExist) { j.mu.Lock()'
+  replacement: 'if _ = path; true { j.mu.Lock()'
+  tests: TestJournal_KeepsTheStreamOfALogThatIsNotOpened
+
+RebuiltJournalIsNotSynced:
+  package: internal/storage/raftlog
+  original: 'if err := atomicfile.SyncDirectory(fs, j.config.Directory); err != nil { return err } return j.removeVersionsExcept(fs.PathBase(log.directory))'
+  replacement: return nil
+  tests: TestJournal_SyncsDoNotGrowWithTheLogs
+
+DisabledJournalIsUsed:
+  package: internal/storage/raftlog
+  original: if j == nil || !j.config.IsEnabled() {
+  replacement: if j == nil {
+  tests: TestJournal_LeavesNoTraceWhileItIsDisabled
+
+JournalPrecedesTheFormatVersion:
+  package: internal/node
+  original: n.directory.HasFormatOf(peerpb.ProtocolV5)
+  replacement: n.directory.HasFormatOf(peerpb.MinProtocol)
+  tests: TestCellKeepsItsProtocolWhileAMemberCanBeRolledBack
+
+CopiedJournalIsTrusted:
+  package: internal/node/replicahost
+  original: isJournalCopy := config.Journal.IsCopy()
+  replacement: isJournalCopy := false
+  test_package: internal/node
+  tests: TestOldCopyOfOnlyTheJournalWaitsForASilentReplica
+
+RestartForgetsACopiedJournal:
+  package: internal/node/replicahost
+  original: r.writeStorageID(actual ^ 1)
+  replacement: ''
+  test_package: internal/node
+  tests: TestOldCopyOfOnlyTheJournalWaitsForASilentReplica
+
+ArchiveDependsOnTheJournal:
+  package: internal/node/replicahost
+  original: err := r.completeLog();
+  replacement: err := error(nil);
+  test_package: internal/node
+  tests: TestArchiveOfAReplicaThatNeverReopenedNeedsNoJournal
+
+FailedCommitCountsAsSynced:
+  package: internal/replica
+  original: if isSynced {
+  replacement: if true {
+  test_package: internal/node
+  tests: TestFailingJournalsFailNoReplicaAndNoCall
