@@ -136,10 +136,11 @@ func TestFailingJournalsFailNoReplicaAndNoCall(t *testing.T) {
 		}
 		for _, key := range []string{"first-key", "second-key"} {
 			require.NoError(t, r.putObject(testCell, key))
+			time.Sleep(10 * time.Millisecond)
+			require.NotEmpty(t, r.b.findFilesContaining(testReplicaPath, key))
 			time.Sleep(2 * time.Second)
 		}
 		require.Equal(t, expectedTerm, r.a.findReplica(testCell).Status.Term)
-		require.NotEmpty(t, r.b.findFilesContaining(testReplicaPath, "first-key"))
 
 		r.b.disk.hasFailingJournal.Store(false)
 		for range 2 {
