@@ -3,8 +3,6 @@ package node
 import (
 	"bytes"
 	"log/slog"
-	"path"
-	"strings"
 	"testing"
 	"time"
 
@@ -19,7 +17,10 @@ import (
 	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
 
-const testJournalPath = "/data/journal"
+const (
+	testJournalPath = "/data/journal"
+	testArchivePath = "/data/archive/cell-001.1"
+)
 
 // startUsingJournals writes the records after which the logs of a region without initialSettings use the journal.
 func (r *testRegion) startUsingJournals() {
@@ -157,8 +158,7 @@ func TestFailingJournalsFailNoReplicaAndNoCall(t *testing.T) {
 }
 
 func requireKeyInArchive(t *testing.T, disk vfs.FS, key string) {
-	archivePath := path.Join("/data/archive", path.Base(testReplicaPath))
-	require.NoError(t, replicadir.OpenArchive(disk, archivePath, func(archive replicadir.Archive) error {
+	require.NoError(t, replicadir.OpenArchive(disk, testArchivePath, func(archive replicadir.Archive) error {
 		return archive.Read(nil, func(reader kv.Reader) error {
 			const objectKeyspace = 0x11
 			objects, err := kv.ReadKeyspaces(reader, []byte{objectKeyspace})
@@ -185,7 +185,7 @@ func TestReplicaThatAnOperatorArchivesAfterACrashIsReadWithTheJournal(t *testing
 	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 		r.writeOnlyToAAndB("first-key")
 		r.b.requireOnlyInJournal("first-key")
-		_, err := vfs.Clone(r.b.disk, r.b.disk, testReplicaPath, strings.Replace(testReplicaPath, "replicas", "archive", 1))
+		_, err := vfs.Clone(r.b.disk, r.b.disk, testReplicaPath, testArchivePath)
 		require.NoError(t, err)
 		requireKeyInArchive(t, r.b.disk, "first-key")
 	})

@@ -121,7 +121,8 @@ func (j *Journal) addStream(directory string) *stream {
 	if j == nil || !j.config.IsEnabled() {
 		return nil
 	}
-	added := &stream{journalLink: journalLink{streamID: rand.Uint64() | 1}, name: j.getStreamName(directory), isOpen: true}
+	link := journalLink{streamID: max(1, rand.Uint64())}
+	added := &stream{journalLink: link, name: j.getStreamName(directory), isOpen: true}
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if !j.isLoaded {

@@ -26,7 +26,8 @@ func (m *Machine) delayLogSyncs() vfs.FS {
 	delay := errorfs.RandomLatency(nil, meanLogSyncDuration, m.region.Random.Int64(), 0)
 	return errorfs.Wrap(m.disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		isSync := operation.Kind == errorfs.OpFileSyncData || operation.Kind == errorfs.OpFileSync
-		if path := operation.Path + "/"; isSync && (strings.Contains(path, "/log/") || strings.Contains(path, "/journal/")) {
+		path := operation.Path + "/"
+		if isSync && (strings.Contains(path, "/log/") || strings.Contains(path, "/journal/")) {
 			time.Sleep(time.Duration(m.extraSyncDuration.Load()))
 			return delay.MaybeError(operation)
 		}
