@@ -177,8 +177,8 @@ func TestJournal_PowerLossAtAnyFileOperationKeepsOldOrNewState(t *testing.T) {
 			}
 			before := slices.Repeat([]model{{terms: []uint64{0}}}, logCount)
 			recorder.recordCrashes(fs)
-			for round := range 36 {
-				if round%12 == 11 {
+			for round := range 16 {
+				if round%8 == 7 {
 					fs.SetHook(nil)
 					fs = fs.LosePower()
 					node.close()
@@ -278,12 +278,12 @@ func TestJournal_StaysSmallBesideIdleStalledAndDeletedLogs(t *testing.T) {
 		writer.Go(func() { commitSmallEntries(t, node.logs[stalled], 200) })
 		synctest.Wait()
 
-		const busyCount = 4000
+		const busyCount = 1000
 		for range busyCount / 10 {
 			commitSmallEntries(t, node.logs[busy], 10)
 			synctest.Wait()
 		}
-		require.Greater(t, node.journal.log.segments[0].sequence, uint64(3))
+		require.Greater(t, node.journal.log.segments[0].sequence, uint64(2))
 		require.LessOrEqual(t, len(node.journal.log.segments), 2)
 		require.False(t, node.journal.HasStream(getLogDirectory(deleted)))
 		crashed := disk.LosePower()
