@@ -78,7 +78,8 @@ func (s *session) deliverLocked(c *call, recipient *member) error {
 	message := s.buildMessageLocked(c, sent.isLeader)
 	defer func() { message.Request = nil }()
 	// The node would close the stream.
-	if size := message.SizeVT(); size > callpb.MaxCallSize {
+	size := message.SizeVT()
+	if size > callpb.MaxCallSize {
 		return fmt.Errorf("%w: %d bytes, expected at most %d", transport.ErrMessageTooLarge, size, callpb.MaxCallSize)
 	}
 	if c.mayUseProxy() {
@@ -90,6 +91,9 @@ func (s *session) deliverLocked(c *call, recipient *member) error {
 		message.ChecksTerm = sent.isLeader && s.requestCheckLocked(c)
 		if err := s.sendMessageLocked(recipient, message); err != nil {
 			return err
+		}
+		if c.isMutation {
+			s.countMutationLocked(c, size)
 		}
 	}
 	recipient.load.pendingCost += c.getCost()

@@ -166,9 +166,11 @@ type call struct {
 	// firstCheckRound is a round of termChecks that the session had not sent when the call began.
 	firstCheckRound uint64
 	attempt
-	isQueued    bool
-	queueHandle fairqueue.Handle
-	tableIndex  int
+	// queue is nil unless the call is in session.queued or session.deferred.
+	queue            *callQueue
+	queueHandle      fairqueue.Handle
+	tableIndex       int
+	hasWaitedForLink bool
 
 	finished, expired bool
 	response          *cellindexv1.Response
@@ -227,7 +229,9 @@ func (c *call) cancel() {
 
 func (c *call) isInFlight() bool { return c.id != 0 }
 
-func (c *call) isBackingOff() bool { return !c.isQueued && !c.isInFlight() }
+func (c *call) isQueued() bool { return c.queue != nil }
+
+func (c *call) isBackingOff() bool { return !c.isQueued() && !c.isInFlight() }
 
 func (c *call) canChangeDeadline() bool { return c.commitDeadline != 0 && !c.mayCommit }
 

@@ -27,6 +27,9 @@ type callEntry struct {
 func (t *callTable) len() int { return len(t.entries) }
 
 func (t *callTable) add(c *call) {
+	if len(t.entries) == 0 {
+		t.earliestDueTime = math.MaxInt64 // The time of an ended call would cause a tick at once.
+	}
 	c.tableIndex = len(t.entries)
 	t.entries = append(t.entries, callEntry{c, math.MaxInt64})
 }

@@ -64,6 +64,24 @@ func connectAndWrite(t *testing.T, region *fakeRegion, config Config) (_ *Client
 	return c, account
 }
 
+func TestClient_CallsThatAreAnsweredInTimeCauseNoTick(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account, _ := connectAndCheck(t, region)
+		getLastTickTime := func() time.Duration {
+			s := c.getSession(1)
+			s.lock()
+			defer s.dispatchAndUnlock()
+			return s.timer.lastTickTime
+		}
+		expected := getLastTickTime()
+		for range 10 {
+			time.Sleep(2 * tickInterval)
+			requireGet(t, c, account, 1)
+		}
+		require.Equal(t, expected, getLastTickTime())
+	})
+}
+
 func TestClient_NeedsOneAttemptOnceItKnowsTheSpan(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := connectAndWrite(t, region, Config{})

@@ -38,7 +38,7 @@ func (p *hedgePolicy) hasBudget() bool { return p.debt.Load() < maxHedgeDebt }
 func (s *session) hedgeLocked(c *call) {
 	waitDuration := s.now - c.stateTime
 	c.hedgeTime = s.now + waitDuration
-	if c.isQueued {
+	if c.isQueued() {
 		s.bypassQueueLocked(c)
 		return
 	}

@@ -57,6 +57,7 @@ type leaderRoute struct {
 	state *callpb.ReplicaState
 	// startTime is when the session found the route.
 	startTime time.Duration
+	window    sendWindow
 	// backlogProbeTime is the time of the last probe of checkBacklogLocked.
 	backlogProbeTime   time.Duration
 	awaitsBacklogProbe bool

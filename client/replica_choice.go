@@ -111,7 +111,11 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 
 // isSilentLocked reports whether the node of m owes an answer for so long that a new read would need a hedge.
 func (s *session) isSilentLocked(m *member) bool {
-	return m.stream.SilentDuration() > 2*s.client.hedges.getDelay()
+	delay := m.stream.SilentDuration()
+	if s.search.isLeader(m) {
+		delay = max(delay, s.search.leader.window.getDelay(s.now))
+	}
+	return delay > 2*s.client.hedges.getDelay()
 }
 
 // drawReplicaLocked returns a replica that does not have the read c yet, or nil. The probability of each

@@ -32,6 +32,10 @@ func (s *session) handleReplyLocked(stream *transport.Stream, reply *callpb.Repl
 		s.handleProbeReplyLocked(stream, reply)
 	case reply.Id&checkIDFlag != 0:
 		s.handleCheckAnswerLocked(stream, reply)
+	case reply.Id&markerIDFlag != 0:
+		if route := s.search.leader; route != nil {
+			route.window.recordArrival(reply.Id, s.now)
+		}
 	case reply.Voter != nil:
 		s.handleUncheckedReplyLocked(reply)
 	default:

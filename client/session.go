@@ -11,7 +11,10 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
-type accountFlow = fairqueue.Flow[*call]
+type (
+	callQueue   = fairqueue.Queue[*call]
+	accountFlow = fairqueue.Flow[*call]
+)
 
 // session holds all that the client knows about one cell, and all calls to it.
 // Sessions share no queue, limit or budget.
@@ -26,9 +29,10 @@ type session struct {
 	now time.Duration
 
 	// calls holds every call of the session. One that is neither queued nor in flight is backing off.
-	calls    callTable
-	queued   *fairqueue.Queue[*call]
-	inFlight map[uint64]*call
+	calls callTable
+	// deferred holds the mutations that have left queued while the link was full.
+	queued, deferred *callQueue
+	inFlight         map[uint64]*call
 	// released lists the calls that left the session while the mutex was held.
 	released *call
 
@@ -60,6 +64,7 @@ func newSession(client *Client, cell CellID) *session {
 		client:   client,
 		cell:     cell,
 		queued:   queued,
+		deferred: fairqueue.New[*call](1),
 		inFlight: make(map[uint64]*call),
 		owners:   ownerSearch{cell: cell, triedRoutes: make(map[alternativeRoute]bool)},
 		throttle: throttle{queued: queued, retryBudget: maxRetryBudget, windows: make(map[string]*accountWindow)},
@@ -107,21 +112,28 @@ func (c *Client) deliverReleased(next *call, now time.Duration) {
 }
 
 func (s *session) enqueueLocked(c *call) {
-	c.stateTime, c.hedgeTime, c.isQueued = s.now, 0, true
-	c.queueHandle = s.queued.Push(c.account, c)
-	s.throttle.restoreLimit(c.account, s.now)
+	c.stateTime, c.hedgeTime = s.now, 0
+	s.pushLocked(s.queued, c)
 	if s.search.leader == nil && c.mayUseFollower() {
 		c.hedgeTime = s.now + minHedgeDelay
 		s.scheduleCheckLocked(c)
 	}
 }
 
+func (s *session) pushLocked(queue *callQueue, c *call) {
+	c.queue, c.queueHandle = queue, queue.Push(c.account, c)
+	s.throttle.restoreLimit(c.account, s.now)
+}
+
 // dispatchLocked sends queued calls. Without a leader they stay queued, and only
 // probes go out, so an outage causes no retry traffic.
 func (s *session) dispatchLocked() {
-	for s.search.leader != nil && s.queued.Ready() {
+	for s.search.leader != nil && (s.queued.Ready() || s.resumeDeferredLocked()) {
+		if !s.queued.Ready() {
+			continue // The account of the resumed mutation is at its limit.
+		}
 		c, flow := s.queued.Pop()
-		c.isQueued = false
+		c.queue = nil
 		switch {
 		case c.expiryTime <= s.now:
 			s.queued.Release(flow)
@@ -129,11 +141,18 @@ func (s *session) dispatchLocked() {
 		case s.throttle.hasQueueTimedOut(c, s.now):
 			s.queued.Release(flow)
 			s.failLocked(c, errQueueTimeout)
+		case s.isLinkFullLocked(c):
+			s.queued.Release(flow)
+			c.hasWaitedForLink = true
+			s.pushLocked(s.deferred, c)
+		case s.wouldArriveLateLocked(c):
+			s.queued.Release(flow)
+			s.failLocked(c, errLinkFull)
 		default:
 			s.startAttemptLocked(c, flow, s.chooseReplicaLocked(c))
 		}
 	}
-	if s.search.leader == nil && s.queued.Ready() {
+	if s.search.leader == nil && (s.queued.Ready() || s.deferred.Ready()) {
 		s.search.probeMembers(s.now, s.progress.getWaitDuration(s.now))
 	} else if s.search.leader != nil && s.search.leader.state.Forwarded {
 		s.search.refreshMembers(s.now)
@@ -142,9 +161,9 @@ func (s *session) dispatchLocked() {
 
 // withdrawLocked removes c from the queue or from flight. The caller must finish or forward it.
 func (s *session) withdrawLocked(c *call) {
-	if c.isQueued {
-		c.isQueued = false
-		s.queued.Remove(c.account, c.queueHandle)
+	if c.isQueued() {
+		c.queue.Remove(c.account, c.queueHandle)
+		c.queue = nil
 	} else if c.isInFlight() {
 		c.recordUnknownOutcome()
 		s.endAttemptLocked(c)

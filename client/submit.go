@@ -73,7 +73,7 @@ func (s *session) updateSubmissionModeLocked() {
 		return
 	}
 	// A backlog causes refusals only while the cell serves.
-	mayRefuse := s.queued.Len() > 0 && s.isServingLocked() ||
+	mayRefuse := s.queued.Len()+s.deferred.Len() > 0 && s.isServingLocked() ||
 		s.calls.len()+submissionHeadroom >= getBacklogCallLimit(s.client.config.MaxCallsPerCell)
 	enabled := !mayRefuse && !s.client.closed.Load()
 	if s.submissions.enabled.Load() != enabled {

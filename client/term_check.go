@@ -24,6 +24,8 @@ const (
 	// otherwise up to roundsPerRoundTrip per round trip. A read waits for at most that part of one.
 	freeRoundCount     = 2
 	roundsPerRoundTrip = 6
+	// A check is late after one and a half round trips plus checkJitter, which covers the scheduling of a thread.
+	checkJitter = 500 * time.Microsecond
 )
 
 // termChecks is the part of a session that numbers its rounds of term checks, and holds the replies that await them.
@@ -263,7 +265,7 @@ func (s *session) countPendingChecksLocked(c *call) (count int, lateTime time.Du
 		link := &m.checks
 		if m.stream != nil && link.answeredRound < c.firstCheckRound && c.firstCheckRound <= link.sentRound {
 			count++
-			lateTime = min(lateTime, c.stateTime+min(link.roundTrip*3/2, s.client.hedges.getDelay()))
+			lateTime = min(lateTime, c.stateTime+min(link.roundTrip*3/2+checkJitter, s.client.hedges.getDelay()))
 		}
 	}
 	return count, lateTime

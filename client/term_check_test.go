@@ -125,7 +125,7 @@ func TestTermCheck_SilentVoterDelaysOneReadByTwoRoundTripsAtMost(t *testing.T) {
 		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 			c, account, nodes := connectAndCheck(t, region)
 			nodes[silentIndex].pauseProcess()
-			require.LessOrEqual(t, measureGet(t, c, account, 1), testRoundTrip*5/2)
+			require.LessOrEqual(t, measureGet(t, c, account, 1), testRoundTrip*5/2+checkJitter)
 			for range 20 {
 				require.Equal(t, testRoundTrip, measureGet(t, c, account, 1))
 			}
@@ -137,7 +137,7 @@ func TestTermCheck_LeaderConfirmsReadsWhileNoOtherVoterAnswers(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account, nodes := connectAndCheck(t, region)
 		resumeFirst, resumeSecond := nodes[1].pauseProcess(), nodes[2].pauseProcess()
-		require.LessOrEqual(t, measureGet(t, c, account, 1), 6*testRoundTrip)
+		require.LessOrEqual(t, measureGet(t, c, account, 1), 6*testRoundTrip+checkJitter)
 		region.takeAttempts()
 		for range 20 {
 			require.Equal(t, testRoundTrip, measureGet(t, c, account, 1))

@@ -57,6 +57,9 @@ type accountWindow struct {
 func (s *session) checkLimitsLocked(c *call) *cellindexv1.Error {
 	callLimit := s.getCallLimitLocked()
 	oldest, queuedCount := s.queued.Peek(c.account)
+	if firstDeferred, deferredCount := s.deferred.Peek(c.account); deferredCount > 0 && c.isMutation {
+		oldest, queuedCount = firstDeferred, deferredCount
+	}
 	hasBacklog := queuedCount > 0
 	if hasBacklog {
 		callLimit = getBacklogCallLimit(callLimit)

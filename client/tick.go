@@ -100,7 +100,7 @@ func (s *session) scheduleCheckLocked(c *call) {
 		s.client.stalls.getMinInterval(s.progress.getWaitDuration(s.now)))
 	dueTime := min(c.expiryTime, s.now+interval)
 	// A hedge needs a replica, so it waits for handleRedialEnd while the cell is down.
-	if !c.isQueued || !s.search.isCellDown() {
+	if !c.isQueued() || !s.search.isCellDown() {
 		dueTime = min(dueTime, c.getStateDeadline())
 	}
 	s.calls.setDueTime(c, dueTime)

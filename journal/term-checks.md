@@ -42,7 +42,7 @@ The order of the check and the read does not matter, because both claims concern
 
 | Event | Reaction |
 |---|---|
-| The result has arrived, and the check has taken 1.5 times that voter's usual round trip | The client checks the remaining voters. The read then takes about as long as every read did before |
+| The result has arrived, and the check has taken 1.5 times that voter's usual round trip plus 0.5 ms | The client checks the remaining voters. The read then takes about as long as every read did before |
 | They stay silent for the delay of a hedge, or report another state | The read is repeated, and the leader confirms it |
 | A voter is silent | It gets no further check until it answers. Without enough voters, reads are sent for the leader to confirm |
 | A voter cannot confirm, or is slower than the delay of a hedge | It gets no check for 1 s |

@@ -154,6 +154,9 @@ func (q *Queue[T]) ListFirstMatches(matches func(T) bool) iter.Seq[T] {
 	}
 }
 
+// PeekNext returns the first item of the next ready flow, without regard to SkipTurns. Ready must be true.
+func (q *Queue[T]) PeekNext() T { return q.ready.items[q.ready.head].item }
+
 // Pop makes the first item of the next ready flow active. Ready must be true.
 // The caller must pass the flow to Release when the item is complete.
 func (q *Queue[T]) Pop() (T, *Flow[T]) {

@@ -58,3 +58,9 @@ BucketDeletionKeepsCachedListings:
   original: changesBucketList, findNoOffer, prefetchBucketOnly, evaluateDeleteBucket
   replacement: keepsBucketList, findNoOffer, prefetchBucketOnly, evaluateDeleteBucket
   tests: TestBucketCacheAnswersAsAScanOfTheSameView
+
+MutationsFillASlowLink:
+  package: client
+  original: 'case s.isLinkFullLocked(c):'
+  replacement: 'case false:'
+  tests: TestClient_KeepsItsThroughputAndItsReadsOnASaturatedLink
