@@ -126,3 +126,10 @@ ClockOfARecoveredVoterSuffices:
   original: 'max(voterCount, peerpb.MinVoterCount)/2'
   replacement: 'voterCount/2'
   tests: TestMajorityTimeNeedsAMajorityOfEachHalfAndTwoClocks
+
+VerifyMissesAnIgnoredLock:
+  package: internal/cell/index
+  original: 'if err := checkLocks(key, changes, b.clocks); err != nil {'
+  replacement: 'if err := checkLocks(key, nil, b.clocks); err != nil {'
+  verify: --faults=move
+  violation: object-lock
