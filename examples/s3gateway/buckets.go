@@ -14,15 +14,13 @@ import (
 )
 
 func (g *gateway) CreateBucket(ctx context.Context, input *s3.CreateBucketInput, _ []byte) error {
-	if aws.ToBool(input.ObjectLockEnabledForBucket) {
-		return s3err.GetAPIError(s3err.ErrNotImplemented)
-	}
 	if err := checkElements(getExchange(ctx).Request.Body(), "LocationConstraint"); err != nil {
 		return err
 	}
 	_, err := callIndex(ctx, g.index.CreateBucket, &cellindexv1.CreateBucketRequest{
-		Account: g.getAccount(ctx),
-		Bucket:  *input.Bucket,
+		Account:           g.getAccount(ctx),
+		Bucket:            *input.Bucket,
+		ObjectLockEnabled: aws.ToBool(input.ObjectLockEnabledForBucket),
 	})
 	return convertError(err)
 }

@@ -3,6 +3,7 @@ package main
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"strings"
@@ -68,7 +69,18 @@ func newVerifyingReader(content io.Reader, checksums ...checksum) (_ io.Reader, 
 // newUploadReader adds the checks that versitygw leaves to its backend: all but trailers and the Content-MD5 header.
 func newUploadReader(ctx context.Context, body io.Reader) (io.Reader, error) {
 	formDigest := checksum{utils.HashTypeContentMD5, getFormFields(ctx)["content-md5"]}
-	return newVerifyingReader(body, getChecksum(ctx), formDigest)
+	return newVerifyingReader(requestBody{body}, getChecksum(ctx), formDigest)
+}
+
+// requestBody reports a body that ends before its Content-Length as the client's error.
+type requestBody struct{ io.Reader }
+
+func (b requestBody) Read(buffer []byte) (int, error) {
+	size, err := b.Reader.Read(buffer)
+	if errors.Is(err, io.ErrUnexpectedEOF) {
+		err = s3err.GetAPIError(s3err.ErrIncompleteBody)
+	}
+	return size, err
 }
 
 // verifyCompletion compares the size and the checksums in input with the uploaded parts. A part that is

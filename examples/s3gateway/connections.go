@@ -2,6 +2,8 @@ package main
 
 import (
 	"errors"
+	"fmt"
+	"io"
 	"net"
 	"os"
 	"time"
@@ -47,7 +49,13 @@ type timeoutConn struct {
 	net.Conn
 	// hasReadDeadline is true while versitygw drains a request body, with a deadline of its own.
 	hasReadDeadline bool
+	// isInRequest is true from a read until the next write.
+	isInRequest bool
 }
+
+// errTruncatedRequest has the only text that versitygw answers with 400, and not 500, if fasthttp
+// fails to read a request. That includes the first 8 KiB of its body.
+var errTruncatedRequest = fmt.Errorf("error when reading request headers or body: %w", io.ErrUnexpectedEOF)
 
 func (c *timeoutConn) SetReadDeadline(deadline time.Time) error {
 	c.hasReadDeadline = !deadline.IsZero()
@@ -58,10 +66,15 @@ func (c *timeoutConn) Read(buffer []byte) (int, error) {
 	if !c.hasReadDeadline {
 		_ = c.Conn.SetReadDeadline(time.Now().Add(idleTimeout)) // Read reports a closed connection.
 	}
-	return c.Conn.Read(buffer)
+	size, err := c.Conn.Read(buffer)
+	if c.isInRequest = c.isInRequest || size > 0; c.isInRequest && errors.Is(err, io.EOF) {
+		err = errTruncatedRequest
+	}
+	return size, err
 }
 
 func (c *timeoutConn) Write(data []byte) (size int, _ error) {
+	c.isInRequest = false
 	for progressTime := time.Now(); ; {
 		_ = c.SetWriteDeadline(time.Now().Add(writeRetryInterval)) // Write reports a closed connection.
 		count, err := c.Conn.Write(data[size:])

@@ -2,6 +2,7 @@ package main
 
 import (
 	"maps"
+	"mime"
 	"slices"
 	"strings"
 	"time"
@@ -79,3 +80,12 @@ func parseTaggingHeader(header *string) ([]*cellindexv1.Tag, error) {
 
 // quoteETag keeps the quotes of an ETag that was stored with them.
 func quoteETag(etag string) *string { return new(`"` + utils.TrimQuotes(etag) + `"`) }
+
+// encodeMetadata turns each value that is not printable ASCII into RFC 2047 words, as S3 does.
+func encodeMetadata(metadata map[string]string) map[string]string {
+	encoded := make(map[string]string, len(metadata))
+	for name, value := range metadata {
+		encoded[name] = mime.QEncoding.Encode("UTF-8", value)
+	}
+	return encoded
+}

@@ -188,6 +188,8 @@ func buildCopyRequest(
 		UserMetadata:   source.UserMetadata,
 		Tags:           source.Tags,
 	}
+	request.Retention, request.LegalHold = convertLock(
+		input.ObjectLockMode, input.ObjectLockRetainUntilDate, input.ObjectLockLegalHoldStatus)
 	request.SystemMetadata.StorageClass = string(input.StorageClass)
 	if input.MetadataDirective == types.MetadataDirectiveReplace {
 		headers := contentHeaders{

@@ -46,7 +46,9 @@ func (g *gateway) convertDeletion(
 func (g *gateway) deleteObjects(
 	ctx context.Context, bucket string, objects ...types.ObjectIdentifier,
 ) ([]*cellindexv1.DeleteResult, error) {
-	request := &cellindexv1.DeleteObjectsRequest{Account: g.getAccount(ctx), Bucket: bucket}
+	request := &cellindexv1.DeleteObjectsRequest{
+		Account: g.getAccount(ctx), Bucket: bucket, BypassGovernance: bypassesGovernance(ctx),
+	}
 	for _, object := range objects {
 		converted, err := g.convertDeletion(ctx, bucket, object)
 		if err != nil {

@@ -33,6 +33,8 @@ var s3Errors = map[cellindexv1.Error_Reason]struct {
 	cellindexv1.Error_ROUTING_KEY_COLLISION:       {"BucketAlreadyExists", http.StatusConflict},
 	cellindexv1.Error_BUCKET_NOT_EMPTY:            {"BucketNotEmpty", http.StatusConflict},
 	cellindexv1.Error_PRECONDITION_FAILED:         {"PreconditionFailed", http.StatusPreconditionFailed},
+	cellindexv1.Error_OBJECT_LOCKED:               {"AccessDenied", http.StatusForbidden},
+	cellindexv1.Error_INVALID_BUCKET_STATE:        {"InvalidBucketState", http.StatusConflict},
 	cellindexv1.Error_METHOD_NOT_ALLOWED:          {"MethodNotAllowed", http.StatusMethodNotAllowed},
 }
 

@@ -66,6 +66,10 @@ func (g *gateway) HeadObject(ctx context.Context, input *s3.HeadObjectInput) (*s
 		StorageClass:       output.StorageClass,
 		Metadata:           output.Metadata,
 		TagCount:           output.TagCount,
+
+		ObjectLockMode:            output.ObjectLockMode,
+		ObjectLockRetainUntilDate: output.ObjectLockRetainUntilDate,
+		ObjectLockLegalHoldStatus: output.ObjectLockLegalHoldStatus,
 	}, err
 }
 
@@ -126,8 +130,15 @@ func (s selection) buildHeaders() *s3.GetObjectOutput {
 		CacheControl:       omitZero(system.GetCacheControl()),
 		ExpiresString:      omitZero(system.GetExpires()),
 		StorageClass:       types.StorageClass(system.GetStorageClass()),
-		Metadata:           s.UserMetadata,
+		Metadata:           encodeMetadata(s.UserMetadata),
 		TagCount:           omitZero(int32(len(s.Tags))),
+	}
+	if retention := s.Retention; retention != nil {
+		output.ObjectLockMode = types.ObjectLockMode(retention.Mode.String())
+		output.ObjectLockRetainUntilDate = convertTime(retention.RetainUntilMs)
+	}
+	if s.LegalHold {
+		output.ObjectLockLegalHoldStatus = types.ObjectLockLegalHoldStatusOn
 	}
 	if s.isPartial {
 		output.ContentRange = new(fmt.Sprintf("bytes %d-%d/%d", s.offset, s.offset+s.length-1, s.Size))

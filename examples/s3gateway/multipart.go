@@ -33,7 +33,7 @@ func (g *gateway) CreateMultipartUpload(
 		input.Expires,
 		input.StorageClass,
 	}
-	response, err := callIndex(ctx, g.index.CreateMultipartUpload, &cellindexv1.CreateMultipartUploadRequest{
+	request := &cellindexv1.CreateMultipartUploadRequest{
 		Account:        g.getAccount(ctx),
 		Bucket:         *input.Bucket,
 		Key:            *input.Key,
@@ -41,7 +41,10 @@ func (g *gateway) CreateMultipartUpload(
 		SystemMetadata: headers.convert(),
 		UserMetadata:   addQueryMetadata(ctx, input.Metadata),
 		Tags:           tags,
-	})
+	}
+	request.Retention, request.LegalHold = convertLock(
+		input.ObjectLockMode, input.ObjectLockRetainUntilDate, input.ObjectLockLegalHoldStatus)
+	response, err := callIndex(ctx, g.index.CreateMultipartUpload, request)
 	result := s3response.InitiateMultipartUploadResult{
 		Bucket:   *input.Bucket,
 		Key:      *input.Key,

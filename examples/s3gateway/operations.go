@@ -42,7 +42,8 @@ const (
 	metadataHeaderPrefix = "x-amz-meta-"
 
 	etagConditionHeaders = "if-match if-none-match"
-	attributeHeaders     = "x-amz-meta-* x-amz-tagging x-amz-storage-class x-amz-acl"
+	lockHeaders          = "x-amz-object-lock-mode x-amz-object-lock-retain-until-date x-amz-object-lock-legal-hold"
+	attributeHeaders     = "x-amz-meta-* x-amz-tagging x-amz-storage-class x-amz-acl " + lockHeaders
 	checksumHeaders      = "x-amz-checksum-* x-amz-sdk-checksum-algorithm"
 	chunkingHeaders      = "x-amz-trailer x-amz-decoded-content-length"
 	copyHeaders          = "x-amz-copy-source x-amz-copy-source-if-match x-amz-copy-source-if-none-match " +
@@ -55,7 +56,8 @@ const (
 var (
 	// significantHeaders can change the meaning of a request. Other headers are stored or have no effect.
 	significantHeaders = parseNames("x-amz-* if-* range content-range")
-	// commonHeaders are checked by versitygw, describe the client, or waive a restriction that no bucket has.
+	repeatableHeaders  = parseNames("x-amz-meta-* x-amz-object-attributes")
+	// commonHeaders are checked by versitygw, describe the client, or at most waive a restriction.
 	commonHeaders = parseNames("x-amz-date x-amz-content-sha256 x-amz-security-token x-amz-expected-bucket-owner",
 		"x-amz-user-agent x-amz-api-version x-amz-te x-amz-request-payer x-amz-bypass-governance-retention",
 		responseHeaders)
@@ -65,7 +67,7 @@ var (
 	formFields = parseNames("key bucket policy x-amz-algorithm x-amz-credential x-amz-date x-amz-signature",
 		"x-amz-security-token success_action_redirect success_action_status x-ignore-* acl x-amz-acl tagging",
 		"cache-control content-disposition content-encoding content-language content-type content-md5 expires",
-		"x-amz-meta-* x-amz-storage-class x-amz-checksum-*")
+		"x-amz-meta-* x-amz-storage-class x-amz-checksum-*", lockHeaders)
 
 	readParameters = parseNames("versionId partNumber response-cache-control response-content-disposition",
 		"response-content-encoding response-content-language response-content-type response-expires")
@@ -82,6 +84,8 @@ var operations = []operation{
 		parseNames("prefix continuation-token max-buckets bucket-region"), nil},
 
 	{"PutBucketVersioning", http.MethodPut, bucketResource, parseNames("versioning"), nil, documentHeaders},
+	{"PutObjectLockConfiguration", http.MethodPut, bucketResource, parseNames("object-lock"), nil,
+		parseNames(checksumHeaders, "x-amz-bucket-object-lock-token")},
 	{"CreateBucket", http.MethodPut, bucketResource, nil, nil,
 		parseNames(checksumHeaders, "x-amz-acl x-amz-object-ownership x-amz-bucket-object-lock-enabled")},
 	{"HeadBucket", http.MethodHead, bucketResource, nil, nil, nil},
@@ -104,6 +108,10 @@ var operations = []operation{
 
 	{"HeadObject", http.MethodHead, objectResource, nil, readParameters, readHeaders},
 	{"GetObjectTagging", http.MethodGet, objectResource, parseNames("tagging"), versionParameters, nil},
+	{"GetObjectRetention", http.MethodGet, objectResource, parseNames("retention"), versionParameters, nil},
+	{"GetObjectLegalHold", http.MethodGet, objectResource, parseNames("legal-hold"), versionParameters, nil},
+	{"GetObjectAttributes", http.MethodGet, objectResource, parseNames("attributes"), versionParameters,
+		parseNames("x-amz-object-attributes x-amz-max-parts x-amz-part-number-marker")},
 	{"ListParts", http.MethodGet, objectResource, parseNames("uploadId"),
 		parseNames("max-parts part-number-marker"), nil},
 	{"GetObject", http.MethodGet, objectResource, nil, readParameters, readHeaders},
@@ -117,6 +125,9 @@ var operations = []operation{
 		parseNames(attributeHeaders, "x-amz-checksum-algorithm x-amz-checksum-type x-amz-sdk-checksum-algorithm",
 			"x-amz-metadata-directive")},
 	{"PutObjectTagging", http.MethodPut, objectResource, parseNames("tagging"), versionParameters, documentHeaders},
+	{"PutObjectRetention", http.MethodPut, objectResource, parseNames("retention"), versionParameters, documentHeaders},
+	{"PutObjectLegalHold", http.MethodPut, objectResource, parseNames("legal-hold"), versionParameters,
+		documentHeaders},
 	{"UploadPartCopy", http.MethodPut, objectResource, parseNames("uploadId partNumber", copySourceHeader), nil,
 		parseNames(copyHeaders, "x-amz-copy-source-range")},
 	{"UploadPart", http.MethodPut, objectResource, parseNames("uploadId partNumber"), parseNames(checksumHeaders),

@@ -22,10 +22,17 @@ const s3Namespace = "http://s3.amazonaws.com/doc/2006-03-01/"
 type (
 	documentKey   struct{}
 	conditionsKey struct{}
+	operationKey  struct{}
 )
 
 // getExchange returns the request and response behind the context of a backend method.
 func getExchange(ctx context.Context) *fasthttp.RequestCtx { return ctx.(*fasthttp.RequestCtx) }
+
+// getOperationName returns that of the request's element of operations, or "" if there is none.
+func getOperationName(ctx context.Context) string {
+	name, _ := ctx.Value(operationKey{}).(string)
+	return name
+}
 
 func getHeader(ctx context.Context, name string) string {
 	return string(getExchange(ctx).Request.Header.Peek(name))
@@ -56,10 +63,19 @@ func correctResponse(ctx fiber.Ctx) error {
 	case http.StatusBadRequest:
 		tooManyTags := s3err.GetAPIError(s3err.ErrObjectTaggingLimited)
 		if bytes.Contains(response.Body(), []byte("<Message>"+tooManyTags.Description)) {
-			response.SetBodyRaw(bytes.Replace(response.Body(), []byte(tooManyTags.Code), []byte("InvalidTag"), 1))
+			replaceErrorCode(response, tooManyTags.Code, "InvalidTag")
+		}
+		if getOperationName(ctx.RequestCtx()) == "PutObjectLockConfiguration" {
+			if bytes.Contains(response.Body(), []byte("retention period")) {
+				replaceErrorCode(response, "InvalidArgument", "InvalidRetentionPeriod")
+			}
 		}
 	}
 	return err
+}
+
+func replaceErrorCode(response *fasthttp.Response, code, replacement string) {
+	response.SetBodyRaw(bytes.Replace(response.Body(), []byte("<Code>"+code), []byte("<Code>"+replacement), 1))
 }
 
 // normalizeRequest rewrites a request once, after its signature has been checked.

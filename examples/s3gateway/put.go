@@ -87,6 +87,8 @@ func (g *gateway) PutObject(ctx context.Context, input s3response.PutObjectInput
 		UserMetadata:   addQueryMetadata(ctx, input.Metadata),
 		Tags:           tags,
 	}
+	request.Retention, request.LegalHold = convertLock(
+		input.ObjectLockMode, input.ObjectLockRetainUntilDate, input.ObjectLockLegalHoldStatus)
 	response, err := g.writeObject(ctx, request, content)
 	return s3response.PutObjectOutput{
 		ETag: *quoteETag(request.Etag), VersionID: omitNullVersion(response.GetVersionId()), Size: &request.Size,

@@ -33,6 +33,7 @@ func checkRequest(ctx fiber.Ctx) error {
 	if err != nil {
 		return err
 	}
+	ctx.Locals(operationKey{}, selected.name)
 	if err := selected.checkQuery(request.URI().QueryArgs(), headers); err != nil {
 		return err
 	}
@@ -49,7 +50,7 @@ type headerValues map[string]string
 
 func (h headerValues) addValue(name, value string) error {
 	name = strings.ToLower(name)
-	if _, isRepeated := h[name]; isRepeated && !strings.HasPrefix(name, metadataHeaderPrefix) {
+	if _, isRepeated := h[name]; isRepeated && !repeatableHeaders.containsName(name) {
 		return newInvalidArgument("header %s occurs more than once", name)
 	}
 	if significantHeaders.containsName(name) {

@@ -43,6 +43,7 @@ func serveS3(ctx context.Context, selected options, g *gateway, reportAddress fu
 		s3api.WithMiddleware("/", newKeepAliveLimiter(selected.connectionLimit)),
 		s3api.WithMiddleware("/", correctResponse),
 		s3api.WithMiddleware("/", controllers.WrapMiddleware(checkRequest, nil, nil)),
+		s3api.WithMiddleware("/", g.serveOwnOperation),
 		s3api.WithConcurrencyLimiter(selected.connectionLimit, selected.connectionLimit),
 		s3api.WithOnListenAddrs(func(addresses []net.Addr) { listening <- addresses[0] }))
 	if err != nil {
@@ -72,14 +73,9 @@ func (g *gateway) getAccount(ctx context.Context) string {
 // StoresDotSegmentKeys allows keys such as "a/../b", since keys are never file names.
 func (*gateway) StoresDotSegmentKeys() bool { return true }
 
-// versitygw consults the policy and the lock configuration before object operations.
-
+// GetBucketPolicy is also called before each object operation.
 func (*gateway) GetBucketPolicy(context.Context, string) ([]byte, error) {
 	return nil, s3err.GetAPIError(s3err.ErrNoSuchBucketPolicy)
-}
-
-func (*gateway) GetObjectLockConfiguration(context.Context, string) ([]byte, error) {
-	return nil, s3err.GetAPIError(s3err.ErrObjectLockConfigurationNotFound)
 }
 
 // GetBucketAcl needs no index call: a caller can only name its own account's buckets.
