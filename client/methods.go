@@ -100,6 +100,30 @@ func (c *Client) ListBuckets(ctx context.Context, request *cellindexv1.ListBucke
 	return response.GetListBuckets(), err
 }
 
+// PutBucketConfiguration replaces or removes one named document of a bucket, such as its policy. The index does not interpret it.
+func (c *Client) PutBucketConfiguration(ctx context.Context, request *cellindexv1.PutBucketConfigurationRequest) (*cellindexv1.PutBucketConfigurationResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetPutBucketConfiguration(), err
+}
+
+// GetBucketConfiguration returns one named document of a bucket.
+func (c *Client) GetBucketConfiguration(ctx context.Context, request *cellindexv1.GetBucketConfigurationRequest) (*cellindexv1.GetBucketConfigurationResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetGetBucketConfiguration(), err
+}
+
+// PutFrontEndAttributes replaces the front_end_attributes of one version. GetObject returns them.
+func (c *Client) PutFrontEndAttributes(ctx context.Context, request *cellindexv1.PutFrontEndAttributesRequest) (*cellindexv1.PutFrontEndAttributesResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetPutFrontEndAttributes(), err
+}
+
+// ScanBuckets returns a page of the buckets of all accounts, with their usage.
+func (c *Client) ScanBuckets(ctx context.Context, request *cellindexv1.ScanBucketsRequest) (*cellindexv1.ScanBucketsResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetScanBuckets(), err
+}
+
 // PutObjectLockConfiguration enables Object Lock for good, and sets the default retention. Versioning must be enabled.
 func (c *Client) PutObjectLockConfiguration(ctx context.Context, request *cellindexv1.PutObjectLockConfigurationRequest) (*cellindexv1.PutObjectLockConfigurationResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())

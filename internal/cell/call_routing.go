@@ -27,7 +27,8 @@ func (c *Cell) findOwnedRecord(state *ownership.State, call *Call) *ownership.Re
 	switch record = state.FindOwned(position); {
 	case record == nil:
 		call.result = c.newRedirect(state, position)
-	case call.LacksPartitionSupport && call.Request.GetListBuckets() == nil:
+	case call.LacksPartitionSupport && call.Request.GetListBuckets() == nil &&
+		call.Request.GetScanBuckets() == nil:
 		call.result, record = Result{Error: errPartitionsUnsupported}, nil
 	}
 	return record

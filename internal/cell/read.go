@@ -147,6 +147,8 @@ func (l *Leader) answerRead(
 	switch {
 	case isFetch && mode == foregroundRead:
 		return nil, errNeedsLongScan // It reads the key of every record.
+	case request.GetScanBuckets() != nil && mode == foregroundRead:
+		return nil, errNeedsLongScan
 	case isFetch:
 		return fetchGarbage(view, scope, call)
 	case mode == foregroundRead:

@@ -149,7 +149,9 @@ type BucketConfiguration struct {
 	Revision   uint64            `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
 	Versioning Bucket_Versioning `protobuf:"varint,2,opt,name=versioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"versioning,omitempty"`
 	// No restore or import disables it.
-	ObjectLock    *ObjectLockConfiguration `protobuf:"bytes,3,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
+	ObjectLock *ObjectLockConfiguration `protobuf:"bytes,3,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
+	// Sorted by name.
+	Documents     []*BucketDocument `protobuf:"bytes,4,rep,name=documents,proto3" json:"documents,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -205,6 +207,67 @@ func (x *BucketConfiguration) GetObjectLock() *ObjectLockConfiguration {
 	return nil
 }
 
+func (x *BucketConfiguration) GetDocuments() []*BucketDocument {
+	if x != nil {
+		return x.Documents
+	}
+	return nil
+}
+
+// BucketDocument is a setting that only the front end interprets.
+type BucketDocument struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	// Not empty.
+	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketDocument) Reset() {
+	*x = BucketDocument{}
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketDocument) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketDocument) ProtoMessage() {}
+
+func (x *BucketDocument) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketDocument.ProtoReflect.Descriptor instead.
+func (*BucketDocument) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BucketDocument) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *BucketDocument) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
 // KeyRange holds the object keys from start up to, but not including, end.
 type KeyRange struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -217,7 +280,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -229,7 +292,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -242,7 +305,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *KeyRange) GetStart() string {
@@ -276,7 +339,7 @@ type CreateBucketRequest struct {
 
 func (x *CreateBucketRequest) Reset() {
 	*x = CreateBucketRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -288,7 +351,7 @@ func (x *CreateBucketRequest) String() string {
 func (*CreateBucketRequest) ProtoMessage() {}
 
 func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -301,7 +364,7 @@ func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketRequest.ProtoReflect.Descriptor instead.
 func (*CreateBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *CreateBucketRequest) GetAccount() string {
@@ -362,7 +425,7 @@ type CreateBucketResponse struct {
 
 func (x *CreateBucketResponse) Reset() {
 	*x = CreateBucketResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -374,7 +437,7 @@ func (x *CreateBucketResponse) String() string {
 func (*CreateBucketResponse) ProtoMessage() {}
 
 func (x *CreateBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -387,7 +450,7 @@ func (x *CreateBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketResponse.ProtoReflect.Descriptor instead.
 func (*CreateBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateBucketResponse) GetBucketId() string {
@@ -411,7 +474,7 @@ type DeleteBucketRequest struct {
 
 func (x *DeleteBucketRequest) Reset() {
 	*x = DeleteBucketRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -423,7 +486,7 @@ func (x *DeleteBucketRequest) String() string {
 func (*DeleteBucketRequest) ProtoMessage() {}
 
 func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -436,7 +499,7 @@ func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketRequest.ProtoReflect.Descriptor instead.
 func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *DeleteBucketRequest) GetAccount() string {
@@ -489,7 +552,7 @@ type DeleteBucketResponse struct {
 
 func (x *DeleteBucketResponse) Reset() {
 	*x = DeleteBucketResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -501,7 +564,7 @@ func (x *DeleteBucketResponse) String() string {
 func (*DeleteBucketResponse) ProtoMessage() {}
 
 func (x *DeleteBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -514,7 +577,7 @@ func (x *DeleteBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketResponse.ProtoReflect.Descriptor instead.
 func (*DeleteBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{7}
 }
 
 type GetBucketRequest struct {
@@ -531,7 +594,7 @@ type GetBucketRequest struct {
 
 func (x *GetBucketRequest) Reset() {
 	*x = GetBucketRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -543,7 +606,7 @@ func (x *GetBucketRequest) String() string {
 func (*GetBucketRequest) ProtoMessage() {}
 
 func (x *GetBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -556,7 +619,7 @@ func (x *GetBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketRequest.ProtoReflect.Descriptor instead.
 func (*GetBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *GetBucketRequest) GetAccount() string {
@@ -594,14 +657,16 @@ type GetBucketResponse struct {
 	SpanTime int64 `protobuf:"varint,2,opt,name=span_time,json=spanTime,proto3" json:"span_time,omitempty"`
 	// The history to which span_time belongs. It is 0 until the first recovery, restore or
 	// recreation of the bucket's cell, and each of those replaces it with a random value.
-	HistoryId     uint64 `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	HistoryId uint64 `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,4,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetBucketResponse) Reset() {
 	*x = GetBucketResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -613,7 +678,7 @@ func (x *GetBucketResponse) String() string {
 func (*GetBucketResponse) ProtoMessage() {}
 
 func (x *GetBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -626,7 +691,7 @@ func (x *GetBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketResponse.ProtoReflect.Descriptor instead.
 func (*GetBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetBucketResponse) GetBucket() *Bucket {
@@ -650,6 +715,13 @@ func (x *GetBucketResponse) GetHistoryId() uint64 {
 	return 0
 }
 
+func (x *GetBucketResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
+}
+
 type PutBucketVersioningRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Account        string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -666,7 +738,7 @@ type PutBucketVersioningRequest struct {
 
 func (x *PutBucketVersioningRequest) Reset() {
 	*x = PutBucketVersioningRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +750,7 @@ func (x *PutBucketVersioningRequest) String() string {
 func (*PutBucketVersioningRequest) ProtoMessage() {}
 
 func (x *PutBucketVersioningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +763,7 @@ func (x *PutBucketVersioningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucketVersioningRequest.ProtoReflect.Descriptor instead.
 func (*PutBucketVersioningRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *PutBucketVersioningRequest) GetAccount() string {
@@ -751,7 +823,7 @@ type PutBucketVersioningResponse struct {
 
 func (x *PutBucketVersioningResponse) Reset() {
 	*x = PutBucketVersioningResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +835,7 @@ func (x *PutBucketVersioningResponse) String() string {
 func (*PutBucketVersioningResponse) ProtoMessage() {}
 
 func (x *PutBucketVersioningResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +848,277 @@ func (x *PutBucketVersioningResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucketVersioningResponse.ProtoReflect.Descriptor instead.
 func (*PutBucketVersioningResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{11}
+}
+
+type PutBucketConfigurationRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Account        string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	// 1 to 64 characters of a-z, 0-9, "-", "_" and ".".
+	Name string `protobuf:"bytes,6,opt,name=name,proto3" json:"name,omitempty"`
+	// Empty removes the document. A bucket has at most 16, whose values total at most 256 KiB.
+	Value []byte `protobuf:"bytes,7,opt,name=value,proto3" json:"value,omitempty"`
+	// If set, the call fails with PRECONDITION_FAILED unless the configuration has this revision.
+	IfRevision    *uint64 `protobuf:"varint,8,opt,name=if_revision,json=ifRevision,proto3,oneof" json:"if_revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutBucketConfigurationRequest) Reset() {
+	*x = PutBucketConfigurationRequest{}
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutBucketConfigurationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutBucketConfigurationRequest) ProtoMessage() {}
+
+func (x *PutBucketConfigurationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutBucketConfigurationRequest.ProtoReflect.Descriptor instead.
+func (*PutBucketConfigurationRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *PutBucketConfigurationRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *PutBucketConfigurationRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *PutBucketConfigurationRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *PutBucketConfigurationRequest) GetCommitDeadline() int64 {
+	if x != nil {
+		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *PutBucketConfigurationRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *PutBucketConfigurationRequest) GetBucketId() string {
+	if x != nil {
+		return x.BucketId
+	}
+	return ""
+}
+
+func (x *PutBucketConfigurationRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *PutBucketConfigurationRequest) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
+}
+
+func (x *PutBucketConfigurationRequest) GetIfRevision() uint64 {
+	if x != nil && x.IfRevision != nil {
+		return *x.IfRevision
+	}
+	return 0
+}
+
+type PutBucketConfigurationResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Revision      uint64                 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutBucketConfigurationResponse) Reset() {
+	*x = PutBucketConfigurationResponse{}
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutBucketConfigurationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutBucketConfigurationResponse) ProtoMessage() {}
+
+func (x *PutBucketConfigurationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutBucketConfigurationResponse.ProtoReflect.Descriptor instead.
+func (*PutBucketConfigurationResponse) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{13}
+}
+
+func (x *PutBucketConfigurationResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+type GetBucketConfigurationRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket        string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBucketConfigurationRequest) Reset() {
+	*x = GetBucketConfigurationRequest{}
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[14]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBucketConfigurationRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBucketConfigurationRequest) ProtoMessage() {}
+
+func (x *GetBucketConfigurationRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[14]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBucketConfigurationRequest.ProtoReflect.Descriptor instead.
+func (*GetBucketConfigurationRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{14}
+}
+
+func (x *GetBucketConfigurationRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *GetBucketConfigurationRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *GetBucketConfigurationRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+type GetBucketConfigurationResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Of the whole configuration, and 0 while the bucket has no document. Equal revisions
+	// of one bucket name imply equal documents, also after its deletion or restore.
+	Revision uint64 `protobuf:"varint,1,opt,name=revision,proto3" json:"revision,omitempty"`
+	// Empty if the bucket has no such document.
+	Value         []byte `protobuf:"bytes,2,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetBucketConfigurationResponse) Reset() {
+	*x = GetBucketConfigurationResponse{}
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetBucketConfigurationResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetBucketConfigurationResponse) ProtoMessage() {}
+
+func (x *GetBucketConfigurationResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetBucketConfigurationResponse.ProtoReflect.Descriptor instead.
+func (*GetBucketConfigurationResponse) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *GetBucketConfigurationResponse) GetRevision() uint64 {
+	if x != nil {
+		return x.Revision
+	}
+	return 0
+}
+
+func (x *GetBucketConfigurationResponse) GetValue() []byte {
+	if x != nil {
+		return x.Value
+	}
+	return nil
 }
 
 type GetBucketUsageRequest struct {
@@ -791,7 +1133,7 @@ type GetBucketUsageRequest struct {
 
 func (x *GetBucketUsageRequest) Reset() {
 	*x = GetBucketUsageRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -803,7 +1145,7 @@ func (x *GetBucketUsageRequest) String() string {
 func (*GetBucketUsageRequest) ProtoMessage() {}
 
 func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -816,7 +1158,7 @@ func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetBucketUsageRequest) GetAccount() string {
@@ -866,7 +1208,7 @@ type GetBucketUsageResponse struct {
 
 func (x *GetBucketUsageResponse) Reset() {
 	*x = GetBucketUsageResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -878,7 +1220,7 @@ func (x *GetBucketUsageResponse) String() string {
 func (*GetBucketUsageResponse) ProtoMessage() {}
 
 func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -891,7 +1233,7 @@ func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetBucketUsageResponse) GetObjectCount() int64 {
@@ -991,7 +1333,7 @@ type ListBucketsRequest struct {
 
 func (x *ListBucketsRequest) Reset() {
 	*x = ListBucketsRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1345,7 @@ func (x *ListBucketsRequest) String() string {
 func (*ListBucketsRequest) ProtoMessage() {}
 
 func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1358,7 @@ func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ListBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *ListBucketsRequest) GetAccount() string {
@@ -1085,7 +1427,7 @@ type ListBucketsResponse struct {
 
 func (x *ListBucketsResponse) Reset() {
 	*x = ListBucketsResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1097,7 +1439,7 @@ func (x *ListBucketsResponse) String() string {
 func (*ListBucketsResponse) ProtoMessage() {}
 
 func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1110,7 +1452,7 @@ func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ListBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{14}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListBucketsResponse) GetBuckets() []*Bucket {
@@ -1141,6 +1483,219 @@ func (x *ListBucketsResponse) GetSpan() *Span {
 	return nil
 }
 
+type ScanBucketsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The routing keys to scan; all of them if absent. A caller that scans the
+	// spans of each cell separately is not delayed by an unavailable cell.
+	Span *Span `protobuf:"bytes,1,opt,name=span,proto3" json:"span,omitempty"`
+	// The next_cursor of the previous page, or empty to start a scan.
+	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
+	// 0 selects the default, which is also the maximum: 1,000.
+	MaxBuckets    int32 `protobuf:"varint,3,opt,name=max_buckets,json=maxBuckets,proto3" json:"max_buckets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanBucketsRequest) Reset() {
+	*x = ScanBucketsRequest{}
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanBucketsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanBucketsRequest) ProtoMessage() {}
+
+func (x *ScanBucketsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanBucketsRequest.ProtoReflect.Descriptor instead.
+func (*ScanBucketsRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *ScanBucketsRequest) GetSpan() *Span {
+	if x != nil {
+		return x.Span
+	}
+	return nil
+}
+
+func (x *ScanBucketsRequest) GetCursor() []byte {
+	if x != nil {
+		return x.Cursor
+	}
+	return nil
+}
+
+func (x *ScanBucketsRequest) GetMaxBuckets() int32 {
+	if x != nil {
+		return x.MaxBuckets
+	}
+	return 0
+}
+
+type ScanBucketsResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Buckets of one cell, in no useful order. A page may be empty although the scan is incomplete.
+	Buckets []*ScannedBucket `protobuf:"bytes,1,rep,name=buckets,proto3" json:"buckets,omitempty"`
+	// Empty at the end of the span.
+	NextCursor    []byte `protobuf:"bytes,2,opt,name=next_cursor,json=nextCursor,proto3" json:"next_cursor,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanBucketsResponse) Reset() {
+	*x = ScanBucketsResponse{}
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[21]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanBucketsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanBucketsResponse) ProtoMessage() {}
+
+func (x *ScanBucketsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[21]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanBucketsResponse.ProtoReflect.Descriptor instead.
+func (*ScanBucketsResponse) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{21}
+}
+
+func (x *ScanBucketsResponse) GetBuckets() []*ScannedBucket {
+	if x != nil {
+		return x.Buckets
+	}
+	return nil
+}
+
+func (x *ScanBucketsResponse) GetNextCursor() []byte {
+	if x != nil {
+		return x.NextCursor
+	}
+	return nil
+}
+
+type ScannedBucket struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// These are as in Bucket.
+	Name           string            `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	BucketId       string            `protobuf:"bytes,3,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Versioning     Bucket_Versioning `protobuf:"varint,4,opt,name=versioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"versioning,omitempty"`
+	CreationTimeMs int64             `protobuf:"varint,5,opt,name=creation_time_ms,json=creationTimeMs,proto3" json:"creation_time_ms,omitempty"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,6,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	// Absent for a split bucket, whose usage only GetBucketUsage adds up.
+	Usage         *GetBucketUsageResponse `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScannedBucket) Reset() {
+	*x = ScannedBucket{}
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[22]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScannedBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScannedBucket) ProtoMessage() {}
+
+func (x *ScannedBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[22]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScannedBucket.ProtoReflect.Descriptor instead.
+func (*ScannedBucket) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{22}
+}
+
+func (x *ScannedBucket) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *ScannedBucket) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ScannedBucket) GetBucketId() string {
+	if x != nil {
+		return x.BucketId
+	}
+	return ""
+}
+
+func (x *ScannedBucket) GetVersioning() Bucket_Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return Bucket_UNVERSIONED
+}
+
+func (x *ScannedBucket) GetCreationTimeMs() int64 {
+	if x != nil {
+		return x.CreationTimeMs
+	}
+	return 0
+}
+
+func (x *ScannedBucket) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
+}
+
+func (x *ScannedBucket) GetUsage() *GetBucketUsageResponse {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
 var File_api_cellindex_v1_bucket_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
@@ -1157,14 +1712,18 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"Versioning\x12\x0f\n" +
 	"\vUNVERSIONED\x10\x00\x12\v\n" +
 	"\aENABLED\x10\x01\x12\r\n" +
-	"\tSUSPENDED\x10\x02\"\xba\x01\n" +
+	"\tSUSPENDED\x10\x02\"\xf6\x01\n" +
 	"\x13BucketConfiguration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12?\n" +
 	"\n" +
 	"versioning\x18\x02 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
 	"versioning\x12F\n" +
 	"\vobject_lock\x18\x03 \x01(\v2%.cellindex.v1.ObjectLockConfigurationR\n" +
-	"objectLock\"2\n" +
+	"objectLock\x12:\n" +
+	"\tdocuments\x18\x04 \x03(\v2\x1c.cellindex.v1.BucketDocumentR\tdocuments\":\n" +
+	"\x0eBucketDocument\x12\x12\n" +
+	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"2\n" +
 	"\bKeyRange\x12\x14\n" +
 	"\x05start\x18\x01 \x01(\tR\x05start\x12\x10\n" +
 	"\x03end\x18\x02 \x01(\tR\x03end\"\xfb\x01\n" +
@@ -1194,12 +1753,13 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12$\n" +
 	"\x0eomit_span_time\x18\x03 \x01(\bR\fomitSpanTime\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\"}\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\"\xb4\x01\n" +
 	"\x11GetBucketResponse\x12,\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x14.cellindex.v1.BucketR\x06bucket\x12\x1b\n" +
 	"\tspan_time\x18\x02 \x01(\x03R\bspanTime\x12\x1d\n" +
 	"\n" +
-	"history_id\x18\x03 \x01(\x06R\thistoryId\"\xec\x01\n" +
+	"history_id\x18\x03 \x01(\x06R\thistoryId\x125\n" +
+	"\x16configuration_revision\x18\x04 \x01(\x04R\x15configurationRevision\"\xec\x01\n" +
 	"\x1aPutBucketVersioningRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -1210,7 +1770,30 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x18\n" +
 	"\aenabled\x18\x06 \x01(\bR\aenabled\"\x1d\n" +
-	"\x1bPutBucketVersioningResponse\"n\n" +
+	"\x1bPutBucketVersioningResponse\"\xb5\x02\n" +
+	"\x1dPutBucketConfigurationRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
+	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x12\n" +
+	"\x04name\x18\x06 \x01(\tR\x04name\x12\x14\n" +
+	"\x05value\x18\a \x01(\fR\x05value\x12$\n" +
+	"\vif_revision\x18\b \x01(\x04H\x00R\n" +
+	"ifRevision\x88\x01\x01B\x0e\n" +
+	"\f_if_revision\"<\n" +
+	"\x1ePutBucketConfigurationResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"e\n" +
+	"\x1dGetBucketConfigurationRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\"R\n" +
+	"\x1eGetBucketConfigurationResponse\x12\x1a\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"n\n" +
 	"\x15GetBucketUsageRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12#\n" +
@@ -1243,7 +1826,26 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\abuckets\x18\x01 \x03(\v2\x14.cellindex.v1.BucketR\abuckets\x126\n" +
 	"\x17next_continuation_token\x18\x02 \x01(\tR\x15nextContinuationToken\x12\x18\n" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12&\n" +
-	"\x04span\x18\x04 \x01(\v2\x12.cellindex.v1.SpanR\x04spanB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\x04span\x18\x04 \x01(\v2\x12.cellindex.v1.SpanR\x04span\"u\n" +
+	"\x12ScanBucketsRequest\x12&\n" +
+	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x16\n" +
+	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +
+	"\vmax_buckets\x18\x03 \x01(\x05R\n" +
+	"maxBuckets\"m\n" +
+	"\x13ScanBucketsResponse\x125\n" +
+	"\abuckets\x18\x01 \x03(\v2\x1b.cellindex.v1.ScannedBucketR\abuckets\x12\x1f\n" +
+	"\vnext_cursor\x18\x02 \x01(\fR\n" +
+	"nextCursor\"\xb8\x02\n" +
+	"\rScannedBucket\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
+	"\tbucket_id\x18\x03 \x01(\tR\bbucketId\x12?\n" +
+	"\n" +
+	"versioning\x18\x04 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
+	"versioning\x12(\n" +
+	"\x10creation_time_ms\x18\x05 \x01(\x03R\x0ecreationTimeMs\x125\n" +
+	"\x16configuration_revision\x18\x06 \x01(\x04R\x15configurationRevision\x12:\n" +
+	"\x05usage\x18\a \x01(\v2$.cellindex.v1.GetBucketUsageResponseR\x05usageB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_bucket_proto_rawDescOnce sync.Once
@@ -1258,41 +1860,54 @@ func file_api_cellindex_v1_bucket_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cellindex_v1_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_api_cellindex_v1_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
 var file_api_cellindex_v1_bucket_proto_goTypes = []any{
-	(Bucket_Versioning)(0),              // 0: cellindex.v1.Bucket.Versioning
-	(*Bucket)(nil),                      // 1: cellindex.v1.Bucket
-	(*BucketConfiguration)(nil),         // 2: cellindex.v1.BucketConfiguration
-	(*KeyRange)(nil),                    // 3: cellindex.v1.KeyRange
-	(*CreateBucketRequest)(nil),         // 4: cellindex.v1.CreateBucketRequest
-	(*CreateBucketResponse)(nil),        // 5: cellindex.v1.CreateBucketResponse
-	(*DeleteBucketRequest)(nil),         // 6: cellindex.v1.DeleteBucketRequest
-	(*DeleteBucketResponse)(nil),        // 7: cellindex.v1.DeleteBucketResponse
-	(*GetBucketRequest)(nil),            // 8: cellindex.v1.GetBucketRequest
-	(*GetBucketResponse)(nil),           // 9: cellindex.v1.GetBucketResponse
-	(*PutBucketVersioningRequest)(nil),  // 10: cellindex.v1.PutBucketVersioningRequest
-	(*PutBucketVersioningResponse)(nil), // 11: cellindex.v1.PutBucketVersioningResponse
-	(*GetBucketUsageRequest)(nil),       // 12: cellindex.v1.GetBucketUsageRequest
-	(*GetBucketUsageResponse)(nil),      // 13: cellindex.v1.GetBucketUsageResponse
-	(*ListBucketsRequest)(nil),          // 14: cellindex.v1.ListBucketsRequest
-	(*ListBucketsResponse)(nil),         // 15: cellindex.v1.ListBucketsResponse
-	(*ObjectLockConfiguration)(nil),     // 16: cellindex.v1.ObjectLockConfiguration
-	(*Span)(nil),                        // 17: cellindex.v1.Span
+	(Bucket_Versioning)(0),                 // 0: cellindex.v1.Bucket.Versioning
+	(*Bucket)(nil),                         // 1: cellindex.v1.Bucket
+	(*BucketConfiguration)(nil),            // 2: cellindex.v1.BucketConfiguration
+	(*BucketDocument)(nil),                 // 3: cellindex.v1.BucketDocument
+	(*KeyRange)(nil),                       // 4: cellindex.v1.KeyRange
+	(*CreateBucketRequest)(nil),            // 5: cellindex.v1.CreateBucketRequest
+	(*CreateBucketResponse)(nil),           // 6: cellindex.v1.CreateBucketResponse
+	(*DeleteBucketRequest)(nil),            // 7: cellindex.v1.DeleteBucketRequest
+	(*DeleteBucketResponse)(nil),           // 8: cellindex.v1.DeleteBucketResponse
+	(*GetBucketRequest)(nil),               // 9: cellindex.v1.GetBucketRequest
+	(*GetBucketResponse)(nil),              // 10: cellindex.v1.GetBucketResponse
+	(*PutBucketVersioningRequest)(nil),     // 11: cellindex.v1.PutBucketVersioningRequest
+	(*PutBucketVersioningResponse)(nil),    // 12: cellindex.v1.PutBucketVersioningResponse
+	(*PutBucketConfigurationRequest)(nil),  // 13: cellindex.v1.PutBucketConfigurationRequest
+	(*PutBucketConfigurationResponse)(nil), // 14: cellindex.v1.PutBucketConfigurationResponse
+	(*GetBucketConfigurationRequest)(nil),  // 15: cellindex.v1.GetBucketConfigurationRequest
+	(*GetBucketConfigurationResponse)(nil), // 16: cellindex.v1.GetBucketConfigurationResponse
+	(*GetBucketUsageRequest)(nil),          // 17: cellindex.v1.GetBucketUsageRequest
+	(*GetBucketUsageResponse)(nil),         // 18: cellindex.v1.GetBucketUsageResponse
+	(*ListBucketsRequest)(nil),             // 19: cellindex.v1.ListBucketsRequest
+	(*ListBucketsResponse)(nil),            // 20: cellindex.v1.ListBucketsResponse
+	(*ScanBucketsRequest)(nil),             // 21: cellindex.v1.ScanBucketsRequest
+	(*ScanBucketsResponse)(nil),            // 22: cellindex.v1.ScanBucketsResponse
+	(*ScannedBucket)(nil),                  // 23: cellindex.v1.ScannedBucket
+	(*ObjectLockConfiguration)(nil),        // 24: cellindex.v1.ObjectLockConfiguration
+	(*Span)(nil),                           // 25: cellindex.v1.Span
 }
 var file_api_cellindex_v1_bucket_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Bucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
 	0,  // 1: cellindex.v1.BucketConfiguration.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	16, // 2: cellindex.v1.BucketConfiguration.object_lock:type_name -> cellindex.v1.ObjectLockConfiguration
-	1,  // 3: cellindex.v1.GetBucketResponse.bucket:type_name -> cellindex.v1.Bucket
-	3,  // 4: cellindex.v1.GetBucketUsageResponse.partition:type_name -> cellindex.v1.KeyRange
-	17, // 5: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
-	1,  // 6: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
-	17, // 7: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
-	8,  // [8:8] is the sub-list for method output_type
-	8,  // [8:8] is the sub-list for method input_type
-	8,  // [8:8] is the sub-list for extension type_name
-	8,  // [8:8] is the sub-list for extension extendee
-	0,  // [0:8] is the sub-list for field type_name
+	24, // 2: cellindex.v1.BucketConfiguration.object_lock:type_name -> cellindex.v1.ObjectLockConfiguration
+	3,  // 3: cellindex.v1.BucketConfiguration.documents:type_name -> cellindex.v1.BucketDocument
+	1,  // 4: cellindex.v1.GetBucketResponse.bucket:type_name -> cellindex.v1.Bucket
+	4,  // 5: cellindex.v1.GetBucketUsageResponse.partition:type_name -> cellindex.v1.KeyRange
+	25, // 6: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
+	1,  // 7: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
+	25, // 8: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
+	25, // 9: cellindex.v1.ScanBucketsRequest.span:type_name -> cellindex.v1.Span
+	23, // 10: cellindex.v1.ScanBucketsResponse.buckets:type_name -> cellindex.v1.ScannedBucket
+	0,  // 11: cellindex.v1.ScannedBucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	18, // 12: cellindex.v1.ScannedBucket.usage:type_name -> cellindex.v1.GetBucketUsageResponse
+	13, // [13:13] is the sub-list for method output_type
+	13, // [13:13] is the sub-list for method input_type
+	13, // [13:13] is the sub-list for extension type_name
+	13, // [13:13] is the sub-list for extension extendee
+	0,  // [0:13] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bucket_proto_init() }
@@ -1302,13 +1917,14 @@ func file_api_cellindex_v1_bucket_proto_init() {
 	}
 	file_api_cellindex_v1_object_lock_proto_init()
 	file_api_cellindex_v1_routing_proto_init()
+	file_api_cellindex_v1_bucket_proto_msgTypes[12].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bucket_proto_rawDesc), len(file_api_cellindex_v1_bucket_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   23,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

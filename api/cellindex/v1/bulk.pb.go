@@ -231,61 +231,6 @@ func (x *ObjectVersion) GetLineNumber() int64 {
 	return 0
 }
 
-// ExtendedAttributes holds further attributes of a version or delete marker. The index stores
-// it whole, and keeps it through tagging, relocation, restore, export and import.
-type ExtendedAttributes struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// These are as in Object. An import that has one needs a configuration with Object Lock.
-	Retention     *ObjectRetention `protobuf:"bytes,1,opt,name=retention,proto3" json:"retention,omitempty"`
-	LegalHold     bool             `protobuf:"varint,2,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *ExtendedAttributes) Reset() {
-	*x = ExtendedAttributes{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[1]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *ExtendedAttributes) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*ExtendedAttributes) ProtoMessage() {}
-
-func (x *ExtendedAttributes) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[1]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use ExtendedAttributes.ProtoReflect.Descriptor instead.
-func (*ExtendedAttributes) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{1}
-}
-
-func (x *ExtendedAttributes) GetRetention() *ObjectRetention {
-	if x != nil {
-		return x.Retention
-	}
-	return nil
-}
-
-func (x *ExtendedAttributes) GetLegalHold() bool {
-	if x != nil {
-		return x.LegalHold
-	}
-	return false
-}
-
 type ExportBucketRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -297,7 +242,7 @@ type ExportBucketRequest struct {
 
 func (x *ExportBucketRequest) Reset() {
 	*x = ExportBucketRequest{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[1]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -309,7 +254,7 @@ func (x *ExportBucketRequest) String() string {
 func (*ExportBucketRequest) ProtoMessage() {}
 
 func (x *ExportBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[1]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -322,7 +267,7 @@ func (x *ExportBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportBucketRequest.ProtoReflect.Descriptor instead.
 func (*ExportBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{1}
 }
 
 func (x *ExportBucketRequest) GetAccount() string {
@@ -360,7 +305,7 @@ type ExportBucketResponse struct {
 
 func (x *ExportBucketResponse) Reset() {
 	*x = ExportBucketResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -372,7 +317,7 @@ func (x *ExportBucketResponse) String() string {
 func (*ExportBucketResponse) ProtoMessage() {}
 
 func (x *ExportBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -385,7 +330,7 @@ func (x *ExportBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportBucketResponse.ProtoReflect.Descriptor instead.
 func (*ExportBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *ExportBucketResponse) GetVersions() []*ObjectVersion {
@@ -445,7 +390,7 @@ type ImportSegment struct {
 
 func (x *ImportSegment) Reset() {
 	*x = ImportSegment{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -457,7 +402,7 @@ func (x *ImportSegment) String() string {
 func (*ImportSegment) ProtoMessage() {}
 
 func (x *ImportSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -470,7 +415,7 @@ func (x *ImportSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSegment.ProtoReflect.Descriptor instead.
 func (*ImportSegment) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ImportSegment) GetAccount() string {
@@ -573,7 +518,7 @@ type ImportOptions struct {
 
 func (x *ImportOptions) Reset() {
 	*x = ImportOptions{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -585,7 +530,7 @@ func (x *ImportOptions) String() string {
 func (*ImportOptions) ProtoMessage() {}
 
 func (x *ImportOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -598,7 +543,7 @@ func (x *ImportOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOptions.ProtoReflect.Descriptor instead.
 func (*ImportOptions) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ImportOptions) GetConfirmedVersionCount() int64 {
@@ -646,7 +591,7 @@ type ImportBatchResponse struct {
 
 func (x *ImportBatchResponse) Reset() {
 	*x = ImportBatchResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -658,7 +603,7 @@ func (x *ImportBatchResponse) String() string {
 func (*ImportBatchResponse) ProtoMessage() {}
 
 func (x *ImportBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -671,7 +616,7 @@ func (x *ImportBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBatchResponse.ProtoReflect.Descriptor instead.
 func (*ImportBatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ImportBatchResponse) GetResults() []*ImportResult {
@@ -698,7 +643,7 @@ type ImportResult struct {
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -710,7 +655,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -723,7 +668,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ImportResult) GetAccount() string {
@@ -781,7 +726,7 @@ type CancelImportRequest struct {
 
 func (x *CancelImportRequest) Reset() {
 	*x = CancelImportRequest{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -793,7 +738,7 @@ func (x *CancelImportRequest) String() string {
 func (*CancelImportRequest) ProtoMessage() {}
 
 func (x *CancelImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -806,7 +751,7 @@ func (x *CancelImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelImportRequest.ProtoReflect.Descriptor instead.
 func (*CancelImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CancelImportRequest) GetAccount() string {
@@ -847,7 +792,7 @@ type CancelImportResponse struct {
 
 func (x *CancelImportResponse) Reset() {
 	*x = CancelImportResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -859,7 +804,7 @@ func (x *CancelImportResponse) String() string {
 func (*CancelImportResponse) ProtoMessage() {}
 
 func (x *CancelImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -872,7 +817,7 @@ func (x *CancelImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelImportResponse.ProtoReflect.Descriptor instead.
 func (*CancelImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CancelImportResponse) GetCanceled() bool {
@@ -886,7 +831,7 @@ var File_api_cellindex_v1_bulk_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/cellindex/v1/bulk.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\"\x86\b\n" +
+	"\x1bapi/cellindex/v1/bulk.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\x1a\x1dapi/cellindex/v1/object.proto\"\x86\b\n" +
 	"\rObjectVersion\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -916,11 +861,7 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
 	"_is_latestB\x17\n" +
-	"\x15_bucket_version_count\"p\n" +
-	"\x12ExtendedAttributes\x12;\n" +
-	"\tretention\x18\x01 \x01(\v2\x1d.cellindex.v1.ObjectRetentionR\tretention\x12\x1d\n" +
-	"\n" +
-	"legal_hold\x18\x02 \x01(\bR\tlegalHold\"[\n" +
+	"\x15_bucket_version_count\"[\n" +
 	"\x13ExportBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
@@ -988,56 +929,54 @@ func file_api_cellindex_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_bulk_proto_rawDescData
 }
 
-var file_api_cellindex_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
+var file_api_cellindex_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
 var file_api_cellindex_v1_bulk_proto_goTypes = []any{
 	(*ObjectVersion)(nil),        // 0: cellindex.v1.ObjectVersion
-	(*ExtendedAttributes)(nil),   // 1: cellindex.v1.ExtendedAttributes
-	(*ExportBucketRequest)(nil),  // 2: cellindex.v1.ExportBucketRequest
-	(*ExportBucketResponse)(nil), // 3: cellindex.v1.ExportBucketResponse
-	(*ImportSegment)(nil),        // 4: cellindex.v1.ImportSegment
-	(*ImportOptions)(nil),        // 5: cellindex.v1.ImportOptions
-	(*ImportBatchResponse)(nil),  // 6: cellindex.v1.ImportBatchResponse
-	(*ImportResult)(nil),         // 7: cellindex.v1.ImportResult
-	(*CancelImportRequest)(nil),  // 8: cellindex.v1.CancelImportRequest
-	(*CancelImportResponse)(nil), // 9: cellindex.v1.CancelImportResponse
-	nil,                          // 10: cellindex.v1.ObjectVersion.UserMetadataEntry
-	(*SystemMetadata)(nil),       // 11: cellindex.v1.SystemMetadata
-	(*Tag)(nil),                  // 12: cellindex.v1.Tag
-	(*Part)(nil),                 // 13: cellindex.v1.Part
+	(*ExportBucketRequest)(nil),  // 1: cellindex.v1.ExportBucketRequest
+	(*ExportBucketResponse)(nil), // 2: cellindex.v1.ExportBucketResponse
+	(*ImportSegment)(nil),        // 3: cellindex.v1.ImportSegment
+	(*ImportOptions)(nil),        // 4: cellindex.v1.ImportOptions
+	(*ImportBatchResponse)(nil),  // 5: cellindex.v1.ImportBatchResponse
+	(*ImportResult)(nil),         // 6: cellindex.v1.ImportResult
+	(*CancelImportRequest)(nil),  // 7: cellindex.v1.CancelImportRequest
+	(*CancelImportResponse)(nil), // 8: cellindex.v1.CancelImportResponse
+	nil,                          // 9: cellindex.v1.ObjectVersion.UserMetadataEntry
+	(*SystemMetadata)(nil),       // 10: cellindex.v1.SystemMetadata
+	(*Tag)(nil),                  // 11: cellindex.v1.Tag
+	(*Part)(nil),                 // 12: cellindex.v1.Part
+	(*ExtendedAttributes)(nil),   // 13: cellindex.v1.ExtendedAttributes
 	(Bucket_Versioning)(0),       // 14: cellindex.v1.Bucket.Versioning
 	(*BucketConfiguration)(nil),  // 15: cellindex.v1.BucketConfiguration
-	(*ObjectRetention)(nil),      // 16: cellindex.v1.ObjectRetention
-	(*Error)(nil),                // 17: cellindex.v1.Error
+	(*Error)(nil),                // 16: cellindex.v1.Error
 }
 var file_api_cellindex_v1_bulk_proto_depIdxs = []int32{
-	11, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	10, // 1: cellindex.v1.ObjectVersion.user_metadata:type_name -> cellindex.v1.ObjectVersion.UserMetadataEntry
-	12, // 2: cellindex.v1.ObjectVersion.tags:type_name -> cellindex.v1.Tag
-	13, // 3: cellindex.v1.ObjectVersion.parts:type_name -> cellindex.v1.Part
-	1,  // 4: cellindex.v1.ObjectVersion.extended_attributes:type_name -> cellindex.v1.ExtendedAttributes
+	10, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
+	9,  // 1: cellindex.v1.ObjectVersion.user_metadata:type_name -> cellindex.v1.ObjectVersion.UserMetadataEntry
+	11, // 2: cellindex.v1.ObjectVersion.tags:type_name -> cellindex.v1.Tag
+	12, // 3: cellindex.v1.ObjectVersion.parts:type_name -> cellindex.v1.Part
+	13, // 4: cellindex.v1.ObjectVersion.extended_attributes:type_name -> cellindex.v1.ExtendedAttributes
 	14, // 5: cellindex.v1.ObjectVersion.bucket_versioning:type_name -> cellindex.v1.Bucket.Versioning
 	15, // 6: cellindex.v1.ObjectVersion.bucket_configuration:type_name -> cellindex.v1.BucketConfiguration
-	16, // 7: cellindex.v1.ExtendedAttributes.retention:type_name -> cellindex.v1.ObjectRetention
-	0,  // 8: cellindex.v1.ExportBucketResponse.versions:type_name -> cellindex.v1.ObjectVersion
-	14, // 9: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	15, // 10: cellindex.v1.ExportBucketResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
-	14, // 11: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	0,  // 12: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
-	5,  // 13: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
-	15, // 14: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
-	7,  // 15: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
-	17, // 16: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
-	2,  // 17: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
-	4,  // 18: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
-	8,  // 19: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
-	3,  // 20: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
-	6,  // 21: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
-	9,  // 22: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	0,  // 7: cellindex.v1.ExportBucketResponse.versions:type_name -> cellindex.v1.ObjectVersion
+	14, // 8: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	15, // 9: cellindex.v1.ExportBucketResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
+	14, // 10: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	0,  // 11: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
+	4,  // 12: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
+	15, // 13: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
+	6,  // 14: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
+	16, // 15: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
+	1,  // 16: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
+	3,  // 17: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
+	7,  // 18: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
+	2,  // 19: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
+	5,  // 20: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
+	8,  // 21: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
+	19, // [19:22] is the sub-list for method output_type
+	16, // [16:19] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bulk_proto_init() }
@@ -1048,16 +987,15 @@ func file_api_cellindex_v1_bulk_proto_init() {
 	file_api_cellindex_v1_bucket_proto_init()
 	file_api_cellindex_v1_error_proto_init()
 	file_api_cellindex_v1_object_proto_init()
-	file_api_cellindex_v1_object_lock_proto_init()
 	file_api_cellindex_v1_bulk_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_cellindex_v1_bulk_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_cellindex_v1_bulk_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bulk_proto_rawDesc), len(file_api_cellindex_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   11,
+			NumMessages:   10,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -3,7 +3,7 @@
 package cellindexv1
 
 // MethodCount is the number of methods of the IndexService.
-const MethodCount = 28
+const MethodCount = 32
 
 // MethodIndex returns the index of r's method in IndexService_ServiceDesc.Methods, or -1 if r has no body.
 func (r *Request) MethodIndex() int {
@@ -38,32 +38,40 @@ func (r *Request) MethodIndex() int {
 		return 13
 	case *Request_ListBuckets:
 		return 14
-	case *Request_PutObjectLockConfiguration:
+	case *Request_PutBucketConfiguration:
 		return 15
-	case *Request_GetObjectLockConfiguration:
+	case *Request_GetBucketConfiguration:
 		return 16
-	case *Request_PutObjectRetention:
+	case *Request_PutFrontEndAttributes:
 		return 17
-	case *Request_PutObjectLegalHold:
+	case *Request_ScanBuckets:
 		return 18
-	case *Request_CreateMultipartUpload:
+	case *Request_PutObjectLockConfiguration:
 		return 19
-	case *Request_UploadPart:
+	case *Request_GetObjectLockConfiguration:
 		return 20
-	case *Request_CompleteMultipartUpload:
+	case *Request_PutObjectRetention:
 		return 21
-	case *Request_AbortMultipartUpload:
+	case *Request_PutObjectLegalHold:
 		return 22
-	case *Request_ListParts:
+	case *Request_CreateMultipartUpload:
 		return 23
-	case *Request_ListMultipartUploads:
+	case *Request_UploadPart:
 		return 24
-	case *Request_FetchGarbage:
+	case *Request_CompleteMultipartUpload:
 		return 25
-	case *Request_AcknowledgeGarbage:
+	case *Request_AbortMultipartUpload:
 		return 26
-	case *Request_ResolveLocation:
+	case *Request_ListParts:
 		return 27
+	case *Request_ListMultipartUploads:
+		return 28
+	case *Request_FetchGarbage:
+		return 29
+	case *Request_AcknowledgeGarbage:
+		return 30
+	case *Request_ResolveLocation:
+		return 31
 	}
 	return -1
 }
@@ -101,6 +109,14 @@ func (r *Request) Message() RequestBody {
 		return body.GetBucketUsage
 	case *Request_ListBuckets:
 		return body.ListBuckets
+	case *Request_PutBucketConfiguration:
+		return body.PutBucketConfiguration
+	case *Request_GetBucketConfiguration:
+		return body.GetBucketConfiguration
+	case *Request_PutFrontEndAttributes:
+		return body.PutFrontEndAttributes
+	case *Request_ScanBuckets:
+		return body.ScanBuckets
 	case *Request_PutObjectLockConfiguration:
 		return body.PutObjectLockConfiguration
 	case *Request_GetObjectLockConfiguration:
@@ -164,6 +180,12 @@ func (r *Request) Account() string {
 		return body.GetBucketUsage.GetAccount()
 	case *Request_ListBuckets:
 		return body.ListBuckets.GetAccount()
+	case *Request_PutBucketConfiguration:
+		return body.PutBucketConfiguration.GetAccount()
+	case *Request_GetBucketConfiguration:
+		return body.GetBucketConfiguration.GetAccount()
+	case *Request_PutFrontEndAttributes:
+		return body.PutFrontEndAttributes.GetAccount()
 	case *Request_PutObjectLockConfiguration:
 		return body.PutObjectLockConfiguration.GetAccount()
 	case *Request_GetObjectLockConfiguration:
@@ -221,6 +243,12 @@ func (r *Request) Bucket() string {
 		return body.PutBucketVersioning.GetBucket()
 	case *Request_GetBucketUsage:
 		return body.GetBucketUsage.GetBucket()
+	case *Request_PutBucketConfiguration:
+		return body.PutBucketConfiguration.GetBucket()
+	case *Request_GetBucketConfiguration:
+		return body.GetBucketConfiguration.GetBucket()
+	case *Request_PutFrontEndAttributes:
+		return body.PutFrontEndAttributes.GetBucket()
 	case *Request_PutObjectLockConfiguration:
 		return body.PutObjectLockConfiguration.GetBucket()
 	case *Request_GetObjectLockConfiguration:
@@ -253,6 +281,8 @@ func (r *Request) StartKey() (key [routingKeySize]byte, spanScoped bool) {
 	switch body := r.GetBody().(type) {
 	case *Request_ListBuckets:
 		return body.ListBuckets.getStartKey(), true
+	case *Request_ScanBuckets:
+		return body.ScanBuckets.getStartKey(), true
 	case *Request_FetchGarbage:
 		return body.FetchGarbage.getStartKey(), true
 	case *Request_AcknowledgeGarbage:
@@ -279,6 +309,10 @@ func (r *Request) IsMutation() bool {
 	case *Request_DeleteBucket:
 		return true
 	case *Request_PutBucketVersioning:
+		return true
+	case *Request_PutBucketConfiguration:
+		return true
+	case *Request_PutFrontEndAttributes:
 		return true
 	case *Request_PutObjectLockConfiguration:
 		return true
@@ -319,6 +353,10 @@ func (r *Request) BucketID() string {
 		return body.DeleteBucket.GetBucketId()
 	case *Request_PutBucketVersioning:
 		return body.PutBucketVersioning.GetBucketId()
+	case *Request_PutBucketConfiguration:
+		return body.PutBucketConfiguration.GetBucketId()
+	case *Request_PutFrontEndAttributes:
+		return body.PutFrontEndAttributes.GetBucketId()
 	case *Request_PutObjectLockConfiguration:
 		return body.PutObjectLockConfiguration.GetBucketId()
 	case *Request_PutObjectRetention:
@@ -362,6 +400,12 @@ func (r *Request) getMutationFields() mutationFields {
 		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
 	case *Request_PutBucketVersioning:
 		m := body.PutBucketVersioning
+		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
+	case *Request_PutBucketConfiguration:
+		m := body.PutBucketConfiguration
+		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
+	case *Request_PutFrontEndAttributes:
+		m := body.PutFrontEndAttributes
 		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
 	case *Request_PutObjectLockConfiguration:
 		m := body.PutObjectLockConfiguration
@@ -512,6 +556,42 @@ func (m *ListBucketsRequest) Envelope() *Request { return &Request{Body: &Reques
 
 // Envelope returns a Response that refers to m.
 func (m *ListBucketsResponse) Envelope() *Response { return &Response{Body: &Response_ListBuckets{m}} }
+
+// Envelope implements RequestBody.
+func (m *PutBucketConfigurationRequest) Envelope() *Request {
+	return &Request{Body: &Request_PutBucketConfiguration{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *PutBucketConfigurationResponse) Envelope() *Response {
+	return &Response{Body: &Response_PutBucketConfiguration{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *GetBucketConfigurationRequest) Envelope() *Request {
+	return &Request{Body: &Request_GetBucketConfiguration{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *GetBucketConfigurationResponse) Envelope() *Response {
+	return &Response{Body: &Response_GetBucketConfiguration{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *PutFrontEndAttributesRequest) Envelope() *Request {
+	return &Request{Body: &Request_PutFrontEndAttributes{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *PutFrontEndAttributesResponse) Envelope() *Response {
+	return &Response{Body: &Response_PutFrontEndAttributes{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *ScanBucketsRequest) Envelope() *Request { return &Request{Body: &Request_ScanBuckets{m}} }
+
+// Envelope returns a Response that refers to m.
+func (m *ScanBucketsResponse) Envelope() *Response { return &Response{Body: &Response_ScanBuckets{m}} }
 
 // Envelope implements RequestBody.
 func (m *PutObjectLockConfigurationRequest) Envelope() *Request {

@@ -54,6 +54,10 @@ type Request struct {
 	//	*Request_GetObjectLockConfiguration
 	//	*Request_PutObjectRetention
 	//	*Request_PutObjectLegalHold
+	//	*Request_PutBucketConfiguration
+	//	*Request_GetBucketConfiguration
+	//	*Request_PutFrontEndAttributes
+	//	*Request_ScanBuckets
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -348,6 +352,42 @@ func (x *Request) GetPutObjectLegalHold() *PutObjectLegalHoldRequest {
 	return nil
 }
 
+func (x *Request) GetPutBucketConfiguration() *PutBucketConfigurationRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_PutBucketConfiguration); ok {
+			return x.PutBucketConfiguration
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetBucketConfiguration() *GetBucketConfigurationRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetBucketConfiguration); ok {
+			return x.GetBucketConfiguration
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetPutFrontEndAttributes() *PutFrontEndAttributesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_PutFrontEndAttributes); ok {
+			return x.PutFrontEndAttributes
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetScanBuckets() *ScanBucketsRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ScanBuckets); ok {
+			return x.ScanBuckets
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -464,6 +504,22 @@ type Request_PutObjectLegalHold struct {
 	PutObjectLegalHold *PutObjectLegalHoldRequest `protobuf:"bytes,28,opt,name=put_object_legal_hold,json=putObjectLegalHold,proto3,oneof"`
 }
 
+type Request_PutBucketConfiguration struct {
+	PutBucketConfiguration *PutBucketConfigurationRequest `protobuf:"bytes,29,opt,name=put_bucket_configuration,json=putBucketConfiguration,proto3,oneof"`
+}
+
+type Request_GetBucketConfiguration struct {
+	GetBucketConfiguration *GetBucketConfigurationRequest `protobuf:"bytes,30,opt,name=get_bucket_configuration,json=getBucketConfiguration,proto3,oneof"`
+}
+
+type Request_PutFrontEndAttributes struct {
+	PutFrontEndAttributes *PutFrontEndAttributesRequest `protobuf:"bytes,31,opt,name=put_front_end_attributes,json=putFrontEndAttributes,proto3,oneof"`
+}
+
+type Request_ScanBuckets struct {
+	ScanBuckets *ScanBucketsRequest `protobuf:"bytes,32,opt,name=scan_buckets,json=scanBuckets,proto3,oneof"`
+}
+
 func (*Request_GetObject) isRequest_Body() {}
 
 func (*Request_PutObject) isRequest_Body() {}
@@ -520,6 +576,14 @@ func (*Request_PutObjectRetention) isRequest_Body() {}
 
 func (*Request_PutObjectLegalHold) isRequest_Body() {}
 
+func (*Request_PutBucketConfiguration) isRequest_Body() {}
+
+func (*Request_GetBucketConfiguration) isRequest_Body() {}
+
+func (*Request_PutFrontEndAttributes) isRequest_Body() {}
+
+func (*Request_ScanBuckets) isRequest_Body() {}
+
 // Response holds the response of any IndexService method.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -553,6 +617,10 @@ type Response struct {
 	//	*Response_GetObjectLockConfiguration
 	//	*Response_PutObjectRetention
 	//	*Response_PutObjectLegalHold
+	//	*Response_PutBucketConfiguration
+	//	*Response_GetBucketConfiguration
+	//	*Response_PutFrontEndAttributes
+	//	*Response_ScanBuckets
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -847,6 +915,42 @@ func (x *Response) GetPutObjectLegalHold() *PutObjectLegalHoldResponse {
 	return nil
 }
 
+func (x *Response) GetPutBucketConfiguration() *PutBucketConfigurationResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_PutBucketConfiguration); ok {
+			return x.PutBucketConfiguration
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetGetBucketConfiguration() *GetBucketConfigurationResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_GetBucketConfiguration); ok {
+			return x.GetBucketConfiguration
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetPutFrontEndAttributes() *PutFrontEndAttributesResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_PutFrontEndAttributes); ok {
+			return x.PutFrontEndAttributes
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetScanBuckets() *ScanBucketsResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_ScanBuckets); ok {
+			return x.ScanBuckets
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -963,6 +1067,22 @@ type Response_PutObjectLegalHold struct {
 	PutObjectLegalHold *PutObjectLegalHoldResponse `protobuf:"bytes,28,opt,name=put_object_legal_hold,json=putObjectLegalHold,proto3,oneof"`
 }
 
+type Response_PutBucketConfiguration struct {
+	PutBucketConfiguration *PutBucketConfigurationResponse `protobuf:"bytes,29,opt,name=put_bucket_configuration,json=putBucketConfiguration,proto3,oneof"`
+}
+
+type Response_GetBucketConfiguration struct {
+	GetBucketConfiguration *GetBucketConfigurationResponse `protobuf:"bytes,30,opt,name=get_bucket_configuration,json=getBucketConfiguration,proto3,oneof"`
+}
+
+type Response_PutFrontEndAttributes struct {
+	PutFrontEndAttributes *PutFrontEndAttributesResponse `protobuf:"bytes,31,opt,name=put_front_end_attributes,json=putFrontEndAttributes,proto3,oneof"`
+}
+
+type Response_ScanBuckets struct {
+	ScanBuckets *ScanBucketsResponse `protobuf:"bytes,32,opt,name=scan_buckets,json=scanBuckets,proto3,oneof"`
+}
+
 func (*Response_GetObject) isResponse_Body() {}
 
 func (*Response_PutObject) isResponse_Body() {}
@@ -1019,11 +1139,19 @@ func (*Response_PutObjectRetention) isResponse_Body() {}
 
 func (*Response_PutObjectLegalHold) isResponse_Body() {}
 
+func (*Response_PutBucketConfiguration) isResponse_Body() {}
+
+func (*Response_GetBucketConfiguration) isResponse_Body() {}
+
+func (*Response_PutFrontEndAttributes) isResponse_Body() {}
+
+func (*Response_ScanBuckets) isResponse_Body() {}
+
 var File_api_cellindex_v1_index_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/index.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/garbage.proto\x1a api/cellindex/v1/multipart.proto\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\"\xe9\x12\n" +
+	"\x1capi/cellindex/v1/index.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/garbage.proto\x1a api/cellindex/v1/multipart.proto\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\"\xe9\x15\n" +
 	"\aRequest\x12?\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x1e.cellindex.v1.GetObjectRequestH\x00R\tgetObject\x12?\n" +
@@ -1058,8 +1186,12 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\x1dput_object_lock_configuration\x18\x19 \x01(\v2/.cellindex.v1.PutObjectLockConfigurationRequestH\x00R\x1aputObjectLockConfiguration\x12t\n" +
 	"\x1dget_object_lock_configuration\x18\x1a \x01(\v2/.cellindex.v1.GetObjectLockConfigurationRequestH\x00R\x1agetObjectLockConfiguration\x12[\n" +
 	"\x14put_object_retention\x18\x1b \x01(\v2'.cellindex.v1.PutObjectRetentionRequestH\x00R\x12putObjectRetention\x12\\\n" +
-	"\x15put_object_legal_hold\x18\x1c \x01(\v2'.cellindex.v1.PutObjectLegalHoldRequestH\x00R\x12putObjectLegalHoldB\x06\n" +
-	"\x04body\"\x86\x13\n" +
+	"\x15put_object_legal_hold\x18\x1c \x01(\v2'.cellindex.v1.PutObjectLegalHoldRequestH\x00R\x12putObjectLegalHold\x12g\n" +
+	"\x18put_bucket_configuration\x18\x1d \x01(\v2+.cellindex.v1.PutBucketConfigurationRequestH\x00R\x16putBucketConfiguration\x12g\n" +
+	"\x18get_bucket_configuration\x18\x1e \x01(\v2+.cellindex.v1.GetBucketConfigurationRequestH\x00R\x16getBucketConfiguration\x12e\n" +
+	"\x18put_front_end_attributes\x18\x1f \x01(\v2*.cellindex.v1.PutFrontEndAttributesRequestH\x00R\x15putFrontEndAttributes\x12E\n" +
+	"\fscan_buckets\x18  \x01(\v2 .cellindex.v1.ScanBucketsRequestH\x00R\vscanBucketsB\x06\n" +
+	"\x04body\"\x8a\x16\n" +
 	"\bResponse\x12@\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x1f.cellindex.v1.GetObjectResponseH\x00R\tgetObject\x12@\n" +
@@ -1094,8 +1226,12 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\x1dput_object_lock_configuration\x18\x19 \x01(\v20.cellindex.v1.PutObjectLockConfigurationResponseH\x00R\x1aputObjectLockConfiguration\x12u\n" +
 	"\x1dget_object_lock_configuration\x18\x1a \x01(\v20.cellindex.v1.GetObjectLockConfigurationResponseH\x00R\x1agetObjectLockConfiguration\x12\\\n" +
 	"\x14put_object_retention\x18\x1b \x01(\v2(.cellindex.v1.PutObjectRetentionResponseH\x00R\x12putObjectRetention\x12]\n" +
-	"\x15put_object_legal_hold\x18\x1c \x01(\v2(.cellindex.v1.PutObjectLegalHoldResponseH\x00R\x12putObjectLegalHoldB\x06\n" +
-	"\x04body2\xc1\x15\n" +
+	"\x15put_object_legal_hold\x18\x1c \x01(\v2(.cellindex.v1.PutObjectLegalHoldResponseH\x00R\x12putObjectLegalHold\x12h\n" +
+	"\x18put_bucket_configuration\x18\x1d \x01(\v2,.cellindex.v1.PutBucketConfigurationResponseH\x00R\x16putBucketConfiguration\x12h\n" +
+	"\x18get_bucket_configuration\x18\x1e \x01(\v2,.cellindex.v1.GetBucketConfigurationResponseH\x00R\x16getBucketConfiguration\x12f\n" +
+	"\x18put_front_end_attributes\x18\x1f \x01(\v2+.cellindex.v1.PutFrontEndAttributesResponseH\x00R\x15putFrontEndAttributes\x12F\n" +
+	"\fscan_buckets\x18  \x01(\v2!.cellindex.v1.ScanBucketsResponseH\x00R\vscanBucketsB\x06\n" +
+	"\x04body2\xf1\x18\n" +
 	"\fIndexService\x12L\n" +
 	"\tGetObject\x12\x1e.cellindex.v1.GetObjectRequest\x1a\x1f.cellindex.v1.GetObjectResponse\x12L\n" +
 	"\tPutObject\x12\x1e.cellindex.v1.PutObjectRequest\x1a\x1f.cellindex.v1.PutObjectResponse\x12U\n" +
@@ -1111,7 +1247,11 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\tGetBucket\x12\x1e.cellindex.v1.GetBucketRequest\x1a\x1f.cellindex.v1.GetBucketResponse\x12j\n" +
 	"\x13PutBucketVersioning\x12(.cellindex.v1.PutBucketVersioningRequest\x1a).cellindex.v1.PutBucketVersioningResponse\x12[\n" +
 	"\x0eGetBucketUsage\x12#.cellindex.v1.GetBucketUsageRequest\x1a$.cellindex.v1.GetBucketUsageResponse\x12R\n" +
-	"\vListBuckets\x12 .cellindex.v1.ListBucketsRequest\x1a!.cellindex.v1.ListBucketsResponse\x12\x7f\n" +
+	"\vListBuckets\x12 .cellindex.v1.ListBucketsRequest\x1a!.cellindex.v1.ListBucketsResponse\x12s\n" +
+	"\x16PutBucketConfiguration\x12+.cellindex.v1.PutBucketConfigurationRequest\x1a,.cellindex.v1.PutBucketConfigurationResponse\x12s\n" +
+	"\x16GetBucketConfiguration\x12+.cellindex.v1.GetBucketConfigurationRequest\x1a,.cellindex.v1.GetBucketConfigurationResponse\x12p\n" +
+	"\x15PutFrontEndAttributes\x12*.cellindex.v1.PutFrontEndAttributesRequest\x1a+.cellindex.v1.PutFrontEndAttributesResponse\x12R\n" +
+	"\vScanBuckets\x12 .cellindex.v1.ScanBucketsRequest\x1a!.cellindex.v1.ScanBucketsResponse\x12\x7f\n" +
 	"\x1aPutObjectLockConfiguration\x12/.cellindex.v1.PutObjectLockConfigurationRequest\x1a0.cellindex.v1.PutObjectLockConfigurationResponse\x12\x7f\n" +
 	"\x1aGetObjectLockConfiguration\x12/.cellindex.v1.GetObjectLockConfigurationRequest\x1a0.cellindex.v1.GetObjectLockConfigurationResponse\x12g\n" +
 	"\x12PutObjectRetention\x12'.cellindex.v1.PutObjectRetentionRequest\x1a(.cellindex.v1.PutObjectRetentionResponse\x12g\n" +
@@ -1171,34 +1311,42 @@ var file_api_cellindex_v1_index_proto_goTypes = []any{
 	(*GetObjectLockConfigurationRequest)(nil),  // 27: cellindex.v1.GetObjectLockConfigurationRequest
 	(*PutObjectRetentionRequest)(nil),          // 28: cellindex.v1.PutObjectRetentionRequest
 	(*PutObjectLegalHoldRequest)(nil),          // 29: cellindex.v1.PutObjectLegalHoldRequest
-	(*GetObjectResponse)(nil),                  // 30: cellindex.v1.GetObjectResponse
-	(*PutObjectResponse)(nil),                  // 31: cellindex.v1.PutObjectResponse
-	(*DeleteObjectResponse)(nil),               // 32: cellindex.v1.DeleteObjectResponse
-	(*ListObjectsResponse)(nil),                // 33: cellindex.v1.ListObjectsResponse
-	(*DeleteObjectsResponse)(nil),              // 34: cellindex.v1.DeleteObjectsResponse
-	(*ListObjectVersionsResponse)(nil),         // 35: cellindex.v1.ListObjectVersionsResponse
-	(*PutObjectTaggingResponse)(nil),           // 36: cellindex.v1.PutObjectTaggingResponse
-	(*GetObjectTaggingResponse)(nil),           // 37: cellindex.v1.GetObjectTaggingResponse
-	(*CreateBucketResponse)(nil),               // 38: cellindex.v1.CreateBucketResponse
-	(*DeleteBucketResponse)(nil),               // 39: cellindex.v1.DeleteBucketResponse
-	(*GetBucketResponse)(nil),                  // 40: cellindex.v1.GetBucketResponse
-	(*PutBucketVersioningResponse)(nil),        // 41: cellindex.v1.PutBucketVersioningResponse
-	(*GetBucketUsageResponse)(nil),             // 42: cellindex.v1.GetBucketUsageResponse
-	(*ListBucketsResponse)(nil),                // 43: cellindex.v1.ListBucketsResponse
-	(*CreateMultipartUploadResponse)(nil),      // 44: cellindex.v1.CreateMultipartUploadResponse
-	(*UploadPartResponse)(nil),                 // 45: cellindex.v1.UploadPartResponse
-	(*CompleteMultipartUploadResponse)(nil),    // 46: cellindex.v1.CompleteMultipartUploadResponse
-	(*AbortMultipartUploadResponse)(nil),       // 47: cellindex.v1.AbortMultipartUploadResponse
-	(*ListPartsResponse)(nil),                  // 48: cellindex.v1.ListPartsResponse
-	(*ListMultipartUploadsResponse)(nil),       // 49: cellindex.v1.ListMultipartUploadsResponse
-	(*FetchGarbageResponse)(nil),               // 50: cellindex.v1.FetchGarbageResponse
-	(*AcknowledgeGarbageResponse)(nil),         // 51: cellindex.v1.AcknowledgeGarbageResponse
-	(*ResolveLocationResponse)(nil),            // 52: cellindex.v1.ResolveLocationResponse
-	(*UpdateObjectLocationResponse)(nil),       // 53: cellindex.v1.UpdateObjectLocationResponse
-	(*PutObjectLockConfigurationResponse)(nil), // 54: cellindex.v1.PutObjectLockConfigurationResponse
-	(*GetObjectLockConfigurationResponse)(nil), // 55: cellindex.v1.GetObjectLockConfigurationResponse
-	(*PutObjectRetentionResponse)(nil),         // 56: cellindex.v1.PutObjectRetentionResponse
-	(*PutObjectLegalHoldResponse)(nil),         // 57: cellindex.v1.PutObjectLegalHoldResponse
+	(*PutBucketConfigurationRequest)(nil),      // 30: cellindex.v1.PutBucketConfigurationRequest
+	(*GetBucketConfigurationRequest)(nil),      // 31: cellindex.v1.GetBucketConfigurationRequest
+	(*PutFrontEndAttributesRequest)(nil),       // 32: cellindex.v1.PutFrontEndAttributesRequest
+	(*ScanBucketsRequest)(nil),                 // 33: cellindex.v1.ScanBucketsRequest
+	(*GetObjectResponse)(nil),                  // 34: cellindex.v1.GetObjectResponse
+	(*PutObjectResponse)(nil),                  // 35: cellindex.v1.PutObjectResponse
+	(*DeleteObjectResponse)(nil),               // 36: cellindex.v1.DeleteObjectResponse
+	(*ListObjectsResponse)(nil),                // 37: cellindex.v1.ListObjectsResponse
+	(*DeleteObjectsResponse)(nil),              // 38: cellindex.v1.DeleteObjectsResponse
+	(*ListObjectVersionsResponse)(nil),         // 39: cellindex.v1.ListObjectVersionsResponse
+	(*PutObjectTaggingResponse)(nil),           // 40: cellindex.v1.PutObjectTaggingResponse
+	(*GetObjectTaggingResponse)(nil),           // 41: cellindex.v1.GetObjectTaggingResponse
+	(*CreateBucketResponse)(nil),               // 42: cellindex.v1.CreateBucketResponse
+	(*DeleteBucketResponse)(nil),               // 43: cellindex.v1.DeleteBucketResponse
+	(*GetBucketResponse)(nil),                  // 44: cellindex.v1.GetBucketResponse
+	(*PutBucketVersioningResponse)(nil),        // 45: cellindex.v1.PutBucketVersioningResponse
+	(*GetBucketUsageResponse)(nil),             // 46: cellindex.v1.GetBucketUsageResponse
+	(*ListBucketsResponse)(nil),                // 47: cellindex.v1.ListBucketsResponse
+	(*CreateMultipartUploadResponse)(nil),      // 48: cellindex.v1.CreateMultipartUploadResponse
+	(*UploadPartResponse)(nil),                 // 49: cellindex.v1.UploadPartResponse
+	(*CompleteMultipartUploadResponse)(nil),    // 50: cellindex.v1.CompleteMultipartUploadResponse
+	(*AbortMultipartUploadResponse)(nil),       // 51: cellindex.v1.AbortMultipartUploadResponse
+	(*ListPartsResponse)(nil),                  // 52: cellindex.v1.ListPartsResponse
+	(*ListMultipartUploadsResponse)(nil),       // 53: cellindex.v1.ListMultipartUploadsResponse
+	(*FetchGarbageResponse)(nil),               // 54: cellindex.v1.FetchGarbageResponse
+	(*AcknowledgeGarbageResponse)(nil),         // 55: cellindex.v1.AcknowledgeGarbageResponse
+	(*ResolveLocationResponse)(nil),            // 56: cellindex.v1.ResolveLocationResponse
+	(*UpdateObjectLocationResponse)(nil),       // 57: cellindex.v1.UpdateObjectLocationResponse
+	(*PutObjectLockConfigurationResponse)(nil), // 58: cellindex.v1.PutObjectLockConfigurationResponse
+	(*GetObjectLockConfigurationResponse)(nil), // 59: cellindex.v1.GetObjectLockConfigurationResponse
+	(*PutObjectRetentionResponse)(nil),         // 60: cellindex.v1.PutObjectRetentionResponse
+	(*PutObjectLegalHoldResponse)(nil),         // 61: cellindex.v1.PutObjectLegalHoldResponse
+	(*PutBucketConfigurationResponse)(nil),     // 62: cellindex.v1.PutBucketConfigurationResponse
+	(*GetBucketConfigurationResponse)(nil),     // 63: cellindex.v1.GetBucketConfigurationResponse
+	(*PutFrontEndAttributesResponse)(nil),      // 64: cellindex.v1.PutFrontEndAttributesResponse
+	(*ScanBucketsResponse)(nil),                // 65: cellindex.v1.ScanBucketsResponse
 }
 var file_api_cellindex_v1_index_proto_depIdxs = []int32{
 	2,  // 0: cellindex.v1.Request.get_object:type_name -> cellindex.v1.GetObjectRequest
@@ -1229,95 +1377,111 @@ var file_api_cellindex_v1_index_proto_depIdxs = []int32{
 	27, // 25: cellindex.v1.Request.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationRequest
 	28, // 26: cellindex.v1.Request.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionRequest
 	29, // 27: cellindex.v1.Request.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldRequest
-	30, // 28: cellindex.v1.Response.get_object:type_name -> cellindex.v1.GetObjectResponse
-	31, // 29: cellindex.v1.Response.put_object:type_name -> cellindex.v1.PutObjectResponse
-	32, // 30: cellindex.v1.Response.delete_object:type_name -> cellindex.v1.DeleteObjectResponse
-	33, // 31: cellindex.v1.Response.list_objects:type_name -> cellindex.v1.ListObjectsResponse
-	34, // 32: cellindex.v1.Response.delete_objects:type_name -> cellindex.v1.DeleteObjectsResponse
-	35, // 33: cellindex.v1.Response.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsResponse
-	36, // 34: cellindex.v1.Response.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingResponse
-	37, // 35: cellindex.v1.Response.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingResponse
-	38, // 36: cellindex.v1.Response.create_bucket:type_name -> cellindex.v1.CreateBucketResponse
-	39, // 37: cellindex.v1.Response.delete_bucket:type_name -> cellindex.v1.DeleteBucketResponse
-	40, // 38: cellindex.v1.Response.get_bucket:type_name -> cellindex.v1.GetBucketResponse
-	41, // 39: cellindex.v1.Response.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningResponse
-	42, // 40: cellindex.v1.Response.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageResponse
-	43, // 41: cellindex.v1.Response.list_buckets:type_name -> cellindex.v1.ListBucketsResponse
-	44, // 42: cellindex.v1.Response.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadResponse
-	45, // 43: cellindex.v1.Response.upload_part:type_name -> cellindex.v1.UploadPartResponse
-	46, // 44: cellindex.v1.Response.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadResponse
-	47, // 45: cellindex.v1.Response.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadResponse
-	48, // 46: cellindex.v1.Response.list_parts:type_name -> cellindex.v1.ListPartsResponse
-	49, // 47: cellindex.v1.Response.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsResponse
-	50, // 48: cellindex.v1.Response.fetch_garbage:type_name -> cellindex.v1.FetchGarbageResponse
-	51, // 49: cellindex.v1.Response.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageResponse
-	52, // 50: cellindex.v1.Response.resolve_location:type_name -> cellindex.v1.ResolveLocationResponse
-	53, // 51: cellindex.v1.Response.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationResponse
-	54, // 52: cellindex.v1.Response.put_object_lock_configuration:type_name -> cellindex.v1.PutObjectLockConfigurationResponse
-	55, // 53: cellindex.v1.Response.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationResponse
-	56, // 54: cellindex.v1.Response.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionResponse
-	57, // 55: cellindex.v1.Response.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldResponse
-	2,  // 56: cellindex.v1.IndexService.GetObject:input_type -> cellindex.v1.GetObjectRequest
-	3,  // 57: cellindex.v1.IndexService.PutObject:input_type -> cellindex.v1.PutObjectRequest
-	4,  // 58: cellindex.v1.IndexService.DeleteObject:input_type -> cellindex.v1.DeleteObjectRequest
-	5,  // 59: cellindex.v1.IndexService.ListObjects:input_type -> cellindex.v1.ListObjectsRequest
-	6,  // 60: cellindex.v1.IndexService.DeleteObjects:input_type -> cellindex.v1.DeleteObjectsRequest
-	7,  // 61: cellindex.v1.IndexService.ListObjectVersions:input_type -> cellindex.v1.ListObjectVersionsRequest
-	8,  // 62: cellindex.v1.IndexService.PutObjectTagging:input_type -> cellindex.v1.PutObjectTaggingRequest
-	9,  // 63: cellindex.v1.IndexService.GetObjectTagging:input_type -> cellindex.v1.GetObjectTaggingRequest
-	25, // 64: cellindex.v1.IndexService.UpdateObjectLocation:input_type -> cellindex.v1.UpdateObjectLocationRequest
-	10, // 65: cellindex.v1.IndexService.CreateBucket:input_type -> cellindex.v1.CreateBucketRequest
-	11, // 66: cellindex.v1.IndexService.DeleteBucket:input_type -> cellindex.v1.DeleteBucketRequest
-	12, // 67: cellindex.v1.IndexService.GetBucket:input_type -> cellindex.v1.GetBucketRequest
-	13, // 68: cellindex.v1.IndexService.PutBucketVersioning:input_type -> cellindex.v1.PutBucketVersioningRequest
-	14, // 69: cellindex.v1.IndexService.GetBucketUsage:input_type -> cellindex.v1.GetBucketUsageRequest
-	15, // 70: cellindex.v1.IndexService.ListBuckets:input_type -> cellindex.v1.ListBucketsRequest
-	26, // 71: cellindex.v1.IndexService.PutObjectLockConfiguration:input_type -> cellindex.v1.PutObjectLockConfigurationRequest
-	27, // 72: cellindex.v1.IndexService.GetObjectLockConfiguration:input_type -> cellindex.v1.GetObjectLockConfigurationRequest
-	28, // 73: cellindex.v1.IndexService.PutObjectRetention:input_type -> cellindex.v1.PutObjectRetentionRequest
-	29, // 74: cellindex.v1.IndexService.PutObjectLegalHold:input_type -> cellindex.v1.PutObjectLegalHoldRequest
-	16, // 75: cellindex.v1.IndexService.CreateMultipartUpload:input_type -> cellindex.v1.CreateMultipartUploadRequest
-	17, // 76: cellindex.v1.IndexService.UploadPart:input_type -> cellindex.v1.UploadPartRequest
-	18, // 77: cellindex.v1.IndexService.CompleteMultipartUpload:input_type -> cellindex.v1.CompleteMultipartUploadRequest
-	19, // 78: cellindex.v1.IndexService.AbortMultipartUpload:input_type -> cellindex.v1.AbortMultipartUploadRequest
-	20, // 79: cellindex.v1.IndexService.ListParts:input_type -> cellindex.v1.ListPartsRequest
-	21, // 80: cellindex.v1.IndexService.ListMultipartUploads:input_type -> cellindex.v1.ListMultipartUploadsRequest
-	22, // 81: cellindex.v1.IndexService.FetchGarbage:input_type -> cellindex.v1.FetchGarbageRequest
-	23, // 82: cellindex.v1.IndexService.AcknowledgeGarbage:input_type -> cellindex.v1.AcknowledgeGarbageRequest
-	24, // 83: cellindex.v1.IndexService.ResolveLocation:input_type -> cellindex.v1.ResolveLocationRequest
-	30, // 84: cellindex.v1.IndexService.GetObject:output_type -> cellindex.v1.GetObjectResponse
-	31, // 85: cellindex.v1.IndexService.PutObject:output_type -> cellindex.v1.PutObjectResponse
-	32, // 86: cellindex.v1.IndexService.DeleteObject:output_type -> cellindex.v1.DeleteObjectResponse
-	33, // 87: cellindex.v1.IndexService.ListObjects:output_type -> cellindex.v1.ListObjectsResponse
-	34, // 88: cellindex.v1.IndexService.DeleteObjects:output_type -> cellindex.v1.DeleteObjectsResponse
-	35, // 89: cellindex.v1.IndexService.ListObjectVersions:output_type -> cellindex.v1.ListObjectVersionsResponse
-	36, // 90: cellindex.v1.IndexService.PutObjectTagging:output_type -> cellindex.v1.PutObjectTaggingResponse
-	37, // 91: cellindex.v1.IndexService.GetObjectTagging:output_type -> cellindex.v1.GetObjectTaggingResponse
-	53, // 92: cellindex.v1.IndexService.UpdateObjectLocation:output_type -> cellindex.v1.UpdateObjectLocationResponse
-	38, // 93: cellindex.v1.IndexService.CreateBucket:output_type -> cellindex.v1.CreateBucketResponse
-	39, // 94: cellindex.v1.IndexService.DeleteBucket:output_type -> cellindex.v1.DeleteBucketResponse
-	40, // 95: cellindex.v1.IndexService.GetBucket:output_type -> cellindex.v1.GetBucketResponse
-	41, // 96: cellindex.v1.IndexService.PutBucketVersioning:output_type -> cellindex.v1.PutBucketVersioningResponse
-	42, // 97: cellindex.v1.IndexService.GetBucketUsage:output_type -> cellindex.v1.GetBucketUsageResponse
-	43, // 98: cellindex.v1.IndexService.ListBuckets:output_type -> cellindex.v1.ListBucketsResponse
-	54, // 99: cellindex.v1.IndexService.PutObjectLockConfiguration:output_type -> cellindex.v1.PutObjectLockConfigurationResponse
-	55, // 100: cellindex.v1.IndexService.GetObjectLockConfiguration:output_type -> cellindex.v1.GetObjectLockConfigurationResponse
-	56, // 101: cellindex.v1.IndexService.PutObjectRetention:output_type -> cellindex.v1.PutObjectRetentionResponse
-	57, // 102: cellindex.v1.IndexService.PutObjectLegalHold:output_type -> cellindex.v1.PutObjectLegalHoldResponse
-	44, // 103: cellindex.v1.IndexService.CreateMultipartUpload:output_type -> cellindex.v1.CreateMultipartUploadResponse
-	45, // 104: cellindex.v1.IndexService.UploadPart:output_type -> cellindex.v1.UploadPartResponse
-	46, // 105: cellindex.v1.IndexService.CompleteMultipartUpload:output_type -> cellindex.v1.CompleteMultipartUploadResponse
-	47, // 106: cellindex.v1.IndexService.AbortMultipartUpload:output_type -> cellindex.v1.AbortMultipartUploadResponse
-	48, // 107: cellindex.v1.IndexService.ListParts:output_type -> cellindex.v1.ListPartsResponse
-	49, // 108: cellindex.v1.IndexService.ListMultipartUploads:output_type -> cellindex.v1.ListMultipartUploadsResponse
-	50, // 109: cellindex.v1.IndexService.FetchGarbage:output_type -> cellindex.v1.FetchGarbageResponse
-	51, // 110: cellindex.v1.IndexService.AcknowledgeGarbage:output_type -> cellindex.v1.AcknowledgeGarbageResponse
-	52, // 111: cellindex.v1.IndexService.ResolveLocation:output_type -> cellindex.v1.ResolveLocationResponse
-	84, // [84:112] is the sub-list for method output_type
-	56, // [56:84] is the sub-list for method input_type
-	56, // [56:56] is the sub-list for extension type_name
-	56, // [56:56] is the sub-list for extension extendee
-	0,  // [0:56] is the sub-list for field type_name
+	30, // 28: cellindex.v1.Request.put_bucket_configuration:type_name -> cellindex.v1.PutBucketConfigurationRequest
+	31, // 29: cellindex.v1.Request.get_bucket_configuration:type_name -> cellindex.v1.GetBucketConfigurationRequest
+	32, // 30: cellindex.v1.Request.put_front_end_attributes:type_name -> cellindex.v1.PutFrontEndAttributesRequest
+	33, // 31: cellindex.v1.Request.scan_buckets:type_name -> cellindex.v1.ScanBucketsRequest
+	34, // 32: cellindex.v1.Response.get_object:type_name -> cellindex.v1.GetObjectResponse
+	35, // 33: cellindex.v1.Response.put_object:type_name -> cellindex.v1.PutObjectResponse
+	36, // 34: cellindex.v1.Response.delete_object:type_name -> cellindex.v1.DeleteObjectResponse
+	37, // 35: cellindex.v1.Response.list_objects:type_name -> cellindex.v1.ListObjectsResponse
+	38, // 36: cellindex.v1.Response.delete_objects:type_name -> cellindex.v1.DeleteObjectsResponse
+	39, // 37: cellindex.v1.Response.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsResponse
+	40, // 38: cellindex.v1.Response.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingResponse
+	41, // 39: cellindex.v1.Response.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingResponse
+	42, // 40: cellindex.v1.Response.create_bucket:type_name -> cellindex.v1.CreateBucketResponse
+	43, // 41: cellindex.v1.Response.delete_bucket:type_name -> cellindex.v1.DeleteBucketResponse
+	44, // 42: cellindex.v1.Response.get_bucket:type_name -> cellindex.v1.GetBucketResponse
+	45, // 43: cellindex.v1.Response.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningResponse
+	46, // 44: cellindex.v1.Response.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageResponse
+	47, // 45: cellindex.v1.Response.list_buckets:type_name -> cellindex.v1.ListBucketsResponse
+	48, // 46: cellindex.v1.Response.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadResponse
+	49, // 47: cellindex.v1.Response.upload_part:type_name -> cellindex.v1.UploadPartResponse
+	50, // 48: cellindex.v1.Response.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadResponse
+	51, // 49: cellindex.v1.Response.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadResponse
+	52, // 50: cellindex.v1.Response.list_parts:type_name -> cellindex.v1.ListPartsResponse
+	53, // 51: cellindex.v1.Response.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsResponse
+	54, // 52: cellindex.v1.Response.fetch_garbage:type_name -> cellindex.v1.FetchGarbageResponse
+	55, // 53: cellindex.v1.Response.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageResponse
+	56, // 54: cellindex.v1.Response.resolve_location:type_name -> cellindex.v1.ResolveLocationResponse
+	57, // 55: cellindex.v1.Response.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationResponse
+	58, // 56: cellindex.v1.Response.put_object_lock_configuration:type_name -> cellindex.v1.PutObjectLockConfigurationResponse
+	59, // 57: cellindex.v1.Response.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationResponse
+	60, // 58: cellindex.v1.Response.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionResponse
+	61, // 59: cellindex.v1.Response.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldResponse
+	62, // 60: cellindex.v1.Response.put_bucket_configuration:type_name -> cellindex.v1.PutBucketConfigurationResponse
+	63, // 61: cellindex.v1.Response.get_bucket_configuration:type_name -> cellindex.v1.GetBucketConfigurationResponse
+	64, // 62: cellindex.v1.Response.put_front_end_attributes:type_name -> cellindex.v1.PutFrontEndAttributesResponse
+	65, // 63: cellindex.v1.Response.scan_buckets:type_name -> cellindex.v1.ScanBucketsResponse
+	2,  // 64: cellindex.v1.IndexService.GetObject:input_type -> cellindex.v1.GetObjectRequest
+	3,  // 65: cellindex.v1.IndexService.PutObject:input_type -> cellindex.v1.PutObjectRequest
+	4,  // 66: cellindex.v1.IndexService.DeleteObject:input_type -> cellindex.v1.DeleteObjectRequest
+	5,  // 67: cellindex.v1.IndexService.ListObjects:input_type -> cellindex.v1.ListObjectsRequest
+	6,  // 68: cellindex.v1.IndexService.DeleteObjects:input_type -> cellindex.v1.DeleteObjectsRequest
+	7,  // 69: cellindex.v1.IndexService.ListObjectVersions:input_type -> cellindex.v1.ListObjectVersionsRequest
+	8,  // 70: cellindex.v1.IndexService.PutObjectTagging:input_type -> cellindex.v1.PutObjectTaggingRequest
+	9,  // 71: cellindex.v1.IndexService.GetObjectTagging:input_type -> cellindex.v1.GetObjectTaggingRequest
+	25, // 72: cellindex.v1.IndexService.UpdateObjectLocation:input_type -> cellindex.v1.UpdateObjectLocationRequest
+	10, // 73: cellindex.v1.IndexService.CreateBucket:input_type -> cellindex.v1.CreateBucketRequest
+	11, // 74: cellindex.v1.IndexService.DeleteBucket:input_type -> cellindex.v1.DeleteBucketRequest
+	12, // 75: cellindex.v1.IndexService.GetBucket:input_type -> cellindex.v1.GetBucketRequest
+	13, // 76: cellindex.v1.IndexService.PutBucketVersioning:input_type -> cellindex.v1.PutBucketVersioningRequest
+	14, // 77: cellindex.v1.IndexService.GetBucketUsage:input_type -> cellindex.v1.GetBucketUsageRequest
+	15, // 78: cellindex.v1.IndexService.ListBuckets:input_type -> cellindex.v1.ListBucketsRequest
+	30, // 79: cellindex.v1.IndexService.PutBucketConfiguration:input_type -> cellindex.v1.PutBucketConfigurationRequest
+	31, // 80: cellindex.v1.IndexService.GetBucketConfiguration:input_type -> cellindex.v1.GetBucketConfigurationRequest
+	32, // 81: cellindex.v1.IndexService.PutFrontEndAttributes:input_type -> cellindex.v1.PutFrontEndAttributesRequest
+	33, // 82: cellindex.v1.IndexService.ScanBuckets:input_type -> cellindex.v1.ScanBucketsRequest
+	26, // 83: cellindex.v1.IndexService.PutObjectLockConfiguration:input_type -> cellindex.v1.PutObjectLockConfigurationRequest
+	27, // 84: cellindex.v1.IndexService.GetObjectLockConfiguration:input_type -> cellindex.v1.GetObjectLockConfigurationRequest
+	28, // 85: cellindex.v1.IndexService.PutObjectRetention:input_type -> cellindex.v1.PutObjectRetentionRequest
+	29, // 86: cellindex.v1.IndexService.PutObjectLegalHold:input_type -> cellindex.v1.PutObjectLegalHoldRequest
+	16, // 87: cellindex.v1.IndexService.CreateMultipartUpload:input_type -> cellindex.v1.CreateMultipartUploadRequest
+	17, // 88: cellindex.v1.IndexService.UploadPart:input_type -> cellindex.v1.UploadPartRequest
+	18, // 89: cellindex.v1.IndexService.CompleteMultipartUpload:input_type -> cellindex.v1.CompleteMultipartUploadRequest
+	19, // 90: cellindex.v1.IndexService.AbortMultipartUpload:input_type -> cellindex.v1.AbortMultipartUploadRequest
+	20, // 91: cellindex.v1.IndexService.ListParts:input_type -> cellindex.v1.ListPartsRequest
+	21, // 92: cellindex.v1.IndexService.ListMultipartUploads:input_type -> cellindex.v1.ListMultipartUploadsRequest
+	22, // 93: cellindex.v1.IndexService.FetchGarbage:input_type -> cellindex.v1.FetchGarbageRequest
+	23, // 94: cellindex.v1.IndexService.AcknowledgeGarbage:input_type -> cellindex.v1.AcknowledgeGarbageRequest
+	24, // 95: cellindex.v1.IndexService.ResolveLocation:input_type -> cellindex.v1.ResolveLocationRequest
+	34, // 96: cellindex.v1.IndexService.GetObject:output_type -> cellindex.v1.GetObjectResponse
+	35, // 97: cellindex.v1.IndexService.PutObject:output_type -> cellindex.v1.PutObjectResponse
+	36, // 98: cellindex.v1.IndexService.DeleteObject:output_type -> cellindex.v1.DeleteObjectResponse
+	37, // 99: cellindex.v1.IndexService.ListObjects:output_type -> cellindex.v1.ListObjectsResponse
+	38, // 100: cellindex.v1.IndexService.DeleteObjects:output_type -> cellindex.v1.DeleteObjectsResponse
+	39, // 101: cellindex.v1.IndexService.ListObjectVersions:output_type -> cellindex.v1.ListObjectVersionsResponse
+	40, // 102: cellindex.v1.IndexService.PutObjectTagging:output_type -> cellindex.v1.PutObjectTaggingResponse
+	41, // 103: cellindex.v1.IndexService.GetObjectTagging:output_type -> cellindex.v1.GetObjectTaggingResponse
+	57, // 104: cellindex.v1.IndexService.UpdateObjectLocation:output_type -> cellindex.v1.UpdateObjectLocationResponse
+	42, // 105: cellindex.v1.IndexService.CreateBucket:output_type -> cellindex.v1.CreateBucketResponse
+	43, // 106: cellindex.v1.IndexService.DeleteBucket:output_type -> cellindex.v1.DeleteBucketResponse
+	44, // 107: cellindex.v1.IndexService.GetBucket:output_type -> cellindex.v1.GetBucketResponse
+	45, // 108: cellindex.v1.IndexService.PutBucketVersioning:output_type -> cellindex.v1.PutBucketVersioningResponse
+	46, // 109: cellindex.v1.IndexService.GetBucketUsage:output_type -> cellindex.v1.GetBucketUsageResponse
+	47, // 110: cellindex.v1.IndexService.ListBuckets:output_type -> cellindex.v1.ListBucketsResponse
+	62, // 111: cellindex.v1.IndexService.PutBucketConfiguration:output_type -> cellindex.v1.PutBucketConfigurationResponse
+	63, // 112: cellindex.v1.IndexService.GetBucketConfiguration:output_type -> cellindex.v1.GetBucketConfigurationResponse
+	64, // 113: cellindex.v1.IndexService.PutFrontEndAttributes:output_type -> cellindex.v1.PutFrontEndAttributesResponse
+	65, // 114: cellindex.v1.IndexService.ScanBuckets:output_type -> cellindex.v1.ScanBucketsResponse
+	58, // 115: cellindex.v1.IndexService.PutObjectLockConfiguration:output_type -> cellindex.v1.PutObjectLockConfigurationResponse
+	59, // 116: cellindex.v1.IndexService.GetObjectLockConfiguration:output_type -> cellindex.v1.GetObjectLockConfigurationResponse
+	60, // 117: cellindex.v1.IndexService.PutObjectRetention:output_type -> cellindex.v1.PutObjectRetentionResponse
+	61, // 118: cellindex.v1.IndexService.PutObjectLegalHold:output_type -> cellindex.v1.PutObjectLegalHoldResponse
+	48, // 119: cellindex.v1.IndexService.CreateMultipartUpload:output_type -> cellindex.v1.CreateMultipartUploadResponse
+	49, // 120: cellindex.v1.IndexService.UploadPart:output_type -> cellindex.v1.UploadPartResponse
+	50, // 121: cellindex.v1.IndexService.CompleteMultipartUpload:output_type -> cellindex.v1.CompleteMultipartUploadResponse
+	51, // 122: cellindex.v1.IndexService.AbortMultipartUpload:output_type -> cellindex.v1.AbortMultipartUploadResponse
+	52, // 123: cellindex.v1.IndexService.ListParts:output_type -> cellindex.v1.ListPartsResponse
+	53, // 124: cellindex.v1.IndexService.ListMultipartUploads:output_type -> cellindex.v1.ListMultipartUploadsResponse
+	54, // 125: cellindex.v1.IndexService.FetchGarbage:output_type -> cellindex.v1.FetchGarbageResponse
+	55, // 126: cellindex.v1.IndexService.AcknowledgeGarbage:output_type -> cellindex.v1.AcknowledgeGarbageResponse
+	56, // 127: cellindex.v1.IndexService.ResolveLocation:output_type -> cellindex.v1.ResolveLocationResponse
+	96, // [96:128] is the sub-list for method output_type
+	64, // [64:96] is the sub-list for method input_type
+	64, // [64:64] is the sub-list for extension type_name
+	64, // [64:64] is the sub-list for extension extendee
+	0,  // [0:64] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_index_proto_init() }
@@ -1359,6 +1523,10 @@ func file_api_cellindex_v1_index_proto_init() {
 		(*Request_GetObjectLockConfiguration)(nil),
 		(*Request_PutObjectRetention)(nil),
 		(*Request_PutObjectLegalHold)(nil),
+		(*Request_PutBucketConfiguration)(nil),
+		(*Request_GetBucketConfiguration)(nil),
+		(*Request_PutFrontEndAttributes)(nil),
+		(*Request_ScanBuckets)(nil),
 	}
 	file_api_cellindex_v1_index_proto_msgTypes[1].OneofWrappers = []any{
 		(*Response_GetObject)(nil),
@@ -1389,6 +1557,10 @@ func file_api_cellindex_v1_index_proto_init() {
 		(*Response_GetObjectLockConfiguration)(nil),
 		(*Response_PutObjectRetention)(nil),
 		(*Response_PutObjectLegalHold)(nil),
+		(*Response_PutBucketConfiguration)(nil),
+		(*Response_GetBucketConfiguration)(nil),
+		(*Response_PutFrontEndAttributes)(nil),
+		(*Response_ScanBuckets)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -34,6 +34,10 @@ const (
 	IndexService_PutBucketVersioning_FullMethodName        = "/cellindex.v1.IndexService/PutBucketVersioning"
 	IndexService_GetBucketUsage_FullMethodName             = "/cellindex.v1.IndexService/GetBucketUsage"
 	IndexService_ListBuckets_FullMethodName                = "/cellindex.v1.IndexService/ListBuckets"
+	IndexService_PutBucketConfiguration_FullMethodName     = "/cellindex.v1.IndexService/PutBucketConfiguration"
+	IndexService_GetBucketConfiguration_FullMethodName     = "/cellindex.v1.IndexService/GetBucketConfiguration"
+	IndexService_PutFrontEndAttributes_FullMethodName      = "/cellindex.v1.IndexService/PutFrontEndAttributes"
+	IndexService_ScanBuckets_FullMethodName                = "/cellindex.v1.IndexService/ScanBuckets"
 	IndexService_PutObjectLockConfiguration_FullMethodName = "/cellindex.v1.IndexService/PutObjectLockConfiguration"
 	IndexService_GetObjectLockConfiguration_FullMethodName = "/cellindex.v1.IndexService/GetObjectLockConfiguration"
 	IndexService_PutObjectRetention_FullMethodName         = "/cellindex.v1.IndexService/PutObjectRetention"
@@ -104,6 +108,14 @@ type IndexServiceClient interface {
 	GetBucketUsage(ctx context.Context, in *GetBucketUsageRequest, opts ...grpc.CallOption) (*GetBucketUsageResponse, error)
 	// Returns a page of one account's buckets.
 	ListBuckets(ctx context.Context, in *ListBucketsRequest, opts ...grpc.CallOption) (*ListBucketsResponse, error)
+	// Replaces or removes one named document of a bucket, such as its policy. The index does not interpret it.
+	PutBucketConfiguration(ctx context.Context, in *PutBucketConfigurationRequest, opts ...grpc.CallOption) (*PutBucketConfigurationResponse, error)
+	// Returns one named document of a bucket.
+	GetBucketConfiguration(ctx context.Context, in *GetBucketConfigurationRequest, opts ...grpc.CallOption) (*GetBucketConfigurationResponse, error)
+	// Replaces the front_end_attributes of one version. GetObject returns them.
+	PutFrontEndAttributes(ctx context.Context, in *PutFrontEndAttributesRequest, opts ...grpc.CallOption) (*PutFrontEndAttributesResponse, error)
+	// Returns a page of the buckets of all accounts, with their usage.
+	ScanBuckets(ctx context.Context, in *ScanBucketsRequest, opts ...grpc.CallOption) (*ScanBucketsResponse, error)
 	// Enables Object Lock for good, and sets the default retention. Versioning must be enabled.
 	PutObjectLockConfiguration(ctx context.Context, in *PutObjectLockConfigurationRequest, opts ...grpc.CallOption) (*PutObjectLockConfigurationResponse, error)
 	// Reports whether a bucket has Object Lock, and its default retention.
@@ -285,6 +297,46 @@ func (c *indexServiceClient) ListBuckets(ctx context.Context, in *ListBucketsReq
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ListBucketsResponse)
 	err := c.cc.Invoke(ctx, IndexService_ListBuckets_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *indexServiceClient) PutBucketConfiguration(ctx context.Context, in *PutBucketConfigurationRequest, opts ...grpc.CallOption) (*PutBucketConfigurationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PutBucketConfigurationResponse)
+	err := c.cc.Invoke(ctx, IndexService_PutBucketConfiguration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *indexServiceClient) GetBucketConfiguration(ctx context.Context, in *GetBucketConfigurationRequest, opts ...grpc.CallOption) (*GetBucketConfigurationResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetBucketConfigurationResponse)
+	err := c.cc.Invoke(ctx, IndexService_GetBucketConfiguration_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *indexServiceClient) PutFrontEndAttributes(ctx context.Context, in *PutFrontEndAttributesRequest, opts ...grpc.CallOption) (*PutFrontEndAttributesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PutFrontEndAttributesResponse)
+	err := c.cc.Invoke(ctx, IndexService_PutFrontEndAttributes_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *indexServiceClient) ScanBuckets(ctx context.Context, in *ScanBucketsRequest, opts ...grpc.CallOption) (*ScanBucketsResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ScanBucketsResponse)
+	err := c.cc.Invoke(ctx, IndexService_ScanBuckets_FullMethodName, in, out, cOpts...)
 	if err != nil {
 		return nil, err
 	}
@@ -476,6 +528,14 @@ type IndexServiceServer interface {
 	GetBucketUsage(context.Context, *GetBucketUsageRequest) (*GetBucketUsageResponse, error)
 	// Returns a page of one account's buckets.
 	ListBuckets(context.Context, *ListBucketsRequest) (*ListBucketsResponse, error)
+	// Replaces or removes one named document of a bucket, such as its policy. The index does not interpret it.
+	PutBucketConfiguration(context.Context, *PutBucketConfigurationRequest) (*PutBucketConfigurationResponse, error)
+	// Returns one named document of a bucket.
+	GetBucketConfiguration(context.Context, *GetBucketConfigurationRequest) (*GetBucketConfigurationResponse, error)
+	// Replaces the front_end_attributes of one version. GetObject returns them.
+	PutFrontEndAttributes(context.Context, *PutFrontEndAttributesRequest) (*PutFrontEndAttributesResponse, error)
+	// Returns a page of the buckets of all accounts, with their usage.
+	ScanBuckets(context.Context, *ScanBucketsRequest) (*ScanBucketsResponse, error)
 	// Enables Object Lock for good, and sets the default retention. Versioning must be enabled.
 	PutObjectLockConfiguration(context.Context, *PutObjectLockConfigurationRequest) (*PutObjectLockConfigurationResponse, error)
 	// Reports whether a bucket has Object Lock, and its default retention.
@@ -557,6 +617,18 @@ func (UnimplementedIndexServiceServer) GetBucketUsage(context.Context, *GetBucke
 }
 func (UnimplementedIndexServiceServer) ListBuckets(context.Context, *ListBucketsRequest) (*ListBucketsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ListBuckets not implemented")
+}
+func (UnimplementedIndexServiceServer) PutBucketConfiguration(context.Context, *PutBucketConfigurationRequest) (*PutBucketConfigurationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutBucketConfiguration not implemented")
+}
+func (UnimplementedIndexServiceServer) GetBucketConfiguration(context.Context, *GetBucketConfigurationRequest) (*GetBucketConfigurationResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBucketConfiguration not implemented")
+}
+func (UnimplementedIndexServiceServer) PutFrontEndAttributes(context.Context, *PutFrontEndAttributesRequest) (*PutFrontEndAttributesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutFrontEndAttributes not implemented")
+}
+func (UnimplementedIndexServiceServer) ScanBuckets(context.Context, *ScanBucketsRequest) (*ScanBucketsResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ScanBuckets not implemented")
 }
 func (UnimplementedIndexServiceServer) PutObjectLockConfiguration(context.Context, *PutObjectLockConfigurationRequest) (*PutObjectLockConfigurationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PutObjectLockConfiguration not implemented")
@@ -888,6 +960,78 @@ func _IndexService_ListBuckets_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _IndexService_PutBucketConfiguration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutBucketConfigurationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).PutBucketConfiguration(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_PutBucketConfiguration_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).PutBucketConfiguration(ctx, req.(*PutBucketConfigurationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _IndexService_GetBucketConfiguration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetBucketConfigurationRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).GetBucketConfiguration(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_GetBucketConfiguration_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).GetBucketConfiguration(ctx, req.(*GetBucketConfigurationRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _IndexService_PutFrontEndAttributes_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutFrontEndAttributesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).PutFrontEndAttributes(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_PutFrontEndAttributes_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).PutFrontEndAttributes(ctx, req.(*PutFrontEndAttributesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _IndexService_ScanBuckets_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ScanBucketsRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).ScanBuckets(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_ScanBuckets_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).ScanBuckets(ctx, req.(*ScanBucketsRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _IndexService_PutObjectLockConfiguration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PutObjectLockConfigurationRequest)
 	if err := dec(in); err != nil {
@@ -1188,6 +1332,22 @@ var IndexService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ListBuckets",
 			Handler:    _IndexService_ListBuckets_Handler,
+		},
+		{
+			MethodName: "PutBucketConfiguration",
+			Handler:    _IndexService_PutBucketConfiguration_Handler,
+		},
+		{
+			MethodName: "GetBucketConfiguration",
+			Handler:    _IndexService_GetBucketConfiguration_Handler,
+		},
+		{
+			MethodName: "PutFrontEndAttributes",
+			Handler:    _IndexService_PutFrontEndAttributes_Handler,
+		},
+		{
+			MethodName: "ScanBuckets",
+			Handler:    _IndexService_ScanBuckets_Handler,
 		},
 		{
 			MethodName: "PutObjectLockConfiguration",

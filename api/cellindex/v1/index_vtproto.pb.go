@@ -290,6 +290,42 @@ func (m *Request_PutObjectLegalHold) CloneVT() isRequest_Body {
 	return r
 }
 
+func (m *Request_PutBucketConfiguration) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_PutBucketConfiguration)(nil)
+	}
+	r := new(Request_PutBucketConfiguration)
+	r.PutBucketConfiguration = m.PutBucketConfiguration.CloneVT()
+	return r
+}
+
+func (m *Request_GetBucketConfiguration) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_GetBucketConfiguration)(nil)
+	}
+	r := new(Request_GetBucketConfiguration)
+	r.GetBucketConfiguration = m.GetBucketConfiguration.CloneVT()
+	return r
+}
+
+func (m *Request_PutFrontEndAttributes) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_PutFrontEndAttributes)(nil)
+	}
+	r := new(Request_PutFrontEndAttributes)
+	r.PutFrontEndAttributes = m.PutFrontEndAttributes.CloneVT()
+	return r
+}
+
+func (m *Request_ScanBuckets) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_ScanBuckets)(nil)
+	}
+	r := new(Request_ScanBuckets)
+	r.ScanBuckets = m.ScanBuckets.CloneVT()
+	return r
+}
+
 func (m *Response) CloneVT() *Response {
 	if m == nil {
 		return (*Response)(nil)
@@ -558,6 +594,42 @@ func (m *Response_PutObjectLegalHold) CloneVT() isResponse_Body {
 	}
 	r := new(Response_PutObjectLegalHold)
 	r.PutObjectLegalHold = m.PutObjectLegalHold.CloneVT()
+	return r
+}
+
+func (m *Response_PutBucketConfiguration) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_PutBucketConfiguration)(nil)
+	}
+	r := new(Response_PutBucketConfiguration)
+	r.PutBucketConfiguration = m.PutBucketConfiguration.CloneVT()
+	return r
+}
+
+func (m *Response_GetBucketConfiguration) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_GetBucketConfiguration)(nil)
+	}
+	r := new(Response_GetBucketConfiguration)
+	r.GetBucketConfiguration = m.GetBucketConfiguration.CloneVT()
+	return r
+}
+
+func (m *Response_PutFrontEndAttributes) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_PutFrontEndAttributes)(nil)
+	}
+	r := new(Response_PutFrontEndAttributes)
+	r.PutFrontEndAttributes = m.PutFrontEndAttributes.CloneVT()
+	return r
+}
+
+func (m *Response_ScanBuckets) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_ScanBuckets)(nil)
+	}
+	r := new(Response_ScanBuckets)
+	r.ScanBuckets = m.ScanBuckets.CloneVT()
 	return r
 }
 
@@ -1279,6 +1351,106 @@ func (this *Request_PutObjectLegalHold) EqualVT(thatIface isRequest_Body) bool {
 		}
 		if q == nil {
 			q = &PutObjectLegalHoldRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_PutBucketConfiguration) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_PutBucketConfiguration)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutBucketConfiguration, that.PutBucketConfiguration; p != q {
+		if p == nil {
+			p = &PutBucketConfigurationRequest{}
+		}
+		if q == nil {
+			q = &PutBucketConfigurationRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_GetBucketConfiguration) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_GetBucketConfiguration)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.GetBucketConfiguration, that.GetBucketConfiguration; p != q {
+		if p == nil {
+			p = &GetBucketConfigurationRequest{}
+		}
+		if q == nil {
+			q = &GetBucketConfigurationRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_PutFrontEndAttributes) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_PutFrontEndAttributes)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutFrontEndAttributes, that.PutFrontEndAttributes; p != q {
+		if p == nil {
+			p = &PutFrontEndAttributesRequest{}
+		}
+		if q == nil {
+			q = &PutFrontEndAttributesRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_ScanBuckets) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_ScanBuckets)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ScanBuckets, that.ScanBuckets; p != q {
+		if p == nil {
+			p = &ScanBucketsRequest{}
+		}
+		if q == nil {
+			q = &ScanBucketsRequest{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2013,6 +2185,106 @@ func (this *Response_PutObjectLegalHold) EqualVT(thatIface isResponse_Body) bool
 	return true
 }
 
+func (this *Response_PutBucketConfiguration) EqualVT(thatIface isResponse_Body) bool {
+	that, ok := thatIface.(*Response_PutBucketConfiguration)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutBucketConfiguration, that.PutBucketConfiguration; p != q {
+		if p == nil {
+			p = &PutBucketConfigurationResponse{}
+		}
+		if q == nil {
+			q = &PutBucketConfigurationResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response_GetBucketConfiguration) EqualVT(thatIface isResponse_Body) bool {
+	that, ok := thatIface.(*Response_GetBucketConfiguration)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.GetBucketConfiguration, that.GetBucketConfiguration; p != q {
+		if p == nil {
+			p = &GetBucketConfigurationResponse{}
+		}
+		if q == nil {
+			q = &GetBucketConfigurationResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response_PutFrontEndAttributes) EqualVT(thatIface isResponse_Body) bool {
+	that, ok := thatIface.(*Response_PutFrontEndAttributes)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutFrontEndAttributes, that.PutFrontEndAttributes; p != q {
+		if p == nil {
+			p = &PutFrontEndAttributesResponse{}
+		}
+		if q == nil {
+			q = &PutFrontEndAttributesResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response_ScanBuckets) EqualVT(thatIface isResponse_Body) bool {
+	that, ok := thatIface.(*Response_ScanBuckets)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ScanBuckets, that.ScanBuckets; p != q {
+		if p == nil {
+			p = &ScanBucketsResponse{}
+		}
+		if q == nil {
+			q = &ScanBucketsResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (m *Request) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -2610,6 +2882,90 @@ func (m *Request_PutObjectLegalHold) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xe2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_PutBucketConfiguration) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_PutBucketConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutBucketConfiguration != nil {
+		size, err := m.PutBucketConfiguration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_GetBucketConfiguration) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_GetBucketConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetBucketConfiguration != nil {
+		size, err := m.GetBucketConfiguration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_PutFrontEndAttributes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_PutFrontEndAttributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutFrontEndAttributes != nil {
+		size, err := m.PutFrontEndAttributes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_ScanBuckets) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ScanBuckets) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ScanBuckets != nil {
+		size, err := m.ScanBuckets.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
 	}
 	return len(dAtA) - i, nil
 }
@@ -3213,6 +3569,90 @@ func (m *Response_PutObjectLegalHold) MarshalToSizedBufferVT(dAtA []byte) (int, 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Response_PutBucketConfiguration) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_PutBucketConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutBucketConfiguration != nil {
+		size, err := m.PutBucketConfiguration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xea
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_GetBucketConfiguration) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_GetBucketConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.GetBucketConfiguration != nil {
+		size, err := m.GetBucketConfiguration.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf2
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_PutFrontEndAttributes) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_PutFrontEndAttributes) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutFrontEndAttributes != nil {
+		size, err := m.PutFrontEndAttributes.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xfa
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_ScanBuckets) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_ScanBuckets) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ScanBuckets != nil {
+		size, err := m.ScanBuckets.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x82
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3562,6 +4002,54 @@ func (m *Request_PutObjectLegalHold) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_PutBucketConfiguration) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutBucketConfiguration != nil {
+		l = m.PutBucketConfiguration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_GetBucketConfiguration) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetBucketConfiguration != nil {
+		l = m.GetBucketConfiguration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_PutFrontEndAttributes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutFrontEndAttributes != nil {
+		l = m.PutFrontEndAttributes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_ScanBuckets) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ScanBuckets != nil {
+		l = m.ScanBuckets.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Response) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -3907,6 +4395,54 @@ func (m *Response_PutObjectLegalHold) SizeVT() (n int) {
 	_ = l
 	if m.PutObjectLegalHold != nil {
 		l = m.PutObjectLegalHold.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_PutBucketConfiguration) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutBucketConfiguration != nil {
+		l = m.PutBucketConfiguration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_GetBucketConfiguration) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.GetBucketConfiguration != nil {
+		l = m.GetBucketConfiguration.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_PutFrontEndAttributes) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutFrontEndAttributes != nil {
+		l = m.PutFrontEndAttributes.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_ScanBuckets) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ScanBuckets != nil {
+		l = m.ScanBuckets.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -5086,6 +5622,170 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Request_PutObjectLegalHold{PutObjectLegalHold: v}
+			}
+			iNdEx = postIndex
+		case 29:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutBucketConfiguration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_PutBucketConfiguration); ok {
+				if err := oneof.PutBucketConfiguration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutBucketConfigurationRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_PutBucketConfiguration{PutBucketConfiguration: v}
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetBucketConfiguration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_GetBucketConfiguration); ok {
+				if err := oneof.GetBucketConfiguration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetBucketConfigurationRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_GetBucketConfiguration{GetBucketConfiguration: v}
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutFrontEndAttributes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_PutFrontEndAttributes); ok {
+				if err := oneof.PutFrontEndAttributes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutFrontEndAttributesRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_PutFrontEndAttributes{PutFrontEndAttributes: v}
+			}
+			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanBuckets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_ScanBuckets); ok {
+				if err := oneof.ScanBuckets.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ScanBucketsRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_ScanBuckets{ScanBuckets: v}
 			}
 			iNdEx = postIndex
 		default:
@@ -6285,6 +6985,170 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Response_PutObjectLegalHold{PutObjectLegalHold: v}
+			}
+			iNdEx = postIndex
+		case 29:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutBucketConfiguration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_PutBucketConfiguration); ok {
+				if err := oneof.PutBucketConfiguration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutBucketConfigurationResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_PutBucketConfiguration{PutBucketConfiguration: v}
+			}
+			iNdEx = postIndex
+		case 30:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field GetBucketConfiguration", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_GetBucketConfiguration); ok {
+				if err := oneof.GetBucketConfiguration.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &GetBucketConfigurationResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_GetBucketConfiguration{GetBucketConfiguration: v}
+			}
+			iNdEx = postIndex
+		case 31:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutFrontEndAttributes", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_PutFrontEndAttributes); ok {
+				if err := oneof.PutFrontEndAttributes.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutFrontEndAttributesResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_PutFrontEndAttributes{PutFrontEndAttributes: v}
+			}
+			iNdEx = postIndex
+		case 32:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanBuckets", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_ScanBuckets); ok {
+				if err := oneof.ScanBuckets.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ScanBucketsResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_ScanBuckets{ScanBuckets: v}
 			}
 			iNdEx = postIndex
 		default:

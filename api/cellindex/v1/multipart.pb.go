@@ -36,10 +36,11 @@ type CreateMultipartUploadRequest struct {
 	UserMetadata   map[string]string `protobuf:"bytes,9,rep,name=user_metadata,json=userMetadata,proto3" json:"user_metadata,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	Tags           []*Tag            `protobuf:"bytes,10,rep,name=tags,proto3" json:"tags,omitempty"`
 	// As in PutObjectRequest. A default retention counts from the completion.
-	Retention     *ObjectRetention `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
-	LegalHold     bool             `protobuf:"varint,12,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retention          *ObjectRetention `protobuf:"bytes,11,opt,name=retention,proto3" json:"retention,omitempty"`
+	LegalHold          bool             `protobuf:"varint,12,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
+	FrontEndAttributes []byte           `protobuf:"bytes,13,opt,name=front_end_attributes,json=frontEndAttributes,proto3" json:"front_end_attributes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *CreateMultipartUploadRequest) Reset() {
@@ -161,6 +162,13 @@ func (x *CreateMultipartUploadRequest) GetLegalHold() bool {
 		return x.LegalHold
 	}
 	return false
+}
+
+func (x *CreateMultipartUploadRequest) GetFrontEndAttributes() []byte {
+	if x != nil {
+		return x.FrontEndAttributes
+	}
+	return nil
 }
 
 type CreateMultipartUploadResponse struct {
@@ -1186,7 +1194,7 @@ var File_api_cellindex_v1_multipart_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\n" +
-	" api/cellindex/v1/multipart.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\"\xf7\x04\n" +
+	" api/cellindex/v1/multipart.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\"\xa9\x05\n" +
 	"\x1cCreateMultipartUploadRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -1204,7 +1212,8 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	" \x03(\v2\x11.cellindex.v1.TagR\x04tags\x12;\n" +
 	"\tretention\x18\v \x01(\v2\x1d.cellindex.v1.ObjectRetentionR\tretention\x12\x1d\n" +
 	"\n" +
-	"legal_hold\x18\f \x01(\bR\tlegalHold\x1a?\n" +
+	"legal_hold\x18\f \x01(\bR\tlegalHold\x120\n" +
+	"\x14front_end_attributes\x18\r \x01(\fR\x12frontEndAttributes\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"<\n" +

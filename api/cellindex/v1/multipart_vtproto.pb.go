@@ -50,6 +50,11 @@ func (m *CreateMultipartUploadRequest) CloneVT() *CreateMultipartUploadRequest {
 		}
 		r.Tags = tmpContainer
 	}
+	if rhs := m.FrontEndAttributes; rhs != nil {
+		tmpBytes := make([]byte, len(rhs))
+		copy(tmpBytes, rhs)
+		r.FrontEndAttributes = tmpBytes
+	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -431,6 +436,9 @@ func (this *CreateMultipartUploadRequest) EqualVT(that *CreateMultipartUploadReq
 		return false
 	}
 	if this.LegalHold != that.LegalHold {
+		return false
+	}
+	if string(this.FrontEndAttributes) != string(that.FrontEndAttributes) {
 		return false
 	}
 	if this.HistoryId != that.HistoryId {
@@ -940,6 +948,13 @@ func (m *CreateMultipartUploadRequest) MarshalToSizedBufferVT(dAtA []byte) (int,
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf1
+	}
+	if len(m.FrontEndAttributes) > 0 {
+		i -= len(m.FrontEndAttributes)
+		copy(dAtA[i:], m.FrontEndAttributes)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FrontEndAttributes)))
+		i--
+		dAtA[i] = 0x6a
 	}
 	if m.LegalHold {
 		i--
@@ -2010,6 +2025,10 @@ func (m *CreateMultipartUploadRequest) SizeVT() (n int) {
 	if m.LegalHold {
 		n += 2
 	}
+	l = len(m.FrontEndAttributes)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	if m.HistoryId != 0 {
 		n += 10
 	}
@@ -2899,6 +2918,40 @@ func (m *CreateMultipartUploadRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.LegalHold = bool(v != 0)
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FrontEndAttributes", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FrontEndAttributes = append(m.FrontEndAttributes[:0], dAtA[iNdEx:postIndex]...)
+			if m.FrontEndAttributes == nil {
+				m.FrontEndAttributes = []byte{}
+			}
+			iNdEx = postIndex
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)

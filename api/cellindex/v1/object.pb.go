@@ -44,10 +44,12 @@ type Object struct {
 	// also in an unversioned bucket. Tagging and UpdateObjectLocation keep it.
 	WriteId int64 `protobuf:"varint,12,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// Only a bucket with Object Lock has these. A retention stays after its end.
-	Retention     *ObjectRetention `protobuf:"bytes,13,opt,name=retention,proto3" json:"retention,omitempty"`
-	LegalHold     bool             `protobuf:"varint,14,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retention *ObjectRetention `protobuf:"bytes,13,opt,name=retention,proto3" json:"retention,omitempty"`
+	LegalHold bool             `protobuf:"varint,14,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
+	// Up to 4 KiB for the front end's own state, such as a wrapped key. No limit of metadata or tags counts them.
+	FrontEndAttributes []byte `protobuf:"bytes,15,opt,name=front_end_attributes,json=frontEndAttributes,proto3" json:"front_end_attributes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *Object) Reset() {
@@ -178,6 +180,13 @@ func (x *Object) GetLegalHold() bool {
 	return false
 }
 
+func (x *Object) GetFrontEndAttributes() []byte {
+	if x != nil {
+		return x.FrontEndAttributes
+	}
+	return nil
+}
+
 // SystemMetadata holds the attributes that most objects leave unset. The index
 // stores them without interpreting them.
 type SystemMetadata struct {
@@ -280,6 +289,69 @@ func (x *SystemMetadata) GetOwner() string {
 	return ""
 }
 
+// ExtendedAttributes holds further attributes of a version or delete marker. The index stores
+// it whole, and keeps it through tagging, relocation, restore, export and import.
+type ExtendedAttributes struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// These are as in Object. An import that has a lock needs a configuration with Object Lock.
+	Retention          *ObjectRetention `protobuf:"bytes,1,opt,name=retention,proto3" json:"retention,omitempty"`
+	LegalHold          bool             `protobuf:"varint,2,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
+	FrontEndAttributes []byte           `protobuf:"bytes,3,opt,name=front_end_attributes,json=frontEndAttributes,proto3" json:"front_end_attributes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ExtendedAttributes) Reset() {
+	*x = ExtendedAttributes{}
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExtendedAttributes) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExtendedAttributes) ProtoMessage() {}
+
+func (x *ExtendedAttributes) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExtendedAttributes.ProtoReflect.Descriptor instead.
+func (*ExtendedAttributes) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ExtendedAttributes) GetRetention() *ObjectRetention {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *ExtendedAttributes) GetLegalHold() bool {
+	if x != nil {
+		return x.LegalHold
+	}
+	return false
+}
+
+func (x *ExtendedAttributes) GetFrontEndAttributes() []byte {
+	if x != nil {
+		return x.FrontEndAttributes
+	}
+	return nil
+}
+
 type Tag struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Key           string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
@@ -290,7 +362,7 @@ type Tag struct {
 
 func (x *Tag) Reset() {
 	*x = Tag{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -302,7 +374,7 @@ func (x *Tag) String() string {
 func (*Tag) ProtoMessage() {}
 
 func (x *Tag) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -315,7 +387,7 @@ func (x *Tag) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Tag.ProtoReflect.Descriptor instead.
 func (*Tag) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Tag) GetKey() string {
@@ -349,7 +421,7 @@ type Part struct {
 
 func (x *Part) Reset() {
 	*x = Part{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -361,7 +433,7 @@ func (x *Part) String() string {
 func (*Part) ProtoMessage() {}
 
 func (x *Part) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -374,7 +446,7 @@ func (x *Part) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Part.ProtoReflect.Descriptor instead.
 func (*Part) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Part) GetPartNumber() int32 {
@@ -440,14 +512,16 @@ type ObjectSummary struct {
 	IsLatest     bool `protobuf:"varint,8,opt,name=is_latest,json=isLatest,proto3" json:"is_latest,omitempty"`
 	DeleteMarker bool `protobuf:"varint,9,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
 	// As in Object.
-	WriteId       int64 `protobuf:"varint,10,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	WriteId int64 `protobuf:"varint,10,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// Set for a version if the request has include_details, unless a node below protocol version 5 has answered.
+	Details       *ObjectDetails `protobuf:"bytes,11,opt,name=details,proto3" json:"details,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ObjectSummary) Reset() {
 	*x = ObjectSummary{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -459,7 +533,7 @@ func (x *ObjectSummary) String() string {
 func (*ObjectSummary) ProtoMessage() {}
 
 func (x *ObjectSummary) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -472,7 +546,7 @@ func (x *ObjectSummary) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectSummary.ProtoReflect.Descriptor instead.
 func (*ObjectSummary) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ObjectSummary) GetKey() string {
@@ -545,6 +619,83 @@ func (x *ObjectSummary) GetWriteId() int64 {
 	return 0
 }
 
+func (x *ObjectSummary) GetDetails() *ObjectDetails {
+	if x != nil {
+		return x.Details
+	}
+	return nil
+}
+
+// ObjectDetails has fields of Object that a listing returns on request.
+type ObjectDetails struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Location []byte                 `protobuf:"bytes,1,opt,name=location,proto3" json:"location,omitempty"`
+	// GetObject with a range returns the locations of the parts.
+	PartCount          int32               `protobuf:"varint,2,opt,name=part_count,json=partCount,proto3" json:"part_count,omitempty"`
+	Tags               []*Tag              `protobuf:"bytes,3,rep,name=tags,proto3" json:"tags,omitempty"`
+	ExtendedAttributes *ExtendedAttributes `protobuf:"bytes,4,opt,name=extended_attributes,json=extendedAttributes,proto3" json:"extended_attributes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
+}
+
+func (x *ObjectDetails) Reset() {
+	*x = ObjectDetails{}
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ObjectDetails) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ObjectDetails) ProtoMessage() {}
+
+func (x *ObjectDetails) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ObjectDetails.ProtoReflect.Descriptor instead.
+func (*ObjectDetails) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ObjectDetails) GetLocation() []byte {
+	if x != nil {
+		return x.Location
+	}
+	return nil
+}
+
+func (x *ObjectDetails) GetPartCount() int32 {
+	if x != nil {
+		return x.PartCount
+	}
+	return 0
+}
+
+func (x *ObjectDetails) GetTags() []*Tag {
+	if x != nil {
+		return x.Tags
+	}
+	return nil
+}
+
+func (x *ObjectDetails) GetExtendedAttributes() *ExtendedAttributes {
+	if x != nil {
+		return x.ExtendedAttributes
+	}
+	return nil
+}
+
 type PutObjectRequest struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Account        string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -575,15 +726,16 @@ type PutObjectRequest struct {
 	// If set, those two conditions compare this version, and fail with NO_SUCH_VERSION if it is gone.
 	ComparedVersionId string `protobuf:"bytes,18,opt,name=compared_version_id,json=comparedVersionId,proto3" json:"compared_version_id,omitempty"`
 	// These need Object Lock. Without a retention, the version gets the default of the bucket.
-	Retention     *ObjectRetention `protobuf:"bytes,19,opt,name=retention,proto3" json:"retention,omitempty"`
-	LegalHold     bool             `protobuf:"varint,20,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Retention          *ObjectRetention `protobuf:"bytes,19,opt,name=retention,proto3" json:"retention,omitempty"`
+	LegalHold          bool             `protobuf:"varint,20,opt,name=legal_hold,json=legalHold,proto3" json:"legal_hold,omitempty"`
+	FrontEndAttributes []byte           `protobuf:"bytes,21,opt,name=front_end_attributes,json=frontEndAttributes,proto3" json:"front_end_attributes,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *PutObjectRequest) Reset() {
 	*x = PutObjectRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -595,7 +747,7 @@ func (x *PutObjectRequest) String() string {
 func (*PutObjectRequest) ProtoMessage() {}
 
 func (x *PutObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -608,7 +760,7 @@ func (x *PutObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObjectRequest.ProtoReflect.Descriptor instead.
 func (*PutObjectRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *PutObjectRequest) GetAccount() string {
@@ -758,6 +910,13 @@ func (x *PutObjectRequest) GetLegalHold() bool {
 	return false
 }
 
+func (x *PutObjectRequest) GetFrontEndAttributes() []byte {
+	if x != nil {
+		return x.FrontEndAttributes
+	}
+	return nil
+}
+
 // TagList is the tags of a version, in their stored order.
 type TagList struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -768,7 +927,7 @@ type TagList struct {
 
 func (x *TagList) Reset() {
 	*x = TagList{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -780,7 +939,7 @@ func (x *TagList) String() string {
 func (*TagList) ProtoMessage() {}
 
 func (x *TagList) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -793,7 +952,7 @@ func (x *TagList) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use TagList.ProtoReflect.Descriptor instead.
 func (*TagList) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *TagList) GetTags() []*Tag {
@@ -815,7 +974,7 @@ type PutObjectResponse struct {
 
 func (x *PutObjectResponse) Reset() {
 	*x = PutObjectResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -827,7 +986,7 @@ func (x *PutObjectResponse) String() string {
 func (*PutObjectResponse) ProtoMessage() {}
 
 func (x *PutObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -840,7 +999,7 @@ func (x *PutObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObjectResponse.ProtoReflect.Descriptor instead.
 func (*PutObjectResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *PutObjectResponse) GetVersionId() string {
@@ -875,7 +1034,7 @@ type ByteRange struct {
 
 func (x *ByteRange) Reset() {
 	*x = ByteRange{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +1046,7 @@ func (x *ByteRange) String() string {
 func (*ByteRange) ProtoMessage() {}
 
 func (x *ByteRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +1059,7 @@ func (x *ByteRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ByteRange.ProtoReflect.Descriptor instead.
 func (*ByteRange) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ByteRange) GetOffset() int64 {
@@ -929,15 +1088,17 @@ type GetObjectRequest struct {
 	IfNoneMatch string `protobuf:"bytes,6,opt,name=if_none_match,json=ifNoneMatch,proto3" json:"if_none_match,omitempty"`
 	// At most one of these selects parts of a multipart object: the part at a
 	// position, counted from 1, or the first 1,000 parts that overlap a range.
-	PartNumber    int32      `protobuf:"varint,7,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
-	Range         *ByteRange `protobuf:"bytes,8,opt,name=range,proto3" json:"range,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartNumber int32      `protobuf:"varint,7,opt,name=part_number,json=partNumber,proto3" json:"part_number,omitempty"`
+	Range      *ByteRange `protobuf:"bytes,8,opt,name=range,proto3" json:"range,omitempty"`
+	// Costs one more lookup.
+	IncludeConfigurationRevision bool `protobuf:"varint,9,opt,name=include_configuration_revision,json=includeConfigurationRevision,proto3" json:"include_configuration_revision,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *GetObjectRequest) Reset() {
 	*x = GetObjectRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -949,7 +1110,7 @@ func (x *GetObjectRequest) String() string {
 func (*GetObjectRequest) ProtoMessage() {}
 
 func (x *GetObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -962,7 +1123,7 @@ func (x *GetObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectRequest.ProtoReflect.Descriptor instead.
 func (*GetObjectRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *GetObjectRequest) GetAccount() string {
@@ -1021,17 +1182,26 @@ func (x *GetObjectRequest) GetRange() *ByteRange {
 	return nil
 }
 
+func (x *GetObjectRequest) GetIncludeConfigurationRevision() bool {
+	if x != nil {
+		return x.IncludeConfigurationRevision
+	}
+	return false
+}
+
 type GetObjectResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Object        *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
-	Parts         []*Part                `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Object *Object                `protobuf:"bytes,1,opt,name=object,proto3" json:"object,omitempty"`
+	Parts  []*Part                `protobuf:"bytes,2,rep,name=parts,proto3" json:"parts,omitempty"`
+	// On request, the revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,3,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *GetObjectResponse) Reset() {
 	*x = GetObjectResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1043,7 +1213,7 @@ func (x *GetObjectResponse) String() string {
 func (*GetObjectResponse) ProtoMessage() {}
 
 func (x *GetObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1056,7 +1226,7 @@ func (x *GetObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectResponse.ProtoReflect.Descriptor instead.
 func (*GetObjectResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *GetObjectResponse) GetObject() *Object {
@@ -1071,6 +1241,13 @@ func (x *GetObjectResponse) GetParts() []*Part {
 		return x.Parts
 	}
 	return nil
+}
+
+func (x *GetObjectResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type DeleteObjectRequest struct {
@@ -1088,18 +1265,25 @@ type DeleteObjectRequest struct {
 	// the current version otherwise.
 	IfMatch string `protobuf:"bytes,8,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
 	// These are compared with the same version as if_match. All that are set must match.
+	// With version_id, if_match_write_id can match a delete marker too.
 	IfMatchSize           *int64 `protobuf:"varint,9,opt,name=if_match_size,json=ifMatchSize,proto3,oneof" json:"if_match_size,omitempty"`
 	IfMatchLastModifiedMs *int64 `protobuf:"varint,10,opt,name=if_match_last_modified_ms,json=ifMatchLastModifiedMs,proto3,oneof" json:"if_match_last_modified_ms,omitempty"`
 	IfMatchWriteId        *int64 `protobuf:"varint,11,opt,name=if_match_write_id,json=ifMatchWriteId,proto3,oneof" json:"if_match_write_id,omitempty"`
 	// Ignores a GOVERNANCE retention, but no legal hold.
 	BypassGovernance bool `protobuf:"varint,12,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Like if_match_size.
+	IfMatchTags *TagList `protobuf:"bytes,13,opt,name=if_match_tags,json=ifMatchTags,proto3" json:"if_match_tags,omitempty"`
+	// Fails with PRECONDITION_FAILED if version_id is the latest entry of its key.
+	IfNoncurrent bool `protobuf:"varint,14,opt,name=if_noncurrent,json=ifNoncurrent,proto3" json:"if_noncurrent,omitempty"`
+	// If set, the call fails with PRECONDITION_FAILED unless GetBucketConfiguration would return this revision.
+	IfConfigurationRevision *uint64 `protobuf:"varint,15,opt,name=if_configuration_revision,json=ifConfigurationRevision,proto3,oneof" json:"if_configuration_revision,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *DeleteObjectRequest) Reset() {
 	*x = DeleteObjectRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1111,7 +1295,7 @@ func (x *DeleteObjectRequest) String() string {
 func (*DeleteObjectRequest) ProtoMessage() {}
 
 func (x *DeleteObjectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1124,7 +1308,7 @@ func (x *DeleteObjectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectRequest.ProtoReflect.Descriptor instead.
 func (*DeleteObjectRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteObjectRequest) GetAccount() string {
@@ -1218,6 +1402,27 @@ func (x *DeleteObjectRequest) GetBypassGovernance() bool {
 	return false
 }
 
+func (x *DeleteObjectRequest) GetIfMatchTags() *TagList {
+	if x != nil {
+		return x.IfMatchTags
+	}
+	return nil
+}
+
+func (x *DeleteObjectRequest) GetIfNoncurrent() bool {
+	if x != nil {
+		return x.IfNoncurrent
+	}
+	return false
+}
+
+func (x *DeleteObjectRequest) GetIfConfigurationRevision() uint64 {
+	if x != nil && x.IfConfigurationRevision != nil {
+		return *x.IfConfigurationRevision
+	}
+	return 0
+}
+
 type DeleteObjectResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The delete marker that was added, or the version_id of the request.
@@ -1230,7 +1435,7 @@ type DeleteObjectResponse struct {
 
 func (x *DeleteObjectResponse) Reset() {
 	*x = DeleteObjectResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1242,7 +1447,7 @@ func (x *DeleteObjectResponse) String() string {
 func (*DeleteObjectResponse) ProtoMessage() {}
 
 func (x *DeleteObjectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1255,7 +1460,7 @@ func (x *DeleteObjectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectResponse.ProtoReflect.Descriptor instead.
 func (*DeleteObjectResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *DeleteObjectResponse) GetVersionId() string {
@@ -1287,15 +1492,16 @@ type DeleteObjectsRequest struct {
 	// Selects the partition of a split bucket, instead of the first entry's key. The Go client and the router
 	// send the whole request to each partition, with one request_id.
 	PartitionKey string `protobuf:"bytes,20,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
-	// As in DeleteObjectRequest.
-	BypassGovernance bool `protobuf:"varint,8,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// These are as in DeleteObjectRequest, for each entry.
+	BypassGovernance        bool    `protobuf:"varint,8,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"`
+	IfConfigurationRevision *uint64 `protobuf:"varint,9,opt,name=if_configuration_revision,json=ifConfigurationRevision,proto3,oneof" json:"if_configuration_revision,omitempty"`
+	unknownFields           protoimpl.UnknownFields
+	sizeCache               protoimpl.SizeCache
 }
 
 func (x *DeleteObjectsRequest) Reset() {
 	*x = DeleteObjectsRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1307,7 +1513,7 @@ func (x *DeleteObjectsRequest) String() string {
 func (*DeleteObjectsRequest) ProtoMessage() {}
 
 func (x *DeleteObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1320,7 +1526,7 @@ func (x *DeleteObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectsRequest.ProtoReflect.Descriptor instead.
 func (*DeleteObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *DeleteObjectsRequest) GetAccount() string {
@@ -1393,22 +1599,31 @@ func (x *DeleteObjectsRequest) GetBypassGovernance() bool {
 	return false
 }
 
+func (x *DeleteObjectsRequest) GetIfConfigurationRevision() uint64 {
+	if x != nil && x.IfConfigurationRevision != nil {
+		return *x.IfConfigurationRevision
+	}
+	return 0
+}
+
 type ObjectIdentifier struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Key       string                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	VersionId string                 `protobuf:"bytes,2,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// As in DeleteObjectRequest.
-	IfMatch               string `protobuf:"bytes,3,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
-	IfMatchSize           *int64 `protobuf:"varint,4,opt,name=if_match_size,json=ifMatchSize,proto3,oneof" json:"if_match_size,omitempty"`
-	IfMatchLastModifiedMs *int64 `protobuf:"varint,5,opt,name=if_match_last_modified_ms,json=ifMatchLastModifiedMs,proto3,oneof" json:"if_match_last_modified_ms,omitempty"`
-	IfMatchWriteId        *int64 `protobuf:"varint,6,opt,name=if_match_write_id,json=ifMatchWriteId,proto3,oneof" json:"if_match_write_id,omitempty"`
+	IfMatch               string   `protobuf:"bytes,3,opt,name=if_match,json=ifMatch,proto3" json:"if_match,omitempty"`
+	IfMatchSize           *int64   `protobuf:"varint,4,opt,name=if_match_size,json=ifMatchSize,proto3,oneof" json:"if_match_size,omitempty"`
+	IfMatchLastModifiedMs *int64   `protobuf:"varint,5,opt,name=if_match_last_modified_ms,json=ifMatchLastModifiedMs,proto3,oneof" json:"if_match_last_modified_ms,omitempty"`
+	IfMatchWriteId        *int64   `protobuf:"varint,6,opt,name=if_match_write_id,json=ifMatchWriteId,proto3,oneof" json:"if_match_write_id,omitempty"`
+	IfMatchTags           *TagList `protobuf:"bytes,7,opt,name=if_match_tags,json=ifMatchTags,proto3" json:"if_match_tags,omitempty"`
+	IfNoncurrent          bool     `protobuf:"varint,8,opt,name=if_noncurrent,json=ifNoncurrent,proto3" json:"if_noncurrent,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ObjectIdentifier) Reset() {
 	*x = ObjectIdentifier{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1420,7 +1635,7 @@ func (x *ObjectIdentifier) String() string {
 func (*ObjectIdentifier) ProtoMessage() {}
 
 func (x *ObjectIdentifier) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1433,7 +1648,7 @@ func (x *ObjectIdentifier) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ObjectIdentifier.ProtoReflect.Descriptor instead.
 func (*ObjectIdentifier) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{14}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *ObjectIdentifier) GetKey() string {
@@ -1478,6 +1693,20 @@ func (x *ObjectIdentifier) GetIfMatchWriteId() int64 {
 	return 0
 }
 
+func (x *ObjectIdentifier) GetIfMatchTags() *TagList {
+	if x != nil {
+		return x.IfMatchTags
+	}
+	return nil
+}
+
+func (x *ObjectIdentifier) GetIfNoncurrent() bool {
+	if x != nil {
+		return x.IfNoncurrent
+	}
+	return false
+}
+
 type DeleteObjectsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// In request order.
@@ -1490,7 +1719,7 @@ type DeleteObjectsResponse struct {
 
 func (x *DeleteObjectsResponse) Reset() {
 	*x = DeleteObjectsResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1502,7 +1731,7 @@ func (x *DeleteObjectsResponse) String() string {
 func (*DeleteObjectsResponse) ProtoMessage() {}
 
 func (x *DeleteObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1515,7 +1744,7 @@ func (x *DeleteObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteObjectsResponse.ProtoReflect.Descriptor instead.
 func (*DeleteObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{15}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *DeleteObjectsResponse) GetResults() []*DeleteResult {
@@ -1548,7 +1777,7 @@ type DeleteResult struct {
 
 func (x *DeleteResult) Reset() {
 	*x = DeleteResult{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1560,7 +1789,7 @@ func (x *DeleteResult) String() string {
 func (*DeleteResult) ProtoMessage() {}
 
 func (x *DeleteResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1573,7 +1802,7 @@ func (x *DeleteResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteResult.ProtoReflect.Descriptor instead.
 func (*DeleteResult) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{16}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *DeleteResult) GetKey() string {
@@ -1629,7 +1858,7 @@ type PutObjectTaggingRequest struct {
 
 func (x *PutObjectTaggingRequest) Reset() {
 	*x = PutObjectTaggingRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[17]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1870,7 @@ func (x *PutObjectTaggingRequest) String() string {
 func (*PutObjectTaggingRequest) ProtoMessage() {}
 
 func (x *PutObjectTaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[17]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1883,7 @@ func (x *PutObjectTaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObjectTaggingRequest.ProtoReflect.Descriptor instead.
 func (*PutObjectTaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{17}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *PutObjectTaggingRequest) GetAccount() string {
@@ -1729,7 +1958,7 @@ type PutObjectTaggingResponse struct {
 
 func (x *PutObjectTaggingResponse) Reset() {
 	*x = PutObjectTaggingResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[18]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1741,7 +1970,7 @@ func (x *PutObjectTaggingResponse) String() string {
 func (*PutObjectTaggingResponse) ProtoMessage() {}
 
 func (x *PutObjectTaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[18]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1754,7 +1983,7 @@ func (x *PutObjectTaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutObjectTaggingResponse.ProtoReflect.Descriptor instead.
 func (*PutObjectTaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{18}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PutObjectTaggingResponse) GetVersionId() string {
@@ -1776,7 +2005,7 @@ type GetObjectTaggingRequest struct {
 
 func (x *GetObjectTaggingRequest) Reset() {
 	*x = GetObjectTaggingRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[19]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1788,7 +2017,7 @@ func (x *GetObjectTaggingRequest) String() string {
 func (*GetObjectTaggingRequest) ProtoMessage() {}
 
 func (x *GetObjectTaggingRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[19]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1801,7 +2030,7 @@ func (x *GetObjectTaggingRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectTaggingRequest.ProtoReflect.Descriptor instead.
 func (*GetObjectTaggingRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{19}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *GetObjectTaggingRequest) GetAccount() string {
@@ -1842,7 +2071,7 @@ type GetObjectTaggingResponse struct {
 
 func (x *GetObjectTaggingResponse) Reset() {
 	*x = GetObjectTaggingResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[20]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1854,7 +2083,7 @@ func (x *GetObjectTaggingResponse) String() string {
 func (*GetObjectTaggingResponse) ProtoMessage() {}
 
 func (x *GetObjectTaggingResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[20]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1867,7 +2096,7 @@ func (x *GetObjectTaggingResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetObjectTaggingResponse.ProtoReflect.Descriptor instead.
 func (*GetObjectTaggingResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{20}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *GetObjectTaggingResponse) GetVersionId() string {
@@ -1882,6 +2111,177 @@ func (x *GetObjectTaggingResponse) GetTags() []*Tag {
 		return x.Tags
 	}
 	return nil
+}
+
+type PutFrontEndAttributesRequest struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	Account        string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket         string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	RequestId      string                 `protobuf:"bytes,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	CommitDeadline int64                  `protobuf:"varint,4,opt,name=commit_deadline,json=commitDeadline,proto3" json:"commit_deadline,omitempty"`
+	HistoryId      uint64                 `protobuf:"fixed64,30,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
+	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
+	// Empty selects the current version.
+	VersionId string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// Empty removes them.
+	FrontEndAttributes []byte `protobuf:"bytes,8,opt,name=front_end_attributes,json=frontEndAttributes,proto3" json:"front_end_attributes,omitempty"`
+	// Each that is set must equal the version's, or the call fails with PRECONDITION_FAILED.
+	IfMatchAttributes []byte `protobuf:"bytes,9,opt,name=if_match_attributes,json=ifMatchAttributes,proto3,oneof" json:"if_match_attributes,omitempty"`
+	IfMatchWriteId    *int64 `protobuf:"varint,10,opt,name=if_match_write_id,json=ifMatchWriteId,proto3,oneof" json:"if_match_write_id,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *PutFrontEndAttributesRequest) Reset() {
+	*x = PutFrontEndAttributesRequest{}
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[23]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutFrontEndAttributesRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutFrontEndAttributesRequest) ProtoMessage() {}
+
+func (x *PutFrontEndAttributesRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[23]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutFrontEndAttributesRequest.ProtoReflect.Descriptor instead.
+func (*PutFrontEndAttributesRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{23}
+}
+
+func (x *PutFrontEndAttributesRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *PutFrontEndAttributesRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *PutFrontEndAttributesRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *PutFrontEndAttributesRequest) GetCommitDeadline() int64 {
+	if x != nil {
+		return x.CommitDeadline
+	}
+	return 0
+}
+
+func (x *PutFrontEndAttributesRequest) GetHistoryId() uint64 {
+	if x != nil {
+		return x.HistoryId
+	}
+	return 0
+}
+
+func (x *PutFrontEndAttributesRequest) GetBucketId() string {
+	if x != nil {
+		return x.BucketId
+	}
+	return ""
+}
+
+func (x *PutFrontEndAttributesRequest) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *PutFrontEndAttributesRequest) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
+}
+
+func (x *PutFrontEndAttributesRequest) GetFrontEndAttributes() []byte {
+	if x != nil {
+		return x.FrontEndAttributes
+	}
+	return nil
+}
+
+func (x *PutFrontEndAttributesRequest) GetIfMatchAttributes() []byte {
+	if x != nil {
+		return x.IfMatchAttributes
+	}
+	return nil
+}
+
+func (x *PutFrontEndAttributesRequest) GetIfMatchWriteId() int64 {
+	if x != nil && x.IfMatchWriteId != nil {
+		return *x.IfMatchWriteId
+	}
+	return 0
+}
+
+type PutFrontEndAttributesResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	VersionId     string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *PutFrontEndAttributesResponse) Reset() {
+	*x = PutFrontEndAttributesResponse{}
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[24]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *PutFrontEndAttributesResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*PutFrontEndAttributesResponse) ProtoMessage() {}
+
+func (x *PutFrontEndAttributesResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[24]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use PutFrontEndAttributesResponse.ProtoReflect.Descriptor instead.
+func (*PutFrontEndAttributesResponse) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{24}
+}
+
+func (x *PutFrontEndAttributesResponse) GetVersionId() string {
+	if x != nil {
+		return x.VersionId
+	}
+	return ""
 }
 
 type UpdateObjectLocationRequest struct {
@@ -1911,7 +2311,7 @@ type UpdateObjectLocationRequest struct {
 
 func (x *UpdateObjectLocationRequest) Reset() {
 	*x = UpdateObjectLocationRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[21]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1923,7 +2323,7 @@ func (x *UpdateObjectLocationRequest) String() string {
 func (*UpdateObjectLocationRequest) ProtoMessage() {}
 
 func (x *UpdateObjectLocationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[21]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1936,7 +2336,7 @@ func (x *UpdateObjectLocationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObjectLocationRequest.ProtoReflect.Descriptor instead.
 func (*UpdateObjectLocationRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{21}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *UpdateObjectLocationRequest) GetAccount() string {
@@ -2032,7 +2432,7 @@ type UpdateObjectLocationResponse struct {
 
 func (x *UpdateObjectLocationResponse) Reset() {
 	*x = UpdateObjectLocationResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[22]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2044,7 +2444,7 @@ func (x *UpdateObjectLocationResponse) String() string {
 func (*UpdateObjectLocationResponse) ProtoMessage() {}
 
 func (x *UpdateObjectLocationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[22]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2057,7 +2457,7 @@ func (x *UpdateObjectLocationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateObjectLocationResponse.ProtoReflect.Descriptor instead.
 func (*UpdateObjectLocationResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{22}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *UpdateObjectLocationResponse) GetVersionId() string {
@@ -2080,14 +2480,16 @@ type ListObjectsRequest struct {
 	// Takes precedence over start_after.
 	ContinuationToken string `protobuf:"bytes,7,opt,name=continuation_token,json=continuationToken,proto3" json:"continuation_token,omitempty"`
 	// Selects the partition of a split bucket. The Go client and the router set it.
-	PartitionKey  string `protobuf:"bytes,8,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	PartitionKey string `protobuf:"bytes,8,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	// Adds ObjectSummary.details. A page then also ends once it has 1 MiB.
+	IncludeDetails bool `protobuf:"varint,9,opt,name=include_details,json=includeDetails,proto3" json:"include_details,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListObjectsRequest) Reset() {
 	*x = ListObjectsRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[23]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2099,7 +2501,7 @@ func (x *ListObjectsRequest) String() string {
 func (*ListObjectsRequest) ProtoMessage() {}
 
 func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[23]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2112,7 +2514,7 @@ func (x *ListObjectsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsRequest.ProtoReflect.Descriptor instead.
 func (*ListObjectsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{23}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *ListObjectsRequest) GetAccount() string {
@@ -2171,6 +2573,13 @@ func (x *ListObjectsRequest) GetPartitionKey() string {
 	return ""
 }
 
+func (x *ListObjectsRequest) GetIncludeDetails() bool {
+	if x != nil {
+		return x.IncludeDetails
+	}
+	return false
+}
+
 type ListObjectsResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Objects        []*ObjectSummary       `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
@@ -2190,7 +2599,7 @@ type ListObjectsResponse struct {
 
 func (x *ListObjectsResponse) Reset() {
 	*x = ListObjectsResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[24]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2202,7 +2611,7 @@ func (x *ListObjectsResponse) String() string {
 func (*ListObjectsResponse) ProtoMessage() {}
 
 func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[24]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2215,7 +2624,7 @@ func (x *ListObjectsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectsResponse.ProtoReflect.Descriptor instead.
 func (*ListObjectsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{24}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *ListObjectsResponse) GetObjects() []*ObjectSummary {
@@ -2270,15 +2679,16 @@ type ListObjectVersionsRequest struct {
 	KeyMarker string                 `protobuf:"bytes,6,opt,name=key_marker,json=keyMarker,proto3" json:"key_marker,omitempty"`
 	// Requires key_marker. It remains valid after its version is deleted.
 	VersionIdMarker string `protobuf:"bytes,7,opt,name=version_id_marker,json=versionIdMarker,proto3" json:"version_id_marker,omitempty"`
-	// As in ListObjectsRequest.
-	PartitionKey  string `protobuf:"bytes,8,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// These are as in ListObjectsRequest.
+	PartitionKey   string `protobuf:"bytes,8,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	IncludeDetails bool   `protobuf:"varint,9,opt,name=include_details,json=includeDetails,proto3" json:"include_details,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *ListObjectVersionsRequest) Reset() {
 	*x = ListObjectVersionsRequest{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[25]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2290,7 +2700,7 @@ func (x *ListObjectVersionsRequest) String() string {
 func (*ListObjectVersionsRequest) ProtoMessage() {}
 
 func (x *ListObjectVersionsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[25]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2303,7 +2713,7 @@ func (x *ListObjectVersionsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectVersionsRequest.ProtoReflect.Descriptor instead.
 func (*ListObjectVersionsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{25}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ListObjectVersionsRequest) GetAccount() string {
@@ -2362,6 +2772,13 @@ func (x *ListObjectVersionsRequest) GetPartitionKey() string {
 	return ""
 }
 
+func (x *ListObjectVersionsRequest) GetIncludeDetails() bool {
+	if x != nil {
+		return x.IncludeDetails
+	}
+	return false
+}
+
 type ListObjectVersionsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Versions and delete markers by key, then newest first.
@@ -2378,7 +2795,7 @@ type ListObjectVersionsResponse struct {
 
 func (x *ListObjectVersionsResponse) Reset() {
 	*x = ListObjectVersionsResponse{}
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[26]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2390,7 +2807,7 @@ func (x *ListObjectVersionsResponse) String() string {
 func (*ListObjectVersionsResponse) ProtoMessage() {}
 
 func (x *ListObjectVersionsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_object_proto_msgTypes[26]
+	mi := &file_api_cellindex_v1_object_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2403,7 +2820,7 @@ func (x *ListObjectVersionsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListObjectVersionsResponse.ProtoReflect.Descriptor instead.
 func (*ListObjectVersionsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{26}
+	return file_api_cellindex_v1_object_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ListObjectVersionsResponse) GetVersions() []*ObjectSummary {
@@ -2452,7 +2869,7 @@ var File_api_cellindex_v1_object_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/object.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\x1a\"api/cellindex/v1/object_lock.proto\"\xdc\x04\n" +
+	"\x1dapi/cellindex/v1/object.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1capi/cellindex/v1/error.proto\x1a\"api/cellindex/v1/object_lock.proto\"\x8e\x05\n" +
 	"\x06Object\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2471,7 +2888,8 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\bwrite_id\x18\f \x01(\x03R\awriteId\x12;\n" +
 	"\tretention\x18\r \x01(\v2\x1d.cellindex.v1.ObjectRetentionR\tretention\x12\x1d\n" +
 	"\n" +
-	"legal_hold\x18\x0e \x01(\bR\tlegalHold\x1a?\n" +
+	"legal_hold\x18\x0e \x01(\bR\tlegalHold\x120\n" +
+	"\x14front_end_attributes\x18\x0f \x01(\fR\x12frontEndAttributes\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"\xad\x02\n" +
@@ -2483,7 +2901,12 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\aexpires\x18\x05 \x01(\tR\aexpires\x12\x1a\n" +
 	"\bchecksum\x18\x06 \x01(\tR\bchecksum\x12#\n" +
 	"\rstorage_class\x18\a \x01(\tR\fstorageClass\x12\x14\n" +
-	"\x05owner\x18\b \x01(\tR\x05owner\"-\n" +
+	"\x05owner\x18\b \x01(\tR\x05owner\"\xa2\x01\n" +
+	"\x12ExtendedAttributes\x12;\n" +
+	"\tretention\x18\x01 \x01(\v2\x1d.cellindex.v1.ObjectRetentionR\tretention\x12\x1d\n" +
+	"\n" +
+	"legal_hold\x18\x02 \x01(\bR\tlegalHold\x120\n" +
+	"\x14front_end_attributes\x18\x03 \x01(\fR\x12frontEndAttributes\"-\n" +
 	"\x03Tag\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value\"\xc9\x01\n" +
@@ -2495,7 +2918,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\blocation\x18\x04 \x01(\fR\blocation\x12\x1a\n" +
 	"\bchecksum\x18\x05 \x01(\tR\bchecksum\x12(\n" +
 	"\x10last_modified_ms\x18\x06 \x01(\x03R\x0elastModifiedMs\x12\x16\n" +
-	"\x06offset\x18\a \x01(\x03R\x06offset\"\xaa\x02\n" +
+	"\x06offset\x18\a \x01(\x03R\x06offset\"\xe1\x02\n" +
 	"\rObjectSummary\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2508,7 +2931,14 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\tis_latest\x18\b \x01(\bR\bisLatest\x12#\n" +
 	"\rdelete_marker\x18\t \x01(\bR\fdeleteMarker\x12\x19\n" +
 	"\bwrite_id\x18\n" +
-	" \x01(\x03R\awriteId\"\x93\a\n" +
+	" \x01(\x03R\awriteId\x125\n" +
+	"\adetails\x18\v \x01(\v2\x1b.cellindex.v1.ObjectDetailsR\adetails\"\xc4\x01\n" +
+	"\rObjectDetails\x12\x1a\n" +
+	"\blocation\x18\x01 \x01(\fR\blocation\x12\x1d\n" +
+	"\n" +
+	"part_count\x18\x02 \x01(\x05R\tpartCount\x12%\n" +
+	"\x04tags\x18\x03 \x03(\v2\x11.cellindex.v1.TagR\x04tags\x12Q\n" +
+	"\x13extended_attributes\x18\x04 \x01(\v2 .cellindex.v1.ExtendedAttributesR\x12extendedAttributes\"\xc5\a\n" +
 	"\x10PutObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2534,7 +2964,8 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x13compared_version_id\x18\x12 \x01(\tR\x11comparedVersionId\x12;\n" +
 	"\tretention\x18\x13 \x01(\v2\x1d.cellindex.v1.ObjectRetentionR\tretention\x12\x1d\n" +
 	"\n" +
-	"legal_hold\x18\x14 \x01(\bR\tlegalHold\x1a?\n" +
+	"legal_hold\x18\x14 \x01(\bR\tlegalHold\x120\n" +
+	"\x14front_end_attributes\x18\x15 \x01(\fR\x12frontEndAttributes\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x14\n" +
@@ -2548,7 +2979,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\bwrite_id\x18\x03 \x01(\x03R\awriteId\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
-	"\x06length\x18\x02 \x01(\x03R\x06length\"\x84\x02\n" +
+	"\x06length\x18\x02 \x01(\x03R\x06length\"\xca\x02\n" +
 	"\x10GetObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x10\n" +
@@ -2559,10 +2990,12 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\rif_none_match\x18\x06 \x01(\tR\vifNoneMatch\x12\x1f\n" +
 	"\vpart_number\x18\a \x01(\x05R\n" +
 	"partNumber\x12-\n" +
-	"\x05range\x18\b \x01(\v2\x17.cellindex.v1.ByteRangeR\x05range\"k\n" +
+	"\x05range\x18\b \x01(\v2\x17.cellindex.v1.ByteRangeR\x05range\x12D\n" +
+	"\x1einclude_configuration_revision\x18\t \x01(\bR\x1cincludeConfigurationRevision\"\xa2\x01\n" +
 	"\x11GetObjectResponse\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.cellindex.v1.ObjectR\x06object\x12(\n" +
-	"\x05parts\x18\x02 \x03(\v2\x12.cellindex.v1.PartR\x05parts\"\xa2\x04\n" +
+	"\x05parts\x18\x02 \x03(\v2\x12.cellindex.v1.PartR\x05parts\x125\n" +
+	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"\xe1\x05\n" +
 	"\x13DeleteObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2580,14 +3013,18 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x19if_match_last_modified_ms\x18\n" +
 	" \x01(\x03H\x01R\x15ifMatchLastModifiedMs\x88\x01\x01\x12.\n" +
 	"\x11if_match_write_id\x18\v \x01(\x03H\x02R\x0eifMatchWriteId\x88\x01\x01\x12+\n" +
-	"\x11bypass_governance\x18\f \x01(\bR\x10bypassGovernanceB\x10\n" +
+	"\x11bypass_governance\x18\f \x01(\bR\x10bypassGovernance\x129\n" +
+	"\rif_match_tags\x18\r \x01(\v2\x15.cellindex.v1.TagListR\vifMatchTags\x12#\n" +
+	"\rif_noncurrent\x18\x0e \x01(\bR\fifNoncurrent\x12?\n" +
+	"\x19if_configuration_revision\x18\x0f \x01(\x04H\x03R\x17ifConfigurationRevision\x88\x01\x01B\x10\n" +
 	"\x0e_if_match_sizeB\x1c\n" +
 	"\x1a_if_match_last_modified_msB\x14\n" +
-	"\x12_if_match_write_id\"Z\n" +
+	"\x12_if_match_write_idB\x1c\n" +
+	"\x1a_if_configuration_revision\"Z\n" +
 	"\x14DeleteObjectResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12#\n" +
-	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\"\xee\x02\n" +
+	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\"\xcd\x03\n" +
 	"\x14DeleteObjectsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2600,7 +3037,9 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\aobjects\x18\x06 \x03(\v2\x1e.cellindex.v1.ObjectIdentifierR\aobjects\x12\x14\n" +
 	"\x05quiet\x18\a \x01(\bR\x05quiet\x12#\n" +
 	"\rpartition_key\x18\x14 \x01(\tR\fpartitionKey\x12+\n" +
-	"\x11bypass_governance\x18\b \x01(\bR\x10bypassGovernance\"\xbc\x02\n" +
+	"\x11bypass_governance\x18\b \x01(\bR\x10bypassGovernance\x12?\n" +
+	"\x19if_configuration_revision\x18\t \x01(\x04H\x00R\x17ifConfigurationRevision\x88\x01\x01B\x1c\n" +
+	"\x1a_if_configuration_revision\"\x9c\x03\n" +
 	"\x10ObjectIdentifier\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -2608,7 +3047,9 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\bif_match\x18\x03 \x01(\tR\aifMatch\x12'\n" +
 	"\rif_match_size\x18\x04 \x01(\x03H\x00R\vifMatchSize\x88\x01\x01\x12=\n" +
 	"\x19if_match_last_modified_ms\x18\x05 \x01(\x03H\x01R\x15ifMatchLastModifiedMs\x88\x01\x01\x12.\n" +
-	"\x11if_match_write_id\x18\x06 \x01(\x03H\x02R\x0eifMatchWriteId\x88\x01\x01B\x10\n" +
+	"\x11if_match_write_id\x18\x06 \x01(\x03H\x02R\x0eifMatchWriteId\x88\x01\x01\x129\n" +
+	"\rif_match_tags\x18\a \x01(\v2\x15.cellindex.v1.TagListR\vifMatchTags\x12#\n" +
+	"\rif_noncurrent\x18\b \x01(\bR\fifNoncurrentB\x10\n" +
 	"\x0e_if_match_sizeB\x1c\n" +
 	"\x1a_if_match_last_modified_msB\x14\n" +
 	"\x12_if_match_write_id\"\x7f\n" +
@@ -2647,7 +3088,28 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x18GetObjectTaggingResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12%\n" +
-	"\x04tags\x18\x02 \x03(\v2\x11.cellindex.v1.TagR\x04tags\"\x93\x03\n" +
+	"\x04tags\x18\x02 \x03(\v2\x11.cellindex.v1.TagR\x04tags\"\xca\x03\n" +
+	"\x1cPutFrontEndAttributesRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x03 \x01(\tR\trequestId\x12'\n" +
+	"\x0fcommit_deadline\x18\x04 \x01(\x03R\x0ecommitDeadline\x12\x1d\n" +
+	"\n" +
+	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
+	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
+	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\a \x01(\tR\tversionId\x120\n" +
+	"\x14front_end_attributes\x18\b \x01(\fR\x12frontEndAttributes\x123\n" +
+	"\x13if_match_attributes\x18\t \x01(\fH\x00R\x11ifMatchAttributes\x88\x01\x01\x12.\n" +
+	"\x11if_match_write_id\x18\n" +
+	" \x01(\x03H\x01R\x0eifMatchWriteId\x88\x01\x01B\x16\n" +
+	"\x14_if_match_attributesB\x14\n" +
+	"\x12_if_match_write_id\">\n" +
+	"\x1dPutFrontEndAttributesResponse\x12\x1d\n" +
+	"\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\"\x93\x03\n" +
 	"\x1bUpdateObjectLocationRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -2668,7 +3130,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"partNumber\"=\n" +
 	"\x1cUpdateObjectLocationResponse\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x01 \x01(\tR\tversionId\"\x9e\x02\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\"\xc7\x02\n" +
 	"\x12ListObjectsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x16\n" +
@@ -2678,7 +3140,8 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"startAfter\x12\x1e\n" +
 	"\bmax_keys\x18\x06 \x01(\x05H\x00R\amaxKeys\x88\x01\x01\x12-\n" +
 	"\x12continuation_token\x18\a \x01(\tR\x11continuationToken\x12#\n" +
-	"\rpartition_key\x18\b \x01(\tR\fpartitionKeyB\v\n" +
+	"\rpartition_key\x18\b \x01(\tR\fpartitionKey\x12'\n" +
+	"\x0finclude_details\x18\t \x01(\bR\x0eincludeDetailsB\v\n" +
 	"\t_max_keys\"\x9f\x02\n" +
 	"\x13ListObjectsResponse\x125\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.cellindex.v1.ObjectSummaryR\aobjects\x12'\n" +
@@ -2687,7 +3150,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x17next_continuation_token\x18\x04 \x01(\tR\x15nextContinuationToken\x12\x1f\n" +
 	"\vnext_marker\x18\x05 \x01(\tR\n" +
 	"nextMarker\x12,\n" +
-	"\x12next_partition_key\x18\x06 \x01(\tR\x10nextPartitionKey\"\xa0\x02\n" +
+	"\x12next_partition_key\x18\x06 \x01(\tR\x10nextPartitionKey\"\xc9\x02\n" +
 	"\x19ListObjectVersionsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x16\n" +
@@ -2697,7 +3160,8 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\n" +
 	"key_marker\x18\x06 \x01(\tR\tkeyMarker\x12*\n" +
 	"\x11version_id_marker\x18\a \x01(\tR\x0fversionIdMarker\x12#\n" +
-	"\rpartition_key\x18\b \x01(\tR\fpartitionKeyB\v\n" +
+	"\rpartition_key\x18\b \x01(\tR\fpartitionKey\x12'\n" +
+	"\x0finclude_details\x18\t \x01(\bR\x0eincludeDetailsB\v\n" +
 	"\t_max_keys\"\xac\x02\n" +
 	"\x1aListObjectVersionsResponse\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.cellindex.v1.ObjectSummaryR\bversions\x12'\n" +
@@ -2719,68 +3183,78 @@ func file_api_cellindex_v1_object_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_object_proto_rawDescData
 }
 
-var file_api_cellindex_v1_object_proto_msgTypes = make([]protoimpl.MessageInfo, 29)
+var file_api_cellindex_v1_object_proto_msgTypes = make([]protoimpl.MessageInfo, 33)
 var file_api_cellindex_v1_object_proto_goTypes = []any{
-	(*Object)(nil),                       // 0: cellindex.v1.Object
-	(*SystemMetadata)(nil),               // 1: cellindex.v1.SystemMetadata
-	(*Tag)(nil),                          // 2: cellindex.v1.Tag
-	(*Part)(nil),                         // 3: cellindex.v1.Part
-	(*ObjectSummary)(nil),                // 4: cellindex.v1.ObjectSummary
-	(*PutObjectRequest)(nil),             // 5: cellindex.v1.PutObjectRequest
-	(*TagList)(nil),                      // 6: cellindex.v1.TagList
-	(*PutObjectResponse)(nil),            // 7: cellindex.v1.PutObjectResponse
-	(*ByteRange)(nil),                    // 8: cellindex.v1.ByteRange
-	(*GetObjectRequest)(nil),             // 9: cellindex.v1.GetObjectRequest
-	(*GetObjectResponse)(nil),            // 10: cellindex.v1.GetObjectResponse
-	(*DeleteObjectRequest)(nil),          // 11: cellindex.v1.DeleteObjectRequest
-	(*DeleteObjectResponse)(nil),         // 12: cellindex.v1.DeleteObjectResponse
-	(*DeleteObjectsRequest)(nil),         // 13: cellindex.v1.DeleteObjectsRequest
-	(*ObjectIdentifier)(nil),             // 14: cellindex.v1.ObjectIdentifier
-	(*DeleteObjectsResponse)(nil),        // 15: cellindex.v1.DeleteObjectsResponse
-	(*DeleteResult)(nil),                 // 16: cellindex.v1.DeleteResult
-	(*PutObjectTaggingRequest)(nil),      // 17: cellindex.v1.PutObjectTaggingRequest
-	(*PutObjectTaggingResponse)(nil),     // 18: cellindex.v1.PutObjectTaggingResponse
-	(*GetObjectTaggingRequest)(nil),      // 19: cellindex.v1.GetObjectTaggingRequest
-	(*GetObjectTaggingResponse)(nil),     // 20: cellindex.v1.GetObjectTaggingResponse
-	(*UpdateObjectLocationRequest)(nil),  // 21: cellindex.v1.UpdateObjectLocationRequest
-	(*UpdateObjectLocationResponse)(nil), // 22: cellindex.v1.UpdateObjectLocationResponse
-	(*ListObjectsRequest)(nil),           // 23: cellindex.v1.ListObjectsRequest
-	(*ListObjectsResponse)(nil),          // 24: cellindex.v1.ListObjectsResponse
-	(*ListObjectVersionsRequest)(nil),    // 25: cellindex.v1.ListObjectVersionsRequest
-	(*ListObjectVersionsResponse)(nil),   // 26: cellindex.v1.ListObjectVersionsResponse
-	nil,                                  // 27: cellindex.v1.Object.UserMetadataEntry
-	nil,                                  // 28: cellindex.v1.PutObjectRequest.UserMetadataEntry
-	(*ObjectRetention)(nil),              // 29: cellindex.v1.ObjectRetention
-	(*KeyRange)(nil),                     // 30: cellindex.v1.KeyRange
-	(*Error)(nil),                        // 31: cellindex.v1.Error
+	(*Object)(nil),                        // 0: cellindex.v1.Object
+	(*SystemMetadata)(nil),                // 1: cellindex.v1.SystemMetadata
+	(*ExtendedAttributes)(nil),            // 2: cellindex.v1.ExtendedAttributes
+	(*Tag)(nil),                           // 3: cellindex.v1.Tag
+	(*Part)(nil),                          // 4: cellindex.v1.Part
+	(*ObjectSummary)(nil),                 // 5: cellindex.v1.ObjectSummary
+	(*ObjectDetails)(nil),                 // 6: cellindex.v1.ObjectDetails
+	(*PutObjectRequest)(nil),              // 7: cellindex.v1.PutObjectRequest
+	(*TagList)(nil),                       // 8: cellindex.v1.TagList
+	(*PutObjectResponse)(nil),             // 9: cellindex.v1.PutObjectResponse
+	(*ByteRange)(nil),                     // 10: cellindex.v1.ByteRange
+	(*GetObjectRequest)(nil),              // 11: cellindex.v1.GetObjectRequest
+	(*GetObjectResponse)(nil),             // 12: cellindex.v1.GetObjectResponse
+	(*DeleteObjectRequest)(nil),           // 13: cellindex.v1.DeleteObjectRequest
+	(*DeleteObjectResponse)(nil),          // 14: cellindex.v1.DeleteObjectResponse
+	(*DeleteObjectsRequest)(nil),          // 15: cellindex.v1.DeleteObjectsRequest
+	(*ObjectIdentifier)(nil),              // 16: cellindex.v1.ObjectIdentifier
+	(*DeleteObjectsResponse)(nil),         // 17: cellindex.v1.DeleteObjectsResponse
+	(*DeleteResult)(nil),                  // 18: cellindex.v1.DeleteResult
+	(*PutObjectTaggingRequest)(nil),       // 19: cellindex.v1.PutObjectTaggingRequest
+	(*PutObjectTaggingResponse)(nil),      // 20: cellindex.v1.PutObjectTaggingResponse
+	(*GetObjectTaggingRequest)(nil),       // 21: cellindex.v1.GetObjectTaggingRequest
+	(*GetObjectTaggingResponse)(nil),      // 22: cellindex.v1.GetObjectTaggingResponse
+	(*PutFrontEndAttributesRequest)(nil),  // 23: cellindex.v1.PutFrontEndAttributesRequest
+	(*PutFrontEndAttributesResponse)(nil), // 24: cellindex.v1.PutFrontEndAttributesResponse
+	(*UpdateObjectLocationRequest)(nil),   // 25: cellindex.v1.UpdateObjectLocationRequest
+	(*UpdateObjectLocationResponse)(nil),  // 26: cellindex.v1.UpdateObjectLocationResponse
+	(*ListObjectsRequest)(nil),            // 27: cellindex.v1.ListObjectsRequest
+	(*ListObjectsResponse)(nil),           // 28: cellindex.v1.ListObjectsResponse
+	(*ListObjectVersionsRequest)(nil),     // 29: cellindex.v1.ListObjectVersionsRequest
+	(*ListObjectVersionsResponse)(nil),    // 30: cellindex.v1.ListObjectVersionsResponse
+	nil,                                   // 31: cellindex.v1.Object.UserMetadataEntry
+	nil,                                   // 32: cellindex.v1.PutObjectRequest.UserMetadataEntry
+	(*ObjectRetention)(nil),               // 33: cellindex.v1.ObjectRetention
+	(*KeyRange)(nil),                      // 34: cellindex.v1.KeyRange
+	(*Error)(nil),                         // 35: cellindex.v1.Error
 }
 var file_api_cellindex_v1_object_proto_depIdxs = []int32{
 	1,  // 0: cellindex.v1.Object.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	27, // 1: cellindex.v1.Object.user_metadata:type_name -> cellindex.v1.Object.UserMetadataEntry
-	2,  // 2: cellindex.v1.Object.tags:type_name -> cellindex.v1.Tag
-	29, // 3: cellindex.v1.Object.retention:type_name -> cellindex.v1.ObjectRetention
-	1,  // 4: cellindex.v1.PutObjectRequest.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	28, // 5: cellindex.v1.PutObjectRequest.user_metadata:type_name -> cellindex.v1.PutObjectRequest.UserMetadataEntry
-	2,  // 6: cellindex.v1.PutObjectRequest.tags:type_name -> cellindex.v1.Tag
-	6,  // 7: cellindex.v1.PutObjectRequest.if_match_tags:type_name -> cellindex.v1.TagList
-	29, // 8: cellindex.v1.PutObjectRequest.retention:type_name -> cellindex.v1.ObjectRetention
-	2,  // 9: cellindex.v1.TagList.tags:type_name -> cellindex.v1.Tag
-	8,  // 10: cellindex.v1.GetObjectRequest.range:type_name -> cellindex.v1.ByteRange
-	0,  // 11: cellindex.v1.GetObjectResponse.object:type_name -> cellindex.v1.Object
-	3,  // 12: cellindex.v1.GetObjectResponse.parts:type_name -> cellindex.v1.Part
-	14, // 13: cellindex.v1.DeleteObjectsRequest.objects:type_name -> cellindex.v1.ObjectIdentifier
-	16, // 14: cellindex.v1.DeleteObjectsResponse.results:type_name -> cellindex.v1.DeleteResult
-	30, // 15: cellindex.v1.DeleteObjectsResponse.covered:type_name -> cellindex.v1.KeyRange
-	31, // 16: cellindex.v1.DeleteResult.error:type_name -> cellindex.v1.Error
-	2,  // 17: cellindex.v1.PutObjectTaggingRequest.tags:type_name -> cellindex.v1.Tag
-	2,  // 18: cellindex.v1.GetObjectTaggingResponse.tags:type_name -> cellindex.v1.Tag
-	4,  // 19: cellindex.v1.ListObjectsResponse.objects:type_name -> cellindex.v1.ObjectSummary
-	4,  // 20: cellindex.v1.ListObjectVersionsResponse.versions:type_name -> cellindex.v1.ObjectSummary
-	21, // [21:21] is the sub-list for method output_type
-	21, // [21:21] is the sub-list for method input_type
-	21, // [21:21] is the sub-list for extension type_name
-	21, // [21:21] is the sub-list for extension extendee
-	0,  // [0:21] is the sub-list for field type_name
+	31, // 1: cellindex.v1.Object.user_metadata:type_name -> cellindex.v1.Object.UserMetadataEntry
+	3,  // 2: cellindex.v1.Object.tags:type_name -> cellindex.v1.Tag
+	33, // 3: cellindex.v1.Object.retention:type_name -> cellindex.v1.ObjectRetention
+	33, // 4: cellindex.v1.ExtendedAttributes.retention:type_name -> cellindex.v1.ObjectRetention
+	6,  // 5: cellindex.v1.ObjectSummary.details:type_name -> cellindex.v1.ObjectDetails
+	3,  // 6: cellindex.v1.ObjectDetails.tags:type_name -> cellindex.v1.Tag
+	2,  // 7: cellindex.v1.ObjectDetails.extended_attributes:type_name -> cellindex.v1.ExtendedAttributes
+	1,  // 8: cellindex.v1.PutObjectRequest.system_metadata:type_name -> cellindex.v1.SystemMetadata
+	32, // 9: cellindex.v1.PutObjectRequest.user_metadata:type_name -> cellindex.v1.PutObjectRequest.UserMetadataEntry
+	3,  // 10: cellindex.v1.PutObjectRequest.tags:type_name -> cellindex.v1.Tag
+	8,  // 11: cellindex.v1.PutObjectRequest.if_match_tags:type_name -> cellindex.v1.TagList
+	33, // 12: cellindex.v1.PutObjectRequest.retention:type_name -> cellindex.v1.ObjectRetention
+	3,  // 13: cellindex.v1.TagList.tags:type_name -> cellindex.v1.Tag
+	10, // 14: cellindex.v1.GetObjectRequest.range:type_name -> cellindex.v1.ByteRange
+	0,  // 15: cellindex.v1.GetObjectResponse.object:type_name -> cellindex.v1.Object
+	4,  // 16: cellindex.v1.GetObjectResponse.parts:type_name -> cellindex.v1.Part
+	8,  // 17: cellindex.v1.DeleteObjectRequest.if_match_tags:type_name -> cellindex.v1.TagList
+	16, // 18: cellindex.v1.DeleteObjectsRequest.objects:type_name -> cellindex.v1.ObjectIdentifier
+	8,  // 19: cellindex.v1.ObjectIdentifier.if_match_tags:type_name -> cellindex.v1.TagList
+	18, // 20: cellindex.v1.DeleteObjectsResponse.results:type_name -> cellindex.v1.DeleteResult
+	34, // 21: cellindex.v1.DeleteObjectsResponse.covered:type_name -> cellindex.v1.KeyRange
+	35, // 22: cellindex.v1.DeleteResult.error:type_name -> cellindex.v1.Error
+	3,  // 23: cellindex.v1.PutObjectTaggingRequest.tags:type_name -> cellindex.v1.Tag
+	3,  // 24: cellindex.v1.GetObjectTaggingResponse.tags:type_name -> cellindex.v1.Tag
+	5,  // 25: cellindex.v1.ListObjectsResponse.objects:type_name -> cellindex.v1.ObjectSummary
+	5,  // 26: cellindex.v1.ListObjectVersionsResponse.versions:type_name -> cellindex.v1.ObjectSummary
+	27, // [27:27] is the sub-list for method output_type
+	27, // [27:27] is the sub-list for method input_type
+	27, // [27:27] is the sub-list for extension type_name
+	27, // [27:27] is the sub-list for extension extendee
+	0,  // [0:27] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_object_proto_init() }
@@ -2791,18 +3265,20 @@ func file_api_cellindex_v1_object_proto_init() {
 	file_api_cellindex_v1_bucket_proto_init()
 	file_api_cellindex_v1_error_proto_init()
 	file_api_cellindex_v1_object_lock_proto_init()
-	file_api_cellindex_v1_object_proto_msgTypes[5].OneofWrappers = []any{}
-	file_api_cellindex_v1_object_proto_msgTypes[11].OneofWrappers = []any{}
-	file_api_cellindex_v1_object_proto_msgTypes[14].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[7].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[15].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[16].OneofWrappers = []any{}
 	file_api_cellindex_v1_object_proto_msgTypes[23].OneofWrappers = []any{}
-	file_api_cellindex_v1_object_proto_msgTypes[25].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[27].OneofWrappers = []any{}
+	file_api_cellindex_v1_object_proto_msgTypes[29].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_object_proto_rawDesc), len(file_api_cellindex_v1_object_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   29,
+			NumMessages:   33,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

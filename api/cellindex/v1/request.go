@@ -78,6 +78,12 @@ func (m *FetchGarbageRequest) getStartKey() (key [routingKeySize]byte) {
 	return key
 }
 
+func (m *ScanBucketsRequest) getStartKey() (key [routingKeySize]byte) {
+	copy(key[:], m.GetSpan().GetFirst())
+	copy(key[:], m.GetCursor())
+	return key
+}
+
 func (m *AcknowledgeGarbageRequest) getStartKey() (key [routingKeySize]byte) {
 	if recordIDs := m.GetRecordIds(); len(recordIDs) > 0 {
 		copy(key[:], recordIDs[0])

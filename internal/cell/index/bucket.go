@@ -37,17 +37,19 @@ func (b *bucketWriter) beginGeneration() {
 
 // markExisting also resets the copies from the configuration, which a deleted bucket keeps.
 func (b *bucketWriter) markExisting() {
-	b.exists, b.versioning, b.hasObjectLock, b.modified = true, cellindexv1.Bucket_UNVERSIONED, false, true
+	b.exists, b.modified = true, true
+	b.copySettings(nil)
 }
 
 func (b *bucketReader) getBucket(scope Scope) *cellindexv1.Response {
 	return (&cellindexv1.GetBucketResponse{
 		Bucket: b.toListed().describe(), SpanTime: int64(scope.Time), HistoryId: scope.HistoryID,
+		ConfigurationRevision: b.documentRevision,
 	}).Envelope()
 }
 
-func (b *bucketReader) getBucketUsage() *cellindexv1.Response {
-	response := &cellindexv1.GetBucketUsageResponse{
+func (b *bucketReader) describeUsage() *cellindexv1.GetBucketUsageResponse {
+	return &cellindexv1.GetBucketUsageResponse{
 		ObjectCount:            b.usage.current.count,
 		ObjectBytes:            b.usage.current.bytes,
 		NoncurrentVersionCount: b.usage.noncurrent.count,
@@ -60,5 +62,4 @@ func (b *bucketReader) getBucketUsage() *cellindexv1.Response {
 		GarbageBytes:           b.usage.garbage.bytes,
 		Partition:              describeKeyRange(b.getPartition()),
 	}
-	return response.Envelope()
 }

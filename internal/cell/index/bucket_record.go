@@ -17,13 +17,15 @@ import (
 type bucketRecord struct {
 	account, name []byte
 	exists        bool
-	// versioning and hasObjectLock are copies from the configuration.
-	versioning     cellindexv1.Bucket_Versioning
-	hasObjectLock  bool
-	generation     uint64
-	creationTimeMs int64
-	lastSequence   sequence
-	usage          usage
+	// These three are copies from the configuration.
+	versioning    cellindexv1.Bucket_Versioning
+	hasObjectLock bool
+	// documentRevision is the result of getDocumentRevision. It is stored only if it is not 0.
+	documentRevision uint64
+	generation       uint64
+	creationTimeMs   int64
+	lastSequence     sequence
+	usage            usage
 	// delivered is stored only once a record has been delivered.
 	delivered deliveredRange
 	// The remaining fields are 0 before protocol version 4, and are stored only if one is not.
@@ -122,13 +124,17 @@ func (r *bucketRecord) encodeProtocolV4Fields(buffer []byte) []byte {
 const (
 	existsFlag     = 1 << 0
 	objectLockFlag = 1 << 1
+	documentsFlag  = 1 << 2
 )
 
 // encodeHeader appends the fields that no mutation of an object changes.
 func (r *bucketRecord) encodeHeader(buffer []byte) []byte {
 	buffer = appendField(appendField(buffer, r.account), r.name)
 	flags := selectFlag(r.exists, existsFlag) | selectFlag(r.hasObjectLock, objectLockFlag)
-	buffer = append(buffer, flags, byte(r.versioning))
+	buffer = append(buffer, flags|selectFlag(r.documentRevision != 0, documentsFlag), byte(r.versioning))
+	if r.documentRevision != 0 {
+		buffer = appendInteger(buffer, r.documentRevision)
+	}
 	return appendInteger(appendInteger(buffer, r.generation), r.creationTimeMs)
 }
 
@@ -168,7 +174,10 @@ func (r *bucketRecord) readHeader(d *decoder) {
 	r.account, r.name = d.readField(), d.readField()
 	flags := d.readByte()
 	r.exists, r.hasObjectLock = flags&existsFlag != 0, flags&objectLockFlag != 0
-	r.versioning = cellindexv1.Bucket_Versioning(d.readByte())
+	r.versioning, r.documentRevision = cellindexv1.Bucket_Versioning(d.readByte()), 0
+	if flags&documentsFlag != 0 {
+		r.documentRevision = d.readUnsigned()
+	}
 	r.generation, r.creationTimeMs = d.readUnsigned(), d.readInteger()
 }
 

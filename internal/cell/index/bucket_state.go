@@ -151,7 +151,10 @@ func (b *bucketWriter) adoptState(received *peerpb.BucketState) error {
 	if refusal != nil && received.IsClosed && b.start != "" {
 		return nil
 	}
-	keepsOwnState := refusal != nil && (received.IsClosed || !received.Exists)
+	// Only a recovery makes a state lack the Object Lock under which the partition's versions may be.
+	losesLock := b.exists && b.hasObjectLock && !received.Configuration.GetObjectLock().GetEnabled() &&
+		(!endsGeneration || refusal != nil)
+	keepsOwnState := losesLock || (refusal != nil && (received.IsClosed || !received.Exists))
 	if keepsOwnState || b.start == "" {
 		b.raiseLastSequence(sequence(received.Revision))
 	}

@@ -18,7 +18,7 @@ func (b *bucketReader) encodeConfigurationKey() []byte {
 
 // readConfiguration returns revision 0 if the settings have not changed since configurationProtocolVersion.
 //
-// Invariant: versioning and hasObjectLock of the bucketRecord equal the result's, so that a write of an object
+// Invariant: the fields that copySettings sets agree with the result, so that a write of an object
 // reads one record and not two. writeConfiguration maintains it.
 func (b *bucketReader) readConfiguration() (*cellindexv1.BucketConfiguration, error) {
 	encoded, found, err := b.reader.Get(b.encodeConfigurationKey())
@@ -56,13 +56,20 @@ func (b *bucketWriter) updateConfiguration(update configurationUpdate) error {
 
 // writeConfiguration stores no record for revision 0, whose only setting is in the bucketRecord.
 func (b *bucketWriter) writeConfiguration(next *cellindexv1.BucketConfiguration) error {
-	b.versioning, b.hasObjectLock, b.modified = next.Versioning, next.ObjectLock.GetEnabled(), true
+	b.copySettings(next)
+	b.modified = true
 	if next.Revision == 0 {
 		return b.deleteIfStored(b.encodeConfigurationKey())
 	}
 	encoded, err := next.MarshalVT()
 	b.writer.Set(b.encodeConfigurationKey(), encoded)
 	return err
+}
+
+// copySettings takes nil for the configuration of a new bucket.
+func (r *bucketRecord) copySettings(source *cellindexv1.BucketConfiguration) {
+	r.versioning, r.hasObjectLock = source.GetVersioning(), source.GetObjectLock().GetEnabled()
+	r.documentRevision = getDocumentRevision(source)
 }
 
 func (b *bucketWriter) putBucketVersioning(
@@ -131,16 +138,23 @@ func ValidateConfiguration(imported *cellindexv1.BucketConfiguration, versioning
 	if stated := imported.GetVersioning(); stated != cellindexv1.Bucket_UNVERSIONED && stated != versioning {
 		return newInvalidArgument("configuration.versioning is %v, expected the versioning %v", stated, versioning)
 	}
-	return cmp.Or(checkNestedFields("configuration", imported), checkImportedObjectLock(imported, versioning))
+	return cmp.Or(
+		checkNestedFields("configuration", imported),
+		checkImportedObjectLock(imported, versioning),
+		qualifyMessageField("configuration", checkDocuments(imported.GetDocuments())))
 }
 
 func (b *bucketReader) verifyConfiguration(*usage) error {
 	stored, err := b.readConfiguration()
-	if hasLock := stored.GetObjectLock().GetEnabled(); err == nil &&
-		(stored.Versioning != b.versioning || hasLock != b.hasObjectLock) {
-		return fmt.Errorf(
-			"%w: the configuration of bucket %q of account %q has versioning %v and Object Lock %t, expected %v and %t",
-			kv.ErrCorruption, b.name, b.account, stored.Versioning, hasLock, b.versioning, b.hasObjectLock)
+	formatCopies := func(r *bucketRecord) string {
+		return fmt.Sprintf("versioning %v, Object Lock %t and document revision %d",
+			r.versioning, r.hasObjectLock, r.documentRevision)
+	}
+	var copied bucketRecord
+	copied.copySettings(stored)
+	if actual, expected := formatCopies(&copied), formatCopies(&b.bucketRecord); err == nil && actual != expected {
+		return fmt.Errorf("%w: the configuration of bucket %q of account %q has %s, expected %s",
+			kv.ErrCorruption, b.name, b.account, actual, expected)
 	}
 	return err
 }

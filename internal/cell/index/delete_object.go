@@ -12,18 +12,23 @@ type deletion struct {
 	key, versionID, ifMatch string
 	// Each of these conditions is nil unless the request sets it.
 	ifSize, ifLastModifiedMs, ifWriteID *int64
-	bypassesGovernance                  bool
+	ifTags                              *cellindexv1.TagList
+	ifRevision                          *uint64
+
+	ifNoncurrent, bypassesGovernance bool
 }
 
 func convertDeleteRequest(m *cellindexv1.DeleteObjectRequest) deletion {
 	return deletion{
-		m.Key, m.VersionId, m.IfMatch, m.IfMatchSize, m.IfMatchLastModifiedMs, m.IfMatchWriteId, m.BypassGovernance,
+		m.Key, m.VersionId, m.IfMatch, m.IfMatchSize, m.IfMatchLastModifiedMs, m.IfMatchWriteId, m.IfMatchTags,
+		m.IfConfigurationRevision, m.IfNoncurrent, m.BypassGovernance,
 	}
 }
 
 func convertDeleteEntry(batch *cellindexv1.DeleteObjectsRequest, m *cellindexv1.ObjectIdentifier) deletion {
 	return deletion{
-		m.Key, m.VersionId, m.IfMatch, m.IfMatchSize, m.IfMatchLastModifiedMs, m.IfMatchWriteId, batch.BypassGovernance,
+		m.Key, m.VersionId, m.IfMatch, m.IfMatchSize, m.IfMatchLastModifiedMs, m.IfMatchWriteId, m.IfMatchTags,
+		batch.IfConfigurationRevision, m.IfNoncurrent, batch.BypassGovernance,
 	}
 }
 
@@ -99,6 +104,9 @@ func (b *bucketWriter) applyDeletion(requested deletion) (markerID string, err e
 			quoteValue(versionID),
 			b.name,
 		)
+	}
+	if err := b.checkRevision("if_configuration_revision", requested.ifRevision); err != nil {
+		return "", err
 	}
 	target, err := b.findEntry(key, versionID)
 	if err != nil {

@@ -31,6 +31,11 @@ func (r *Reader) getObject(
 	if err := target.describeObject(request.Key, &reply.object); err != nil {
 		return nil, err
 	}
+	if request.IncludeConfigurationRevision {
+		if reply.response.ConfigurationRevision, err = readDocumentRevision(view, partition, request.Key); err != nil {
+			return nil, err
+		}
+	}
 	if request.PartNumber != 0 || request.Range != nil {
 		parts := partSet{reader: view, routingKey: partition.First, key: request.Key, upload: target.upload}
 		reply.response.Parts, err = selectParts(parts, target.partCount, request)
@@ -115,5 +120,6 @@ func (v *version) describeObject(key string, object *cellindexv1.Object) error {
 	object.UserMetadata = decoded.user
 	object.Tags = decoded.tags
 	object.Retention, object.LegalHold = decoded.extended.GetRetention(), decoded.extended.GetLegalHold()
+	object.FrontEndAttributes = decoded.extended.GetFrontEndAttributes()
 	return err
 }

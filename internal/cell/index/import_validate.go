@@ -102,10 +102,10 @@ func newWriteOrderError(older *cellindexv1.ObjectVersion, newerWriteID int64) er
 
 func checkMarkerHasNoContent(marker *cellindexv1.ObjectVersion) error {
 	if marker.Size != 0 || marker.Etag != "" || marker.ContentType != "" || marker.SystemMetadata != nil ||
-		hasLock(marker.ExtendedAttributes) ||
+		hasLock(marker.ExtendedAttributes) || len(marker.ExtendedAttributes.GetFrontEndAttributes()) > 0 ||
 		len(marker.Location)+len(marker.UserMetadata)+len(marker.Tags)+len(marker.Parts) > 0 {
 		return newInvalidArgument(
-			"delete_marker is set together with a size, ETag, location, metadata, tag, lock or part")
+			"delete_marker is set together with a size, ETag, location, metadata, attribute, tag, lock or part")
 	}
 	return nil
 }

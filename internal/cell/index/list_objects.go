@@ -47,6 +47,7 @@ func (b *bucketReader) listObjects(
 		marker:     query.marker,
 		result:     newSummaryEncoder(),
 	}
+	objects.result.details = newDetailsEncoder(request.IncludeDetails)
 	found, err := query.collectPage(objects)
 	if err != nil {
 		return nil, err
@@ -76,6 +77,7 @@ type objectCursor struct {
 func (c *objectCursor) seekStart() bool { return c.seek(c.marker + "\x00") }
 func (c *objectCursor) next() bool      { return c.iterator.Next() }
 func (c *objectCursor) key() []byte     { return c.iterator.Key()[keyPrefixSize:] }
+func (c *objectCursor) isFull() bool    { return c.result.isFull() }
 func (c *objectCursor) close() error    { return c.iterator.Close() }
 
 func (c *objectCursor) seek(key string) bool {

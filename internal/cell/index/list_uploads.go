@@ -62,6 +62,7 @@ func (c *uploadCursor) seek(key string) bool {
 
 func (c *uploadCursor) next() bool   { return c.loadKey(c.iterator.Next()) }
 func (c *uploadCursor) key() []byte  { return c.objectKey }
+func (c *uploadCursor) isFull() bool { return false }
 func (c *uploadCursor) close() error { return errors.Join(c.err, c.iterator.Close()) }
 
 func (c *uploadCursor) loadKey(valid bool) bool {

@@ -17,6 +17,7 @@ func (b *bucketReader) listObjectVersions(
 	if err != nil {
 		return nil, err
 	}
+	versions.result.details = newDetailsEncoder(request.IncludeDetails)
 	found, err := query.collectPage(versions)
 	if err != nil {
 		return nil, err
@@ -164,6 +165,8 @@ func (c *versionCursor) collect() error {
 	c.result.addSummary(c.key(), &c.selected, isLatest)
 	return nil
 }
+
+func (c *versionCursor) isFull() bool { return c.result.isFull() }
 
 func (c *versionCursor) close() error {
 	return errors.Join(c.err, c.current.Close(), c.history.Close())

@@ -22,6 +22,8 @@ type cursor interface {
 	key() []byte
 	// collect adds the entry to the cursor's result.
 	collect() error
+	// isFull reports whether the result has no room for another entry.
+	isFull() bool
 	// close returns the first error that made a positioning method return false.
 	close() error
 }
@@ -98,7 +100,7 @@ func (l *listing) collectPage(entries cursor) (result page, err error) {
 	delimiter := []byte(l.delimiter)
 	entryCount := 0
 	for valid := l.seekFirst(entries); valid; {
-		if entryCount == l.limit {
+		if entryCount == l.limit || entries.isFull() {
 			result.isTruncated = true
 			return result, nil
 		}

@@ -15,6 +15,8 @@ func init() {
 	defineRead(checkNamesOnly, estimateLookupCost, LoggedTime, fromBucket(answerGetBucket))
 	defineRead(checkNamesOnly, estimateLookupCost, CurrentTime, fromBucket(answerGetBucketUsage))
 	defineRead(checkNamesOnly, estimateLookupCost, CurrentTime, fromBucket(answerGetObjectLockConfiguration))
+	defineRead(checkGetBucketConfiguration, estimateFullPageCost, CurrentTime, fromBucket(answerGetBucketConfiguration))
+	defineRead(checkScanBuckets, estimateFullPageCost, CurrentTime, fromView(answerScanBuckets))
 	defineRead(checkListBuckets, estimateFullPageCost, CurrentTime, fromView(listBuckets))
 	defineRead(checkListParts, estimateFullPageCost, CurrentTime, fromBucket(answerListParts))
 	defineRead(checkListMultipartUploads, estimateFullPageCost, CurrentTime, fromBucket(answerListMultipartUploads))
@@ -51,6 +53,10 @@ func init() {
 		findNoOffer, prefetchAddressedVersion, (*bucketWriter).putObjectRetention)
 	defineMutation(checkPutObjectLegalHold, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchAddressedVersion, (*bucketWriter).putObjectLegalHold)
+	defineMutation(checkPutBucketConfiguration, estimateFullPageCost, admittedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketConfiguration)
+	defineMutation(checkPutFrontEndAttributes, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchAddressedVersion, (*bucketWriter).putFrontEndAttributes)
 
 	defineSpanMutation(checkAcknowledgeGarbage, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		prefetchChunks, (*Evaluator).acknowledgeGarbage)

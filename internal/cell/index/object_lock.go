@@ -167,7 +167,7 @@ func (b *bucketWriter) updateLock(
 		return "", err
 	}
 	change := versionChange{cause: causeLockChange, bypassesGovernance: bypassesGovernance}
-	return b.updateAttributes(request.GetKey(), request.GetVersionId(), change, func(next *attributes) error {
+	return b.updateAttributes(request.GetKey(), request.GetVersionId(), change, func(_ *entry, next *attributes) error {
 		update(next.openExtended())
 		return nil
 	})

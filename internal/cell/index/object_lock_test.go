@@ -367,3 +367,19 @@ func TestImportDisablesNeitherObjectLockNorVersioning(t *testing.T) {
 	require.True(t, f.getObjectLock().Enabled)
 	require.NotEqual(t, nullVersionID, f.putObject("k", "A"))
 }
+
+func TestPartitionKeepsObjectLockThatANewerStateLacks(t *testing.T) {
+	f := newSplitFixture(t)
+	f.enableVersioning()
+	f.splitAt("m")
+	recovered := f.exchangeState("", nil).State
+	f.setDefaultRetention(nil)
+	id := f.executeRequest(&pb.PutObjectRequest{Key: "z", LegalHold: true}).GetPutObject().VersionId
+
+	recovered.Revision = f.exchangeState("", nil).State.Revision + 1
+	require.Greater(t, f.exchangeState("z", recovered).State.Revision, recovered.Revision)
+	f.publishState()
+	f.requireRejection(pb.Error_OBJECT_LOCKED, &pb.DeleteObjectRequest{Key: "z", VersionId: id})
+	f.mergeAll()
+	f.requireRejection(pb.Error_OBJECT_LOCKED, &pb.DeleteObjectRequest{Key: "z", VersionId: id})
+}

@@ -37,6 +37,6 @@ func (b *bucketWriter) putObject(request *cellindexv1.PutObjectRequest) (*cellin
 }
 
 func getPutAttributes(m *cellindexv1.PutObjectRequest) attributes {
-	extended := newExtendedAttributes(m.Retention, m.LegalHold)
+	extended := newExtendedAttributes(m.Retention, m.LegalHold, m.FrontEndAttributes)
 	return attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags, extended}
 }

@@ -67,7 +67,7 @@ func answerGetBucket(b bucketReader, scope Scope, _ *cellindexv1.GetBucketReques
 func answerGetBucketUsage(
 	b bucketReader, _ Scope, _ *cellindexv1.GetBucketUsageRequest,
 ) (*cellindexv1.Response, error) {
-	return b.getBucketUsage(), nil
+	return b.describeUsage().Envelope(), nil
 }
 
 func answerListParts(b bucketReader, _ Scope, request *cellindexv1.ListPartsRequest) (*cellindexv1.Response, error) {

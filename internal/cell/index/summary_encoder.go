@@ -26,6 +26,7 @@ const (
 	summaryIsLatestField
 	summaryDeleteMarkerField
 	summaryWriteIDField
+	summaryDetailsField
 )
 
 // summaryEncoder writes the summaries of a page in the wire format, straight from
@@ -35,6 +36,8 @@ type summaryEncoder struct {
 	encoded []byte
 	// summary is the last added message, and lastKey aliases it.
 	summary, lastKey []byte
+	// details is nil unless the request has include_details.
+	details *detailsEncoder
 }
 
 // pageBufferPool holds empty buffers, which unlike new memory are likely to be in the CPU's caches.
@@ -74,7 +77,15 @@ func (e *summaryEncoder) addSummary(key []byte, source *version, isLatest bool) 
 	summary = appendBoolField(summary, summaryIsLatestField, isLatest)
 	summary = appendBoolField(summary, summaryDeleteMarkerField, source.isDeleteMarker)
 	e.summary = appendIntegerField(summary, summaryWriteIDField, int64(source.writeID()))
+	if e.details != nil && !source.isDeleteMarker {
+		e.summary = e.details.appendDetails(e.summary, source)
+	}
 	e.encoded = appendTextField(e.encoded, summariesField, e.summary)
+}
+
+// isFull reports whether the page must end, because its details are large.
+func (e *summaryEncoder) isFull() bool {
+	return e.details != nil && len(e.encoded) >= maxDetailedPageSize
 }
 
 // attachSummaries makes the summaries unknown fields of response. Marshalling

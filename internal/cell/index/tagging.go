@@ -24,7 +24,7 @@ func (b *bucketReader) getObjectTagging(request *cellindexv1.GetObjectTaggingReq
 
 func (b *bucketWriter) putObjectTagging(request *cellindexv1.PutObjectTaggingRequest) (*cellindexv1.Response, error) {
 	change := versionChange{cause: causeTagging}
-	versionID, err := b.updateAttributes(request.Key, request.VersionId, change, func(next *attributes) error {
+	versionID, err := b.updateAttributes(request.Key, request.VersionId, change, func(_ *entry, next *attributes) error {
 		next.tags = request.Tags
 		return nil
 	})
@@ -36,11 +36,11 @@ func (b *bucketWriter) putObjectTagging(request *cellindexv1.PutObjectTaggingReq
 
 // updateAttributes applies change, whose entries it sets, to the addressed version. It returns that version's ID.
 func (b *bucketWriter) updateAttributes(
-	key, versionID string, change versionChange, update func(*attributes) error,
+	key, versionID string, change versionChange, update func(*entry, *attributes) error,
 ) (string, error) {
 	target, decoded, err := b.findAttributes(key, versionID)
 	if err == nil {
-		err = update(&decoded)
+		err = update(&target, &decoded)
 	}
 	if err != nil {
 		return "", err

@@ -57,7 +57,7 @@ func (b *bucketWriter) closeUpload(key string, upload *uploadRecord) {
 }
 
 func getUploadAttributes(m *cellindexv1.CreateMultipartUploadRequest) attributes {
-	extended := newExtendedAttributes(m.Retention, m.LegalHold)
+	extended := newExtendedAttributes(m.Retention, m.LegalHold, m.FrontEndAttributes)
 	return attributes{m.ContentType, m.SystemMetadata, m.UserMetadata, m.Tags, extended}
 }
 

@@ -105,7 +105,18 @@ func checkPutObject(m *cellindexv1.PutObjectRequest) error {
 }
 
 func checkDeleteObject(m *cellindexv1.DeleteObjectRequest) error {
-	return cmp.Or(checkVersionAddress(m.Key, m.VersionId), checkCondition("if_match", m.IfMatch))
+	return cmp.Or(
+		checkVersionAddress(m.Key, m.VersionId),
+		checkCondition("if_match", m.IfMatch),
+		checkTagCondition(m.IfMatchTags),
+		checkNoncurrentCondition(m.IfNoncurrent, m.VersionId))
+}
+
+func checkNoncurrentCondition(isSet bool, versionID string) error {
+	if isSet && versionID == "" {
+		return newInvalidArgument("if_noncurrent needs version_id")
+	}
+	return nil
 }
 
 func checkPutObjectTagging(m *cellindexv1.PutObjectTaggingRequest) error {
@@ -190,6 +201,8 @@ func checkDeleteObjects(request *cellindexv1.DeleteObjectsRequest) error {
 			checkNoUnknownFields(object.ProtoReflect().GetUnknown()),
 			checkText("version_id", object.GetVersionId(), maxIdentifierSize),
 			checkCondition("if_match", object.GetIfMatch()),
+			checkTagCondition(object.GetIfMatchTags()),
+			checkNoncurrentCondition(object.GetIfNoncurrent(), object.GetVersionId()),
 		)
 		if err != nil {
 			return qualifyField("objects", i, err)

@@ -14,6 +14,7 @@ const (
 	// causeDelete removes a version or adds a delete marker.
 	causeDelete
 	causeCompletion
+	// causeTagging replaces the tags or the front end's attributes.
 	causeTagging
 	causeRelocation
 	// causeLockChange replaces the retention or the legal hold.

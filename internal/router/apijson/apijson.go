@@ -27,6 +27,7 @@ func (w *writer) writeFields(message proto.Message) bool {
 	case *cellindexv1.GetObjectResponse:
 		writeMessage(w, "object", message.Object, w.writeObject)
 		writeMessages(w, "parts", message.Parts, w.writePart)
+		w.writeUint64("configurationRevision", message.ConfigurationRevision)
 	case *cellindexv1.PutObjectResponse:
 		w.writeString("versionId", message.VersionId)
 		w.writeInt64("lastModifiedMs", message.LastModifiedMs)
@@ -70,6 +71,20 @@ func (w *writer) writeObject(object *cellindexv1.Object) {
 	w.writeInt64("writeId", object.WriteId)
 	writeMessage(w, "retention", object.Retention, w.writeRetention)
 	w.writeBool("legalHold", object.LegalHold)
+	w.writeBytes("frontEndAttributes", object.FrontEndAttributes)
+}
+
+func (w *writer) writeDetails(details *cellindexv1.ObjectDetails) {
+	w.writeBytes("location", details.Location)
+	w.writeInt32("partCount", details.PartCount)
+	writeMessages(w, "tags", details.Tags, w.writeTag)
+	writeMessage(w, "extendedAttributes", details.ExtendedAttributes, w.writeExtendedAttributes)
+}
+
+func (w *writer) writeExtendedAttributes(extended *cellindexv1.ExtendedAttributes) {
+	writeMessage(w, "retention", extended.Retention, w.writeRetention)
+	w.writeBool("legalHold", extended.LegalHold)
+	w.writeBytes("frontEndAttributes", extended.FrontEndAttributes)
 }
 
 func (w *writer) writeRetention(retention *cellindexv1.ObjectRetention) {
@@ -122,6 +137,7 @@ func (w *writer) writeSummary(summary *cellindexv1.ObjectSummary) {
 	w.writeBool("isLatest", summary.IsLatest)
 	w.writeBool("deleteMarker", summary.DeleteMarker)
 	w.writeInt64("writeId", summary.WriteId)
+	writeMessage(w, "details", summary.Details, w.writeDetails)
 }
 
 func (w *writer) writeUploadPage(page *cellindexv1.ListMultipartUploadsResponse) {

@@ -34,6 +34,12 @@ func (w *writer) writeInt64(name string, value int64) {
 	}
 }
 
+func (w *writer) writeUint64(name string, value uint64) {
+	if value != 0 {
+		w.writeString(name, strconv.FormatUint(value, 10))
+	}
+}
+
 func (w *writer) writeBool(name string, value bool) {
 	if value {
 		w.writeName(name)

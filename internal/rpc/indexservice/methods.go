@@ -83,6 +83,26 @@ func (s *server) ListBuckets(ctx context.Context, request *cellindexv1.ListBucke
 	return response.GetListBuckets(), err
 }
 
+func (s *server) PutBucketConfiguration(ctx context.Context, request *cellindexv1.PutBucketConfigurationRequest) (*cellindexv1.PutBucketConfigurationResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetPutBucketConfiguration(), err
+}
+
+func (s *server) GetBucketConfiguration(ctx context.Context, request *cellindexv1.GetBucketConfigurationRequest) (*cellindexv1.GetBucketConfigurationResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetGetBucketConfiguration(), err
+}
+
+func (s *server) PutFrontEndAttributes(ctx context.Context, request *cellindexv1.PutFrontEndAttributesRequest) (*cellindexv1.PutFrontEndAttributesResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetPutFrontEndAttributes(), err
+}
+
+func (s *server) ScanBuckets(ctx context.Context, request *cellindexv1.ScanBucketsRequest) (*cellindexv1.ScanBucketsResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetScanBuckets(), err
+}
+
 func (s *server) PutObjectLockConfiguration(ctx context.Context, request *cellindexv1.PutObjectLockConfigurationRequest) (*cellindexv1.PutObjectLockConfigurationResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutObjectLockConfiguration(), err

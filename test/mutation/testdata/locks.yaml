@@ -133,3 +133,9 @@ VerifyMissesAnIgnoredLock:
   replacement: 'if err := checkLocks(key, nil, b.clocks); err != nil {'
   verify: --faults=move
   violation: object-lock
+
+RecoveredStateClearsObjectLock:
+  package: internal/cell/index
+  original: 'keepsOwnState := losesLock ||'
+  replacement: 'keepsOwnState := (losesLock && false) ||'
+  tests: TestPartitionKeepsObjectLockThatANewerStateLacks
