@@ -11,7 +11,8 @@ import (
 // accessKeys is a read-only auth.IAMService.
 type accessKeys struct {
 	auth.IAMServiceSingle
-	byID map[string]accessKey
+	byID     map[string]accessKey
+	accounts map[string]bool
 }
 
 type accessKey struct {
@@ -25,7 +26,7 @@ func loadAccessKeys(path string) (accessKeys, error) {
 	if err != nil {
 		return accessKeys{}, err
 	}
-	keys := accessKeys{byID: map[string]accessKey{}}
+	keys := accessKeys{byID: map[string]accessKey{}, accounts: map[string]bool{}}
 	for i, line := range strings.Split(strings.TrimPrefix(string(content), byteOrderMark), "\n") {
 		fields := strings.Fields(line)
 		switch {
@@ -41,6 +42,7 @@ func loadAccessKeys(path string) (accessKeys, error) {
 			return accessKeys{}, fmt.Errorf("%s:%d repeats access key %q", path, i+1, fields[0])
 		default:
 			keys.byID[fields[0]] = accessKey{secret: fields[1], account: fields[2]}
+			keys.accounts[fields[2]] = true
 		}
 	}
 	return keys, nil

@@ -69,7 +69,7 @@ func (s *taskSet) startTask(ctx context.Context, name string, task func() error)
 	s.group.Go(func() {
 		defer s.runningNames.Delete(name)
 		if err := task(); err != nil && ctx.Err() == nil {
-			slog.Warn("collection is incomplete; the next one repeats it", "task", name, "error", err)
+			slog.Warn("a background task is incomplete; its next run repeats it", "task", name, "error", err)
 		}
 	})
 }

@@ -78,6 +78,7 @@ func (g *gateway) selectContent(ctx context.Context, input *s3.GetObjectInput) (
 	response, err := callIndex(ctx, g.index.GetObject, &cellindexv1.GetObjectRequest{
 		Account: g.getAccount(ctx), Bucket: *input.Bucket, Key: *input.Key,
 		VersionId: aws.ToString(input.VersionId), PartNumber: aws.ToInt32(input.PartNumber),
+		IncludeConfigurationRevision: aws.ToString(input.VersionId) == "",
 	})
 	if failure := cellindexv1.AsError(err); failure != nil {
 		if failure.Reason == cellindexv1.Error_NO_SUCH_KEY && !failure.DeleteMarker {
@@ -103,6 +104,8 @@ func (g *gateway) selectContent(ctx context.Context, input *s3.GetObjectInput) (
 			getEffectiveRange(ctx, selected.Etag),
 		)
 	}
+	g.setExpirationHeader(ctx, *input.Bucket, response.ConfigurationRevision,
+		ruleSubject{selected.Key, selected.Size, selected.Tags}, selected.LastModifiedMs)
 	headers := selected.buildHeaders()
 	if selected.VersionId == nullVersionID {
 		bucket, bucketErr := g.getBucket(ctx, *input.Bucket)

@@ -39,6 +39,7 @@ type harness struct {
 		Nodes     []nodeProcess
 	}
 	connectionLimit int
+	lifecycleDay    time.Duration
 	gatewayURL      string
 	stopGateway     func()
 	s3              *s3.Client
@@ -54,7 +55,7 @@ type nodeProcess struct {
 // newHarness starts no process.
 func newHarness(t *testing.T) *harness {
 	h := &harness{t: t, binary: os.Getenv("DEVTEST_BINARY"), directory: t.TempDir()}
-	h.connectionLimit, h.stopGateway = maxConnectionCount, func() {}
+	h.connectionLimit, h.lifecycleDay, h.stopGateway = maxConnectionCount, fullDay, func() {}
 	if h.binary == "" {
 		h.binary = h.getPath("cellindex")
 		runCommand(t, exec.Command("go", "build", "-C", "../..", "-o", h.binary, "./cmd/cellindex"))
@@ -130,6 +131,7 @@ func (h *harness) startGateway(relabelledBuckets ...string) {
 		dataDirectory:     h.getPath("objects"),
 		credentialsFile:   h.getPath("credentials"),
 		collectInterval:   200 * time.Millisecond,
+		lifecycleDay:      h.lifecycleDay,
 		connectionLimit:   h.connectionLimit,
 		relabelledBuckets: relabelledBuckets,
 	}

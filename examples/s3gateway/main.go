@@ -25,7 +25,7 @@ type options struct {
 	listenAddress, endpoints, regionID, zone       string
 	dataDirectory, credentialsFile, certsDirectory string
 	relabelledBuckets                              []string
-	collectInterval                                time.Duration
+	collectInterval, lifecycleDay                  time.Duration
 	connectionLimit                                int
 }
 
@@ -54,6 +54,8 @@ func main() {
 		"`DIR` with ca.crt, tls.crt and tls.key, if the region uses TLS",
 	)
 	flag.DurationVar(&selected.collectInterval, "collect-interval", time.Minute, "time between garbage collections")
+	flag.DurationVar(&selected.lifecycleDay, "lifecycle-day", fullDay,
+		"length of a day in lifecycle rules; a shorter one deletes objects early, and is only for tests")
 	flag.Func("relabel", "before serving, give `ACCOUNT/BUCKET` the bytes that it references; repeatable",
 		func(address string) error {
 			selected.relabelledBuckets = append(selected.relabelledBuckets, address)
@@ -70,13 +72,16 @@ func main() {
 	}
 }
 
-// runGateway serves S3 and collects garbage until ctx is done.
+// runGateway serves S3, applies lifecycle rules and collects garbage until ctx is done.
 func runGateway(ctx context.Context, selected options, reportAddress func(net.Addr)) error {
 	if selected.dataDirectory == "" || selected.credentialsFile == "" {
 		return errors.New("--data-dir and --credentials are required")
 	}
 	if selected.collectInterval <= 0 {
 		return fmt.Errorf("--collect-interval is %v, expected a positive duration", selected.collectInterval)
+	}
+	if day := selected.lifecycleDay; day < time.Second || day > fullDay {
+		return fmt.Errorf("--lifecycle-day is %v, expected 1s to 24h", day)
 	}
 	keys, err := loadAccessKeys(selected.credentialsFile)
 	if err != nil {
@@ -111,6 +116,7 @@ func runGateway(ctx context.Context, selected options, reportAddress func(net.Ad
 	}
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return serveS3(ctx, selected, g, reportAddress) })
+	group.Go(func() error { g.runLifecycle(ctx, selected.lifecycleDay); return nil })
 	collector{index, blobs}.run(ctx, selected.collectInterval)
 	return group.Wait()
 }

@@ -140,7 +140,7 @@ func (g *gateway) GetObjectLegalHold(ctx context.Context, bucket, key, versionID
 	return new(object.GetLegalHold()), err
 }
 
-// PutObjectRetention reads the request's document itself, because it also serves isRetentionRemoval.
+// PutObjectRetention reads the request's document itself, because it also serves removeRetention.
 func (g *gateway) PutObjectRetention(ctx context.Context, bucket, key, versionID string, _ []byte) error {
 	document := getExchange(ctx).Request.Body()
 	if err := checkElements(document, "Mode", "RetainUntilDate"); err != nil {
@@ -159,6 +159,10 @@ func (g *gateway) PutObjectRetention(ctx context.Context, bucket, key, versionID
 	}
 	_, err := callIndex(ctx, g.index.PutObjectRetention, request)
 	return convertObjectError(err)
+}
+
+func (g *gateway) removeRetention(ctx context.Context, bucket, key string) error {
+	return g.PutObjectRetention(ctx, bucket, key, string(getExchange(ctx).QueryArgs().Peek("versionId")), nil)
 }
 
 // isRetentionRemoval reports whether document is an empty retention, which versitygw refuses.

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gofiber/fiber/v3"
 	"github.com/versity/versitygw/s3api/controllers"
+	"github.com/versity/versitygw/s3api/middlewares"
 	"github.com/versity/versitygw/s3api/utils"
 )
 
@@ -16,13 +17,31 @@ type ownHandler func(ctx context.Context, bucket, key string) error
 
 // findOwnHandler returns nil if versitygw executes the request.
 func (g *gateway) findOwnHandler(ctx context.Context) ownHandler {
-	exchange := getExchange(ctx)
-	if getOperationName(ctx) == "PutObjectRetention" && isRetentionRemoval(exchange.Request.Body()) {
-		return func(ctx context.Context, bucket, key string) error {
-			return g.PutObjectRetention(ctx, bucket, key, string(exchange.QueryArgs().Peek("versionId")), nil)
+	switch getOperationName(ctx) {
+	case "PutBucketLifecycleConfiguration":
+		return g.putLifecycle
+	case "GetBucketLifecycleConfiguration":
+		return g.getLifecycle
+	case "DeleteBucketLifecycle":
+		return g.deleteLifecycle
+	case "PutObjectRetention":
+		if isRetentionRemoval(getExchange(ctx).Request.Body()) {
+			return g.removeRetention
 		}
 	}
 	return nil
+}
+
+// readLifecycleBody verifies the hash and the checksums of a body that versitygw's route has not read.
+func readLifecycleBody(ctx fiber.Ctx) error {
+	if getOperationName(ctx.RequestCtx()) != "PutBucketLifecycleConfiguration" {
+		return nil
+	}
+	const isStreamed, requiresBody, requiresChecksum = false, true, false
+	if err := middlewares.ReadRequestBody(middlewares.PutObjectRetentionBodyLimit)(ctx); err != nil { // 1 MiB
+		return err
+	}
+	return middlewares.VerifyChecksums(isStreamed, requiresBody, requiresChecksum)(ctx)
 }
 
 // serveOwnOperation is the middleware that replaces such a refusal.
@@ -40,8 +59,12 @@ func (g *gateway) serveOwnOperation(ctx fiber.Ctx) error {
 	bucket, key, _ := strings.Cut(strings.TrimPrefix(path, "/"), "/")
 	exchange.Response.ResetBody()
 	exchange.SetStatusCode(http.StatusOK)
-	if err := handle(exchange, bucket, key); err != nil {
-		return controllers.WrapMiddleware(func(fiber.Ctx) error { return err }, nil, nil)(ctx)
+	err := readLifecycleBody(ctx)
+	if err == nil {
+		err = handle(exchange, bucket, key)
 	}
-	return nil
+	if err == nil {
+		return nil
+	}
+	return controllers.WrapMiddleware(func(fiber.Ctx) error { return err }, nil, nil)(ctx)
 }

@@ -47,8 +47,13 @@ func getFormFields(ctx context.Context) map[string]string {
 // replaceDocument makes the XML of document the body of a successful response.
 func replaceDocument(ctx context.Context, document any) error {
 	encoded, err := xml.Marshal(document)
-	getExchange(ctx).SetUserValue(documentKey{}, append([]byte(xml.Header), encoded...))
+	replaceBody(ctx, encoded)
 	return err
+}
+
+// replaceBody is replaceDocument for encoded XML.
+func replaceBody(ctx context.Context, encoded []byte) {
+	getExchange(ctx).SetUserValue(documentKey{}, append([]byte(xml.Header), encoded...))
 }
 
 // correctResponse is the middleware that runs around every operation.

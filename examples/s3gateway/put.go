@@ -10,6 +10,9 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
+// revisionKey is the key of a user value with the configuration's revision that storeContent has read.
+type revisionKey struct{}
+
 // storeContent makes content durable under a label, then calls offer to put its
 // location into the index. After a failed offer the blob stays, because the write
 // may have committed; the collector finds out.
@@ -30,6 +33,7 @@ func (g *gateway) storeContent(
 	if err != nil {
 		return convertError(err)
 	}
+	getExchange(ctx).SetUserValue(revisionKey{}, target.ConfigurationRevision)
 	offered := newLabel(writer, target)
 	if err := g.blobs.publishBlob(stored.location, offered); err != nil {
 		return err
@@ -54,6 +58,10 @@ func (g *gateway) writeObject(
 		response, err = callIndex(ctx, g.index.PutObject, request)
 		return err
 	})
+	if err == nil {
+		written := ruleSubject{request.Key, request.Size, request.Tags}
+		g.setExpirationHeader(ctx, request.Bucket, ctx.Value(revisionKey{}).(uint64), written, response.LastModifiedMs)
+	}
 	return response, err
 }
 

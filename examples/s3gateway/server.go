@@ -31,6 +31,7 @@ type gateway struct {
 	index *client.Client
 	blobs blobStore
 	keys  accessKeys
+	rules ruleCache
 }
 
 func serveS3(ctx context.Context, selected options, g *gateway, reportAddress func(net.Addr)) error {
