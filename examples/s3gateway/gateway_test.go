@@ -237,7 +237,7 @@ func testCrashBeforeKnownOutcome(t *testing.T, h *harness) {
 		keys:  accessKeys{byID: map[string]accessKey{"": {account: testAccount}}},
 	}
 	for _, key := range []string{"never-offered", "committed"} {
-		require.Error(t, crashing.storeContent(
+		_, err := crashing.storeContent(
 			t.Context(),
 			*testBucket,
 			key,
@@ -252,7 +252,8 @@ func testCrashBeforeKnownOutcome(t *testing.T, h *harness) {
 				}
 				return errors.New("simulated crash")
 			},
-		))
+		)
+		require.Error(t, err)
 	}
 	h.waitUntilBlobCount(1)
 	require.Equal(t, "committed", requireResult(h.readObject("committed", s3.GetObjectInput{}))(t))

@@ -73,7 +73,8 @@ func parseLifecycle(document []byte) (parsed lifecycleConfiguration, _ error) {
 	isUsed := map[string]bool{}
 	for i := range parsed.Rules {
 		rule := &parsed.Rules[i]
-		if rule.ID = cmp.Or(rule.ID, rand.Text()); isUsed[rule.ID] || utf8.RuneCountInString(rule.ID) > maxRuleIDLength {
+		rule.ID = cmp.Or(rule.ID, rand.Text())
+		if isUsed[rule.ID] || utf8.RuneCountInString(rule.ID) > maxRuleIDLength {
 			return parsed, newInvalidArgument("the ID of rule %d is repeated, or has over %d characters",
 				i+1, maxRuleIDLength)
 		}
@@ -91,9 +92,9 @@ func countTrue(values ...bool) int {
 
 func (r *lifecycleRule) checkStructure() error {
 	expiration := r.Expiration
-	if (r.Status != "Enabled" && r.Status != "Disabled") || (r.Prefix == nil) == (r.Filter == nil) ||
-		(expiration != nil &&
-			countTrue(expiration.Date != nil, expiration.Days != nil, expiration.ExpiredObjectDeleteMarker != nil) != 1) {
+	isAmbiguous := expiration != nil &&
+		countTrue(expiration.Date != nil, expiration.Days != nil, expiration.ExpiredObjectDeleteMarker != nil) != 1
+	if (r.Status != "Enabled" && r.Status != "Disabled") || (r.Prefix == nil) == (r.Filter == nil) || isAmbiguous {
 		return s3err.GetAPIError(s3err.ErrMalformedXML)
 	}
 	selectsByKeyAlone := r.AbortIncompleteMultipartUpload != nil || r.removesMarkersAtOnce()
@@ -180,7 +181,9 @@ func (s lifecycleSchedule) addDays(startMs int64, dayCount int) time.Time {
 }
 
 // findEarliest considers the rules that match subject, and for which getTime returns a time.
-func (s lifecycleSchedule) findEarliest(subject ruleSubject, getTime func(*lifecycleRule) *time.Time) (earliest expiry) {
+func (s lifecycleSchedule) findEarliest(
+	subject ruleSubject, getTime func(*lifecycleRule) *time.Time,
+) (earliest expiry) {
 	for i := range s.rules {
 		rule := &s.rules[i]
 		if rule.Status != "Enabled" || !strings.HasPrefix(subject.key, aws.ToString(rule.Prefix)) ||

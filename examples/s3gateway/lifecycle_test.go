@@ -23,8 +23,9 @@ func formatRules(contents ...string) string {
 
 const (
 	expireAfterThreeDays = "<Filter/><Expiration><Days>3</Days></Expiration>"
-	removeMarkers        = "<Filter/><Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker></Expiration>"
-	keepOneVersion       = "<Filter/><NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays>" +
+	removeMarkers        = "<Filter/><Expiration><ExpiredObjectDeleteMarker>true</ExpiredObjectDeleteMarker>" +
+		"</Expiration>"
+	keepOneVersion = "<Filter/><NoncurrentVersionExpiration><NoncurrentDays>1</NoncurrentDays>" +
 		"<NewerNoncurrentVersions>1</NewerNoncurrentVersions></NoncurrentVersionExpiration>"
 	expireNoncurrent = "<Filter/><NoncurrentVersionExpiration><NoncurrentDays>3</NoncurrentDays>" +
 		"</NoncurrentVersionExpiration>"
@@ -58,15 +59,18 @@ func TestRulesSelectTheSameEntriesWithEveryPageSize(t *testing.T) {
 				})
 			}
 		}
+		rules := requireResult(parseLifecycle([]byte(formatRules(c.rule))))(t).Rules
 		for pageSize := 1; pageSize <= len(entries); pageSize++ {
 			selector := versionSelector{
-				schedule: lifecycleSchedule{requireResult(parseLifecycle([]byte(formatRules(c.rule))))(t).Rules, fullDay},
+				schedule: lifecycleSchedule{rules, fullDay},
 				now:      time.Date(2027, 1, 19, 0, 0, 0, 0, time.UTC),
 			}
 			actual := ""
 			for start := 0; start < len(entries); start += pageSize {
 				end := min(start+pageSize, len(entries))
-				page := &cellindexv1.ListObjectVersionsResponse{Versions: entries[start:end], IsTruncated: end < len(entries)}
+				page := &cellindexv1.ListObjectVersionsResponse{
+					Versions: entries[start:end], IsTruncated: end < len(entries),
+				}
 				for _, deletion := range selector.selectDeletions(page) {
 					require.NotNil(t, deletion.IfMatchWriteId)
 					actual += " " + cmp.Or(deletion.VersionId, "current")
@@ -115,12 +119,14 @@ func TestBucketDocuments(t *testing.T) {
 		require.Equal(t, 403, putRules(valid, "X-Amz-Expected-Bucket-Owner: other"))
 		status, _ := h.sendRequest(h.newRequest(http.MethodPut, "photos?lifecycle", valid))
 		require.Equal(t, 403, status)
-		require.Equal(t, "NoSuchLifecycleConfiguration", getErrorCode(h.s3.GetBucketLifecycleConfiguration(ctx, getRules)))
+		require.Equal(t, "NoSuchLifecycleConfiguration",
+			getErrorCode(h.s3.GetBucketLifecycleConfiguration(ctx, getRules)))
 	})
 
 	t.Run("replies follow a change of the rules", func(t *testing.T) {
 		require.Equal(t, 200, putRules(formatRules("<ID>a b</ID>"+expireAfterThreeDays)))
-		require.EqualValues(t, 3, *requireResult(h.s3.GetBucketLifecycleConfiguration(ctx, getRules))(t).Rules[0].Expiration.Days)
+		stored := requireResult(h.s3.GetBucketLifecycleConfiguration(ctx, getRules))(t)
+		require.EqualValues(t, 3, *stored.Rules[0].Expiration.Days)
 		expiration := requireResult(h.putObject("k", "A", s3.PutObjectInput{}))(t).Expiration
 		require.Regexp(t, `^expiry-date=".* 00:00:00 GMT", rule-id="a%20b"$`, *expiration)
 		head := &s3.HeadObjectInput{Bucket: testBucket, Key: new("k")}
@@ -134,14 +140,17 @@ func TestBucketDocuments(t *testing.T) {
 		require.Equal(t, noError, h.enableObjectLock(nil))
 		heldID := requireResult(h.putObject("held", "B", s3.PutObjectInput{}))(t).VersionId
 		require.Equal(t, noError, h.setLegalHold("held", heldID, "ON"))
-		requireResult(h.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: testBucket, Key: new("u")}))(t)
-		require.Equal(t, 200, putRules(strings.ReplaceAll(formatRules(expireAfterThreeDays, expireNoncurrent, removeMarkers,
+		requireResult(h.s3.CreateMultipartUpload(ctx,
+			&s3.CreateMultipartUploadInput{Bucket: testBucket, Key: new("u")}))(t)
+		rules := formatRules(expireAfterThreeDays, expireNoncurrent, removeMarkers,
 			"<Filter/><AbortIncompleteMultipartUpload><DaysAfterInitiation>1</DaysAfterInitiation>"+
-				"</AbortIncompleteMultipartUpload>"), ">3<", ">1<")))
+				"</AbortIncompleteMultipartUpload>")
+		require.Equal(t, 200, putRules(strings.ReplaceAll(rules, ">3<", ">1<")))
 		h.lifecycleDay = time.Second
 		h.startGateway()
 		h.waitUntil("only the held version and its marker remain", func() bool {
-			uploads := requireResult(h.s3.ListMultipartUploads(ctx, &s3.ListMultipartUploadsInput{Bucket: testBucket}))(t)
+			uploads := requireResult(h.s3.ListMultipartUploads(ctx,
+				&s3.ListMultipartUploadsInput{Bucket: testBucket}))(t)
 			return strings.Join(h.listVersionKeys(), " ") == "held marker:held" && len(uploads.Uploads) == 0
 		})
 		h.waitUntilBlobCount(1)

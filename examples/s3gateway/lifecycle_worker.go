@@ -80,7 +80,9 @@ func (w *lifecycleWorker) expireVersions(
 	ctx context.Context, bucket *cellindexv1.ScannedBucket, schedule lifecycleSchedule,
 ) error {
 	selector := versionSelector{schedule: schedule, now: time.Now()}
-	request := &cellindexv1.ListObjectVersionsRequest{Account: bucket.Account, Bucket: bucket.Name, IncludeDetails: true}
+	request := &cellindexv1.ListObjectVersionsRequest{
+		Account: bucket.Account, Bucket: bucket.Name, IncludeDetails: true,
+	}
 	for {
 		page, err := w.index.ListObjectVersions(ctx, request)
 		if err != nil {
@@ -113,7 +115,9 @@ type versionSelector struct {
 	selected   []*cellindexv1.ObjectIdentifier
 }
 
-func (s *versionSelector) selectDeletions(page *cellindexv1.ListObjectVersionsResponse) []*cellindexv1.ObjectIdentifier {
+func (s *versionSelector) selectDeletions(
+	page *cellindexv1.ListObjectVersionsResponse,
+) []*cellindexv1.ObjectIdentifier {
 	s.selected = nil
 	for _, entry := range page.Versions {
 		if entry.Key != s.previous.GetKey() {

@@ -55,13 +55,14 @@ func (g *gateway) CreateMultipartUpload(
 
 // writePart completes request with the description of content, and executes it.
 func (g *gateway) writePart(ctx context.Context, request *cellindexv1.UploadPartRequest, content io.Reader) error {
-	return g.storeContent(ctx, request.Bucket, request.Key, content, func(stored blob, offered label) error {
+	_, err := g.storeContent(ctx, request.Bucket, request.Key, content, func(stored blob, offered label) error {
 		request.Account, request.BucketId = offered.Account, offered.BucketID
 		request.CommitDeadline, request.HistoryId = offered.CommitDeadline, offered.HistoryID
 		request.Location, request.Size, request.Etag = []byte(stored.location), stored.size, stored.etag
 		_, err := callIndex(ctx, g.index.UploadPart, request)
 		return err
 	})
+	return err
 }
 
 func (g *gateway) UploadPart(ctx context.Context, input *s3.UploadPartInput) (*s3.UploadPartOutput, error) {

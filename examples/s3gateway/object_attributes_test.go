@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	signer "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/require"
@@ -80,10 +79,8 @@ func TestAttributesAndMetadata(t *testing.T) {
 			&s3.CreateMultipartUploadInput{Bucket: testBucket, Key: new("short")}))(t)
 		for _, target := range []string{"photos/short", "photos/short?partNumber=1&uploadId=" + *upload.UploadId} {
 			for _, size := range []int{100, 1 << 20} {
-				request := h.newRequest(http.MethodPut, target, strings.Repeat("a", size),
-					"X-Amz-Content-Sha256: "+unsignedPayload)
-				require.NoError(t,
-					signer.NewSigner().SignHTTP(ctx, testCredentials, request, unsignedPayload, "s3", s3Region, time.Now()))
+				request := h.newRequest(http.MethodPut, target, strings.Repeat("a", size))
+				h.signRequest(request)
 				status, body := h.sendTruncatedRequest(request, 50)
 				require.Equal(t, http.StatusBadRequest, status, "%s of %d bytes: %s", target, size, body)
 			}

@@ -60,7 +60,8 @@ func TestObjectLock(t *testing.T) {
 			"x-amz-object-lock-mode": "COMPLIANCE", "x-amz-object-lock-retain-until-date": end.Format(time.RFC3339Nano),
 		}))
 		upload := requireResult(h.s3.CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{
-			Bucket: testBucket, Key: new("parts"), ObjectLockMode: locked.ObjectLockMode, ObjectLockRetainUntilDate: &end,
+			Bucket: testBucket, Key: new("parts"),
+			ObjectLockMode: locked.ObjectLockMode, ObjectLockRetainUntilDate: &end,
 		}))(t)
 		h.completeUpload(upload, "A")
 		for _, written := range strings.Fields("put copy form parts") {

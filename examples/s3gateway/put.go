@@ -10,9 +10,6 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
-// revisionKey is the key of a user value with the configuration's revision that storeContent has read.
-type revisionKey struct{}
-
 // storeContent makes content durable under a label, then calls offer to put its
 // location into the index. After a failed offer the blob stays, because the write
 // may have committed; the collector finds out.
@@ -21,28 +18,27 @@ func (g *gateway) storeContent(
 	bucket, key string,
 	content io.Reader,
 	offer func(blob, label) error,
-) error {
+) (configurationRevision uint64, _ error) {
 	stored, err := g.blobs.receiveBlob(content)
 	if err != nil {
-		return err
+		return 0, err
 	}
 	defer g.blobs.discardIncoming(stored.location)
 	writer := owner{g.getAccount(ctx), bucket, key}
 	target, err := callIndex(ctx, g.index.GetBucket,
-		&cellindexv1.GetBucketRequest{Account: writer.Account, Bucket: bucket})
+		&cellindexv1.GetBucketRequest{Account: writer.Account, Bucket: bucket, Key: key})
 	if err != nil {
-		return convertError(err)
+		return 0, convertError(err)
 	}
-	getExchange(ctx).SetUserValue(revisionKey{}, target.ConfigurationRevision)
 	offered := newLabel(writer, target)
 	if err := g.blobs.publishBlob(stored.location, offered); err != nil {
-		return err
+		return 0, err
 	}
 	if err := offer(stored, offered); err != nil {
-		return convertError(err)
+		return 0, convertError(err)
 	}
 	_ = g.blobs.removeFile(unresolvedDirectory, stored.location) // Otherwise the collector removes the link.
-	return nil
+	return target.ConfigurationRevision, nil
 }
 
 // writeObject completes request with the description of content, and executes it.
@@ -51,16 +47,17 @@ func (g *gateway) writeObject(
 	request *cellindexv1.PutObjectRequest,
 	content io.Reader,
 ) (response *cellindexv1.PutObjectResponse, err error) {
-	err = g.storeContent(ctx, request.Bucket, request.Key, content, func(stored blob, offered label) (err error) {
+	offer := func(stored blob, offered label) (err error) {
 		request.Account, request.BucketId = offered.Account, offered.BucketID
 		request.CommitDeadline, request.HistoryId = offered.CommitDeadline, offered.HistoryID
 		request.Location, request.Size, request.Etag = []byte(stored.location), stored.size, stored.etag
 		response, err = callIndex(ctx, g.index.PutObject, request)
 		return err
-	})
+	}
+	revision, err := g.storeContent(ctx, request.Bucket, request.Key, content, offer)
 	if err == nil {
 		written := ruleSubject{request.Key, request.Size, request.Tags}
-		g.setExpirationHeader(ctx, request.Bucket, ctx.Value(revisionKey{}).(uint64), written, response.LastModifiedMs)
+		g.setExpirationHeader(ctx, request.Bucket, revision, written, response.LastModifiedMs)
 	}
 	return response, err
 }

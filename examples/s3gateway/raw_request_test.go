@@ -38,11 +38,15 @@ func (h *harness) sendRequest(request *http.Request) (status int, body string) {
 
 func (h *harness) sendSignedRequest(method, target, body string, headers ...string) (int, string) {
 	request := h.newRequest(method, target, body, headers...)
+	h.signRequest(request)
+	return h.sendRequest(request)
+}
+
+func (h *harness) signRequest(request *http.Request) {
 	request.Header.Set("X-Amz-Content-Sha256", unsignedPayload)
 	err := signer.NewSigner().
 		SignHTTP(h.t.Context(), testCredentials, request, unsignedPayload, "s3", s3Region, time.Now())
 	require.NoError(h.t, err)
-	return h.sendRequest(request)
 }
 
 // sendPresignedRequest requires a target with a query.

@@ -135,8 +135,12 @@ func TestExpiryFailsAfterAnyChangeSinceItsListing(t *testing.T) {
 			}
 			var err error
 			if isBatch {
-				entry := &pb.ObjectIdentifier{Key: "k", VersionId: "null", IfMatchTags: &pb.TagList{}, IfNoncurrent: true}
-				batch := &pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{entry}, IfConfigurationRevision: &revision}
+				entry := &pb.ObjectIdentifier{
+					Key: "k", VersionId: "null", IfMatchTags: &pb.TagList{}, IfNoncurrent: true,
+				}
+				batch := &pb.DeleteObjectsRequest{
+					Objects: []*pb.ObjectIdentifier{entry}, IfConfigurationRevision: &revision,
+				}
 				err = f.executeRequest(batch).GetDeleteObjects().Results[0].Error
 			} else {
 				_, err = f.tryRequest(&pb.DeleteObjectRequest{
@@ -173,7 +177,9 @@ func TestFrontEndAttributesAreUpdatedConditionally(t *testing.T) {
 	f, put := newFixture(t), newPut("k", "A")
 	put.FrontEndAttributes, put.Tags = []byte("pending"), buildTags(maxTagCount)
 	writeID := f.executeRequest(put).GetPutObject().WriteId
-	update := &pb.PutFrontEndAttributesRequest{Key: "k", FrontEndAttributes: []byte("done"), IfMatchAttributes: []byte{}}
+	update := &pb.PutFrontEndAttributesRequest{
+		Key: "k", FrontEndAttributes: []byte("done"), IfMatchAttributes: []byte{},
+	}
 	f.requireRejection(pb.Error_PRECONDITION_FAILED, update)
 	update.IfMatchAttributes, update.IfMatchWriteId = put.FrontEndAttributes, new(writeID+1)
 	f.requireRejection(pb.Error_PRECONDITION_FAILED, update)

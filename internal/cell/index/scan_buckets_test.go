@@ -15,6 +15,7 @@ func (f *fixture) scanBuckets(span routing.Span, pageSize int32) (buckets []*pb.
 	for request := (&pb.ScanBucketsRequest{Span: span.Proto(), MaxBuckets: pageSize}); ; {
 		page := f.executeRequest(request).GetScanBuckets()
 		require.LessOrEqual(f.t, len(page.Buckets), int(pageSize))
+		require.Less(f.t, len(buckets), maxPageSize, "the scan does not advance")
 		if buckets, request.Cursor = append(buckets, page.Buckets...), page.NextCursor; request.Cursor == nil {
 			return buckets
 		}

@@ -23,8 +23,8 @@ func (b *bucketReader) getObjectTagging(request *cellindexv1.GetObjectTaggingReq
 }
 
 func (b *bucketWriter) putObjectTagging(request *cellindexv1.PutObjectTaggingRequest) (*cellindexv1.Response, error) {
-	change := versionChange{cause: causeTagging}
-	versionID, err := b.updateAttributes(request.Key, request.VersionId, change, func(_ *entry, next *attributes) error {
+	key, change := request.Key, versionChange{cause: causeTagging}
+	versionID, err := b.updateAttributes(key, request.VersionId, change, func(_ *entry, next *attributes) error {
 		next.tags = request.Tags
 		return nil
 	})

@@ -41,7 +41,8 @@ func TestScansReturnEachBucketOnceWithItsRevisionUnderRandomFaults(t *testing.T)
 		}
 		for _, address := range buckets {
 			owner := address[:len(address)-len(bucket)-1]
-			_, err := connected.CreateBucket(t.Context(), &cellindexv1.CreateBucketRequest{Account: owner, Bucket: bucket})
+			_, err := connected.CreateBucket(t.Context(),
+				&cellindexv1.CreateBucketRequest{Account: owner, Bucket: bucket})
 			require.NoError(t, err)
 		}
 		i := newInjector(region, buckets[:1])

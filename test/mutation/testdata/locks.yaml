@@ -84,8 +84,8 @@ ImportForgetsEarlierLocks:
 
 UnenforcedLockIsStored:
   package: internal/cell/index
-  original: 'if hasLock(extended) {'
-  replacement: 'if false {'
+  original: 'case hasLock(extended):'
+  replacement: 'case false:'
   tests: TestLocksNeedABucketWithObjectLock
 
 BatchWritesBeforeItNeedsClocks:
