@@ -58,7 +58,7 @@ AbsentKeyIgnoresPendingMarker:
 AbsentKeyIgnoresPendingBucketDeletion:
   package: internal/base/kv
   original: ' || !bytes.HasPrefix(write.Value, read.valuePrefix)'
-  replacement: ''
+  replacement: ' || bytes.Equal(write.Key, nil)'
   tests: TestWriteSet_AffectsANarrowedReadUnlessEveryValueKeepsThePrefix
 
 ConfirmationIgnoresTerm:
