@@ -36,3 +36,8 @@ reserved a constant, while the need of storage grows with the replicas.
 
 **Cost.** The reserve is for the worst case, so a node with 1,024 descriptors serves fewer clients than before. With 65,536 and 25 replicas
 in a region of 1,000 nodes, 51,000 remain. A refused client costs a handshake per attempt.
+
+**On real processes.** Three nodes with 1,024 descriptors and 24 replicas each, 600 TLS clients, 1,000 calls/s, and one node killed and
+restarted. The limit fits about 400 clients. No node used over 806 descriptors, no replica failed, and the restarted node rejoined. The
+first version failed 10,393 of 24,602 calls and caused nine leadership transfers, because a follower took the refusal of its proxy stream
+for an unreachable leader. Nodes' call streams now count as peers, and that refusal as no evidence: 3,759 failed calls, and no transfer.

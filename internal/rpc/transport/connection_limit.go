@@ -2,6 +2,7 @@ package transport
 
 import (
 	"cmp"
+	"errors"
 	"maps"
 	"net"
 	"slices"
@@ -49,6 +50,11 @@ func (connectionLimitError) Error() string {
 }
 func (connectionLimitError) Timeout() bool   { return false }
 func (connectionLimitError) Temporary() bool { return true }
+
+func isConnectionLimitRefusal(err error) bool {
+	refusal, isRefusal := errors.AsType[*RefusedError](err)
+	return isRefusal && refusal.Reason == connectionLimitError{}.Error()
+}
 
 // ConnectionLimiter keeps the accepted connections within the descriptors that the process does not need
 // otherwise. A peer displaces a client, and a client only an idle connection. See journal/descriptor-limit.md.

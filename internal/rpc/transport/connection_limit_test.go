@@ -15,6 +15,8 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 )
 
 // blockingRoutingService answers a call once it has sent two values to steps.
@@ -40,18 +42,22 @@ const peerProtocol = "peer"
 // limitedServer accepts as many connections as its limit, less what it has reserved.
 type limitedServer struct {
 	*Server
-	t       *testing.T
-	dialer  Dialer
-	routing blockingRoutingService
-	limit   atomic.Int64
+	t                  *testing.T
+	dialer, nodeDialer Dialer
+	routing            blockingRoutingService
+	limit              atomic.Int64
 }
 
 func startLimitedServer(t *testing.T, limit int64) *limitedServer {
-	config, network, dialer := newObservedConfig(t, func() {})
-	server, err := Listen(ServerConfig{Network: network, Address: "127.0.0.1:1", TLS: config})
+	authority, err := security.CreateAuthority(time.Hour)
+	require.NoError(t, err)
+	network, node := transporttest.NewNetwork(), issueCredentials(t, authority, security.RoleNode)
+	server, err := Listen(ServerConfig{Network: network, Address: "127.0.0.1:1", TLS: node.ServerConfig("h2")})
 	require.NoError(t, err)
 	t.Cleanup(server.Stop)
-	s := &limitedServer{Server: server, t: t, dialer: dialer, routing: blockingRoutingService{steps: make(chan bool)}}
+	s := &limitedServer{Server: server, t: t, routing: blockingRoutingService{steps: make(chan bool)}}
+	s.dialer = Dialer{Network: network, TLS: issueCredentials(t, authority, security.RoleFrontend).ClientConfig}
+	s.nodeDialer = Dialer{Network: network, TLS: node.ClientConfig}
 	s.limit.Store(limit)
 	server.connections.getLimit = func(reservedCount int) int { return int(s.limit.Load()) - reservedCount }
 	cellindexv1.RegisterRoutingServiceServer(server.GRPC(), s.routing)
@@ -178,6 +184,9 @@ func TestServer_AcceptsPeersAndOperatorsWhileActiveClientsFillTheLimit(t *testin
 		server := startLimitedServer(t, testConnectionLimit)
 		clients := server.openClients(testClientLimit + 5)
 		require.Len(t, clients, testClientLimit)
+		refused := server.openStream(testProtocol)
+		require.False(t, refused.isServed())
+		require.False(t, refused.IsUnreachable(0), "that would cause a leadership transfer")
 		_, err := cellindexv1.NewIndexServiceClient(server.dialGRPC()).
 			GetObject(t.Context(), &cellindexv1.GetObjectRequest{})
 		require.ErrorContains(t, err, "ulimit -Hn")
@@ -196,6 +205,9 @@ func TestServer_AcceptsPeersAndOperatorsWhileActiveClientsFillTheLimit(t *testin
 		require.Equal(t, codes.Unimplemented, status.Code(err))
 		require.Less(t, time.Since(startTime), time.Second)
 		require.Equal(t, testClientLimit-len(peers)-1, countServed(clients))
+
+		server.dialer = server.nodeDialer
+		require.Len(t, server.openClients(1), 1, "a proxy")
 	})
 }
 

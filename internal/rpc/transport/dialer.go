@@ -137,10 +137,11 @@ func limitHandshake(ctx context.Context, conn net.Conn) (finish func()) {
 }
 
 // IsUnreachable reports whether the peer's address has rejected the stream, or accepted no
-// connection within timeout. A slow handshake does not count, because overload causes that.
+// connection within timeout. A slow handshake does not count, nor the limit of connections, because overload
+// causes those.
 func (s *Stream) IsUnreachable(timeout time.Duration) bool {
 	if err := s.Err(); err != nil {
-		return errors.Is(err, ErrNotConnected) && !errors.Is(err, net.ErrClosed)
+		return errors.Is(err, ErrNotConnected) && !errors.Is(err, net.ErrClosed) && !isConnectionLimitRefusal(err)
 	}
 	return s.isDialing.Load() && s.SilentDuration() >= timeout
 }

@@ -100,9 +100,13 @@ func openTestStream(t testing.TB, dialer Dialer, address string) (*Stream, *test
 func newTestCredentials(t testing.TB) *security.Credentials {
 	authority, err := security.CreateAuthority(time.Hour)
 	require.NoError(t, err)
+	return issueCredentials(t, authority, security.RoleNode)
+}
+
+func issueCredentials(t testing.TB, authority security.KeyPair, role security.Role) *security.Credentials {
 	directory := t.TempDir()
 	require.NoError(t, security.IssueToDirectory(directory, authority, security.CertificateRequest{
-		Identity: security.Identity{Name: "node-1", Role: security.RoleNode},
+		Identity: security.Identity{Name: string(role) + "-1", Role: role},
 		Hosts:    []string{"127.0.0.1"},
 		Validity: time.Minute * 30,
 	}))

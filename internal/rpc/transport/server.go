@@ -17,6 +17,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/requestlimit"
+	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/rpc/tlsrecord"
 )
 
@@ -230,7 +231,10 @@ func (s *Server) acceptStream(
 	if acceptor == nil {
 		return nil, nil, fmt.Errorf(unservedFormat, handshake.protocol)
 	}
-	if s.callProtocols[handshake.protocol] {
+	// The calls of a node are those of many clients, for which it is a proxy.
+	if s.callProtocols[handshake.protocol] && security.IdentifyConnection(tlsState).Role == security.RoleNode {
+		s.connections.admitPeer(conn)
+	} else if s.callProtocols[handshake.protocol] {
 		if err := s.connections.admitClient(conn); err != nil {
 			return nil, nil, err
 		}

@@ -13,8 +13,8 @@ StallRefusesQueuedWrites:
 
 ClientsExceedTheConnectionLimit:
   package: internal/rpc/transport
-  original: if s.callProtocols[handshake.protocol] {
-  replacement: if false {
+  original: else if s.callProtocols[handshake.protocol] {
+  replacement: else if false {
   tests: TestServer_AcceptsPeersAndOperatorsWhileActiveClientsFillTheLimit
 
 ClientsKeepReservedDescriptors:
