@@ -18,3 +18,6 @@ func (l *Loop) GetTimeSlice() time.Duration {
 	defer l.mutex.Unlock()
 	return min(max(time.Duration(l.queue.ordinary.countTasks())*socketTaskDuration, minTimeSlice), maxTimeSlice)
 }
+
+// HasBacklog reports whether the queued tasks take longer than the shortest time slice.
+func (l *Loop) HasBacklog() bool { return l.GetTimeSlice() > minTimeSlice }

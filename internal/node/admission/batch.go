@@ -11,6 +11,9 @@ const (
 	// reservedBatches regardless, because a stalled cell can hold all the others.
 	maxBatches      = 32
 	reservedBatches = 4
+
+	// minYieldingBacklog takes several time slices, so a cell within its share does not reach it.
+	minYieldingBacklog = 256
 )
 
 // postBatchLocked gives the cell its next turn on the loop, if it has calls that can run.
@@ -19,8 +22,18 @@ func (q *Queue[C]) postBatchLocked() {
 	if !q.isBatchPosted && isAllowed && q.canRunLocked() {
 		q.isBatchPosted = true
 		q.countBatchesLocked(1)
-		q.controller.loop.Post(q.batchTask)
+		if q.mustYieldLocked() {
+			q.controller.loop.PostDeferred(q.batchTask)
+		} else {
+			q.controller.loop.Post(q.batchTask)
+		}
 	}
+}
+
+// mustYieldLocked reports whether the cell exceeds its share, so that the calls of other cells may overtake its
+// batches. If the loop has a backlog too, the cell keeps its turn, or the node would read calls and execute few.
+func (q *Queue[C]) mustYieldLocked() bool {
+	return q.reads.Len()+q.writes.Len() >= minYieldingBacklog && !q.controller.loop.HasBacklog()
 }
 
 func (q *Queue[C]) countBatchesLocked(change int) {
