@@ -105,7 +105,7 @@ func TestLoop_OrdinaryTaskWaitsForAtMostOneDeferredTask(t *testing.T) {
 	})
 }
 
-func TestLoop_GivesDeferredTasksAQuarterOfABusyCore(t *testing.T) {
+func TestLoop_GivesALastingBacklogOfDeferredTasksHalfOfABusyCore(t *testing.T) {
 	runWithLoop(t, 1, func(t *testing.T, loop *Loop) {
 		var ordinaryTime, deferredTime atomic.Int64
 		postBacklog := func(post func(func()), duration time.Duration, total *atomic.Int64) {
@@ -119,8 +119,8 @@ func TestLoop_GivesDeferredTasksAQuarterOfABusyCore(t *testing.T) {
 		postBacklog(loop.PostDeferred, 2*time.Millisecond, &deferredTime)
 		postBacklog(loop.Post, 100*time.Microsecond, &ordinaryTime)
 		time.Sleep(time.Second)
-		require.InEpsilon(t, time.Second/4, deferredTime.Load(), 0.02)
-		require.InEpsilon(t, 3*time.Second/4, ordinaryTime.Load(), 0.02)
+		require.InEpsilon(t, time.Second/2, deferredTime.Load(), 0.02)
+		require.InEpsilon(t, time.Second/2, ordinaryTime.Load(), 0.02)
 	})
 }
 

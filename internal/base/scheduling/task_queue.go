@@ -8,6 +8,9 @@ import (
 const (
 	// While both classes have tasks, the ordinary ones get ordinaryTimeRatio times as much time as the deferred ones.
 	ordinaryTimeRatio = 3
+	// They get equal times once the loop has run for maxBacklogDuration without finishing the deferred ones. Followers
+	// need more than a quarter of a saturated loop to apply their logs, and their reads wait for that.
+	maxBacklogDuration = 10 * time.Millisecond
 	// deferralDuration is how long ordinary tasks may run ahead of a new deferred task.
 	deferralDuration = 500 * time.Microsecond
 	// maxCountedDuration bounds the effect of a task that has waited for a disk.
@@ -39,6 +42,8 @@ type taskQueue struct {
 	ordinary, deferred taskList
 	// ordinaryExcess is the time that ordinary tasks have used beyond their share.
 	ordinaryExcess time.Duration
+	// backlogDuration is the time of all tasks since deferred was last empty.
+	backlogDuration time.Duration
 }
 
 func (q *taskQueue) hasTasks() bool { return q.ordinary.countTasks()+q.deferred.countTasks() > 0 }
@@ -58,11 +63,15 @@ func (q *taskQueue) takeTask() (task func(), isDeferred bool) {
 // recordDuration follows the end of a task.
 func (q *taskQueue) recordDuration(duration time.Duration, isDeferred bool) {
 	duration = min(duration, maxCountedDuration)
-	if isDeferred {
+	q.backlogDuration += duration
+	switch {
+	case isDeferred && q.backlogDuration > maxBacklogDuration:
+		duration = -duration
+	case isDeferred:
 		duration *= -ordinaryTimeRatio
 	}
 	q.ordinaryExcess = max(q.ordinaryExcess+duration, -ordinaryTimeRatio*maxCountedDuration)
 	if q.deferred.countTasks() == 0 {
-		q.ordinaryExcess = min(q.ordinaryExcess, 0)
+		q.ordinaryExcess, q.backlogDuration = min(q.ordinaryExcess, 0), 0
 	}
 }
