@@ -24,6 +24,9 @@ func (p *hedgePolicy) getDelay() time.Duration {
 	return max(latencyToHedgeRatio*p.readLatency.getMean(), minHedgeDelay)
 }
 
+// isLate reports whether a node that has owed an answer for waitDuration would hold a new read until its hedge.
+func (p *hedgePolicy) isLate(waitDuration time.Duration) bool { return waitDuration > 2*p.getDelay() }
+
 func (p *hedgePolicy) recordRead(latency time.Duration) {
 	// The limit keeps the reads that need a hedge from postponing it.
 	p.readLatency.add(min(latency, 2*p.getDelay()))
@@ -50,7 +53,7 @@ func (s *session) hedgeLocked(c *call) {
 	}
 	recipient := s.drawReplicaLocked(c)
 	if route := s.search.leader; isStuck && route != nil && !c.wasSentTo(route.member) &&
-		!s.isSilentLocked(route.member) {
+		!s.isLateLocked(route.member) {
 		recipient = route.member // The read may expire before its next hedge.
 	}
 	if recipient == nil {

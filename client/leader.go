@@ -21,9 +21,6 @@ const (
 	probeTimeout = callpb.MaxProbeHoldDuration + maxProbeInterval
 	// refreshInterval separates the probe rounds that look for a further member or route.
 	refreshInterval = time.Second
-	// A session probes the leader through its followers after forwardTimeout without a
-	// route, or without an answer of the leader's node even to a ping.
-	forwardTimeout = 600 * time.Millisecond
 
 	// maxMembers bounds the nodes that a session remembers beyond those in the map.
 	maxMembers = 8
@@ -119,7 +116,7 @@ func (l *leaderSearch) mayRead(m *member) bool {
 
 // hasContact reports whether the leader's node answers.
 func (l *leaderSearch) hasContact() bool {
-	return l.leader != nil && l.leader.member.stream.SilentDuration() < rerouteTimeout
+	return l.leader != nil && l.client.checkHealth(l.leader.member.stream) < silent
 }
 
 // probeMembers probes every node that may host a replica, unless it did so recently.
@@ -193,18 +190,12 @@ func (l *leaderSearch) resumeRounds(m *member) {
 	}
 }
 
-// isUnreachable pings a silent leader, whose node answers that even if the cell is slow.
+// isUnreachable reports whether the session should look for a route through a follower.
 func (l *leaderSearch) isUnreachable(outageDuration time.Duration) bool {
 	if l.leader == nil {
 		return outageDuration >= forwardTimeout
 	}
-	stream := l.leader.member.stream
-	silentDuration := stream.SilentDuration()
-	if silentDuration < forwardTimeout-silenceTimeout {
-		return false
-	}
-	pingAge := stream.EnsurePing()
-	return silentDuration >= forwardTimeout && pingAge >= l.client.latency.getSilenceTimeout() || hasMissedPing(stream)
+	return l.client.checkHealth(l.leader.member.stream) >= unreachable
 }
 
 // hasOvertakenRoute reports whether the latest probe through the followers has overtaken a ping or probe on

@@ -11,10 +11,7 @@ import (
 )
 
 const (
-	// After silenceTimeout without a result the session probes the followers. It leaves a leader
-	// whose node answers only for one with a later term, so a slow leader causes no retries.
-	silenceTimeout = 200 * time.Millisecond
-	// While all calls are slow, the timeout is latencyToSilenceRatio times their latency, up to
+	// While all calls are slow, silenceTimeout becomes latencyToSilenceRatio times their latency, up to
 	// maxSilenceTimeout. Probes for each of them would keep an overloaded region overloaded.
 	latencyToSilenceRatio = 4
 	maxSilenceTimeout     = 2 * time.Second
@@ -63,7 +60,8 @@ func (s *session) isServingLocked() bool {
 	return s.search.leader != nil && s.progress.getWaitDuration(s.now) < rerouteTimeout
 }
 
-// checkProgressLocked looks for another leader, and then for another cell, while no results arrive.
+// checkProgressLocked looks for another leader, and then for another cell, while no results arrive. The
+// session leaves a leader whose node answers only for one with a later term, so a slow leader causes no retries.
 func (s *session) checkProgressLocked() {
 	waitDuration := s.progress.getWaitDuration(s.now)
 	if s.calls.len() == 0 || waitDuration < s.client.latency.getSilenceTimeout() {

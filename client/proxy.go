@@ -24,13 +24,6 @@ type proxyRoute struct {
 	progress progress
 }
 
-// hasMissedPing reports whether the peer of stream is not merely slow to execute calls.
-func hasMissedPing(stream *transport.Stream) bool {
-	return stream.SilentDuration() > transport.MaxPingDelay+silenceTimeout
-}
-
-func hasFailed(stream *transport.Stream) bool { return stream.Err() != nil || hasMissedPing(stream) }
-
 // mayUseProxy excludes the retries after a fault. A partitioned node delays a call for up to 3 s as its
 // replica, as its proxy, or as the target of that proxy, and the call's timeout covers only one such delay.
 // It also excludes the last hedge, because one fault can stop the proxies of all replicas.
@@ -42,7 +35,7 @@ func (c *call) mayUseProxy() bool {
 // sendThroughProxyLocked returns the stream to the proxy of m, or nil if it has not sent message.
 func (s *session) sendThroughProxyLocked(m *member, message *callpb.Call) *transport.Stream {
 	stream := m.proxy.stream
-	if stream == nil || message.Forward || !stream.HasAnswered() || stream.SilentDuration() > silenceTimeout ||
+	if stream == nil || message.Forward || !stream.HasAnswered() || s.client.checkHealth(stream) >= silent ||
 		m.proxy.progress.getWaitDuration(s.now) > s.client.latency.getSilenceTimeout() {
 		return nil
 	}
@@ -73,7 +66,7 @@ func (s *session) recordProxyProgressLocked(stream *transport.Stream) {
 func (s *session) updateProxyLocked(sent delivery, reply *callpb.Reply) {
 	route := &sent.member.proxy
 	switch {
-	case reply.ProxyAddress != "" && (route.stream == nil || hasFailed(route.stream)):
+	case reply.ProxyAddress != "" && (route.stream == nil || s.client.checkHealth(route.stream) == failed):
 		stream, err := s.client.nodes.getStream(reply.ProxyAddress, s)
 		*route = proxyRoute{stream: stream, expiryTime: s.now + hotReportLifetime}
 		if err == nil && !stream.HasAnswered() {
@@ -101,6 +94,6 @@ func (s *session) getProxyTimeoutLocked(sendTime time.Duration) time.Duration {
 // would miss a proxy that stops after it has answered a ping or another call.
 func (s *session) checkProxyLocked(c *call) (isLost bool) {
 	first := c.deliveries[0]
-	return first.isProxied &&
-		(hasFailed(first.stream) || first.stream.EnsurePing() >= s.getProxyTimeoutLocked(first.sendTime))
+	return first.isProxied && (s.client.checkHealth(first.stream) == failed ||
+		first.stream.EnsurePing() >= s.getProxyTimeoutLocked(first.sendTime))
 }

@@ -28,10 +28,10 @@ type readRouting struct {
 	unreportedCount uint32
 }
 
-// isSampleDue reports whether leader must get the next read, even if that needs a hedge. Its
+// isSampleDueLocked reports whether leader must get the next read, even if that needs a hedge. Its
 // load report and rate limits would otherwise miss reads while it is slow.
-func (r *readRouting) isSampleDue(leader *member) bool {
-	return r.unreportedCount == callpb.MaxFollowerReadCount && leader.stream.SilentDuration() < silenceTimeout
+func (s *session) isSampleDueLocked(leader *member) bool {
+	return s.reads.unreportedCount == callpb.MaxFollowerReadCount && s.client.checkHealth(leader.stream) < silent
 }
 
 func (r *readRouting) takeUnreportedCount() (count uint32) {
@@ -86,7 +86,7 @@ func (s *session) isBusyLocked() bool { return len(s.inFlight) > hotCallCount }
 // chooseReplicaLocked returns the first recipient of a call. The session must have a leader.
 func (s *session) chooseReplicaLocked(c *call) *member {
 	leader := s.search.leader.member
-	if !c.mayUseFollower() || s.reads.isSampleDue(leader) {
+	if !c.mayUseFollower() || s.isSampleDueLocked(leader) {
 		return leader
 	}
 	// The leader resolves any failure but its own overload.
@@ -100,22 +100,19 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 		}
 	}
 	isSpread := mayLeaveLeader && isHot
-	if !isSpread && !s.isSilentLocked(leader) {
+	if !isSpread && !s.isLateLocked(leader) {
 		return leader
 	}
-	if drawn := s.drawReplicaLocked(c); drawn != nil && (isSpread || !s.isSilentLocked(drawn)) {
+	if drawn := s.drawReplicaLocked(c); drawn != nil && (isSpread || !s.isLateLocked(drawn)) {
 		return drawn
 	}
 	return leader
 }
 
-// isSilentLocked reports whether the node of m owes an answer for so long that a new read would need a hedge.
-func (s *session) isSilentLocked(m *member) bool {
-	delay := m.stream.SilentDuration()
-	if s.search.isLeader(m) {
-		delay = max(delay, s.search.leader.window.getDelay(s.now))
-	}
-	return delay > 2*s.client.hedges.getDelay()
+// isLateLocked reports whether a new read would need a hedge, because m owes an answer or its link is full.
+func (s *session) isLateLocked(m *member) bool {
+	return s.client.checkHealth(m.stream) >= late ||
+		s.search.isLeader(m) && s.client.hedges.isLate(s.search.leader.window.getDelay(s.now))
 }
 
 // drawReplicaLocked returns a replica that does not have the read c yet, or nil. The probability of each
@@ -132,8 +129,8 @@ func (s *session) drawReplicaLocked(c *call) (drawn *member) {
 		}
 		latency := max(m.load.getLatency(s.client.hedges.readLatency.getMean(), s.now), time.Microsecond)
 		weight := s.getZoneWeightLocked(m) / (float64(1+m.load.pendingCost) * latency.Seconds())
-		if s.isSilentLocked(m) {
-			weight *= silentReplicaWeight
+		if s.isLateLocked(m) {
+			weight *= lateReplicaWeight
 		}
 		totalWeight += weight
 		if rand.Float64()*totalWeight <= weight {
@@ -143,8 +140,8 @@ func (s *session) drawReplicaLocked(c *call) (drawn *member) {
 	return drawn
 }
 
-// silentReplicaWeight makes a silent replica the last resort.
-const silentReplicaWeight = 1e-9
+// lateReplicaWeight makes a late replica the last resort.
+const lateReplicaWeight = 1e-9
 
 // recordReadLocked measures the replicas of a read, whose delivery with answerIndex was answered.
 func (s *session) recordReadLocked(c *call, answerIndex int) {

@@ -15,6 +15,8 @@ const (
 	maxReplyBatchSize = 32
 	// Decoding a reply of largeReplySize costs much more than starting a goroutine.
 	largeReplySize = 4 << 10
+	// A reply that arrives alone delays no other, and its goroutine would also have to wake a thread.
+	largeSingleReplySize = 32 << 10
 )
 
 // replyReceiver passes the events of all streams to the sessions that they concern.
@@ -25,7 +27,7 @@ type replyReceiver struct {
 func (r replyReceiver) Receive(stream *transport.Stream, messages [][]byte) error {
 	small := messages[:0]
 	for _, message := range messages {
-		if len(message) < largeReplySize {
+		if len(message) < largeReplySize || len(messages) == 1 && len(message) < largeSingleReplySize {
 			small = append(small, message)
 		} else {
 			r.receiveConcurrently(stream, bytes.Clone(message))

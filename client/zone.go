@@ -55,7 +55,7 @@ func (s *session) findZoneReplicaLocked(leader *member) *member {
 	for _, m := range s.search.members {
 		if s.search.mayRead(m) && slices.Contains(addresses, m.address) {
 			isKnown = true
-			if !m.load.isHot(s.now) && !s.isSilentLocked(m) && m.load.getLatency(0, s.now) <= maxLatency {
+			if !m.load.isHot(s.now) && !s.isLateLocked(m) && m.load.getLatency(0, s.now) <= maxLatency {
 				return m
 			}
 		}

@@ -93,24 +93,10 @@ func (c *Cell) TermState() *replica.TermState {
 	return &replica.TermState{}
 }
 
-// ReportLeaderUnreachable passes the report to the replica. It does not block.
-func (c *Cell) ReportLeaderUnreachable() {
+// ReportLeaderFault passes the report to the replica. It does not block.
+func (c *Cell) ReportLeaderFault(fault replica.LeaderFault) {
 	if running := c.replica.Load(); running != nil {
-		running.ReportLeaderUnreachable()
-	}
-}
-
-// ReportLeaderBacklogged passes the report to the replica. It does not block.
-func (c *Cell) ReportLeaderBacklogged() {
-	if running := c.replica.Load(); running != nil {
-		running.ReportLeaderBacklogged()
-	}
-}
-
-// ReportLeaderSilent passes the report to the replica. It does not block.
-func (c *Cell) ReportLeaderSilent() {
-	if running := c.replica.Load(); running != nil {
-		running.ReportLeaderSilent()
+		running.ReportLeaderFault(fault)
 	}
 }
 

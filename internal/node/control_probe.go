@@ -54,9 +54,9 @@ func (n *Node) probeControlLeader(ctx context.Context, running *replica.Replica)
 		}
 		switch silence += controlProbeInterval + probeDuration; {
 		case silence >= transport.MaxAddressSilence:
-			running.ReportLeaderUnreachable()
+			running.ReportLeaderFault(replica.LeaderUnreachable)
 		case silence >= maxControlSilence:
-			running.ReportLeaderSilent()
+			running.ReportLeaderFault(replica.LeaderSilent)
 		}
 	}
 }

@@ -148,24 +148,12 @@ func (r *Replica) ReportDisconnected(address string) {
 	})
 }
 
-// ReportLeaderUnreachable tells a follower that neither a client nor its own node can
-// connect to the leader's address. It asks the leader, over their open link, for a transfer.
-func (r *Replica) ReportLeaderUnreachable() {
-	r.sendLeaderReport(peerpb.RaftMessage_LEADER_UNREACHABLE)
-}
-
-// ReportLeaderBacklogged is ReportLeaderUnreachable for connections on which calls or replies wait for bandwidth.
-// Another follower becomes the leader. If the backlog continues under that one, it is not reported again.
-func (r *Replica) ReportLeaderBacklogged() { r.sendLeaderReport(peerpb.RaftMessage_LEADER_BACKLOGGED) }
-
-// ReportLeaderSilent is ReportLeaderUnreachable for a connection that answers no handshake or ping.
-// The leader ignores it if overload or a slow network can explain that.
-func (r *Replica) ReportLeaderSilent() { r.sendLeaderReport(peerpb.RaftMessage_LEADER_SILENT) }
-
-func (r *Replica) sendLeaderReport(reportType peerpb.RaftMessage_Type) {
+// ReportLeaderFault tells a follower that its own node confirms a client's trouble with the leader's
+// address. It asks the leader, over their open link, for a transfer.
+func (r *Replica) ReportLeaderFault(fault LeaderFault) {
 	r.executor.runEvent(func() {
 		if r.role.leading == nil && r.raft.hasLeader() {
-			r.reports.sendReportLocked(reportType)
+			r.reports.sendReportLocked(peerpb.RaftMessage_Type(fault))
 		}
 	})
 }

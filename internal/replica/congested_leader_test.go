@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 )
 
@@ -76,7 +77,7 @@ func TestBacklogReportOfTheOnlyDelayedFollowerCausesNoElection(t *testing.T) {
 		reporter := g.ListOthers(leader)[0]
 		delayMessages(g, func(sender *node) bool { return sender == reporter })
 		time.Sleep(2 * time.Second)
-		reporter.Replica().ReportLeaderBacklogged()
+		reporter.Replica().ReportLeaderFault(replica.LeaderBacklogged)
 		time.Sleep(time.Second)
 		require.Equal(t, leader.Name, g.WaitForLeader().Name)
 	})

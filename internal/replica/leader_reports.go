@@ -18,6 +18,22 @@ const (
 	backlogHistoryTimeout = time.Minute
 )
 
+// LeaderFault is the state of a follower's connection to its leader's address.
+type LeaderFault peerpb.RaftMessage_Type
+
+const (
+	// NoLeaderFault must not be reported.
+	NoLeaderFault LeaderFault = -1
+	// LeaderBacklogged means that calls or replies wait for bandwidth. Another follower becomes the
+	// leader. If the backlog continues under that one, it is not reported again.
+	LeaderBacklogged = LeaderFault(peerpb.RaftMessage_LEADER_BACKLOGGED)
+	// LeaderSilent means that no handshake or ping is answered. The leader ignores it if overload or a
+	// slow network can explain that.
+	LeaderSilent = LeaderFault(peerpb.RaftMessage_LEADER_SILENT)
+	// LeaderUnreachable means that no connection is accepted.
+	LeaderUnreachable = LeaderFault(peerpb.RaftMessage_LEADER_UNREACHABLE)
+)
+
 // leaderReports carries a follower's report of a fault of the leader's address to the transferPolicy.
 type leaderReports struct {
 	local     *localState

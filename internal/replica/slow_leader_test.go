@@ -113,11 +113,11 @@ func TestUnreachableLeaderTransfersOnce(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, unreachable *node) {
 		time.Sleep(time.Second)
 		reporter := g.ListOthers(unreachable)[0]
-		reporter.Replica().ReportLeaderUnreachable()
+		reporter.Replica().ReportLeaderFault(replica.LeaderUnreachable)
 		time.Sleep(time.Second)
 		require.Same(t, reporter, g.WaitForLeader())
 
-		unreachable.Replica().ReportLeaderUnreachable()
+		unreachable.Replica().ReportLeaderFault(replica.LeaderUnreachable)
 		time.Sleep(time.Second)
 		require.Same(t, reporter, g.WaitForLeader())
 	})

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
 )
 
@@ -120,7 +121,7 @@ func TestBacklogReportMovesOnlyALeaderWithShortRoundTrips(t *testing.T) {
 		runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 			g.SetFilter(newDelayFilter(roundTrip))
 			time.Sleep(5 * time.Second)
-			g.ListOthers(leader)[0].Replica().ReportLeaderBacklogged()
+			g.ListOthers(leader)[0].Replica().ReportLeaderFault(replica.LeaderBacklogged)
 			time.Sleep(2 * time.Second)
 			require.Equal(t, expectedToStay, leader.Replica().TermState().Serving, "round trip %v", roundTrip)
 		})
@@ -147,7 +148,7 @@ func TestSilenceReportMovesOnlyALeaderWithShortRoundTripsToTheReporter(t *testin
 			leader = waitForServingNode(g)
 			reporter, term := g.ListOthers(leader)[0], leader.Replica().TermState().Term
 			for range 100 {
-				reporter.Replica().ReportLeaderSilent()
+				reporter.Replica().ReportLeaderFault(replica.LeaderSilent)
 				time.Sleep(200 * time.Millisecond)
 			}
 			if test.roundTrip == 0 {
@@ -164,7 +165,7 @@ func TestFollowerWithABacklogToEveryLeaderCausesOneTransferAndDoesNotLead(t *tes
 		time.Sleep(5 * time.Second)
 		term, reporter, other := leader.Replica().TermState().Term, g.ListOthers(leader)[0], g.ListOthers(leader)[1]
 		for range 200 {
-			reporter.Replica().ReportLeaderBacklogged()
+			reporter.Replica().ReportLeaderFault(replica.LeaderBacklogged)
 			time.Sleep(500 * time.Millisecond)
 			require.False(t, reporter.Replica().TermState().Serving)
 		}
@@ -173,7 +174,7 @@ func TestFollowerWithABacklogToEveryLeaderCausesOneTransferAndDoesNotLead(t *tes
 
 		// A backlog after an interval without one is reported again.
 		time.Sleep(2 * time.Minute)
-		reporter.Replica().ReportLeaderBacklogged()
+		reporter.Replica().ReportLeaderFault(replica.LeaderBacklogged)
 		time.Sleep(2 * time.Second)
 		require.True(t, leader.Replica().TermState().Serving)
 	})

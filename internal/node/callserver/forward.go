@@ -5,14 +5,10 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/rpc/transport"
+	"github.com/vokara/cellindex/internal/replica"
 )
 
 // This file decides to which nodes a client may have its calls forwarded.
-
-// maxLeaderSilence gives the stream's own ping at least 0.5 s. A client forwards a probe every second,
-// so one arrives before the silent stream fails and is replaced.
-const maxLeaderSilence = transport.MaxPingDelay + 500*time.Millisecond
 
 // findLeaderAddress returns the leader's address if c asks for forwarding and hosted knows another leader.
 func findLeaderAddress(c *call, hosted CellReplica) string {
@@ -30,14 +26,8 @@ func findLeaderAddress(c *call, hosted CellReplica) string {
 // this node cannot either, so no client can cause an election by itself.
 func (s *Server) forwardToLeader(c *call, hosted CellReplica, address string) {
 	stream, now := s.proxy.replicas.Stream(address), time.Now()
-	switch {
-	case s.proxy.silences.recordSample(stream, now), stream.IsUnreachable(connectTimeout):
-		hosted.ReportLeaderUnreachable()
-	case s.proxy.backlogs.measureDelay(stream, now) >= maxBacklogDelay:
-		hosted.ReportLeaderBacklogged()
-	}
-	if stream.SilentDuration() >= maxLeaderSilence {
-		hosted.ReportLeaderSilent()
+	if fault := s.proxy.checkLeader(stream, now); fault != replica.NoLeaderFault {
+		hosted.ReportLeaderFault(fault)
 	}
 	s.proxy.forwardCall(c, stream, now)
 }

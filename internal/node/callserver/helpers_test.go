@@ -39,9 +39,7 @@ type fakeCell struct {
 
 func (f *fakeCell) RecordArrival(*cell.Call) {}
 
-func (f *fakeCell) ReportLeaderUnreachable() {}
-func (f *fakeCell) ReportLeaderSilent()      {}
-func (f *fakeCell) ReportLeaderBacklogged()  {}
+func (f *fakeCell) ReportLeaderFault(replica.LeaderFault) {}
 
 func (f *fakeCell) TermState() *replica.TermState {
 	return &replica.TermState{Incarnation: 1, Term: 1, ReplicaID: 1, Serving: true, Voters: []uint64{1}}

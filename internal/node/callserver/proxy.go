@@ -1,7 +1,6 @@
 package callserver
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"hash/maphash"
@@ -25,9 +24,6 @@ const (
 	proxyRatePerCore = 600
 	// toleratedLoadFactor times that rate keeps random variation from moving clients.
 	toleratedLoadFactor = 1.25
-	// A replica whose address has accepted no connection for connectTimeout is unreachable. If a client
-	// cannot reach it either, and it leads, it is asked for a leadership transfer.
-	connectTimeout = 900 * time.Millisecond
 )
 
 var clientRankSeed = maphash.MakeSeed()
@@ -40,18 +36,13 @@ var errProxyFull = cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
 type proxy struct {
 	replicas *transport.Mesh
 	// maxRate is in calls per second.
-	maxRate  int
-	backlogs backlogMeter
-	silences silenceMeter
+	maxRate int
 
 	mutex       sync.Mutex
 	lastID      uint64
 	pending     map[uint64]forwardedCall
 	pendingSize int
-	// replyTimes holds a moving average for each open stream that has answered.
-	replyTimes map[*transport.Stream]time.Duration
-	// unreachableAddresses holds the replicas for which new calls are refused.
-	unreachableAddresses map[string]bool
+	links       map[string]*replicaLink
 	// isCheckScheduled is true while a timer for checkReplicas runs.
 	isCheckScheduled bool
 	// rate is that of the window which ended at windowStartTime, when lastID was windowStartID.
@@ -69,10 +60,7 @@ type forwardedCall struct {
 
 func newProxy(dialer transport.Dialer, maxRate int) *proxy {
 	p := &proxy{maxRate: maxRate, pending: make(map[uint64]forwardedCall)}
-	p.replyTimes = make(map[*transport.Stream]time.Duration)
-	p.backlogs.pings = make(map[*transport.Stream]backlogPing)
-	p.silences.silences = make(map[string]addressSilence)
-	p.unreachableAddresses = make(map[string]bool)
+	p.links = make(map[string]*replicaLink)
 	p.replicas = transport.NewMesh(transport.MeshConfig{Dialer: dialer, Protocol: callpb.Protocol, Receiver: p})
 	return p
 }
@@ -133,11 +121,7 @@ func (p *proxy) addCall(forwarded forwardedCall, message *callpb.Call) (replyTim
 	if p.isExcessClientLocked(forwarded.call.stream) {
 		forwarded.call.reply.LeaveProxy = true
 	}
-	return p.getReplyTimeLocked(forwarded.replica), true
-}
-
-func (p *proxy) getReplyTimeLocked(replica *transport.Stream) time.Duration {
-	return cmp.Or(p.replyTimes[replica], hotCallDelay)
+	return p.getLinkLocked(forwarded.replica).replyTime, true
 }
 
 // isExcessClientLocked selects, anew in each window, the share of the clients that exceeds maxRate. Every client
@@ -166,8 +150,8 @@ func (p *proxy) takeCall(id uint64) *call {
 	delete(p.pending, id)
 	p.pendingSize -= forwarded.size
 	if forwarded.replica.Err() == nil {
-		mean := p.getReplyTimeLocked(forwarded.replica)
-		p.replyTimes[forwarded.replica] = mean + (time.Since(forwarded.arrivalTime)-mean)/32
+		link := p.getLinkLocked(forwarded.replica)
+		link.replyTime += (time.Since(forwarded.arrivalTime) - link.replyTime) / 32
 	}
 	return forwarded.call
 }
@@ -180,7 +164,7 @@ func (p *proxy) Receive(stream *transport.Stream, messages [][]byte) error {
 			return err
 		}
 		if id == backlogPingID {
-			p.backlogs.recordAnswer(stream)
+			p.recordBacklogAnswer(stream)
 		}
 		c := p.takeCall(id)
 		if c == nil {
@@ -209,15 +193,11 @@ func cutReplyID(reply []byte) (id uint64, otherFields []byte, err error) {
 }
 
 // Closed implements transport.Receiver.
-func (p *proxy) Closed(stream *transport.Stream, cause error) {
-	p.backlogs.removeStream(stream)
-	p.failCalls(stream, cause)
-}
+func (p *proxy) Closed(stream *transport.Stream, cause error) { p.failCalls(stream, cause) }
 
 func (p *proxy) failCalls(stream *transport.Stream, cause error) {
 	var ids []uint64
 	p.mutex.Lock()
-	delete(p.replyTimes, stream)
 	for id, forwarded := range p.pending {
 		if forwarded.replica == stream {
 			ids = append(ids, id)

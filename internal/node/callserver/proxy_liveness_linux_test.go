@@ -43,5 +43,5 @@ func TestProxyWaitsForAStalledReplicaWhoseMachineIsReachable(t *testing.T) {
 	hasPingTimedOut := func() bool { return replica.EnsurePing() >= replicaPingTimeout }
 	require.Eventually(t, hasPingTimedOut, time.Minute, 10*time.Millisecond)
 	forwarder.checkReplica(replica, 0)
-	require.Empty(t, forwarder.unreachableAddresses)
+	require.NoError(t, forwarder.checkReachable(replica))
 }

@@ -33,10 +33,8 @@ type CellReplica interface {
 	Submit(calls ...*cell.Call)
 	// TermState must not block.
 	TermState() *replica.TermState
-	// ReportLeaderUnreachable and the other reports must not block; see replica.Replica.
-	ReportLeaderUnreachable()
-	ReportLeaderSilent()
-	ReportLeaderBacklogged()
+	// ReportLeaderFault must not block; see replica.Replica.
+	ReportLeaderFault(replica.LeaderFault)
 }
 
 // Config configures a Server.
