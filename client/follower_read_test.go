@@ -144,7 +144,8 @@ func TestClient_HedgesAThrottledReadThatASilentFollowerHolds(t *testing.T) {
 		require.NoError(t, <-results)
 
 		nodes := region.cells[1].nodes
-		region.updateState(func() { nodes[1].silent, nodes[2].silent = true, true })
+		// They answer term checks, which would otherwise keep the reads away from them.
+		region.updateState(func() { nodes[1].replyDelay, nodes[2].replyDelay = time.Hour, time.Hour })
 		for range 100 {
 			requireGet(t, c, account, 2)
 		}

@@ -67,6 +67,16 @@ func (s *session) hedgeLocked(c *call) {
 	}
 }
 
+// advanceHedgesLocked ends the backoff of the queued reads that have found no replica to go to.
+func (s *session) advanceHedgesLocked() {
+	s.calls.advanceDueTimes(func(c *call) time.Duration {
+		if c.isQueued() && c.hedgeTime != 0 {
+			c.hedgeTime = min(c.hedgeTime, s.now+minHedgeDelay)
+		}
+		return c.getStateDeadline()
+	})
+}
+
 // bypassQueueLocked sends a queued read to a follower if the queue waits for a leader.
 func (s *session) bypassQueueLocked(c *call) {
 	if s.search.leader != nil || !c.mayUseFollower() || len(s.inFlight) >= maxAccountWindow ||

@@ -124,6 +124,10 @@ func (t *nodeTable) pingUntilAnswered(address string) bool {
 	defer cancel()
 	for {
 		nextTime, returnSignal := t.planRedial()
+		// The mesh does not dial right after another ping's dial. The interval then counts from that one.
+		if stream := t.client.streams.Stream(address); stream.Err() != nil {
+			nextTime = nextTime.Add(-min(stream.GetReaderIdleDuration(), minRedialInterval))
+		}
 		if err := t.client.sendPing(ctx, routing.Node{Name: address, Address: address}, nil); err == nil {
 			return true
 		}

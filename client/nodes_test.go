@@ -34,6 +34,17 @@ func TestClient_ReadsWithinARedialIntervalOfANodesReturn(t *testing.T) {
 	}
 }
 
+func TestClient_QueuedReadGoesToAFollowerAsSoonAsThatAnswersAProbe(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		const outageDuration = 2 * time.Second
+		c, account := loseCell(t, region, time.Second)
+		follower := region.cells[1].nodes[1]
+		region.updateState(func() { follower.probeDelay = 2 * tickInterval })
+		time.AfterFunc(outageDuration, follower.startServer)
+		require.Less(t, measureGets(t, c, account, 1), outageDuration+refreshInterval/2)
+	})
+}
+
 func TestClient_FindsTheNewNodeOfACellWhoseNodesAreDown(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account := loseCell(t, region, 5*time.Second)

@@ -3,6 +3,7 @@ package client
 import (
 	"cmp"
 	"errors"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -79,10 +80,13 @@ func (s *session) checkProgressLocked() {
 }
 
 func (s *session) handleProbeReplyLocked(stream *transport.Stream, reply *callpb.Reply) {
+	hadReplica := slices.ContainsFunc(s.search.members, s.search.mayRead)
 	route := s.search.handleProbeReply(stream, reply, s.now, s.progress.getWaitDuration(s.now))
 	if route != nil {
 		s.dropLeaderLocked(errLeaderReplaced)
 		s.search.leader, s.search.failure = route, nil
+	} else if !hadReplica && slices.ContainsFunc(s.search.members, s.search.mayRead) {
+		s.advanceHedgesLocked()
 	}
 }
 

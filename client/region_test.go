@@ -121,6 +121,7 @@ type fakeNode struct {
 	staleCounter int
 	// replyDelay postpones the replies to calls, but not those to pings.
 	replyDelay time.Duration
+	probeDelay time.Duration
 	// forwardDelay postpones the replies to the calls and probes that the node forwards.
 	forwardDelay time.Duration
 	// checkCount counts the term checks, and checkDelay postpones their answers.
@@ -325,6 +326,9 @@ func (n *fakeNode) Receive(stream *transport.Stream, messages [][]byte) error {
 		}
 		if received.Kind == callpb.Call_TERM_CHECK {
 			delay += n.checkDelay
+		}
+		if received.Kind == callpb.Call_PROBE {
+			delay += n.probeDelay
 		}
 		if delay > 0 {
 			time.AfterFunc(delay, func() { _ = stream.Send(reply) })

@@ -66,9 +66,10 @@ func (p *meshPeer) hasFailedToConnect() bool {
 	return p.dialed != nil && errors.Is(p.dialed.Err(), ErrNotConnected)
 }
 
-func (p *meshPeer) isBackingOff() bool {
+// isBackingOff lengthens the interval only if isDialable, because no peer that returns can dial a client.
+func (p *meshPeer) isBackingOff(isDialable bool) bool {
 	interval := redialInterval
-	if p.hasFailedToConnect() && p.accepted == nil {
+	if isDialable && p.hasFailedToConnect() && p.accepted == nil {
 		interval = min(max(p.dialTime.Sub(p.outageStartTime)/redialDivisor, redialInterval), maxRedialInterval)
 	}
 	return time.Since(p.dialTime) < interval
@@ -118,7 +119,7 @@ func (m *Mesh) Stream(address string) *Stream {
 		return closed
 	case m.config.FallbackProtocol != "" && peer.dialed != nil && isUnservedError(peer.dialed.Err(), m.config.Protocol):
 		m.dialLocked(peer, address, m.config.FallbackProtocol, m.config.CheckFallback)
-	case peer.isBackingOff():
+	case peer.isBackingOff(m.config.LocalAddress != ""):
 	case peer.hasFailedToConnect() && !m.redials.Allow():
 	default:
 		if !peer.hasFailedToConnect() || peer.accepted != nil {

@@ -64,3 +64,9 @@ MutationsFillASlowLink:
   original: 'case s.isLinkFullLocked(c):'
   replacement: 'case false:'
   tests: TestClient_KeepsItsThroughputAndItsReadsOnASaturatedLink
+
+QueuedReadOutwaitsAReturnedFollower:
+  package: client
+  original: 's.advanceHedgesLocked() }'
+  replacement: '}'
+  tests: TestClient_QueuedReadGoesToAFollowerAsSoonAsThatAnswersAProbe
