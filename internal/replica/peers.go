@@ -2,11 +2,8 @@ package replica
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3/quorum"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 )
@@ -25,9 +22,6 @@ type peerSet struct {
 	otherVoters []*peer
 	// recentCommits holds the commit index at each of the last ticks.
 	recentCommits [maxLagTicks]uint64
-
-	// getValue is the argument of the findMajorityValue call in progress.
-	getValue func(*peer) uint64
 }
 
 func newPeerSet(local *localState, quorum *readQuorum, commitIndex uint64) peerSet {
@@ -99,20 +93,6 @@ func (s *peerSet) hasEntryTransfer() bool {
 func (s *peerSet) isHealthy(peer *peer) bool {
 	oldestRecentCommit := s.recentCommits[(s.local.tickCount+1)%maxLagTicks]
 	return s.isActive(peer) && !peer.stalled && peer.matchIndex >= oldestRecentCommit
-}
-
-// findMajorityValue returns the highest value that a majority has reached. The leader has reached any.
-func (s *peerSet) findMajorityValue(getValue func(*peer) uint64) uint64 {
-	s.getValue = getValue
-	return uint64(s.quorum.voters.CommittedIndex(s))
-}
-
-// AckedIndex implements quorum.AckedIndexer for findMajorityValue.
-func (s *peerSet) AckedIndex(voterID uint64) (quorum.Index, bool) {
-	if peer := s.byID[voterID]; peer != nil {
-		return quorum.Index(s.getValue(peer)), true
-	}
-	return math.MaxInt64, true
 }
 
 // peer is what a leader has received from one member in its term.

@@ -24,7 +24,8 @@ const (
 	hotClientCount, hotKeyCount = 96, 2000
 	callsPerPut                 = 20
 	// The bursts of listings cause the delay that makes the replicas hot.
-	listingInterval = 3 * time.Second
+	listingInterval    = 3 * time.Second
+	warmUpListingCount = 1500
 )
 
 // hotBucket is the only bucket of a cell among nine 1-core nodes, six of which can be its proxies.
@@ -126,6 +127,8 @@ func (h *hotBucket) sumClientStats() map[string]uint64 {
 func (h *hotBucket) warmUp() {
 	ctx, cancel := context.WithTimeout(h.b.Context(), 2*listingInterval-100*time.Millisecond)
 	defer cancel()
+	defer func(measuredCount int) { h.listingCount = measuredCount }(h.listingCount)
+	h.listingCount = max(h.listingCount, warmUpListingCount)
 	h.offerLoad(ctx)
 	require.NotZero(h.b, h.sumClientStats()["proxied-calls"], "expected a hot replica")
 }

@@ -24,7 +24,9 @@ func TestMesh_RedialsLessOftenAsAnOutageLasts(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network := &refusingNetwork{}
 		dialer := Dialer{Network: network}
-		mesh := NewMesh(MeshConfig{LocalAddress: "local:1", Dialer: dialer, Protocol: testProtocol, Receiver: newEchoReceiver()})
+		mesh := NewMesh(MeshConfig{
+			Dialer: dialer, Protocol: testProtocol, LocalAddress: "local:1", Receiver: newEchoReceiver(),
+		})
 		defer mesh.Close()
 		countDials := func(duration time.Duration) int64 {
 			for startTime := time.Now(); time.Since(startTime) < duration; time.Sleep(redialInterval / 4) {
