@@ -47,6 +47,12 @@ groups:
         labels: {severity: ticket}
         annotations:
           summary: "Account {{ $labels.subject }} overloads a cell, and its calls are refused."
+      - alert: CellindexBucketExceedsCell
+        expr: cellindex:problem{code="bucket_exceeds_cell"}
+        for: 5m
+        labels: {severity: ticket}
+        annotations:
+          summary: "Bucket {{ $labels.subject }} exceeds the limits of a cell, and is not being split."
       - alert: CellindexUnreachableByClients
         expr: cellindex:problem{code=~"rack_unreachable_by_clients|node_unreachable_by_clients"}
         for: 0s

@@ -61,7 +61,7 @@ func (c *Cell) runTask(
 type Exporter struct {
 	store             *storage.Store
 	confirmLeadership func(context.Context) (*ownership.State, error)
-	checkOwnsBucket   func(*ownership.State, routing.Key) error
+	newRedirect       func(*ownership.State, routing.Position) Result
 }
 
 // NewExporter returns the Exporter of the term of leader.
@@ -69,13 +69,15 @@ func NewExporter(leader *Leader) *Exporter {
 	return &Exporter{
 		store:             leader.cell.config.Store,
 		confirmLeadership: leader.Confirm,
-		checkOwnsBucket:   leader.cell.checkOwnsWholeBucket,
+		newRedirect:       leader.cell.newRedirect,
 	}
 }
 
-// ReadSnapshot calls read with a snapshot that includes every write to key that was
-// acknowledged before the call. The snapshot stays valid if the term ends.
-func (e *Exporter) ReadSnapshot(ctx context.Context, key routing.Key, read func(kv.Reader) error) error {
+// ReadSnapshot calls read with a snapshot that includes every write to the partition of position that
+// was acknowledged before the call. The snapshot stays valid if the term ends.
+func (e *Exporter) ReadSnapshot(
+	ctx context.Context, position routing.Position, read func(_ kv.Reader, partition routing.Span) error,
+) error {
 	if _, err := e.confirmLeadership(ctx); err != nil {
 		return ConvertError(err)
 	}
@@ -85,8 +87,9 @@ func (e *Exporter) ReadSnapshot(ctx context.Context, key routing.Key, read func(
 	if err != nil {
 		return err
 	}
-	if err := e.checkOwnsBucket(state, key); err != nil {
-		return err
+	partition, isOwned := state.FindPartition(position)
+	if !isOwned {
+		return e.newRedirect(state, position).Error
 	}
-	return read(view.NewPacedReader(scheduling.MaintenanceWork))
+	return read(view.NewPacedReader(scheduling.MaintenanceWork), partition.Span)
 }

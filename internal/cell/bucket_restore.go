@@ -10,7 +10,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/index"
-	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -23,50 +22,51 @@ const (
 
 // BucketRestorer returns buckets to earlier states during one term.
 type BucketRestorer struct {
-	cell          *Cell
-	clocks        *voterClocks
-	proposeEntry  proposeFunc
-	newWriteScope func(routing.Key, *ownership.Record) index.Scope
+	cell         *Cell
+	clocks       *voterClocks
+	proposeEntry proposeFunc
+	partitions   *Partitions
 }
 
-// LogSpanTime commits an entry, and returns its time in the span of key.
-func (r BucketRestorer) LogSpanTime(ctx context.Context, key routing.Key) (time.Duration, error) {
-	var spanTime time.Duration
-	proposal := r.proposeWrite(key, func(_ kv.Transaction, _ *entry, scope index.Scope) error {
-		spanTime = scope.Time
+// LogSpanTime commits an entry, and returns the partition that contains position, and the entry's time in it.
+func (r BucketRestorer) LogSpanTime(
+	ctx context.Context, position routing.Position,
+) (partition routing.Span, spanTime time.Duration, _ error) {
+	var logged index.Scope
+	proposal := r.proposeWrite(position, func(_ kv.Transaction, _ *entry, scope index.Scope) error {
+		logged = scope
 		return nil
 	})
 	if err := waitForRestoreStep(ctx, proposal); err != nil {
-		return 0, err
+		return partition, 0, err
 	}
-	return spanTime, nil
+	return logged.Span, logged.Time, nil
 }
 
-// AdmitAttempt calls index.RestoreOrder.AdmitAttempt. arrivalTime is a result of LogSpanTime.
-func (r BucketRestorer) AdmitAttempt(order index.RestoreOrder, arrivalTime time.Duration) (index.RestoreRecord, error) {
-	view, err := r.openView(order.Key)
+// ReadPartition calls read with a view that has the data of position.
+func (r BucketRestorer) ReadPartition(position routing.Position, read func(kv.Reader) error) error {
+	view, err := r.openView(position)
 	if err != nil {
-		return index.RestoreRecord{}, err
+		return err
 	}
 	defer view.Close()
-	return order.AdmitAttempt(view, arrivalTime)
+	return read(view)
 }
 
 // IsUnfinished calls index.IsRestoreUnfinished.
-func (r BucketRestorer) IsUnfinished(key routing.Key, targetTime time.Time) (bool, error) {
-	view, err := r.openView(key)
-	if err != nil {
-		return false, err
-	}
-	defer view.Close()
-	return index.IsRestoreUnfinished(view, key, targetTime)
+func (r BucketRestorer) IsUnfinished(start routing.Position, targetTime time.Time) (isUnfinished bool, _ error) {
+	err := r.ReadPartition(start, func(view kv.Reader) (err error) {
+		isUnfinished, err = index.IsRestoreUnfinished(view, start, targetTime)
+		return err
+	})
+	return isUnfinished, err
 }
 
 // PlanRestore counts the changes of StartRestore.
 func (r BucketRestorer) PlanRestore(
 	ctx context.Context, restore *index.BucketRestore,
 ) (*cellindexv1.BucketRestorePlan, error) {
-	view, err := r.openView(restore.Key)
+	view, err := r.openView(restore.GetStart())
 	if err != nil {
 		return nil, err
 	}
@@ -83,7 +83,7 @@ func (r BucketRestorer) PlanRestore(
 
 // setMajorityTime lets restore change the versions whose retention has ended. It precedes the first change.
 func (r BucketRestorer) setMajorityTime(restore *index.BucketRestore) error {
-	view, err := r.openView(restore.Key)
+	view, err := r.openView(restore.GetStart())
 	if err != nil {
 		return err
 	}
@@ -107,7 +107,7 @@ func (r BucketRestorer) StartRestore(
 	if err := waitForRestoreStep(ctx, r.proposeStep(restore, index.RestoreStep{})); err != nil {
 		return nil, err
 	}
-	view, err := r.openView(restore.Key)
+	view, err := r.openView(restore.GetStart())
 	if err != nil {
 		return nil, err
 	}
@@ -123,6 +123,9 @@ func (r BucketRestorer) ContinueRestore(
 	if err := r.setMajorityTime(restore); err != nil {
 		return nil, err
 	}
+	if err := r.publishRestore(ctx, restore.RestoreOrder); err != nil {
+		return nil, err
+	}
 	plan := &cellindexv1.BucketRestorePlan{}
 	writer := restoreWriter{restorer: r, restore: restore, plan: plan}
 	err := restore.ScanChanges(ctx, initial, func(change index.VersionRestore) error {
@@ -136,16 +139,46 @@ func (r BucketRestorer) ContinueRestore(
 	if err := writer.waitForSteps(ctx, 0); err != nil {
 		return nil, err
 	}
-	plan.Applied = true
+	if plan.Applied = true; isFirstOfSeveral(restore.RestoreOrder) {
+		return plan, nil
+	}
 	return plan, waitForRestoreStep(ctx, r.proposeStep(restore, index.RestoreStep{Result: plan}))
 }
 
-// openView returns a view that holds the data of key, and that the caller closes.
-func (r BucketRestorer) openView(key routing.Key) (*storage.View, error) {
+func isFirstOfSeveral(order index.RestoreOrder) bool {
+	return order.StartKey == "" && order.EndKey != ""
+}
+
+// FinishRestore ends the restore of a split bucket, once all its partitions have applied theirs.
+func (r BucketRestorer) FinishRestore(
+	ctx context.Context, order index.RestoreOrder, result *cellindexv1.BucketRestorePlan,
+) error {
+	proposal := r.proposeWrite(order.GetStart(), func(transaction kv.Transaction, e *entry, scope index.Scope) error {
+		return e.evaluator.FinishRestore(transaction, scope, order, result)
+	})
+	if err := waitForRestoreStep(ctx, proposal); err != nil {
+		return err
+	}
+	return r.publishRestore(ctx, order)
+}
+
+// publishRestore passes the start or the end of a restore from the first partition to the others.
+func (r BucketRestorer) publishRestore(ctx context.Context, order index.RestoreOrder) error {
+	if !isFirstOfSeveral(order) {
+		return nil
+	}
+	if _, err := r.partitions.publishState(ctx, order.Key); err != nil {
+		return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, err.Error())
+	}
+	return nil
+}
+
+// openView returns a view that holds the data of position, and that the caller closes.
+func (r BucketRestorer) openView(position routing.Position) (*storage.View, error) {
 	view := r.cell.config.Store.NewPacedView(scheduling.RepairWork)
 	state, err := readOwnership(view)
-	if err == nil {
-		err = r.cell.checkOwnsWholeBucket(state, key)
+	if err == nil && state.FindOwned(position) == nil {
+		err = r.cell.newRedirect(state, position).Error
 	}
 	if err != nil {
 		view.Close()
@@ -154,21 +187,21 @@ func (r BucketRestorer) openView(key routing.Key) (*storage.View, error) {
 	return view, nil
 }
 
-// proposeWrite calls write only if the cell accepts writes to key.
-func (r BucketRestorer) proposeWrite(key routing.Key, write func(kv.Transaction, *entry, index.Scope) error) *Proposal {
+// proposeWrite calls write only if the cell accepts writes to position.
+func (r BucketRestorer) proposeWrite(position routing.Position, write partitionCommand) *Proposal {
 	return r.proposeEntry(func(transaction kv.Transaction, e *entry) error {
-		if err := r.cell.checkOwnsWholeBucket(e.state, key); err != nil {
+		scope, err := r.partitions.findScope(e, e.state, position)
+		if errors.Is(err, errFenced) {
+			return cellindexv1.NewError(cellindexv1.Error_WRONG_CELL, errFenced.Message)
+		} else if err != nil {
 			return err
 		}
-		if e.state.IsFenced(routing.SingleKeySpan(key)) {
-			return cellindexv1.NewError(cellindexv1.Error_WRONG_CELL, errFenced.Message)
-		}
-		return write(transaction, e, r.newWriteScope(key, e.state.FindOwned(key.Start())))
+		return write(transaction, e, scope)
 	})
 }
 
 func (r BucketRestorer) proposeStep(restore *index.BucketRestore, step index.RestoreStep) *Proposal {
-	return r.proposeWrite(restore.Key, func(transaction kv.Transaction, e *entry, scope index.Scope) error {
+	return r.proposeWrite(restore.GetStart(), func(transaction kv.Transaction, e *entry, scope index.Scope) error {
 		if r.cell.config.IsDiskFull() && step.HasInsertion() {
 			return r.cell.newDiskFullError()
 		}

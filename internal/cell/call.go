@@ -113,7 +113,7 @@ func (c *Cell) Submit(calls ...*Call) {
 		case call.HandoffProof != nil && leader.activateFor(call):
 		case call.Request.IsMutation():
 			mutations = append(mutations, newCommand(call))
-			leader.load.sampleCall(call.Key, callCounts{writes: 1})
+			leader.load.sampleCall(call, callCounts{writes: 1})
 		default:
 			reads = append(reads, call)
 			leader.load.sampleRead(call)

@@ -70,14 +70,17 @@ func (s *ContentScanner) addSpanContents(contents *peerpb.CellContents, record o
 		)
 	}
 	return index.ScanBuckets(view, record.Span, func(bucket index.BucketSummary) {
-		addBucket(contents, bucket)
+		addBucket(contents, bucket, record.Span.ClipToBucket(bucket.Key))
 		if bucket.NeedsMaintenance {
 			s.requestMaintenance(bucket.Partition.Start())
 		}
 	})
 }
 
-func addBucket(contents *peerpb.CellContents, bucket index.BucketSummary) {
+func addBucket(contents *peerpb.CellContents, bucket index.BucketSummary, partition routing.Span) {
+	if partition.IsPartial() {
+		contents.Partitions = append(contents.Partitions, describeBucket(bucket, partition))
+	}
 	contents.ObjectCount += bucket.ObjectCount
 	contents.RecordCount += bucket.RecordCount
 	if bucket.NeedsMigration {
@@ -96,18 +99,19 @@ func addBucket(contents *peerpb.CellContents, bucket index.BucketSummary) {
 		contents.LargestBuckets = slices.Insert(
 			largest[:min(len(largest), reportedBucketCount-1)],
 			rank,
-			describeBucket(bucket),
+			describeBucket(bucket, partition),
 		)
 	}
 }
 
-func describeBucket(bucket index.BucketSummary) *peerpb.BucketSize {
+func describeBucket(bucket index.BucketSummary, partition routing.Span) *peerpb.BucketSize {
 	return &peerpb.BucketSize{
 		RoutingKey:  slices.Clone(bucket.Key[:]),
 		Account:     string(bucket.Account),
 		Name:        string(bucket.Name),
 		ObjectCount: bucket.ObjectCount,
 		RecordCount: bucket.RecordCount,
+		StartKey:    partition.StartKey,
 	}
 }
 

@@ -108,6 +108,7 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	l.term, l.endTerm = context.WithCancel(context.Background())
 	l.entry.journal.trackMoves(state)
 	l.applied.Store(state)
+	l.load.getOwnership = l.applied.Load
 	l.needsTimeJump = isRecovering
 	lacksResumeTime := protocolVersion < peerpb.ProtocolV4 && state.RestoreResumeTimes(logged.time) != state
 	l.isRecovering.Store(isRecovering || lacksResumeTime || !c.SupportsProtocol(peerpb.MinProtocol))

@@ -54,7 +54,7 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 			getReleasedTime: l.GetReleasedTime, proposeUnfence: l.proposeUnfence,
 		},
 		Restorer: BucketRestorer{
-			cell: l.cell, clocks: clocks, proposeEntry: l.proposeEntry, newWriteScope: l.newWriteScope,
+			cell: l.cell, clocks: clocks, proposeEntry: l.proposeEntry, partitions: partitions,
 		},
 		Moves: &MoveReader{store: store, proposeEntry: l.proposeEntry, getReplica: l.getReplica, startTask: l.Go},
 		Stager: &BatchStager{

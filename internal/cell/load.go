@@ -10,6 +10,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -37,7 +38,7 @@ func (c callCounts) getWeight() float64 {
 	return float64(c.reads+c.writes) + float64(c.readTime)/float64(readTimePerCall)
 }
 
-// loadTracker finds the busiest buckets in constant memory, by the Space-Saving
+// loadTracker finds the busiest buckets and partitions in constant memory, by the Space-Saving
 // algorithm over a random sample of the calls.
 type loadTracker struct {
 	latest atomic.Pointer[peerpb.CellLoad]
@@ -46,30 +47,38 @@ type loadTracker struct {
 	// readTime is the sum of callCounts.readTime over all buckets in the current interval.
 	readTime atomic.Int64
 
+	getOwnership func() *ownership.State
+	// keySample is nil unless a boundary is being chosen.
+	keySample atomic.Pointer[keySample]
+
 	mutex   sync.Mutex
 	buckets []trackedBucket
 }
 
 type trackedBucket struct {
-	key routing.Key
-	// callCounts estimates the calls since key was last admitted, a lower bound.
+	// start is the first position of the bucket or partition.
+	start routing.Position
+	// callCounts estimates the calls since start was last admitted, a lower bound.
 	callCounts
-	// upperBound also includes the weight of the keys that key displaced.
+	// upperBound also includes the weight of the buckets that it displaced.
 	upperBound float64
 }
 
-func (t *loadTracker) sampleCall(key routing.Key, call callCounts) {
+func (t *loadTracker) sampleCall(call *Call, counts callCounts) {
+	if sample := t.keySample.Load(); sample != nil {
+		sample.addCall(call)
+	}
 	if rand.Uint32()%samplingPeriod == 0 {
-		t.recordCall(key, callCounts{reads: call.reads * samplingPeriod, writes: call.writes * samplingPeriod})
+		t.recordCall(call, callCounts{reads: counts.reads * samplingPeriod, writes: counts.writes * samplingPeriod})
 	}
 }
 
 func (t *loadTracker) sampleRead(read *Call) {
-	t.sampleCall(read.Key, callCounts{reads: 1})
+	t.sampleCall(read, callCounts{reads: 1})
 	// The client has already sampled these.
 	if count := uint64(read.FollowerReadCount); count > 0 {
 		t.followerReadCount.Add(count)
-		t.recordCall(read.Key, callCounts{reads: count})
+		t.recordCall(read, callCounts{reads: count})
 	}
 }
 
@@ -85,25 +94,29 @@ func (l *Leader) answerAndSampleRead(
 	response, err := l.answerRead(view, scope, read, mode)
 	readTime := min(time.Since(startTime), maxSampledReadTime) + time.Duration(response.SizeVT())*responseTimePerByte
 	l.load.readTime.Add(int64(readTime * samplingPeriod))
-	l.load.recordCall(read.Key, callCounts{readTime: readTime * samplingPeriod})
+	l.load.recordCall(read, callCounts{readTime: readTime * samplingPeriod})
 	return response, err
 }
 
-func (t *loadTracker) recordCall(key routing.Key, call callCounts) {
+func (t *loadTracker) recordCall(call *Call, counts callCounts) {
+	partition, isOwned := t.getOwnership().FindPartition(call.getPosition())
+	if !isOwned {
+		return
+	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	bucket := t.admitLocked(key)
-	bucket.reads += call.reads
-	bucket.writes += call.writes
-	bucket.readTime += call.readTime
-	bucket.upperBound += call.getWeight()
+	bucket := t.admitLocked(partition.Span.Start())
+	bucket.reads += counts.reads
+	bucket.writes += counts.writes
+	bucket.readTime += counts.readTime
+	bucket.upperBound += counts.getWeight()
 }
 
-func (t *loadTracker) admitLocked(key routing.Key) *trackedBucket {
+func (t *loadTracker) admitLocked(start routing.Position) *trackedBucket {
 	var coldest *trackedBucket
 	for i := range t.buckets {
 		bucket := &t.buckets[i]
-		if bucket.key == key {
+		if bucket.start == start {
 			return bucket
 		}
 		if coldest == nil || bucket.upperBound < coldest.upperBound {
@@ -114,7 +127,7 @@ func (t *loadTracker) admitLocked(key routing.Key) *trackedBucket {
 		t.buckets = append(t.buckets, trackedBucket{})
 		coldest = &t.buckets[len(t.buckets)-1]
 	}
-	coldest.key, coldest.callCounts = key, callCounts{}
+	coldest.start, coldest.callCounts = start, callCounts{}
 	return coldest
 }
 

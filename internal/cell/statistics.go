@@ -10,16 +10,14 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
 const (
-	statisticsInterval = 2 * time.Second
-	// reportedBucketCount limits the lists of largest and of busiest buckets.
-	reportedBucketCount = 8
+	statisticsInterval  = 2 * time.Second
+	reportedBucketCount = peerpb.MaxReportedBucketCount
 )
 
 // statistics keeps the load and the contents in a leader's report current.
@@ -60,16 +58,17 @@ func (s *statistics) measureLoad(calls callCounts, interval time.Duration) error
 	}
 	state := s.getOwnership()
 	buckets := slices.DeleteFunc(s.load.takeBuckets(), func(bucket trackedBucket) bool {
-		return state.FindOwned(bucket.key.Start()) == nil
+		return state.FindOwned(bucket.start) == nil
 	})
 	slices.SortFunc(buckets, func(a, b trackedBucket) int { return cmp.Compare(b.getWeight(), a.getWeight()) })
 
 	view := s.store.NewView()
 	defer view.Close()
 	for _, bucket := range buckets[:min(len(buckets), reportedBucketCount)] {
-		err := index.ScanBuckets(view, routing.SingleKeySpan(bucket.key), func(summary index.BucketSummary) {
+		partition, _ := state.FindPartition(bucket.start)
+		err := index.ScanBuckets(view, partition.Span, func(summary index.BucketSummary) {
 			load.BusiestBuckets = append(load.BusiestBuckets, &peerpb.BucketLoad{
-				Bucket:          describeBucket(summary),
+				Bucket:          describeBucket(summary, partition.Span),
 				ReadsPerSecond:  toRate(bucket.reads),
 				WritesPerSecond: toRate(bucket.writes),
 				ReadCores:       float64(bucket.readTime) / float64(interval),

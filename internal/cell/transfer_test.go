@@ -387,7 +387,8 @@ func TestRestoreDuringAMoveReachesTheDestination(t *testing.T) {
 		earlier := m.source.WaitForLeader().Store().NewBackgroundView()
 		defer earlier.Close()
 		order := index.RestoreOrder{Key: bucketKey, ID: 1, TargetTime: time.Now()}
-		restore, _, err := index.NewBucketRestore(earlier, order)
+		restore := &index.BucketRestore{RestoreOrder: order}
+		_, err := restore.AddEarlierPartition(earlier, order.GetPartition())
 		require.NoError(t, err)
 		m.source.requireSuccess(m.source.newPut(bucketKey, "a"))
 		m.copyAll()

@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -14,7 +15,7 @@ import (
 func newAutomationCommand(env *environment) *cobra.Command {
 	newUpdateCommand := func(name, summary string, request *cellindexv1.Automation) *cobra.Command {
 		return &cobra.Command{
-			Use:     name,
+			Use:     name[strings.LastIndex(name, " ")+1:],
 			Short:   summary,
 			Example: "  cellindex automation " + name,
 			Args:    cobra.NoArgs,
@@ -36,6 +37,11 @@ func newAutomationCommand(env *environment) *cobra.Command {
 			&cellindexv1.Automation{Paused: new(true)}),
 		newUpdateCommand("resume", "Undo a pause", &cellindexv1.Automation{Paused: new(false)}),
 		limitsCommand,
+		newGroupCommand("splits", "Turn automatic splits and merges of buckets on or off",
+			newUpdateCommand("splits on", "Split buckets that exceed a cell's limits; every client must support that",
+				&cellindexv1.Automation{SplitsBuckets: new(true)}),
+			newUpdateCommand("splits off", "Start no further automatic split or merge",
+				&cellindexv1.Automation{SplitsBuckets: new(false)})),
 		newUpdateCommand("accept-exposure", "Stop reporting the isolation that a drain or removal has cost",
 			&cellindexv1.Automation{AcceptExposure: true}),
 		&cobra.Command{
@@ -70,10 +76,14 @@ func describeAutomation(automation *cellindexv1.Automation) string {
 	if automation.GetPaused() {
 		state = "paused"
 	}
+	splits := "off"
+	if automation.GetSplitsBuckets() {
+		splits = "on"
+	}
 	limits := fmt.Sprintf("%d records", automation.MaxCellRecordCount)
 	if rate := automation.MaxCellCallsPerSecond; rate > 0 {
 		limits = fmt.Sprintf("%d calls/s and %s", rate, limits)
 	}
-	return fmt.Sprintf("Automation is %s. The repair delay is %s, and cells are limited to %s.",
-		state, automation.RepairDelay.AsDuration(), limits)
+	return fmt.Sprintf("Automation is %s. The repair delay is %s, and cells are limited to %s. "+
+		"Automatic splits are %s.", state, automation.RepairDelay.AsDuration(), limits, splits)
 }

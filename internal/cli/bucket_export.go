@@ -23,8 +23,8 @@ func newBucketExportCommand(env *environment) *cobra.Command {
 		Short: "Write every version of a bucket as JSON Lines",
 		Long: `Write one consistent snapshot of a bucket while it serves: one line for each version
 and delete marker, with every field, by key and then newest first. Open multipart
-uploads are not included. FILE is replaced only by a complete export; - is the
-standard output.`,
+uploads are not included. A split bucket has one snapshot per partition.
+FILE is replaced only by a complete export; - is the standard output.`,
 		Example: "  cellindex bucket export acme/photos photos.jsonl",
 		Args:    cobra.ExactArgs(2),
 		RunE:    newBulkRunner(env, (*bulkCommand).exportBucket),

@@ -12,6 +12,7 @@ import (
 
 func newBucketMoveCommand(env *environment) *cobra.Command {
 	var options waitOptions
+	var key string
 	request := &cellindexv1.MoveBucketRequest{}
 	command := &cobra.Command{
 		Use:   "move " + string(bucketAddress),
@@ -30,6 +31,9 @@ Exit codes: 0 moved, 1 error or canceled, 2 invalid usage, 3 refused, 4 wait tim
 				return err
 			}
 			request.Account, request.Bucket = address.account, address.bucket
+			if command.Flags().Changed("key") {
+				request.Key = &key
+			}
 			sendRequest := func(moves cellindexv1.MoveServiceClient) (*cellindexv1.Move, error) {
 				move, err := moves.MoveBucket(command.Context(), request)
 				return move, explainRefusal(env, "move of "+address.formatBucket(), err)
@@ -44,6 +48,7 @@ Exit codes: 0 moved, 1 error or canceled, 2 invalid usage, 3 refused, 4 wait tim
 		"",
 		"Destination `CELL` (default: the least used cell with enough space)",
 	)
+	flags.StringVar(&key, "key", "", "Move the partition of a split bucket that has the object `KEY`")
 	flags.Var(
 		(*byteSize)(&request.BytesPerSecond),
 		"rate-limit",

@@ -60,6 +60,9 @@ func buildMoveTable(moves ...*cellindexv1.Move) table {
 		if move.Bucket != "" {
 			subject = move.Account + "/" + move.Bucket
 		}
+		if start, end := move.Span.GetStartKey(), move.Span.GetEndKey(); start != "" || end != "" {
+			subject += fmt.Sprintf(" %q..%q", start, end)
+		}
 		if move.EndTime != nil {
 			endTime = move.EndTime.AsTime()
 		}

@@ -131,7 +131,7 @@ func fetchOperation(ctx context.Context, control *controlConnection, id string) 
 	}
 	for _, operation := range response.Operations {
 		if operation.Id == id && operation.State == cellindexv1.Operation_CANCELED {
-			return nil, fmt.Errorf("%s was canceled", id)
+			return nil, errors.New(strings.TrimSuffix(id+" was canceled: "+operation.Failure, ": "))
 		} else if operation.Id == id {
 			return operation, nil
 		}
@@ -187,7 +187,7 @@ func newOperationCommand(env *environment) *cobra.Command {
 func newOperationCancelCommand(env *environment) *cobra.Command {
 	return &cobra.Command{
 		Use:   "cancel ID",
-		Short: "End a drain, removal, reservation or cell change",
+		Short: "End a drain, removal, reservation, split, merge or cell change",
 		Long: `End a running operation, also while automation is paused. Completed steps remain.
 Its moves are canceled, its nodes are released, and new cells that are still
 empty are deleted.`,

@@ -37,6 +37,7 @@ func (c *Controller) UpdateAutomation(
 			state.HasCallRateLimit = state.HasCallRateLimit || request.MaxCellCallsPerSecond > 0
 			current := state.Automation
 			current.Paused = cmp.Or(request.Paused, current.Paused)
+			current.SplitsBuckets = cmp.Or(request.SplitsBuckets, current.SplitsBuckets)
 			current.RepairDelay = cmp.Or(request.RepairDelay, current.RepairDelay)
 			current.MaxCellCallsPerSecond = cmp.Or(request.MaxCellCallsPerSecond, current.MaxCellCallsPerSecond)
 			current.MaxCellRecordCount = cmp.Or(request.MaxCellRecordCount, current.MaxCellRecordCount)

@@ -166,12 +166,13 @@ func TestRefusedTransfersBackOff(t *testing.T) {
 
 func TestLeaderBalancerCountsTheWorkOfRunningMovesAtTheirDestination(t *testing.T) {
 	l := newMoveLeader(t)
-	bucket := &peerpb.BucketLoad{Bucket: &peerpb.BucketSize{Account: "a", Name: "b"}, WritesPerSecond: 100}
+	span := routing.SingleKeySpan(routing.Key{1}).Proto()
+	bucket := &peerpb.BucketLoad{Bucket: &peerpb.BucketSize{RoutingKey: span.First}, WritesPerSecond: 100}
 	load := &peerpb.CellLoad{BusiestBuckets: []*peerpb.BucketLoad{bucket}}
 	l.findCell(1).Leader = &peerpb.ReplicaReport{Cell: &peerpb.CellReport{Load: load}}
 	l.state.Moves = []*cellindexv1.Move{
-		{State: cellindexv1.Move_COPYING, Account: "a", Bucket: "b", Source: "cell-001", Destination: "cell-002"},
-		{State: cellindexv1.Move_SUCCEEDED, Account: "a", Bucket: "b", Source: "cell-001", Destination: "cell-003"},
+		{State: cellindexv1.Move_COPYING, Span: span, Source: "cell-001", Destination: "cell-002"},
+		{State: cellindexv1.Move_SUCCEEDED, Span: span, Source: "cell-001", Destination: "cell-003"},
 	}
 	expected := map[string]placement.Work{"cell-002": capacity.EstimateBucketWork(bucket)}
 	require.Equal(t, expected, l.leaders.sumIncomingWork())

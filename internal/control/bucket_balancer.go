@@ -48,12 +48,11 @@ func newBucketBalancer(region *region, mover *mover, resizer *resizer, replacer 
 }
 
 func (b *bucketBalancer) balanceBuckets(ctx context.Context) (err error) {
-	moveLimit := max(minMoveLimit, len(b.reports)/nodesPerMove)
 	for _, id := range b.overloadedCells.filterSustained(b.listOverloadedCells(), overloadPeriod) {
 		if b.sourceCells.isDelayed(id) {
 			continue
 		}
-		if b.mover.countRunningMoves()+len(b.state.PendingCells) >= moveLimit || b.mover.countFreeMoveSlots() <= 0 {
+		if !b.canStartMove() {
 			break
 		}
 		b.sourceCells.recordAction(id)
@@ -62,15 +61,21 @@ func (b *bucketBalancer) balanceBuckets(ctx context.Context) (err error) {
 	return err
 }
 
+func (b *bucketBalancer) canStartMove() bool {
+	runningCount := b.mover.countRunningMoves() + len(b.state.PendingCells)
+	for _, operation := range b.state.Operations {
+		hasMove := func(move *cellindexv1.Move) bool { return isMoveRunning(move) && move.Reason == operation.Id }
+		if changesPartitions(operation) && !slices.ContainsFunc(b.state.Moves, hasMove) {
+			runningCount++
+		}
+	}
+	return runningCount < max(minMoveLimit, len(b.reports)/nodesPerMove) && b.mover.countFreeMoveSlots() > 0
+}
+
 // listOverloadedCells returns the cell that is furthest above its limits first.
 func (b *bucketBalancer) listOverloadedCells() (overloaded []routing.CellID) {
 	cells := slices.DeleteFunc(b.describeIdleCells(), func(cell balancer.CellLoad) bool {
-		// A move takes far more CPU than the copy of a replica, too much to rest on an estimate alone.
-		isRelocating := slices.Contains(b.replacer.relocatingCells, cell.ID)
-		if isRelocating || !b.costs.IsSaturated(b.findCell(cell.ID).Status.Leader) {
-			cell.Usage[balancer.Cores] = 0
-		}
-		return !cell.IsOverloaded()
+		return !b.omitUnconfirmedWork(cell).IsOverloaded()
 	})
 	slices.SortStableFunc(cells, func(x, y balancer.CellLoad) int {
 		return cmp.Compare(y.SumFractions(), x.SumFractions())
@@ -81,10 +86,21 @@ func (b *bucketBalancer) listOverloadedCells() (overloaded []routing.CellID) {
 	return overloaded
 }
 
+// omitUnconfirmedWork returns cell without its estimated work, unless its leader is saturated and stays on
+// its nodes. A move takes far more CPU than the copy of a replica, too much to rest on an estimate alone.
+func (b *bucketBalancer) omitUnconfirmedWork(cell balancer.CellLoad) balancer.CellLoad {
+	isRelocating := slices.Contains(b.replacer.relocatingCells, cell.ID)
+	if isRelocating || !b.costs.IsSaturated(b.findCell(cell.ID).Status.Leader) {
+		cell.Usage[balancer.Cores] = 0
+	}
+	return cell
+}
+
 // describeIdleCells returns the cells that may take part in a new move.
 func (b *bucketBalancer) describeIdleCells() (cells []balancer.CellLoad) {
+	isChanging := b.findRepartitionedCells()
 	for _, observed := range b.listDataCells() {
-		if b.canMoveSpans(observed) && observed.Leader.Cell.GetContents() != nil {
+		if b.canMoveSpans(observed) && !isChanging[observed.Status.Id] && observed.Leader.Cell.GetContents() != nil {
 			cells = append(cells, describeUsage(b.region, observed))
 		}
 	}
@@ -109,7 +125,7 @@ func (b *bucketBalancer) reduceUsage(ctx context.Context, observed *status.CellV
 		return nil
 	}
 	return b.mover.startMove(ctx, &cellindexv1.Move{
-		Span:           routing.SingleKeySpan(move.Bucket.Key).Proto(),
+		Span:           b.routingMap.FindPartition(move.Bucket.Start).Span.Proto(),
 		Account:        move.Bucket.Account,
 		Bucket:         move.Bucket.Name,
 		Destination:    move.Destination.String(),
@@ -150,29 +166,38 @@ func listBuckets(report *peerpb.CellReport) (buckets []balancer.Bucket) {
 		loads = append(loads, &peerpb.BucketLoad{Bucket: size})
 	}
 	for _, load := range loads {
-		size := load.Bucket
-		key, err := routing.ParseKey(size.GetRoutingKey())
-		if err != nil || slices.ContainsFunc(buckets, func(bucket balancer.Bucket) bool { return bucket.Key == key }) {
-			continue
+		bucket, isValid := describeBucket(load.Bucket, load)
+		hasSameStart := func(other balancer.Bucket) bool { return other.Start == bucket.Start }
+		if isValid && !slices.ContainsFunc(buckets, hasSameStart) {
+			buckets = append(buckets, bucket)
 		}
-		usage := balancer.Usage{
-			balancer.Cores:          capacity.EstimateBucketWork(load).Total(),
-			balancer.CallsPerSecond: load.ReadsPerSecond + load.WritesPerSecond,
-			balancer.Records:        float64(size.RecordCount),
-		}
-		buckets = append(buckets, balancer.Bucket{Key: key, Account: size.Account, Name: size.Name, Usage: usage})
 	}
 	return buckets
 }
 
+func describeBucket(size *peerpb.BucketSize, load *peerpb.BucketLoad) (_ balancer.Bucket, isValid bool) {
+	start, isValid := parseStart(size)
+	usage := balancer.Usage{
+		balancer.Cores:          capacity.EstimateBucketWork(load).Total(),
+		balancer.CallsPerSecond: load.ReadsPerSecond + load.WritesPerSecond,
+		balancer.Records:        float64(size.GetRecordCount()),
+	}
+	return balancer.Bucket{Start: start, Account: size.GetAccount(), Name: size.GetName(), Usage: usage}, isValid
+}
+
+// parseStart returns the first position of the bucket or partition that size describes.
+func parseStart(size *peerpb.BucketSize) (start routing.Position, isValid bool) {
+	key, err := routing.ParseKey(size.GetRoutingKey())
+	return routing.Position{Key: key, ObjectKey: size.GetStartKey()}, err == nil
+}
+
 // hasMovedRecently includes canceled attempts, which the balancer must not repeat.
 func (b *bucketBalancer) hasMovedRecently(bucket balancer.Bucket) bool {
-	isRecent := func(account, name string, startTime time.Time) bool {
-		return account == bucket.Account && name == bucket.Name && time.Since(startTime) < bucketCooldown
-	}
+	partition := b.routingMap.FindPartition(bucket.Start).Span
 	return slices.ContainsFunc(b.state.Moves, func(move *cellindexv1.Move) bool {
-		return isRecent(move.Account, move.Bucket, move.StartTime.AsTime())
+		return move.Span.EqualVT(partition.Proto()) && time.Since(move.StartTime.AsTime()) < bucketCooldown
 	}) || slices.ContainsFunc(b.state.Operations, func(operation *cellindexv1.Operation) bool {
-		return isRecent(operation.Account, operation.Bucket, operation.StartTime.AsTime())
+		return operation.Kind == cellindexv1.Operation_ADD_CELLS && b.getBoundary(operation) == bucket.Start &&
+			time.Since(operation.StartTime.AsTime()) < bucketCooldown
 	})
 }

@@ -33,7 +33,7 @@ func (r *resizer) startDedicatedCell(ctx context.Context, source *status.CellVie
 	}
 	recordShare := min(1, bucket.Usage[balancer.Records]/float64(max(1, source.Leader.Cell.Contents.RecordCount)))
 	sizeBytes, id := int64(recordShare*float64(source.Status.DiskBytes)), routing.CellID(r.state.NextCellId)
-	nodes, err := layout.PlaceBusyCell(id, sizeBytes, estimateBucketWork(source, bucket.Account, bucket.Name).Total())
+	nodes, err := layout.PlaceBusyCell(id, sizeBytes, estimatePartitionWork(source, bucket.Start).Total())
 	if err != nil {
 		return err
 	}
@@ -50,6 +50,7 @@ func (r *resizer) startDedicatedCell(ctx context.Context, source *status.CellVie
 		StartTime: timestamppb.Now(),
 		Account:   bucket.Account,
 		Bucket:    bucket.Name,
+		Boundary:  bucket.Start.ObjectKey,
 	}
 	return r.commitCellAddition(ctx, operation, &cellindexv1.RoutingCell{Id: uint32(id), Nodes: nodes})
 }
@@ -66,9 +67,9 @@ func (r *region) estimateDedicatedWork() map[string]float64 {
 	workByCell := map[string]float64{}
 	for _, operation := range r.state.Operations {
 		if changesCells(operation) && operation.Bucket != "" {
-			key := r.routingMap.Hasher().Key(operation.Account, operation.Bucket)
-			source := r.findCell(r.routingMap.Lookup(key.Start()).Cell)
-			workByCell[operation.Cells[0]] = estimateBucketWork(source, operation.Account, operation.Bucket).Total()
+			partition := r.routingMap.FindPartition(r.getBoundary(operation))
+			work := estimatePartitionWork(r.findCell(partition.Cell), partition.Span.Start())
+			workByCell[operation.Cells[0]] = work.Total()
 		}
 	}
 	return workByCell
@@ -78,7 +79,7 @@ func (r *region) estimateDedicatedWork() map[string]float64 {
 func countDedicatedCells(routingMap *routing.Map) int {
 	ownsWideSpan := map[routing.CellID]bool{}
 	for route := range routingMap.Routes() {
-		if route.Span != routing.SingleKeySpan(route.Span.First) {
+		if route.Span.First != route.Span.Last {
 			ownsWideSpan[route.Cell] = true
 		}
 	}
@@ -88,18 +89,18 @@ func countDedicatedCells(routingMap *routing.Map) int {
 // fillDedicatedCell makes one attempt to move the bucket of operation to cell id. A
 // failure cancels the operation.
 func (r *resizer) fillDedicatedCell(ctx context.Context, operation *cellindexv1.Operation, id routing.CellID) error {
-	key := r.routingMap.Hasher().Key(operation.Account, operation.Bucket)
+	partition := r.routingMap.FindPartition(r.getBoundary(operation))
 	index := slices.IndexFunc(r.state.Moves, func(move *cellindexv1.Move) bool { return move.Reason == operation.Id })
 	finalState, doneCount := cellindexv1.Operation_CANCELED, uint32(0)
 	switch {
-	case r.routingMap.Lookup(key.Start()).Cell == id:
+	case partition.Cell == id:
 		finalState, doneCount = cellindexv1.Operation_SUCCEEDED, 1
 	case index >= 0 && !isMoveRunning(r.state.Moves[index]):
 	case !r.canMoveSpans(r.findCell(id)) || !isHealthy(r.findCell(id)) || r.mover.countFreeMoveSlots() <= 0:
 		return nil
 	default:
 		err := r.mover.startMove(ctx, &cellindexv1.Move{
-			Span:           routing.SingleKeySpan(key).Proto(),
+			Span:           partition.Span.Proto(),
 			Account:        operation.Account,
 			Bucket:         operation.Bucket,
 			Destination:    id.String(),

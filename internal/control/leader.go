@@ -39,6 +39,8 @@ type leader struct {
 	mover        *mover
 	replacer     *replacer
 	resizer      *resizer
+	partitioner  *partitioner
+	partitions   *partitionBalancer
 	leaders      *leaderBalancer
 	buckets      *bucketBalancer
 	// backupEndsRecordTime is when recordBackupEnds has last stored them.
@@ -78,7 +80,9 @@ func newLeader(config Config, log replicatedLog) *leader {
 	}
 	l.nodeOperator = &nodeOperator{region: region, guard: l.guard, leaders: l.leaders}
 	l.resizer = &resizer{region: region, mover: l.mover}
+	l.partitioner = &partitioner{region: region, mover: l.mover}
 	l.buckets = newBucketBalancer(region, l.mover, l.resizer, l.replacer)
+	l.partitions = newPartitionBalancer(l.buckets, l.partitioner)
 	return l
 }
 
@@ -102,7 +106,9 @@ func (l *leader) runRound(ctx context.Context) error {
 		l.leaders.evacuateLeaders,
 		l.leaders.spreadLeaders,
 		l.resizer.resizeCells,
+		l.partitions.balancePartitions,
 		l.buckets.balanceBuckets,
+		l.partitioner.advanceOperations,
 	)
 }
 

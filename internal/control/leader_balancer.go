@@ -216,19 +216,20 @@ func (b *leaderBalancer) sumIncomingWork() map[string]placement.Work {
 	incoming := map[string]placement.Work{}
 	for _, move := range b.state.Moves {
 		source, err := b.findDataCell(move.Source)
-		if err != nil || !isMoveRunning(move) {
+		span, spanErr := routing.ParseSpan(move.Span)
+		if err != nil || spanErr != nil || !isMoveRunning(move) {
 			continue
 		}
-		sum, added := incoming[move.Destination], estimateBucketWork(source, move.Account, move.Bucket)
+		sum, added := incoming[move.Destination], estimatePartitionWork(source, span.Start())
 		incoming[move.Destination] = placement.Work{Leader: sum.Leader + added.Leader, Voter: sum.Voter + added.Voter}
 	}
 	return incoming
 }
 
-// estimateBucketWork returns no work for a bucket that is not among the busiest of cell.
-func estimateBucketWork(cell *status.CellView, account, bucket string) placement.Work {
+// estimatePartitionWork returns no work for a bucket or partition that is not among the busiest of cell.
+func estimatePartitionWork(cell *status.CellView, start routing.Position) placement.Work {
 	for _, load := range cell.Leader.GetCell().GetLoad().GetBusiestBuckets() {
-		if load.Bucket.GetAccount() == account && load.Bucket.GetName() == bucket {
+		if reported, _ := parseStart(load.Bucket); reported == start {
 			return capacity.EstimateBucketWork(load)
 		}
 	}

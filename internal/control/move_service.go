@@ -38,14 +38,18 @@ func (s MoveService) MoveBucket(
 			request.BytesPerSecond)
 	}
 	return runCommand(ctx, s.Controller, func(ctx context.Context, l *leader) (*cellindexv1.Move, error) {
-		span := routing.SingleKeySpan(l.routingMap.Hasher().Key(request.Account, request.Bucket))
+		key := l.routingMap.Hasher().Key(request.Account, request.Bucket)
+		span := l.routingMap.FindPartition(routing.Position{Key: key, ObjectKey: request.GetKey()}).Span
+		if span.IsPartial() && request.Key == nil {
+			return nil, newRefusal("the bucket is split; select one of its partitions by an object key", nil)
+		}
 		requested, _ := routing.ParseCellID(request.Destination)
 		running := findRunningMove(l.state.Moves, span)
 		if running != nil && (request.Destination == "" || requested.String() == running.Destination) {
 			return running, nil
 		}
-		if count := l.mover.countRunningMoves(); count >= max(minRunningMoveLimit, l.routingMap.NodeCount()) {
-			return nil, newRefusal(fmt.Sprintf("the region runs its limit of %d moves", count), nil)
+		if err := l.mover.checkRunningMoveLimit(); err != nil {
+			return nil, err
 		}
 		move := &cellindexv1.Move{
 			Span: span.Proto(), Account: request.Account, Bucket: request.Bucket,
@@ -53,6 +57,13 @@ func (s MoveService) MoveBucket(
 		}
 		return move, l.mover.startMove(ctx, move)
 	})
+}
+
+func (m *mover) checkRunningMoveLimit() error {
+	if count := m.countRunningMoves(); count >= max(minRunningMoveLimit, m.routingMap.NodeCount()) {
+		return newRefusal(fmt.Sprintf("the region runs its limit of %d moves", count), nil)
+	}
+	return nil
 }
 
 // GetMove implements cellindexv1.MoveServiceServer.

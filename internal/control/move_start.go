@@ -34,15 +34,13 @@ func (m *mover) startMove(ctx context.Context, move *cellindexv1.Move) error {
 	if err != nil {
 		return err
 	}
-	sendRequest := func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
-		return source.MeasureSpan(ctx, order.Proto())
-	}
-	size, err := callDataCell(ctx, m.region, order.Source, sendRequest)
+	size, err := m.measureSpan(ctx, order.Source, order.Span)
 	if err != nil {
 		return err
 	}
-	if move.Bucket != "" && size.BucketCount == 0 {
-		return grpcstatus.Errorf(codes.NotFound, "account %q has no bucket %q", move.Account, move.Bucket)
+	// The partitions of a deleted bucket still move, so that they can be merged.
+	if move.Bucket != "" && size.BucketCount == 0 && !order.Span.IsPartial() {
+		return newNoSuchBucketError(move.Account, move.Bucket)
 	}
 	if order.Destination, err = m.chooseDestination(move.Destination, order.Source, size.DiskBytes); err != nil {
 		return err
@@ -54,6 +52,18 @@ func (m *mover) startMove(ctx context.Context, move *cellindexv1.Move) error {
 	return m.updateState(ctx, func(state *peerpb.ControlState, change *routing.Change) {
 		state.Moves, change.SetRoutes = append(state.Moves, move), m.listMoveRoutes(order, move.State)
 	})
+}
+
+// measureSpan fails unless cell owns all of span.
+func (r *region) measureSpan(ctx context.Context, cell routing.CellID, span routing.Span) (*peerpb.SpanSize, error) {
+	sendRequest := func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.SpanSize, error) {
+		return source.MeasureSpan(ctx, ownership.Move{Span: span, Source: cell}.Proto())
+	}
+	return callDataCell(ctx, r, cell, sendRequest)
+}
+
+func newNoSuchBucketError(account, bucket string) error {
+	return grpcstatus.Errorf(codes.NotFound, "account %q has no bucket %q", account, bucket)
 }
 
 func newMoveID() string { return "move-" + strings.ToLower(rand.Text()[:10]) }
@@ -132,11 +142,8 @@ func (m *mover) checkDestination(cell *status.CellView, source routing.CellID, d
 	if err := m.checkMoveFormats(source, cell.ID); err != nil {
 		return newRefusal(err.Error(), nil)
 	}
-	for _, operation := range m.state.Operations {
-		if isRunning(operation) && operation.Kind == cellindexv1.Operation_REMOVE_CELLS &&
-			slices.Contains(operation.Cells, cell.Status.Id) {
-			return newRefusal(fmt.Sprintf("%s is removing %s", operation.Id, cell.ID), nil)
-		}
+	if removal := m.findRemoval(cell.ID); removal != nil {
+		return newRefusal(fmt.Sprintf("%s is removing %s", removal.Id, cell.ID), nil)
 	}
 	for _, node := range cell.Status.Voters {
 		disk := m.reports[node].GetDisk()
@@ -145,6 +152,17 @@ func (m *mover) checkDestination(cell *status.CellView, source routing.CellID, d
 		if disk.GetFull() || (disk.GetTotalBytes() > 0 && freeBytes < requiredBytes) {
 			return newRefusal(fmt.Sprintf("the move does not fit in %s: %s has %s free above its reserve, and needs %s",
 				cell.ID, node, humanize.IBytes(freeBytes), humanize.IBytes(requiredBytes)), nil)
+		}
+	}
+	return nil
+}
+
+// findRemoval returns the running operation that removes cell, or nil.
+func (r *region) findRemoval(cell routing.CellID) *cellindexv1.Operation {
+	for _, operation := range r.state.Operations {
+		if isRunning(operation) && operation.Kind == cellindexv1.Operation_REMOVE_CELLS &&
+			slices.Contains(operation.Cells, cell.String()) {
+			return operation
 		}
 	}
 	return nil

@@ -61,6 +61,10 @@ func (c *Controller) StartOperation(
 			return operation, l.resizer.startCellAddition(ctx, operation, int(request.CellCount))
 		case cellindexv1.Operation_REMOVE_CELLS:
 			return operation, l.resizer.startCellRemoval(ctx, operation, request)
+		case cellindexv1.Operation_SPLIT_BUCKET, cellindexv1.Operation_MERGE_BUCKET:
+			operation.Account, operation.Bucket = request.Account, request.Bucket
+			operation.Boundary, operation.Destination = request.Boundary, request.Destination
+			return operation, l.partitioner.startOperation(ctx, operation)
 		default:
 			return nil, grpcstatus.Errorf(codes.InvalidArgument, "kind is %s, expected an operation", request.Kind)
 		}
@@ -73,7 +77,8 @@ func checkRepetition(
 ) error {
 	domains := listSelectedDomains(request.Selector)
 	nodes := slices.Concat(request.Selector.GetNodes(), listNodesInDomains(routingMap, domains...))
-	if request.Kind != operation.Kind || len(subtract(nodes, operation.Nodes)) > 0 {
+	if request.Kind != operation.Kind || len(subtract(nodes, operation.Nodes)) > 0 ||
+		request.Account != operation.Account || request.Bucket != operation.Bucket {
 		return grpcstatus.Errorf(codes.AlreadyExists, "id %q belongs to a %s of %v, expected a new id",
 			request.Id, operation.Kind, slices.Concat(operation.Nodes, operation.Cells))
 	}
@@ -136,6 +141,7 @@ func (l *leader) describeOperations() *cellindexv1.ListOperationsResponse {
 		if l.isPaused() {
 			operation.Obstacles = []string{"automation is paused"}
 		}
+		operation.Obstacles = append(operation.Obstacles, l.partitioner.blockReasons[operation.Id]...)
 		for _, subject := range slices.Concat(operation.Nodes, operation.Cells) {
 			operation.Obstacles = slices.Concat(
 				operation.Obstacles, l.replacer.blockReasons[subject], l.resizer.blockReasons[subject],

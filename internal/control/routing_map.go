@@ -38,7 +38,7 @@ func listMemberNodes(routingMap *routing.Map, cell *status.CellView) (nodes []st
 }
 
 // recordOwners copies into the routing map the changes of ownership that no move
-// explains, which come from the recovery of a cell.
+// explains, which come from splits, merges and the recovery of a cell.
 func (r *region) recordOwners(ctx context.Context) error {
 	corrected, err := adoptNewerRoutes(r.routingMap, r.cells)
 	if err != nil || corrected == r.routingMap {
@@ -63,21 +63,56 @@ func adoptNewerRoutes(routingMap *routing.Map, cells []*status.CellView) (*routi
 		claims = append(claims, state.ListOwned()...)
 	}
 	for _, claim := range claims {
-		var change routing.Change
-		for route := range routingMap.RoutesIn(claim.Span) {
-			if route.Epoch < claim.Epoch && !route.AnnouncesMoveOf(claim.Cell) {
-				change.SetRoutes = append(
-					change.SetRoutes, routing.Route{Span: route.Span, Cell: claim.Cell, Epoch: claim.Epoch},
-				)
-			}
+		if _, isInMap := routingMap.Cell(claim.Cell); !isInMap {
+			continue
 		}
-		if _, isInMap := routingMap.Cell(claim.Cell); isInMap && !change.IsEmpty() {
-			if routingMap, err = routingMap.Apply(change); err != nil {
-				return nil, err
+		for _, listRoutes := range []func(*routing.Map, ownership.Record) []routing.Route{
+			listNewerRoutes, listChangedPartitions,
+		} {
+			if routes := listRoutes(routingMap, claim); len(routes) > 0 {
+				if routingMap, err = routingMap.Apply(routing.Change{SetRoutes: routes}); err != nil {
+					return nil, err
+				}
 			}
 		}
 	}
 	return routingMap, nil
+}
+
+func listNewerRoutes(routingMap *routing.Map, claim ownership.Record) (routes []routing.Route) {
+	for route := range routingMap.RoutesIn(claim.Span) {
+		if route.Epoch < claim.Epoch && !route.AnnouncesMoveOf(claim.Cell) {
+			routes = append(routes, routing.Route{Span: route.Span, Cell: claim.Cell, Epoch: claim.Epoch})
+		}
+	}
+	return routes
+}
+
+// listChangedPartitions returns the partitions of claim for which routingMap has the same owner and other boundaries.
+func listChangedPartitions(routingMap *routing.Map, claim ownership.Record) (routes []routing.Route) {
+	var splitBuckets []routing.Key
+	for route := range routingMap.RoutesIn(claim.Span) {
+		if route.Span.StartKey != "" {
+			splitBuckets = append(splitBuckets, route.Span.First)
+		}
+		if route.Span.EndKey != "" {
+			splitBuckets = append(splitBuckets, route.Span.Last)
+		}
+	}
+	for _, key := range slices.Compact(splitBuckets) {
+		partition := claim.Span.ClipToBucket(key)
+		first := routingMap.FindPartition(partition.Start())
+		hasOtherOwner := func(route routing.Route) bool {
+			return route.Cell != claim.Cell || route.Epoch != claim.Epoch ||
+				route.MoveDestination != first.MoveDestination
+		}
+		mapped := slices.Collect(routingMap.RoutesIn(partition))
+		if first.Span != partition && !slices.ContainsFunc(mapped, hasOtherOwner) {
+			first.Span = partition
+			routes = append(routes, first)
+		}
+	}
+	return routes
 }
 
 // listReportedStates omits the cells that do not serve.

@@ -45,6 +45,8 @@ type replicatedLog interface {
 // InitialEffects returns the first state of a region's control cell.
 func InitialEffects(routingMap *routing.Map, replicaCount int, garbageGracePeriod time.Duration) (kv.Batch, error) {
 	state := newState(routingMap, replicaCount)
+	// Any other region can have clients that would be refused on a split bucket.
+	state.Automation.SplitsBuckets = new(true)
 	state.GarbageGracePeriod = new(int64(garbageGracePeriod))
 	return encodeInitialState(state, routingMap)
 }

@@ -18,16 +18,19 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		return controlCell{n.control, n}
 	}
 	return dataCell{node: n, id: environment.Cell, Cell: cell.New(cell.Config{
-		ID:              environment.Cell,
-		Store:           environment.Store,
-		ArchiveStore:    environment.ArchiveStore,
-		ExportsEnded:    environment.ExportsEnded,
-		IsDiskFull:      environment.IsDiskFull,
-		IsAnyDiskFull:   environment.IsAnyDiskFull,
-		PeriodicEntries: n.periodicEntries,
-		WallClock:       n.config.WallClock,
-		ReadWallClock:   n.newWallClockReader(environment.Cell),
-		Lead:            func(ctx context.Context, leader *cell.Leader) { n.leadCell(ctx, leader, environment.Store) },
+		ID:                  environment.Cell,
+		Store:               environment.Store,
+		ArchiveStore:        environment.ArchiveStore,
+		ExportsEnded:        environment.ExportsEnded,
+		IsDiskFull:          environment.IsDiskFull,
+		IsAnyDiskFull:       environment.IsAnyDiskFull,
+		PeriodicEntries:     n.periodicEntries,
+		WallClock:           n.config.WallClock,
+		ReadWallClock:       n.newWallClockReader(environment.Cell),
+		ExchangeBucketState: n.moves.SendBucketState,
+		Lead: func(ctx context.Context, leader *cell.Leader) {
+			n.leadCell(ctx, leader, environment.Store)
+		},
 	})}
 }
 

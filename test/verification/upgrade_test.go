@@ -110,6 +110,22 @@ func (u *upgrade) requireValidHistories() {
 	}
 }
 
+// requireSplitBucketRefused makes calls with the previous release, which must get no partial answer.
+func (u *upgrade) requireSplitBucketRefused() {
+	u.RequireCLI("bucket", "create", "acme/split")
+	u.RequireCLI("object", "put", "acme/split/z")
+	split := u.NewCommand(u.t.Context(), "bucket", "split", "acme/split", "--at=m")
+	split.Path = devtest.GetBinary(u.t)
+	output, err := split.CombinedOutput()
+	require.NoError(u.t, err, "%s", output)
+	for _, arguments := range []string{
+		"object list acme/split", "object get acme/split/z", "bucket export acme/split -",
+	} {
+		require.Contains(u.t, u.RunCLI(strings.Fields(arguments)...).Stderr, "split into partitions", arguments)
+	}
+	require.Contains(u.t, u.RequireCLI("bucket", "list", "acme"), "split")
+}
+
 func TestRollingUpgradeFailsNoCall(t *testing.T) {
 	binary := getPreviousBinary(t)
 	for name, halves := range map[string][2]string{
@@ -137,6 +153,7 @@ func TestRollingUpgradeFailsNoCall(t *testing.T) {
 			u.waitForCurrentProtocol()
 			u.requireValidHistories()
 			u.verifyBackup()
+			u.requireSplitBucketRefused()
 			u.load.RequireEqualReplicas()
 		})
 	}

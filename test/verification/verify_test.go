@@ -72,6 +72,12 @@ func TestCellChangesDuringMoves(t *testing.T) {
 	requireNoViolation(t, faultNames, "--duration=0", "--nodes=3", "--cells=3", "--rate=500")
 }
 
+func TestSplitsAndMergesUnderFaults(t *testing.T) {
+	t.Parallel()
+	faultNames := []string{"split", "merge", "move", "kill", "power-loss", "recover-cell"}
+	requireNoViolation(t, faultNames, "--duration=0", "--nodes=3", "--cells=3", "--rate=500")
+}
+
 func TestCheckAcceptsOnlyADeclaredOutage(t *testing.T) {
 	t.Parallel()
 	region := devtest.Start(t, devcluster.Config{})

@@ -39,6 +39,10 @@ const (
 	Operation_ADD_CELLS Operation_Kind = 4
 	// Moves every span out of cells, and deletes them.
 	Operation_REMOVE_CELLS Operation_Kind = 5
+	// Adds a boundary to a bucket, and moves one of its two partitions to another cell.
+	Operation_SPLIT_BUCKET Operation_Kind = 6
+	// Moves the two partitions of a boundary to one cell, and removes the boundary.
+	Operation_MERGE_BUCKET Operation_Kind = 7
 )
 
 // Enum value maps for Operation_Kind.
@@ -50,6 +54,8 @@ var (
 		3: "MAINTENANCE",
 		4: "ADD_CELLS",
 		5: "REMOVE_CELLS",
+		6: "SPLIT_BUCKET",
+		7: "MERGE_BUCKET",
 	}
 	Operation_Kind_value = map[string]int32{
 		"KIND_UNSPECIFIED": 0,
@@ -58,6 +64,8 @@ var (
 		"MAINTENANCE":      3,
 		"ADD_CELLS":        4,
 		"REMOVE_CELLS":     5,
+		"SPLIT_BUCKET":     6,
+		"MERGE_BUCKET":     7,
 	}
 )
 
@@ -225,9 +233,17 @@ type Operation struct {
 	ExposureAfter  *Exposure `protobuf:"bytes,12,opt,name=exposure_after,json=exposureAfter,proto3" json:"exposure_after,omitempty"`
 	// Set if the remaining nodes lacked the CPU for the calls of these nodes when the operation started.
 	HeadroomWarning string `protobuf:"bytes,19,opt,name=headroom_warning,json=headroomWarning,proto3" json:"headroom_warning,omitempty"`
-	// Set for an ADD_CELLS with which the balancer gives this bucket its own cell.
-	Account       string `protobuf:"bytes,13,opt,name=account,proto3" json:"account,omitempty"`
-	Bucket        string `protobuf:"bytes,14,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// Set for a split, a merge, and an ADD_CELLS with which the balancer gives a bucket or partition its own cell.
+	Account string `protobuf:"bytes,13,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string `protobuf:"bytes,14,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// The boundary of a split or merge, or the first object key of that partition.
+	Boundary string `protobuf:"bytes,15,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	// The cell to which a split moves a partition. Empty selects the least used one.
+	Destination string `protobuf:"bytes,16,opt,name=destination,proto3" json:"destination,omitempty"`
+	// Why the balancer has started the operation.
+	Reason string `protobuf:"bytes,17,opt,name=reason,proto3" json:"reason,omitempty"`
+	// Why the operation was canceled, unless an operator did that.
+	Failure       string `protobuf:"bytes,18,opt,name=failure,proto3" json:"failure,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -363,6 +379,34 @@ func (x *Operation) GetAccount() string {
 func (x *Operation) GetBucket() string {
 	if x != nil {
 		return x.Bucket
+	}
+	return ""
+}
+
+func (x *Operation) GetBoundary() string {
+	if x != nil {
+		return x.Boundary
+	}
+	return ""
+}
+
+func (x *Operation) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
+}
+
+func (x *Operation) GetReason() string {
+	if x != nil {
+		return x.Reason
+	}
+	return ""
+}
+
+func (x *Operation) GetFailure() string {
+	if x != nil {
+		return x.Failure
 	}
 	return ""
 }
@@ -511,8 +555,13 @@ type StartOperationRequest struct {
 	Cells []string `protobuf:"bytes,6,rep,name=cells,proto3" json:"cells,omitempty"`
 	// Must equal Refusal.required_confirmed_count of a request that was refused with one.
 	ConfirmedCount uint32 `protobuf:"varint,7,opt,name=confirmed_count,json=confirmedCount,proto3" json:"confirmed_count,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// As in Operation. A split without a boundary divides the largest partition of the bucket in half.
+	Account       string `protobuf:"bytes,8,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket        string `protobuf:"bytes,9,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Boundary      string `protobuf:"bytes,10,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	Destination   string `protobuf:"bytes,11,opt,name=destination,proto3" json:"destination,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartOperationRequest) Reset() {
@@ -592,6 +641,34 @@ func (x *StartOperationRequest) GetConfirmedCount() uint32 {
 		return x.ConfirmedCount
 	}
 	return 0
+}
+
+func (x *StartOperationRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *StartOperationRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *StartOperationRequest) GetBoundary() string {
+	if x != nil {
+		return x.Boundary
+	}
+	return ""
+}
+
+func (x *StartOperationRequest) GetDestination() string {
+	if x != nil {
+		return x.Destination
+	}
+	return ""
 }
 
 type ReleaseNodesRequest struct {
@@ -1096,8 +1173,10 @@ type Automation struct {
 	MaxCellRecordCount    uint64 `protobuf:"varint,4,opt,name=max_cell_record_count,json=maxCellRecordCount,proto3" json:"max_cell_record_count,omitempty"`
 	// In a request: makes the present exposure the expected one, which ends the problem isolation_lost.
 	AcceptExposure bool `protobuf:"varint,5,opt,name=accept_exposure,json=acceptExposure,proto3" json:"accept_exposure,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The balancer splits a bucket that alone exceeds a limit, and merges small, cold partitions.
+	SplitsBuckets *bool `protobuf:"varint,6,opt,name=splits_buckets,json=splitsBuckets,proto3,oneof" json:"splits_buckets,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Automation) Reset() {
@@ -1161,6 +1240,13 @@ func (x *Automation) GetMaxCellRecordCount() uint64 {
 func (x *Automation) GetAcceptExposure() bool {
 	if x != nil {
 		return x.AcceptExposure
+	}
+	return false
+}
+
+func (x *Automation) GetSplitsBuckets() bool {
+	if x != nil && x.SplitsBuckets != nil {
+		return *x.SplitsBuckets
 	}
 	return false
 }
@@ -1668,7 +1754,7 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\fNodeSelector\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x14\n" +
 	"\x05racks\x18\x02 \x03(\tR\x05racks\x12\x14\n" +
-	"\x05zones\x18\x03 \x03(\tR\x05zones\"\xa2\x06\n" +
+	"\x05zones\x18\x03 \x03(\tR\x05zones\"\xb7\a\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.cellindex.v1.Operation.KindR\x04kind\x123\n" +
@@ -1688,7 +1774,11 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x0eexposure_after\x18\f \x01(\v2\x16.cellindex.v1.ExposureR\rexposureAfter\x12)\n" +
 	"\x10headroom_warning\x18\x13 \x01(\tR\x0fheadroomWarning\x12\x18\n" +
 	"\aaccount\x18\r \x01(\tR\aaccount\x12\x16\n" +
-	"\x06bucket\x18\x0e \x01(\tR\x06bucket\"e\n" +
+	"\x06bucket\x18\x0e \x01(\tR\x06bucket\x12\x1a\n" +
+	"\bboundary\x18\x0f \x01(\tR\bboundary\x12 \n" +
+	"\vdestination\x18\x10 \x01(\tR\vdestination\x12\x16\n" +
+	"\x06reason\x18\x11 \x01(\tR\x06reason\x12\x18\n" +
+	"\afailure\x18\x12 \x01(\tR\afailure\"\x89\x01\n" +
 	"\x04Kind\x12\x14\n" +
 	"\x10KIND_UNSPECIFIED\x10\x00\x12\t\n" +
 	"\x05DRAIN\x10\x01\x12\n" +
@@ -1696,7 +1786,9 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x06REMOVE\x10\x02\x12\x0f\n" +
 	"\vMAINTENANCE\x10\x03\x12\r\n" +
 	"\tADD_CELLS\x10\x04\x12\x10\n" +
-	"\fREMOVE_CELLS\x10\x05\"U\n" +
+	"\fREMOVE_CELLS\x10\x05\x12\x10\n" +
+	"\fSPLIT_BUCKET\x10\x06\x12\x10\n" +
+	"\fMERGE_BUCKET\x10\a\"U\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\v\n" +
 	"\aPLANNED\x10\x01\x12\v\n" +
@@ -1713,7 +1805,7 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\vReplicaMove\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\tR\x04cell\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12 \n" +
-	"\vdestination\x18\x03 \x01(\tR\vdestination\"\x88\x02\n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\"\xf8\x02\n" +
 	"\x15StartOperationRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.cellindex.v1.Operation.KindR\x04kind\x12\x17\n" +
@@ -1722,7 +1814,12 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\n" +
 	"cell_count\x18\x05 \x01(\rR\tcellCount\x12\x14\n" +
 	"\x05cells\x18\x06 \x03(\tR\x05cells\x12'\n" +
-	"\x0fconfirmed_count\x18\a \x01(\rR\x0econfirmedCount\"\xbb\x01\n" +
+	"\x0fconfirmed_count\x18\a \x01(\rR\x0econfirmedCount\x12\x18\n" +
+	"\aaccount\x18\b \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\t \x01(\tR\x06bucket\x12\x1a\n" +
+	"\bboundary\x18\n" +
+	" \x01(\tR\bboundary\x12 \n" +
+	"\vdestination\x18\v \x01(\tR\vdestination\"\xbb\x01\n" +
 	"\x13ReleaseNodesRequest\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.v1.Operation.KindR\x04kind\x126\n" +
 	"\bselector\x18\x02 \x01(\v2\x1a.cellindex.v1.NodeSelectorR\bselector\x12\x17\n" +
@@ -1768,15 +1865,17 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\x16PlanMaintenanceRequest\"p\n" +
 	"\x0fMaintenancePlan\x120\n" +
 	"\x05waves\x18\x01 \x03(\v2\x1a.cellindex.v1.NodeSelectorR\x05waves\x12+\n" +
-	"\x11headroom_warnings\x18\x02 \x03(\tR\x10headroomWarnings\"\x88\x02\n" +
+	"\x11headroom_warnings\x18\x02 \x03(\tR\x10headroomWarnings\"\xc7\x02\n" +
 	"\n" +
 	"Automation\x12\x1b\n" +
 	"\x06paused\x18\x01 \x01(\bH\x00R\x06paused\x88\x01\x01\x12<\n" +
 	"\frepair_delay\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\vrepairDelay\x128\n" +
 	"\x19max_cell_calls_per_second\x18\x03 \x01(\x04R\x15maxCellCallsPerSecond\x121\n" +
 	"\x15max_cell_record_count\x18\x04 \x01(\x04R\x12maxCellRecordCount\x12'\n" +
-	"\x0faccept_exposure\x18\x05 \x01(\bR\x0eacceptExposureB\t\n" +
-	"\a_paused\"g\n" +
+	"\x0faccept_exposure\x18\x05 \x01(\bR\x0eacceptExposure\x12*\n" +
+	"\x0esplits_buckets\x18\x06 \x01(\bH\x01R\rsplitsBuckets\x88\x01\x01B\t\n" +
+	"\a_pausedB\x11\n" +
+	"\x0f_splits_buckets\"g\n" +
 	"\tRateLimit\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12(\n" +

@@ -1246,8 +1246,10 @@ type BucketRestorePlan struct {
 	Applied              bool                   `protobuf:"varint,3,opt,name=applied,proto3" json:"applied,omitempty"`
 	// The versions that differ from the earlier state, and that Object Lock keeps as they are.
 	LockedVersionCount int64 `protobuf:"varint,4,opt,name=locked_version_count,json=lockedVersionCount,proto3" json:"locked_version_count,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// Only between nodes: the start of the next partition, if the plan is that of one partition.
+	NextPartitionKey string `protobuf:"bytes,5,opt,name=next_partition_key,json=nextPartitionKey,proto3" json:"next_partition_key,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *BucketRestorePlan) Reset() {
@@ -1306,6 +1308,13 @@ func (x *BucketRestorePlan) GetLockedVersionCount() int64 {
 		return x.LockedVersionCount
 	}
 	return 0
+}
+
+func (x *BucketRestorePlan) GetNextPartitionKey() string {
+	if x != nil {
+		return x.NextPartitionKey
+	}
+	return ""
 }
 
 var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
@@ -1414,12 +1423,13 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x06 \x01(\x03R\trestoreId\x12>\n" +
 	"\x1baccept_unverified_locations\x18\a \x01(\bR\x19acceptUnverifiedLocations\x124\n" +
-	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\"\xc9\x01\n" +
+	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\"\xf7\x01\n" +
 	"\x11BucketRestorePlan\x124\n" +
 	"\x16restored_version_count\x18\x01 \x01(\x03R\x14restoredVersionCount\x122\n" +
 	"\x15removed_version_count\x18\x02 \x01(\x03R\x13removedVersionCount\x12\x18\n" +
 	"\aapplied\x18\x03 \x01(\bR\aapplied\x120\n" +
-	"\x14locked_version_count\x18\x04 \x01(\x03R\x12lockedVersionCount2\xd1\x03\n" +
+	"\x14locked_version_count\x18\x04 \x01(\x03R\x12lockedVersionCount\x12,\n" +
+	"\x12next_partition_key\x18\x05 \x01(\tR\x10nextPartitionKey2\xd1\x03\n" +
 	"\rBackupService\x12S\n" +
 	"\x0fGetBackupStatus\x12$.cellindex.v1.GetBackupStatusRequest\x1a\x1a.cellindex.v1.BackupStatus\x12^\n" +
 	"\x0fUpdateRetention\x12$.cellindex.v1.UpdateRetentionRequest\x1a%.cellindex.v1.UpdateRetentionResponse\x12O\n" +

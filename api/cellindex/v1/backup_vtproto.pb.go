@@ -400,6 +400,7 @@ func (m *BucketRestorePlan) CloneVT() *BucketRestorePlan {
 	r.RemovedVersionCount = m.RemovedVersionCount
 	r.Applied = m.Applied
 	r.LockedVersionCount = m.LockedVersionCount
+	r.NextPartitionKey = m.NextPartitionKey
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -981,6 +982,9 @@ func (this *BucketRestorePlan) EqualVT(that *BucketRestorePlan) bool {
 		return false
 	}
 	if this.LockedVersionCount != that.LockedVersionCount {
+		return false
+	}
+	if this.NextPartitionKey != that.NextPartitionKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2228,6 +2232,13 @@ func (m *BucketRestorePlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.NextPartitionKey) > 0 {
+		i -= len(m.NextPartitionKey)
+		copy(dAtA[i:], m.NextPartitionKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.NextPartitionKey)))
+		i--
+		dAtA[i] = 0x2a
+	}
 	if m.LockedVersionCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LockedVersionCount))
 		i--
@@ -2724,6 +2735,10 @@ func (m *BucketRestorePlan) SizeVT() (n int) {
 	}
 	if m.LockedVersionCount != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.LockedVersionCount))
+	}
+	l = len(m.NextPartitionKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5864,6 +5879,38 @@ func (m *BucketRestorePlan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field NextPartitionKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.NextPartitionKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

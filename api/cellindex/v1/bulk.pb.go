@@ -232,10 +232,12 @@ func (x *ObjectVersion) GetLineNumber() int64 {
 }
 
 type ExportBucketRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Bucket        string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Cell          uint32                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Cell    uint32                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	// The start of the partition to export. A split bucket requires it.
+	PartitionKey  *string `protobuf:"bytes,4,opt,name=partition_key,json=partitionKey,proto3,oneof" json:"partition_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -291,6 +293,13 @@ func (x *ExportBucketRequest) GetCell() uint32 {
 	return 0
 }
 
+func (x *ExportBucketRequest) GetPartitionKey() string {
+	if x != nil && x.PartitionKey != nil {
+		return *x.PartitionKey
+	}
+	return ""
+}
+
 type ExportBucketResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []*ObjectVersion       `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
@@ -299,6 +308,8 @@ type ExportBucketResponse struct {
 	Versioning        Bucket_Versioning `protobuf:"varint,3,opt,name=versioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"versioning,omitempty"`
 	// Set in the first response.
 	Configuration *BucketConfiguration `protobuf:"bytes,4,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// Set in the first response of a partition, which the counts then describe.
+	Partition     *KeyRange `protobuf:"bytes,5,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -357,6 +368,13 @@ func (x *ExportBucketResponse) GetVersioning() Bucket_Versioning {
 func (x *ExportBucketResponse) GetConfiguration() *BucketConfiguration {
 	if x != nil {
 		return x.Configuration
+	}
+	return nil
+}
+
+func (x *ExportBucketResponse) GetPartition() *KeyRange {
+	if x != nil {
+		return x.Partition
 	}
 	return nil
 }
@@ -861,18 +879,21 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
 	"_is_latestB\x17\n" +
-	"\x15_bucket_version_count\"[\n" +
+	"\x15_bucket_version_count\"\x97\x01\n" +
 	"\x13ExportBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
-	"\x04cell\x18\x03 \x01(\rR\x04cell\"\x89\x02\n" +
+	"\x04cell\x18\x03 \x01(\rR\x04cell\x12(\n" +
+	"\rpartition_key\x18\x04 \x01(\tH\x00R\fpartitionKey\x88\x01\x01B\x10\n" +
+	"\x0e_partition_key\"\xbf\x02\n" +
 	"\x14ExportBucketResponse\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.cellindex.v1.ObjectVersionR\bversions\x12.\n" +
 	"\x13total_version_count\x18\x02 \x01(\x03R\x11totalVersionCount\x12?\n" +
 	"\n" +
 	"versioning\x18\x03 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
 	"versioning\x12G\n" +
-	"\rconfiguration\x18\x04 \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\"\xbc\x03\n" +
+	"\rconfiguration\x18\x04 \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\x124\n" +
+	"\tpartition\x18\x05 \x01(\v2\x16.cellindex.v1.KeyRangeR\tpartition\"\xbc\x03\n" +
 	"\rImportSegment\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1b\n" +
@@ -947,7 +968,8 @@ var file_api_cellindex_v1_bulk_proto_goTypes = []any{
 	(*ExtendedAttributes)(nil),   // 13: cellindex.v1.ExtendedAttributes
 	(Bucket_Versioning)(0),       // 14: cellindex.v1.Bucket.Versioning
 	(*BucketConfiguration)(nil),  // 15: cellindex.v1.BucketConfiguration
-	(*Error)(nil),                // 16: cellindex.v1.Error
+	(*KeyRange)(nil),             // 16: cellindex.v1.KeyRange
+	(*Error)(nil),                // 17: cellindex.v1.Error
 }
 var file_api_cellindex_v1_bulk_proto_depIdxs = []int32{
 	10, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
@@ -960,23 +982,24 @@ var file_api_cellindex_v1_bulk_proto_depIdxs = []int32{
 	0,  // 7: cellindex.v1.ExportBucketResponse.versions:type_name -> cellindex.v1.ObjectVersion
 	14, // 8: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
 	15, // 9: cellindex.v1.ExportBucketResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
-	14, // 10: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	0,  // 11: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
-	4,  // 12: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
-	15, // 13: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
-	6,  // 14: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
-	16, // 15: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
-	1,  // 16: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
-	3,  // 17: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
-	7,  // 18: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
-	2,  // 19: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
-	5,  // 20: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
-	8,  // 21: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
-	19, // [19:22] is the sub-list for method output_type
-	16, // [16:19] is the sub-list for method input_type
-	16, // [16:16] is the sub-list for extension type_name
-	16, // [16:16] is the sub-list for extension extendee
-	0,  // [0:16] is the sub-list for field type_name
+	16, // 10: cellindex.v1.ExportBucketResponse.partition:type_name -> cellindex.v1.KeyRange
+	14, // 11: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	0,  // 12: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
+	4,  // 13: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
+	15, // 14: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
+	6,  // 15: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
+	17, // 16: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
+	1,  // 17: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
+	3,  // 18: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
+	7,  // 19: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
+	2,  // 20: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
+	5,  // 21: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
+	8,  // 22: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
+	20, // [20:23] is the sub-list for method output_type
+	17, // [17:20] is the sub-list for method input_type
+	17, // [17:17] is the sub-list for extension type_name
+	17, // [17:17] is the sub-list for extension extendee
+	0,  // [0:17] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bulk_proto_init() }
@@ -988,6 +1011,7 @@ func file_api_cellindex_v1_bulk_proto_init() {
 	file_api_cellindex_v1_error_proto_init()
 	file_api_cellindex_v1_object_proto_init()
 	file_api_cellindex_v1_bulk_proto_msgTypes[0].OneofWrappers = []any{}
+	file_api_cellindex_v1_bulk_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_cellindex_v1_bulk_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

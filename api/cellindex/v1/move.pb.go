@@ -90,8 +90,10 @@ type MoveBucketRequest struct {
 	Destination string `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
 	// Limits the copy. 0 means no limit.
 	BytesPerSecond int64 `protobuf:"varint,4,opt,name=bytes_per_second,json=bytesPerSecond,proto3" json:"bytes_per_second,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Selects the partition with this object key. A split bucket requires it.
+	Key           *string `protobuf:"bytes,5,opt,name=key,proto3,oneof" json:"key,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *MoveBucketRequest) Reset() {
@@ -150,6 +152,13 @@ func (x *MoveBucketRequest) GetBytesPerSecond() int64 {
 		return x.BytesPerSecond
 	}
 	return 0
+}
+
+func (x *MoveBucketRequest) GetKey() string {
+	if x != nil && x.Key != nil {
+		return *x.Key
+	}
+	return ""
 }
 
 type GetMoveRequest struct {
@@ -325,7 +334,7 @@ type Move struct {
 	Id    string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
 	State Move_State             `protobuf:"varint,2,opt,name=state,proto3,enum=cellindex.v1.Move_State" json:"state,omitempty"`
 	Span  *Span                  `protobuf:"bytes,3,opt,name=span,proto3" json:"span,omitempty"`
-	// Empty unless the span is one bucket.
+	// Empty unless the span is one bucket or partition.
 	Account     string `protobuf:"bytes,4,opt,name=account,proto3" json:"account,omitempty"`
 	Bucket      string `protobuf:"bytes,5,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Source      string `protobuf:"bytes,6,opt,name=source,proto3" json:"source,omitempty"`
@@ -503,12 +512,14 @@ var File_api_cellindex_v1_move_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_move_proto_rawDesc = "" +
 	"\n" +
-	"\x1bapi/cellindex/v1/move.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x91\x01\n" +
+	"\x1bapi/cellindex/v1/move.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xb0\x01\n" +
 	"\x11MoveBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12 \n" +
 	"\vdestination\x18\x03 \x01(\tR\vdestination\x12(\n" +
-	"\x10bytes_per_second\x18\x04 \x01(\x03R\x0ebytesPerSecond\" \n" +
+	"\x10bytes_per_second\x18\x04 \x01(\x03R\x0ebytesPerSecond\x12\x15\n" +
+	"\x03key\x18\x05 \x01(\tH\x00R\x03key\x88\x01\x01B\x06\n" +
+	"\x04_key\" \n" +
 	"\x0eGetMoveRequest\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\"\x12\n" +
 	"\x10ListMovesRequest\"=\n" +
@@ -606,6 +617,7 @@ func file_api_cellindex_v1_move_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_routing_proto_init()
+	file_api_cellindex_v1_move_proto_msgTypes[0].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{

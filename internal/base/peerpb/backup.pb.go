@@ -659,8 +659,14 @@ type RestoreBucketInCellRequest struct {
 	RestoreId                 int64                  `protobuf:"varint,6,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
 	AcceptUnverifiedLocations bool                   `protobuf:"varint,7,opt,name=accept_unverified_locations,json=acceptUnverifiedLocations,proto3" json:"accept_unverified_locations,omitempty"`
 	AcceptFreedLocations      bool                   `protobuf:"varint,8,opt,name=accept_freed_locations,json=acceptFreedLocations,proto3" json:"accept_freed_locations,omitempty"`
-	unknownFields             protoimpl.UnknownFields
-	sizeCache                 protoimpl.SizeCache
+	// The remaining fields are for a split bucket. This one selects the partition.
+	PartitionKey string `protobuf:"bytes,9,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
+	// A result of AllocateRestoreID from after a dry run of every partition. Without it, the first partition only plans.
+	CheckTime int64 `protobuf:"varint,10,opt,name=check_time,json=checkTime,proto3" json:"check_time,omitempty"`
+	// The sum of all partitions' results, with which the first partition ends the restore.
+	FinalResult   *v1.BucketRestorePlan `protobuf:"bytes,11,opt,name=final_result,json=finalResult,proto3" json:"final_result,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RestoreBucketInCellRequest) Reset() {
@@ -747,6 +753,27 @@ func (x *RestoreBucketInCellRequest) GetAcceptFreedLocations() bool {
 		return x.AcceptFreedLocations
 	}
 	return false
+}
+
+func (x *RestoreBucketInCellRequest) GetPartitionKey() string {
+	if x != nil {
+		return x.PartitionKey
+	}
+	return ""
+}
+
+func (x *RestoreBucketInCellRequest) GetCheckTime() int64 {
+	if x != nil {
+		return x.CheckTime
+	}
+	return 0
+}
+
+func (x *RestoreBucketInCellRequest) GetFinalResult() *v1.BucketRestorePlan {
+	if x != nil {
+		return x.FinalResult
+	}
+	return nil
 }
 
 // BackupSnapshot is the stored list of the files of a storage.Checkpoint.
@@ -1101,7 +1128,7 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\vincarnation\x18\x06 \x01(\x04R\vincarnation\"\x81\x01\n" +
 	"\x14StageRestoreResponse\x12\x14\n" +
 	"\x05state\x18\x01 \x01(\fR\x05state\x12S\n" +
-	"\x13unfinished_restores\x18\x02 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\"\xd1\x02\n" +
+	"\x13unfinished_restores\x18\x02 \x03(\v2\".cellindex.v1.RestoreBucketRequestR\x12unfinishedRestores\"\xd9\x03\n" +
 	"\x1aRestoreBucketInCellRequest\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x17\n" +
 	"\acell_id\x18\x02 \x01(\rR\x06cellId\x12\x1f\n" +
@@ -1112,7 +1139,12 @@ const file_internal_base_peerpb_backup_proto_rawDesc = "" +
 	"\n" +
 	"restore_id\x18\x06 \x01(\x03R\trestoreId\x12>\n" +
 	"\x1baccept_unverified_locations\x18\a \x01(\bR\x19acceptUnverifiedLocations\x124\n" +
-	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\"\xd9\x01\n" +
+	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\x12#\n" +
+	"\rpartition_key\x18\t \x01(\tR\fpartitionKey\x12\x1d\n" +
+	"\n" +
+	"check_time\x18\n" +
+	" \x01(\x03R\tcheckTime\x12B\n" +
+	"\ffinal_result\x18\v \x01(\v2\x1f.cellindex.v1.BucketRestorePlanR\vfinalResult\"\xd9\x01\n" +
 	"\x0eBackupSnapshot\x12<\n" +
 	"\x05files\x18\x01 \x03(\v2&.cellindex.peer.v1.BackupSnapshot.FileR\x05files\x12)\n" +
 	"\x10protocol_version\x18\x02 \x01(\rR\x0fprotocolVersion\x1a^\n" +
@@ -1171,9 +1203,9 @@ var file_internal_base_peerpb_backup_proto_goTypes = []any{
 	(*v1.RetentionSettings)(nil),         // 18: cellindex.v1.RetentionSettings
 	(*v1.RestoreBucketRequest)(nil),      // 19: cellindex.v1.RestoreBucketRequest
 	(*timestamppb.Timestamp)(nil),        // 20: google.protobuf.Timestamp
-	(*GrantReleaseLimitsRequest)(nil),    // 21: cellindex.peer.v1.GrantReleaseLimitsRequest
-	(*GrantReleaseLimitsResponse)(nil),   // 22: cellindex.peer.v1.GrantReleaseLimitsResponse
-	(*v1.BucketRestorePlan)(nil),         // 23: cellindex.v1.BucketRestorePlan
+	(*v1.BucketRestorePlan)(nil),         // 21: cellindex.v1.BucketRestorePlan
+	(*GrantReleaseLimitsRequest)(nil),    // 22: cellindex.peer.v1.GrantReleaseLimitsRequest
+	(*GrantReleaseLimitsResponse)(nil),   // 23: cellindex.peer.v1.GrantReleaseLimitsResponse
 	(*v1.AllocateRestoreIDResponse)(nil), // 24: cellindex.v1.AllocateRestoreIDResponse
 }
 var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
@@ -1185,28 +1217,29 @@ var file_internal_base_peerpb_backup_proto_depIdxs = []int32{
 	16, // 5: cellindex.peer.v1.PendingRestoreHolds.request_by_name:type_name -> cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry
 	19, // 6: cellindex.peer.v1.StageRestoreResponse.unfinished_restores:type_name -> cellindex.v1.RestoreBucketRequest
 	20, // 7: cellindex.peer.v1.RestoreBucketInCellRequest.time:type_name -> google.protobuf.Timestamp
-	17, // 8: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
-	15, // 9: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
-	19, // 10: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
-	0,  // 11: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
-	21, // 12: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:input_type -> cellindex.peer.v1.GrantReleaseLimitsRequest
-	2,  // 13: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
-	4,  // 14: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
-	8,  // 15: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
-	10, // 16: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	10, // 17: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
-	1,  // 18: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
-	22, // 19: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:output_type -> cellindex.peer.v1.GrantReleaseLimitsResponse
-	3,  // 20: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
-	5,  // 21: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
-	9,  // 22: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
-	23, // 23: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	24, // 24: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	18, // [18:25] is the sub-list for method output_type
-	11, // [11:18] is the sub-list for method input_type
-	11, // [11:11] is the sub-list for extension type_name
-	11, // [11:11] is the sub-list for extension extendee
-	0,  // [0:11] is the sub-list for field type_name
+	21, // 8: cellindex.peer.v1.RestoreBucketInCellRequest.final_result:type_name -> cellindex.v1.BucketRestorePlan
+	17, // 9: cellindex.peer.v1.BackupSnapshot.files:type_name -> cellindex.peer.v1.BackupSnapshot.File
+	15, // 10: cellindex.peer.v1.BackupWriters.Writer.directory_id_by_replica:type_name -> cellindex.peer.v1.BackupWriters.Writer.DirectoryIdByReplicaEntry
+	19, // 11: cellindex.peer.v1.PendingRestoreHolds.RequestByNameEntry.value:type_name -> cellindex.v1.RestoreBucketRequest
+	0,  // 12: cellindex.peer.v1.CellBackupService.SetRetention:input_type -> cellindex.peer.v1.SetRetentionRequest
+	22, // 13: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:input_type -> cellindex.peer.v1.GrantReleaseLimitsRequest
+	2,  // 14: cellindex.peer.v1.CellBackupService.DescribeMember:input_type -> cellindex.peer.v1.CellLog
+	4,  // 15: cellindex.peer.v1.CellBackupService.ShipSegment:input_type -> cellindex.peer.v1.ShipSegmentRequest
+	8,  // 16: cellindex.peer.v1.CellBackupService.StageRestore:input_type -> cellindex.peer.v1.RestorePoint
+	10, // 17: cellindex.peer.v1.CellBackupService.RestoreBucket:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	10, // 18: cellindex.peer.v1.CellBackupService.AllocateRestoreID:input_type -> cellindex.peer.v1.RestoreBucketInCellRequest
+	1,  // 19: cellindex.peer.v1.CellBackupService.SetRetention:output_type -> cellindex.peer.v1.SetRetentionResponse
+	23, // 20: cellindex.peer.v1.CellBackupService.GrantReleaseLimits:output_type -> cellindex.peer.v1.GrantReleaseLimitsResponse
+	3,  // 21: cellindex.peer.v1.CellBackupService.DescribeMember:output_type -> cellindex.peer.v1.MemberDescription
+	5,  // 22: cellindex.peer.v1.CellBackupService.ShipSegment:output_type -> cellindex.peer.v1.ShipSegmentResponse
+	9,  // 23: cellindex.peer.v1.CellBackupService.StageRestore:output_type -> cellindex.peer.v1.StageRestoreResponse
+	21, // 24: cellindex.peer.v1.CellBackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	24, // 25: cellindex.peer.v1.CellBackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	19, // [19:26] is the sub-list for method output_type
+	12, // [12:19] is the sub-list for method input_type
+	12, // [12:12] is the sub-list for extension type_name
+	12, // [12:12] is the sub-list for extension extendee
+	0,  // [0:12] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_backup_proto_init() }

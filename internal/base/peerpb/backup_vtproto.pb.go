@@ -310,10 +310,19 @@ func (m *RestoreBucketInCellRequest) CloneVT() *RestoreBucketInCellRequest {
 	r.RestoreId = m.RestoreId
 	r.AcceptUnverifiedLocations = m.AcceptUnverifiedLocations
 	r.AcceptFreedLocations = m.AcceptFreedLocations
+	r.PartitionKey = m.PartitionKey
+	r.CheckTime = m.CheckTime
 	if rhs := m.RoutingKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
 		r.RoutingKey = tmpBytes
+	}
+	if rhs := m.FinalResult; rhs != nil {
+		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.BucketRestorePlan }); ok {
+			r.FinalResult = vtpb.CloneVT()
+		} else {
+			r.FinalResult = proto.Clone(rhs).(*v1.BucketRestorePlan)
+		}
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -810,6 +819,21 @@ func (this *RestoreBucketInCellRequest) EqualVT(that *RestoreBucketInCellRequest
 		return false
 	}
 	if this.AcceptFreedLocations != that.AcceptFreedLocations {
+		return false
+	}
+	if this.PartitionKey != that.PartitionKey {
+		return false
+	}
+	if this.CheckTime != that.CheckTime {
+		return false
+	}
+	if equal, ok := interface{}(this.FinalResult).(interface {
+		EqualVT(*v1.BucketRestorePlan) bool
+	}); ok {
+		if !equal.EqualVT(that.FinalResult) {
+			return false
+		}
+	} else if !proto.Equal(this.FinalResult, that.FinalResult) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1653,6 +1677,40 @@ func (m *RestoreBucketInCellRequest) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.FinalResult != nil {
+		if vtmsg, ok := interface{}(m.FinalResult).(interface {
+			MarshalToSizedBufferVT([]byte) (int, error)
+		}); ok {
+			size, err := vtmsg.MarshalToSizedBufferVT(dAtA[:i])
+			if err != nil {
+				return 0, err
+			}
+			i -= size
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		} else {
+			encoded, err := proto.Marshal(m.FinalResult)
+			if err != nil {
+				return 0, err
+			}
+			i -= len(encoded)
+			copy(dAtA[i:], encoded)
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(encoded)))
+		}
+		i--
+		dAtA[i] = 0x5a
+	}
+	if m.CheckTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.CheckTime))
+		i--
+		dAtA[i] = 0x50
+	}
+	if len(m.PartitionKey) > 0 {
+		i -= len(m.PartitionKey)
+		copy(dAtA[i:], m.PartitionKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PartitionKey)))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.AcceptFreedLocations {
 		i--
 		if m.AcceptFreedLocations {
@@ -2219,6 +2277,23 @@ func (m *RestoreBucketInCellRequest) SizeVT() (n int) {
 	}
 	if m.AcceptFreedLocations {
 		n += 2
+	}
+	l = len(m.PartitionKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.CheckTime != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.CheckTime))
+	}
+	if m.FinalResult != nil {
+		if size, ok := interface{}(m.FinalResult).(interface {
+			SizeVT() int
+		}); ok {
+			l = size.SizeVT()
+		} else {
+			l = proto.Size(m.FinalResult)
+		}
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -4330,6 +4405,101 @@ func (m *RestoreBucketInCellRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AcceptFreedLocations = bool(v != 0)
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PartitionKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PartitionKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field CheckTime", wireType)
+			}
+			m.CheckTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.CheckTime |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 11:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinalResult", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.FinalResult == nil {
+				m.FinalResult = &v1.BucketRestorePlan{}
+			}
+			if unmarshal, ok := interface{}(m.FinalResult).(interface {
+				UnmarshalVT([]byte) error
+			}); ok {
+				if err := unmarshal.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				if err := proto.Unmarshal(dAtA[iNdEx:postIndex], m.FinalResult); err != nil {
+					return err
+				}
+			}
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -1417,7 +1417,9 @@ type CellContents struct {
 	// Buckets, also deleted ones, whose rows are not yet all ordered by object key.
 	UnmigratedBucketCount int64 `protobuf:"varint,31,opt,name=unmigrated_bucket_count,json=unmigratedBucketCount,proto3" json:"unmigrated_bucket_count,omitempty"`
 	// The spans that the cell owned at the time of the scan.
-	Routes        []*v1.Route `protobuf:"bytes,30,rep,name=routes,proto3" json:"routes,omitempty"`
+	Routes []*v1.Route `protobuf:"bytes,30,rep,name=routes,proto3" json:"routes,omitempty"`
+	// Every owned partition of a split bucket, also of a deleted one.
+	Partitions    []*BucketSize `protobuf:"bytes,32,rep,name=partitions,proto3" json:"partitions,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1515,13 +1517,22 @@ func (x *CellContents) GetRoutes() []*v1.Route {
 	return nil
 }
 
+func (x *CellContents) GetPartitions() []*BucketSize {
+	if x != nil {
+		return x.Partitions
+	}
+	return nil
+}
+
 type BucketSize struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	RoutingKey    []byte                 `protobuf:"bytes,1,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
-	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
-	ObjectCount   int64                  `protobuf:"varint,4,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
-	RecordCount   int64                  `protobuf:"varint,5,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	RoutingKey  []byte                 `protobuf:"bytes,1,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
+	Account     string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Name        string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	ObjectCount int64                  `protobuf:"varint,4,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	RecordCount int64                  `protobuf:"varint,5,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
+	// The first object key of the partition that the counts describe.
+	StartKey      string `protobuf:"bytes,6,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1589,6 +1600,13 @@ func (x *BucketSize) GetRecordCount() int64 {
 		return x.RecordCount
 	}
 	return 0
+}
+
+func (x *BucketSize) GetStartKey() string {
+	if x != nil {
+		return x.StartKey
+	}
+	return ""
 }
 
 var File_internal_base_peerpb_cell_proto protoreflect.FileDescriptor
@@ -1723,7 +1741,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
-	"read_cores\x18\x04 \x01(\x01R\treadCores\"\xa9\x03\n" +
+	"read_cores\x18\x04 \x01(\x01R\treadCores\"\xe8\x03\n" +
 	"\fCellContents\x12!\n" +
 	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x03R\vobjectCount\x12!\n" +
@@ -1733,7 +1751,10 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\rgarbage_bytes\x18\x06 \x01(\x03R\fgarbageBytes\x12,\n" +
 	"\x12oldest_garbage_age\x18\a \x01(\x03R\x10oldestGarbageAge\x126\n" +
 	"\x17unmigrated_bucket_count\x18\x1f \x01(\x03R\x15unmigratedBucketCount\x12+\n" +
-	"\x06routes\x18\x1e \x03(\v2\x13.cellindex.v1.RouteR\x06routes\"\xa1\x01\n" +
+	"\x06routes\x18\x1e \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x12=\n" +
+	"\n" +
+	"partitions\x18  \x03(\v2\x1d.cellindex.peer.v1.BucketSizeR\n" +
+	"partitions\"\xbe\x01\n" +
 	"\n" +
 	"BucketSize\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +
@@ -1741,7 +1762,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
 	"\fobject_count\x18\x04 \x01(\x03R\vobjectCount\x12!\n" +
-	"\frecord_count\x18\x05 \x01(\x03R\vrecordCountB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
+	"\frecord_count\x18\x05 \x01(\x03R\vrecordCount\x12\x1b\n" +
+	"\tstart_key\x18\x06 \x01(\tR\bstartKeyB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
 	file_internal_base_peerpb_cell_proto_rawDescOnce sync.Once
@@ -1817,11 +1839,12 @@ var file_internal_base_peerpb_cell_proto_depIdxs = []int32{
 	18, // 29: cellindex.peer.v1.BucketLoad.bucket:type_name -> cellindex.peer.v1.BucketSize
 	18, // 30: cellindex.peer.v1.CellContents.largest_buckets:type_name -> cellindex.peer.v1.BucketSize
 	21, // 31: cellindex.peer.v1.CellContents.routes:type_name -> cellindex.v1.Route
-	32, // [32:32] is the sub-list for method output_type
-	32, // [32:32] is the sub-list for method input_type
-	32, // [32:32] is the sub-list for extension type_name
-	32, // [32:32] is the sub-list for extension extendee
-	0,  // [0:32] is the sub-list for field type_name
+	18, // 32: cellindex.peer.v1.CellContents.partitions:type_name -> cellindex.peer.v1.BucketSize
+	33, // [33:33] is the sub-list for method output_type
+	33, // [33:33] is the sub-list for method input_type
+	33, // [33:33] is the sub-list for extension type_name
+	33, // [33:33] is the sub-list for extension extendee
+	0,  // [0:33] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_cell_proto_init() }

@@ -145,6 +145,8 @@ type ControlState struct {
 	Retention *v1.RetentionSettings `protobuf:"bytes,40,opt,name=retention,proto3" json:"retention,omitempty"`
 	// The nodes whose latest report had control_only. Absent until a leader has recorded them.
 	ControlOnlyNodes *NodeSet `protobuf:"bytes,50,opt,name=control_only_nodes,json=controlOnlyNodes,proto3" json:"control_only_nodes,omitempty"`
+	// What alone exceeds the limits of a cell, and is not being split. Sorted.
+	OversizedBuckets []*OversizedBucket `protobuf:"bytes,60,rep,name=oversized_buckets,json=oversizedBuckets,proto3" json:"oversized_buckets,omitempty"`
 	unknownFields    protoimpl.UnknownFields
 	sizeCache        protoimpl.SizeCache
 }
@@ -305,6 +307,74 @@ func (x *ControlState) GetControlOnlyNodes() *NodeSet {
 	return nil
 }
 
+func (x *ControlState) GetOversizedBuckets() []*OversizedBucket {
+	if x != nil {
+		return x.OversizedBuckets
+	}
+	return nil
+}
+
+type OversizedBucket struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	// The exceeded limit, and why no split runs.
+	Explanation   string `protobuf:"bytes,3,opt,name=explanation,proto3" json:"explanation,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OversizedBucket) Reset() {
+	*x = OversizedBucket{}
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OversizedBucket) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OversizedBucket) ProtoMessage() {}
+
+func (x *OversizedBucket) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OversizedBucket.ProtoReflect.Descriptor instead.
+func (*OversizedBucket) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *OversizedBucket) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *OversizedBucket) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *OversizedBucket) GetExplanation() string {
+	if x != nil {
+		return x.Explanation
+	}
+	return ""
+}
+
 type NodeSet struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Sorted.
@@ -315,7 +385,7 @@ type NodeSet struct {
 
 func (x *NodeSet) Reset() {
 	*x = NodeSet{}
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -327,7 +397,7 @@ func (x *NodeSet) String() string {
 func (*NodeSet) ProtoMessage() {}
 
 func (x *NodeSet) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[3]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -340,7 +410,7 @@ func (x *NodeSet) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use NodeSet.ProtoReflect.Descriptor instead.
 func (*NodeSet) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{3}
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *NodeSet) GetNames() []string {
@@ -361,7 +431,7 @@ type Withdrawal struct {
 
 func (x *Withdrawal) Reset() {
 	*x = Withdrawal{}
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -373,7 +443,7 @@ func (x *Withdrawal) String() string {
 func (*Withdrawal) ProtoMessage() {}
 
 func (x *Withdrawal) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[4]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -386,7 +456,7 @@ func (x *Withdrawal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Withdrawal.ProtoReflect.Descriptor instead.
 func (*Withdrawal) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{4}
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Withdrawal) GetTime() int64 {
@@ -422,7 +492,7 @@ type AnonymousClaim struct {
 
 func (x *AnonymousClaim) Reset() {
 	*x = AnonymousClaim{}
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +504,7 @@ func (x *AnonymousClaim) String() string {
 func (*AnonymousClaim) ProtoMessage() {}
 
 func (x *AnonymousClaim) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_control_proto_msgTypes[5]
+	mi := &file_internal_base_peerpb_control_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +517,7 @@ func (x *AnonymousClaim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AnonymousClaim.ProtoReflect.Descriptor instead.
 func (*AnonymousClaim) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{5}
+	return file_internal_base_peerpb_control_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AnonymousClaim) GetTime() int64 {
@@ -472,7 +542,7 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\x13RegisterNodeRequest\x12-\n" +
 	"\x04node\x18\x01 \x01(\v2\x19.cellindex.v1.RoutingNodeR\x04node\x12\x15\n" +
 	"\x06is_new\x18\x02 \x01(\bR\x05isNew\"\x16\n" +
-	"\x14RegisterNodeResponse\"\xbd\a\n" +
+	"\x14RegisterNodeResponse\"\x8e\b\n" +
 	"\fControlState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rreplica_count\x18\x02 \x01(\rR\freplicaCount\x128\n" +
@@ -498,8 +568,13 @@ const file_internal_base_peerpb_control_proto_rawDesc = "" +
 	"\vrate_limits\x18\x1e \x03(\v2\x17.cellindex.v1.RateLimitR\n" +
 	"rateLimits\x12=\n" +
 	"\tretention\x18( \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x12H\n" +
-	"\x12control_only_nodes\x182 \x01(\v2\x1a.cellindex.peer.v1.NodeSetR\x10controlOnlyNodesB\x17\n" +
-	"\x15_garbage_grace_period\"\x1f\n" +
+	"\x12control_only_nodes\x182 \x01(\v2\x1a.cellindex.peer.v1.NodeSetR\x10controlOnlyNodes\x12O\n" +
+	"\x11oversized_buckets\x18< \x03(\v2\".cellindex.peer.v1.OversizedBucketR\x10oversizedBucketsB\x17\n" +
+	"\x15_garbage_grace_period\"e\n" +
+	"\x0fOversizedBucket\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12 \n" +
+	"\vexplanation\x18\x03 \x01(\tR\vexplanation\"\x1f\n" +
 	"\aNodeSet\x12\x14\n" +
 	"\x05names\x18\x01 \x03(\tR\x05names\"L\n" +
 	"\n" +
@@ -527,48 +602,50 @@ func file_internal_base_peerpb_control_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_control_proto_rawDescData
 }
 
-var file_internal_base_peerpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 6)
+var file_internal_base_peerpb_control_proto_msgTypes = make([]protoimpl.MessageInfo, 7)
 var file_internal_base_peerpb_control_proto_goTypes = []any{
 	(*RegisterNodeRequest)(nil),        // 0: cellindex.peer.v1.RegisterNodeRequest
 	(*RegisterNodeResponse)(nil),       // 1: cellindex.peer.v1.RegisterNodeResponse
 	(*ControlState)(nil),               // 2: cellindex.peer.v1.ControlState
-	(*NodeSet)(nil),                    // 3: cellindex.peer.v1.NodeSet
-	(*Withdrawal)(nil),                 // 4: cellindex.peer.v1.Withdrawal
-	(*AnonymousClaim)(nil),             // 5: cellindex.peer.v1.AnonymousClaim
-	(*v1.RoutingNode)(nil),             // 6: cellindex.v1.RoutingNode
-	(*v1.Automation)(nil),              // 7: cellindex.v1.Automation
-	(*v1.Operation)(nil),               // 8: cellindex.v1.Operation
-	(*v1.Move)(nil),                    // 9: cellindex.v1.Move
-	(*v1.RoutingCell)(nil),             // 10: cellindex.v1.RoutingCell
-	(*v1.RateLimit)(nil),               // 11: cellindex.v1.RateLimit
-	(*v1.RetentionSettings)(nil),       // 12: cellindex.v1.RetentionSettings
-	(*CloseReleaseLimitRequest)(nil),   // 13: cellindex.peer.v1.CloseReleaseLimitRequest
-	(*v1.UpdateRetentionRequest)(nil),  // 14: cellindex.v1.UpdateRetentionRequest
-	(*ReleaseRecord)(nil),              // 15: cellindex.peer.v1.ReleaseRecord
-	(*v1.UpdateRetentionResponse)(nil), // 16: cellindex.v1.UpdateRetentionResponse
+	(*OversizedBucket)(nil),            // 3: cellindex.peer.v1.OversizedBucket
+	(*NodeSet)(nil),                    // 4: cellindex.peer.v1.NodeSet
+	(*Withdrawal)(nil),                 // 5: cellindex.peer.v1.Withdrawal
+	(*AnonymousClaim)(nil),             // 6: cellindex.peer.v1.AnonymousClaim
+	(*v1.RoutingNode)(nil),             // 7: cellindex.v1.RoutingNode
+	(*v1.Automation)(nil),              // 8: cellindex.v1.Automation
+	(*v1.Operation)(nil),               // 9: cellindex.v1.Operation
+	(*v1.Move)(nil),                    // 10: cellindex.v1.Move
+	(*v1.RoutingCell)(nil),             // 11: cellindex.v1.RoutingCell
+	(*v1.RateLimit)(nil),               // 12: cellindex.v1.RateLimit
+	(*v1.RetentionSettings)(nil),       // 13: cellindex.v1.RetentionSettings
+	(*CloseReleaseLimitRequest)(nil),   // 14: cellindex.peer.v1.CloseReleaseLimitRequest
+	(*v1.UpdateRetentionRequest)(nil),  // 15: cellindex.v1.UpdateRetentionRequest
+	(*ReleaseRecord)(nil),              // 16: cellindex.peer.v1.ReleaseRecord
+	(*v1.UpdateRetentionResponse)(nil), // 17: cellindex.v1.UpdateRetentionResponse
 }
 var file_internal_base_peerpb_control_proto_depIdxs = []int32{
-	6,  // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
-	7,  // 1: cellindex.peer.v1.ControlState.automation:type_name -> cellindex.v1.Automation
-	8,  // 2: cellindex.peer.v1.ControlState.operations:type_name -> cellindex.v1.Operation
-	9,  // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
-	10, // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
-	4,  // 5: cellindex.peer.v1.ControlState.withdrawals:type_name -> cellindex.peer.v1.Withdrawal
-	5,  // 6: cellindex.peer.v1.ControlState.anonymous_claims:type_name -> cellindex.peer.v1.AnonymousClaim
-	11, // 7: cellindex.peer.v1.ControlState.rate_limits:type_name -> cellindex.v1.RateLimit
-	12, // 8: cellindex.peer.v1.ControlState.retention:type_name -> cellindex.v1.RetentionSettings
-	3,  // 9: cellindex.peer.v1.ControlState.control_only_nodes:type_name -> cellindex.peer.v1.NodeSet
-	0,  // 10: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
-	13, // 11: cellindex.peer.v1.ControlService.CloseReleaseLimit:input_type -> cellindex.peer.v1.CloseReleaseLimitRequest
-	14, // 12: cellindex.peer.v1.ControlService.CommitRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	1,  // 13: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
-	15, // 14: cellindex.peer.v1.ControlService.CloseReleaseLimit:output_type -> cellindex.peer.v1.ReleaseRecord
-	16, // 15: cellindex.peer.v1.ControlService.CommitRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	13, // [13:16] is the sub-list for method output_type
-	10, // [10:13] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 0: cellindex.peer.v1.RegisterNodeRequest.node:type_name -> cellindex.v1.RoutingNode
+	8,  // 1: cellindex.peer.v1.ControlState.automation:type_name -> cellindex.v1.Automation
+	9,  // 2: cellindex.peer.v1.ControlState.operations:type_name -> cellindex.v1.Operation
+	10, // 3: cellindex.peer.v1.ControlState.moves:type_name -> cellindex.v1.Move
+	11, // 4: cellindex.peer.v1.ControlState.pending_cells:type_name -> cellindex.v1.RoutingCell
+	5,  // 5: cellindex.peer.v1.ControlState.withdrawals:type_name -> cellindex.peer.v1.Withdrawal
+	6,  // 6: cellindex.peer.v1.ControlState.anonymous_claims:type_name -> cellindex.peer.v1.AnonymousClaim
+	12, // 7: cellindex.peer.v1.ControlState.rate_limits:type_name -> cellindex.v1.RateLimit
+	13, // 8: cellindex.peer.v1.ControlState.retention:type_name -> cellindex.v1.RetentionSettings
+	4,  // 9: cellindex.peer.v1.ControlState.control_only_nodes:type_name -> cellindex.peer.v1.NodeSet
+	3,  // 10: cellindex.peer.v1.ControlState.oversized_buckets:type_name -> cellindex.peer.v1.OversizedBucket
+	0,  // 11: cellindex.peer.v1.ControlService.RegisterNode:input_type -> cellindex.peer.v1.RegisterNodeRequest
+	14, // 12: cellindex.peer.v1.ControlService.CloseReleaseLimit:input_type -> cellindex.peer.v1.CloseReleaseLimitRequest
+	15, // 13: cellindex.peer.v1.ControlService.CommitRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	1,  // 14: cellindex.peer.v1.ControlService.RegisterNode:output_type -> cellindex.peer.v1.RegisterNodeResponse
+	16, // 15: cellindex.peer.v1.ControlService.CloseReleaseLimit:output_type -> cellindex.peer.v1.ReleaseRecord
+	17, // 16: cellindex.peer.v1.ControlService.CommitRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	14, // [14:17] is the sub-list for method output_type
+	11, // [11:14] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_control_proto_init() }
@@ -584,7 +661,7 @@ func file_internal_base_peerpb_control_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_control_proto_rawDesc), len(file_internal_base_peerpb_control_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   6,
+			NumMessages:   7,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

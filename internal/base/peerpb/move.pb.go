@@ -1023,11 +1023,318 @@ func (*AssignSpanResponse) Descriptor() ([]byte, []int) {
 	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{14}
 }
 
+type FindBoundaryRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Cell      uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Partition *v1.Span               `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Divides the current calls instead of the stored data.
+	DividesLoad   bool `protobuf:"varint,3,opt,name=divides_load,json=dividesLoad,proto3" json:"divides_load,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindBoundaryRequest) Reset() {
+	*x = FindBoundaryRequest{}
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[15]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindBoundaryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindBoundaryRequest) ProtoMessage() {}
+
+func (x *FindBoundaryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[15]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindBoundaryRequest.ProtoReflect.Descriptor instead.
+func (*FindBoundaryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{15}
+}
+
+func (x *FindBoundaryRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *FindBoundaryRequest) GetPartition() *v1.Span {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *FindBoundaryRequest) GetDividesLoad() bool {
+	if x != nil {
+		return x.DividesLoad
+	}
+	return false
+}
+
+type FindBoundaryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty if no boundary divides the partition.
+	Boundary      string `protobuf:"bytes,1,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FindBoundaryResponse) Reset() {
+	*x = FindBoundaryResponse{}
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FindBoundaryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FindBoundaryResponse) ProtoMessage() {}
+
+func (x *FindBoundaryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FindBoundaryResponse.ProtoReflect.Descriptor instead.
+func (*FindBoundaryResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *FindBoundaryResponse) GetBoundary() string {
+	if x != nil {
+		return x.Boundary
+	}
+	return ""
+}
+
+type ChangeBoundaryRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	RoutingKey    []byte                 `protobuf:"bytes,2,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
+	Boundary      string                 `protobuf:"bytes,3,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	IsMerge       bool                   `protobuf:"varint,4,opt,name=is_merge,json=isMerge,proto3" json:"is_merge,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeBoundaryRequest) Reset() {
+	*x = ChangeBoundaryRequest{}
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeBoundaryRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeBoundaryRequest) ProtoMessage() {}
+
+func (x *ChangeBoundaryRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeBoundaryRequest.ProtoReflect.Descriptor instead.
+func (*ChangeBoundaryRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *ChangeBoundaryRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *ChangeBoundaryRequest) GetRoutingKey() []byte {
+	if x != nil {
+		return x.RoutingKey
+	}
+	return nil
+}
+
+func (x *ChangeBoundaryRequest) GetBoundary() string {
+	if x != nil {
+		return x.Boundary
+	}
+	return ""
+}
+
+func (x *ChangeBoundaryRequest) GetIsMerge() bool {
+	if x != nil {
+		return x.IsMerge
+	}
+	return false
+}
+
+// ChangeBoundaryResponse is empty while the change runs, and once it is committed.
+type ChangeBoundaryResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Why the last attempt has failed.
+	Failure string `protobuf:"bytes,1,opt,name=failure,proto3" json:"failure,omitempty"`
+	// A repetition would fail too.
+	IsPermanent   bool `protobuf:"varint,2,opt,name=is_permanent,json=isPermanent,proto3" json:"is_permanent,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeBoundaryResponse) Reset() {
+	*x = ChangeBoundaryResponse{}
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeBoundaryResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeBoundaryResponse) ProtoMessage() {}
+
+func (x *ChangeBoundaryResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeBoundaryResponse.ProtoReflect.Descriptor instead.
+func (*ChangeBoundaryResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *ChangeBoundaryResponse) GetFailure() string {
+	if x != nil {
+		return x.Failure
+	}
+	return ""
+}
+
+func (x *ChangeBoundaryResponse) GetIsPermanent() bool {
+	if x != nil {
+		return x.IsPermanent
+	}
+	return false
+}
+
+type ExchangeBucketStateRequest struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Cell       uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	RoutingKey []byte                 `protobuf:"bytes,2,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
+	// Selects the partition.
+	ObjectKey string       `protobuf:"bytes,3,opt,name=object_key,json=objectKey,proto3" json:"object_key,omitempty"`
+	State     *BucketState `protobuf:"bytes,4,opt,name=state,proto3" json:"state,omitempty"`
+	// The proof of the redirect that has led to this cell.
+	HandoffProof  []byte `protobuf:"bytes,5,opt,name=handoff_proof,json=handoffProof,proto3" json:"handoff_proof,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ExchangeBucketStateRequest) Reset() {
+	*x = ExchangeBucketStateRequest{}
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[19]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExchangeBucketStateRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExchangeBucketStateRequest) ProtoMessage() {}
+
+func (x *ExchangeBucketStateRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[19]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExchangeBucketStateRequest.ProtoReflect.Descriptor instead.
+func (*ExchangeBucketStateRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{19}
+}
+
+func (x *ExchangeBucketStateRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *ExchangeBucketStateRequest) GetRoutingKey() []byte {
+	if x != nil {
+		return x.RoutingKey
+	}
+	return nil
+}
+
+func (x *ExchangeBucketStateRequest) GetObjectKey() string {
+	if x != nil {
+		return x.ObjectKey
+	}
+	return ""
+}
+
+func (x *ExchangeBucketStateRequest) GetState() *BucketState {
+	if x != nil {
+		return x.State
+	}
+	return nil
+}
+
+func (x *ExchangeBucketStateRequest) GetHandoffProof() []byte {
+	if x != nil {
+		return x.HandoffProof
+	}
+	return nil
+}
+
 var File_internal_base_peerpb_move_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\n" +
-	"\x1finternal/base/peerpb/move.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\"\xa7\x01\n" +
+	"\x1finternal/base/peerpb/move.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/backup.proto\x1a\x1eapi/cellindex/v1/routing.proto\x1a\x1finternal/base/peerpb/cell.proto\x1a*internal/base/peerpb/partition_state.proto\"\xa7\x01\n" +
 	"\bSpanSize\x12!\n" +
 	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
 	"\frecord_count\x18\x02 \x01(\x03R\vrecordCount\x12\x1d\n" +
@@ -1094,7 +1401,30 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\trecipient\x18\x01 \x01(\rR\trecipient\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.cellindex.v1.RouteR\x05route\x12<\n" +
 	"\x0fexpected_claims\x18\x03 \x03(\v2\x13.cellindex.v1.RouteR\x0eexpectedClaims\"\x14\n" +
-	"\x12AssignSpanResponse2\x87\x06\n" +
+	"\x12AssignSpanResponse\"~\n" +
+	"\x13FindBoundaryRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x120\n" +
+	"\tpartition\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\tpartition\x12!\n" +
+	"\fdivides_load\x18\x03 \x01(\bR\vdividesLoad\"2\n" +
+	"\x14FindBoundaryResponse\x12\x1a\n" +
+	"\bboundary\x18\x01 \x01(\tR\bboundary\"\x83\x01\n" +
+	"\x15ChangeBoundaryRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
+	"\vrouting_key\x18\x02 \x01(\fR\n" +
+	"routingKey\x12\x1a\n" +
+	"\bboundary\x18\x03 \x01(\tR\bboundary\x12\x19\n" +
+	"\bis_merge\x18\x04 \x01(\bR\aisMerge\"U\n" +
+	"\x16ChangeBoundaryResponse\x12\x18\n" +
+	"\afailure\x18\x01 \x01(\tR\afailure\x12!\n" +
+	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\"\xcb\x01\n" +
+	"\x1aExchangeBucketStateRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
+	"\vrouting_key\x18\x02 \x01(\fR\n" +
+	"routingKey\x12\x1d\n" +
+	"\n" +
+	"object_key\x18\x03 \x01(\tR\tobjectKey\x124\n" +
+	"\x05state\x18\x04 \x01(\v2\x1e.cellindex.peer.v1.BucketStateR\x05state\x12#\n" +
+	"\rhandoff_proof\x18\x05 \x01(\fR\fhandoffProof2\xbb\b\n" +
 	"\x0fTransferService\x12C\n" +
 	"\vMeasureSpan\x12\x17.cellindex.peer.v1.Move\x1a\x1b.cellindex.peer.v1.SpanSize\x12[\n" +
 	"\rReconcileMove\x12'.cellindex.peer.v1.ReconcileMoveRequest\x1a!.cellindex.peer.v1.TransferStatus\x12F\n" +
@@ -1107,7 +1437,10 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\n" +
 	"RevokeMove\x12$.cellindex.peer.v1.RevokeMoveRequest\x1a%.cellindex.peer.v1.RevokeMoveResponse\x12R\n" +
 	"\n" +
-	"AssignSpan\x12\x1d.cellindex.peer.v1.Assignment\x1a%.cellindex.peer.v1.AssignSpanResponseB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
+	"AssignSpan\x12\x1d.cellindex.peer.v1.Assignment\x1a%.cellindex.peer.v1.AssignSpanResponse\x12_\n" +
+	"\fFindBoundary\x12&.cellindex.peer.v1.FindBoundaryRequest\x1a'.cellindex.peer.v1.FindBoundaryResponse\x12e\n" +
+	"\x0eChangeBoundary\x12(.cellindex.peer.v1.ChangeBoundaryRequest\x1a).cellindex.peer.v1.ChangeBoundaryResponse\x12j\n" +
+	"\x13ExchangeBucketState\x12-.cellindex.peer.v1.ExchangeBucketStateRequest\x1a$.cellindex.peer.v1.BucketStateResultB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
 	file_internal_base_peerpb_move_proto_rawDescOnce sync.Once
@@ -1122,74 +1455,90 @@ func file_internal_base_peerpb_move_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_move_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_peerpb_move_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_internal_base_peerpb_move_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
 var file_internal_base_peerpb_move_proto_goTypes = []any{
-	(TransferStatus_State)(0),     // 0: cellindex.peer.v1.TransferStatus.State
-	(*SpanSize)(nil),              // 1: cellindex.peer.v1.SpanSize
-	(*ReconcileMoveRequest)(nil),  // 2: cellindex.peer.v1.ReconcileMoveRequest
-	(*TransferStatus)(nil),        // 3: cellindex.peer.v1.TransferStatus
-	(*TransferRequest)(nil),       // 4: cellindex.peer.v1.TransferRequest
-	(*TransferBatch)(nil),         // 5: cellindex.peer.v1.TransferBatch
-	(*TransferDigestRequest)(nil), // 6: cellindex.peer.v1.TransferDigestRequest
-	(*TransferResponse)(nil),      // 7: cellindex.peer.v1.TransferResponse
-	(*ActivateMoveRequest)(nil),   // 8: cellindex.peer.v1.ActivateMoveRequest
-	(*ActivateMoveResponse)(nil),  // 9: cellindex.peer.v1.ActivateMoveResponse
-	(*MoveDecision)(nil),          // 10: cellindex.peer.v1.MoveDecision
-	(*GetOwnershipRequest)(nil),   // 11: cellindex.peer.v1.GetOwnershipRequest
-	(*RevokeMoveRequest)(nil),     // 12: cellindex.peer.v1.RevokeMoveRequest
-	(*RevokeMoveResponse)(nil),    // 13: cellindex.peer.v1.RevokeMoveResponse
-	(*Assignment)(nil),            // 14: cellindex.peer.v1.Assignment
-	(*AssignSpanResponse)(nil),    // 15: cellindex.peer.v1.AssignSpanResponse
-	(*Move)(nil),                  // 16: cellindex.peer.v1.Move
-	(OutgoingMove_Phase)(0),       // 17: cellindex.peer.v1.OutgoingMove.Phase
-	(*MoveProgress)(nil),          // 18: cellindex.peer.v1.MoveProgress
-	(*SpanRecord)(nil),            // 19: cellindex.peer.v1.SpanRecord
-	(*v1.RetentionSettings)(nil),  // 20: cellindex.v1.RetentionSettings
-	(*Dispute)(nil),               // 21: cellindex.peer.v1.Dispute
-	(*v1.Route)(nil),              // 22: cellindex.v1.Route
-	(*Ownership)(nil),             // 23: cellindex.peer.v1.Ownership
+	(TransferStatus_State)(0),          // 0: cellindex.peer.v1.TransferStatus.State
+	(*SpanSize)(nil),                   // 1: cellindex.peer.v1.SpanSize
+	(*ReconcileMoveRequest)(nil),       // 2: cellindex.peer.v1.ReconcileMoveRequest
+	(*TransferStatus)(nil),             // 3: cellindex.peer.v1.TransferStatus
+	(*TransferRequest)(nil),            // 4: cellindex.peer.v1.TransferRequest
+	(*TransferBatch)(nil),              // 5: cellindex.peer.v1.TransferBatch
+	(*TransferDigestRequest)(nil),      // 6: cellindex.peer.v1.TransferDigestRequest
+	(*TransferResponse)(nil),           // 7: cellindex.peer.v1.TransferResponse
+	(*ActivateMoveRequest)(nil),        // 8: cellindex.peer.v1.ActivateMoveRequest
+	(*ActivateMoveResponse)(nil),       // 9: cellindex.peer.v1.ActivateMoveResponse
+	(*MoveDecision)(nil),               // 10: cellindex.peer.v1.MoveDecision
+	(*GetOwnershipRequest)(nil),        // 11: cellindex.peer.v1.GetOwnershipRequest
+	(*RevokeMoveRequest)(nil),          // 12: cellindex.peer.v1.RevokeMoveRequest
+	(*RevokeMoveResponse)(nil),         // 13: cellindex.peer.v1.RevokeMoveResponse
+	(*Assignment)(nil),                 // 14: cellindex.peer.v1.Assignment
+	(*AssignSpanResponse)(nil),         // 15: cellindex.peer.v1.AssignSpanResponse
+	(*FindBoundaryRequest)(nil),        // 16: cellindex.peer.v1.FindBoundaryRequest
+	(*FindBoundaryResponse)(nil),       // 17: cellindex.peer.v1.FindBoundaryResponse
+	(*ChangeBoundaryRequest)(nil),      // 18: cellindex.peer.v1.ChangeBoundaryRequest
+	(*ChangeBoundaryResponse)(nil),     // 19: cellindex.peer.v1.ChangeBoundaryResponse
+	(*ExchangeBucketStateRequest)(nil), // 20: cellindex.peer.v1.ExchangeBucketStateRequest
+	(*Move)(nil),                       // 21: cellindex.peer.v1.Move
+	(OutgoingMove_Phase)(0),            // 22: cellindex.peer.v1.OutgoingMove.Phase
+	(*MoveProgress)(nil),               // 23: cellindex.peer.v1.MoveProgress
+	(*SpanRecord)(nil),                 // 24: cellindex.peer.v1.SpanRecord
+	(*v1.RetentionSettings)(nil),       // 25: cellindex.v1.RetentionSettings
+	(*Dispute)(nil),                    // 26: cellindex.peer.v1.Dispute
+	(*v1.Route)(nil),                   // 27: cellindex.v1.Route
+	(*v1.Span)(nil),                    // 28: cellindex.v1.Span
+	(*BucketState)(nil),                // 29: cellindex.peer.v1.BucketState
+	(*Ownership)(nil),                  // 30: cellindex.peer.v1.Ownership
+	(*BucketStateResult)(nil),          // 31: cellindex.peer.v1.BucketStateResult
 }
 var file_internal_base_peerpb_move_proto_depIdxs = []int32{
-	16, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	21, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
 	0,  // 1: cellindex.peer.v1.TransferStatus.state:type_name -> cellindex.peer.v1.TransferStatus.State
-	17, // 2: cellindex.peer.v1.TransferStatus.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	16, // 3: cellindex.peer.v1.TransferRequest.move:type_name -> cellindex.peer.v1.Move
+	22, // 2: cellindex.peer.v1.TransferStatus.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
+	21, // 3: cellindex.peer.v1.TransferRequest.move:type_name -> cellindex.peer.v1.Move
 	5,  // 4: cellindex.peer.v1.TransferRequest.batch:type_name -> cellindex.peer.v1.TransferBatch
 	6,  // 5: cellindex.peer.v1.TransferRequest.digest:type_name -> cellindex.peer.v1.TransferDigestRequest
-	18, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
-	18, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
-	19, // 8: cellindex.peer.v1.TransferBatch.source_records:type_name -> cellindex.peer.v1.SpanRecord
-	20, // 9: cellindex.peer.v1.TransferBatch.retention:type_name -> cellindex.v1.RetentionSettings
-	18, // 10: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
-	18, // 11: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
-	16, // 12: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
-	16, // 13: cellindex.peer.v1.RevokeMoveRequest.move:type_name -> cellindex.peer.v1.Move
-	21, // 14: cellindex.peer.v1.RevokeMoveRequest.disputes:type_name -> cellindex.peer.v1.Dispute
-	22, // 15: cellindex.peer.v1.Assignment.route:type_name -> cellindex.v1.Route
-	22, // 16: cellindex.peer.v1.Assignment.expected_claims:type_name -> cellindex.v1.Route
-	16, // 17: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
-	2,  // 18: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
-	16, // 19: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
-	4,  // 20: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
-	8,  // 21: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
-	16, // 22: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
-	11, // 23: cellindex.peer.v1.TransferService.GetOwnership:input_type -> cellindex.peer.v1.GetOwnershipRequest
-	12, // 24: cellindex.peer.v1.TransferService.RevokeMove:input_type -> cellindex.peer.v1.RevokeMoveRequest
-	14, // 25: cellindex.peer.v1.TransferService.AssignSpan:input_type -> cellindex.peer.v1.Assignment
-	1,  // 26: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
-	3,  // 27: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
-	18, // 28: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
-	7,  // 29: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
-	9,  // 30: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
-	10, // 31: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
-	23, // 32: cellindex.peer.v1.TransferService.GetOwnership:output_type -> cellindex.peer.v1.Ownership
-	13, // 33: cellindex.peer.v1.TransferService.RevokeMove:output_type -> cellindex.peer.v1.RevokeMoveResponse
-	15, // 34: cellindex.peer.v1.TransferService.AssignSpan:output_type -> cellindex.peer.v1.AssignSpanResponse
-	26, // [26:35] is the sub-list for method output_type
-	17, // [17:26] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	23, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
+	23, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
+	24, // 8: cellindex.peer.v1.TransferBatch.source_records:type_name -> cellindex.peer.v1.SpanRecord
+	25, // 9: cellindex.peer.v1.TransferBatch.retention:type_name -> cellindex.v1.RetentionSettings
+	23, // 10: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
+	23, // 11: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
+	21, // 12: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	21, // 13: cellindex.peer.v1.RevokeMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	26, // 14: cellindex.peer.v1.RevokeMoveRequest.disputes:type_name -> cellindex.peer.v1.Dispute
+	27, // 15: cellindex.peer.v1.Assignment.route:type_name -> cellindex.v1.Route
+	27, // 16: cellindex.peer.v1.Assignment.expected_claims:type_name -> cellindex.v1.Route
+	28, // 17: cellindex.peer.v1.FindBoundaryRequest.partition:type_name -> cellindex.v1.Span
+	29, // 18: cellindex.peer.v1.ExchangeBucketStateRequest.state:type_name -> cellindex.peer.v1.BucketState
+	21, // 19: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
+	2,  // 20: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
+	21, // 21: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
+	4,  // 22: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
+	8,  // 23: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
+	21, // 24: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
+	11, // 25: cellindex.peer.v1.TransferService.GetOwnership:input_type -> cellindex.peer.v1.GetOwnershipRequest
+	12, // 26: cellindex.peer.v1.TransferService.RevokeMove:input_type -> cellindex.peer.v1.RevokeMoveRequest
+	14, // 27: cellindex.peer.v1.TransferService.AssignSpan:input_type -> cellindex.peer.v1.Assignment
+	16, // 28: cellindex.peer.v1.TransferService.FindBoundary:input_type -> cellindex.peer.v1.FindBoundaryRequest
+	18, // 29: cellindex.peer.v1.TransferService.ChangeBoundary:input_type -> cellindex.peer.v1.ChangeBoundaryRequest
+	20, // 30: cellindex.peer.v1.TransferService.ExchangeBucketState:input_type -> cellindex.peer.v1.ExchangeBucketStateRequest
+	1,  // 31: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
+	3,  // 32: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
+	23, // 33: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
+	7,  // 34: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
+	9,  // 35: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
+	10, // 36: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
+	30, // 37: cellindex.peer.v1.TransferService.GetOwnership:output_type -> cellindex.peer.v1.Ownership
+	13, // 38: cellindex.peer.v1.TransferService.RevokeMove:output_type -> cellindex.peer.v1.RevokeMoveResponse
+	15, // 39: cellindex.peer.v1.TransferService.AssignSpan:output_type -> cellindex.peer.v1.AssignSpanResponse
+	17, // 40: cellindex.peer.v1.TransferService.FindBoundary:output_type -> cellindex.peer.v1.FindBoundaryResponse
+	19, // 41: cellindex.peer.v1.TransferService.ChangeBoundary:output_type -> cellindex.peer.v1.ChangeBoundaryResponse
+	31, // 42: cellindex.peer.v1.TransferService.ExchangeBucketState:output_type -> cellindex.peer.v1.BucketStateResult
+	31, // [31:43] is the sub-list for method output_type
+	19, // [19:31] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_move_proto_init() }
@@ -1198,6 +1547,7 @@ func file_internal_base_peerpb_move_proto_init() {
 		return
 	}
 	file_internal_base_peerpb_cell_proto_init()
+	file_internal_base_peerpb_partition_state_proto_init()
 	file_internal_base_peerpb_move_proto_msgTypes[3].OneofWrappers = []any{
 		(*TransferRequest_Batch)(nil),
 		(*TransferRequest_Digest)(nil),
@@ -1212,7 +1562,7 @@ func file_internal_base_peerpb_move_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_move_proto_rawDesc), len(file_internal_base_peerpb_move_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   15,
+			NumMessages:   20,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

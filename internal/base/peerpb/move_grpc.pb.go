@@ -19,15 +19,18 @@ import (
 const _ = grpc.SupportPackageIsVersion9
 
 const (
-	TransferService_MeasureSpan_FullMethodName     = "/cellindex.peer.v1.TransferService/MeasureSpan"
-	TransferService_ReconcileMove_FullMethodName   = "/cellindex.peer.v1.TransferService/ReconcileMove"
-	TransferService_AcceptMove_FullMethodName      = "/cellindex.peer.v1.TransferService/AcceptMove"
-	TransferService_Transfer_FullMethodName        = "/cellindex.peer.v1.TransferService/Transfer"
-	TransferService_ActivateMove_FullMethodName    = "/cellindex.peer.v1.TransferService/ActivateMove"
-	TransferService_GetMoveDecision_FullMethodName = "/cellindex.peer.v1.TransferService/GetMoveDecision"
-	TransferService_GetOwnership_FullMethodName    = "/cellindex.peer.v1.TransferService/GetOwnership"
-	TransferService_RevokeMove_FullMethodName      = "/cellindex.peer.v1.TransferService/RevokeMove"
-	TransferService_AssignSpan_FullMethodName      = "/cellindex.peer.v1.TransferService/AssignSpan"
+	TransferService_MeasureSpan_FullMethodName         = "/cellindex.peer.v1.TransferService/MeasureSpan"
+	TransferService_ReconcileMove_FullMethodName       = "/cellindex.peer.v1.TransferService/ReconcileMove"
+	TransferService_AcceptMove_FullMethodName          = "/cellindex.peer.v1.TransferService/AcceptMove"
+	TransferService_Transfer_FullMethodName            = "/cellindex.peer.v1.TransferService/Transfer"
+	TransferService_ActivateMove_FullMethodName        = "/cellindex.peer.v1.TransferService/ActivateMove"
+	TransferService_GetMoveDecision_FullMethodName     = "/cellindex.peer.v1.TransferService/GetMoveDecision"
+	TransferService_GetOwnership_FullMethodName        = "/cellindex.peer.v1.TransferService/GetOwnership"
+	TransferService_RevokeMove_FullMethodName          = "/cellindex.peer.v1.TransferService/RevokeMove"
+	TransferService_AssignSpan_FullMethodName          = "/cellindex.peer.v1.TransferService/AssignSpan"
+	TransferService_FindBoundary_FullMethodName        = "/cellindex.peer.v1.TransferService/FindBoundary"
+	TransferService_ChangeBoundary_FullMethodName      = "/cellindex.peer.v1.TransferService/ChangeBoundary"
+	TransferService_ExchangeBucketState_FullMethodName = "/cellindex.peer.v1.TransferService/ExchangeBucketState"
 )
 
 // TransferServiceClient is the client API for TransferService service.
@@ -57,6 +60,13 @@ type TransferServiceClient interface {
 	RevokeMove(ctx context.Context, in *RevokeMoveRequest, opts ...grpc.CallOption) (*RevokeMoveResponse, error)
 	// Control cell to a cell that claims a span under repair. A repetition is refused.
 	AssignSpan(ctx context.Context, in *Assignment, opts ...grpc.CallOption) (*AssignSpanResponse, error)
+	// Control cell to the owner of a partition: chooses a boundary that divides it.
+	FindBoundary(ctx context.Context, in *FindBoundaryRequest, opts ...grpc.CallOption) (*FindBoundaryResponse, error)
+	// Control cell to the owner of a position: starts a split or a merge there, or returns its status. It is
+	// abandoned unless the calls continue.
+	ChangeBoundary(ctx context.Context, in *ChangeBoundaryRequest, opts ...grpc.CallOption) (*ChangeBoundaryResponse, error)
+	// One partition of a bucket to the owner of another.
+	ExchangeBucketState(ctx context.Context, in *ExchangeBucketStateRequest, opts ...grpc.CallOption) (*BucketStateResult, error)
 }
 
 type transferServiceClient struct {
@@ -160,6 +170,36 @@ func (c *transferServiceClient) AssignSpan(ctx context.Context, in *Assignment, 
 	return out, nil
 }
 
+func (c *transferServiceClient) FindBoundary(ctx context.Context, in *FindBoundaryRequest, opts ...grpc.CallOption) (*FindBoundaryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FindBoundaryResponse)
+	err := c.cc.Invoke(ctx, TransferService_FindBoundary_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *transferServiceClient) ChangeBoundary(ctx context.Context, in *ChangeBoundaryRequest, opts ...grpc.CallOption) (*ChangeBoundaryResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ChangeBoundaryResponse)
+	err := c.cc.Invoke(ctx, TransferService_ChangeBoundary_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *transferServiceClient) ExchangeBucketState(ctx context.Context, in *ExchangeBucketStateRequest, opts ...grpc.CallOption) (*BucketStateResult, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BucketStateResult)
+	err := c.cc.Invoke(ctx, TransferService_ExchangeBucketState_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 // TransferServiceServer is the server API for TransferService service.
 // All implementations must embed UnimplementedTransferServiceServer
 // for forward compatibility.
@@ -187,6 +227,13 @@ type TransferServiceServer interface {
 	RevokeMove(context.Context, *RevokeMoveRequest) (*RevokeMoveResponse, error)
 	// Control cell to a cell that claims a span under repair. A repetition is refused.
 	AssignSpan(context.Context, *Assignment) (*AssignSpanResponse, error)
+	// Control cell to the owner of a partition: chooses a boundary that divides it.
+	FindBoundary(context.Context, *FindBoundaryRequest) (*FindBoundaryResponse, error)
+	// Control cell to the owner of a position: starts a split or a merge there, or returns its status. It is
+	// abandoned unless the calls continue.
+	ChangeBoundary(context.Context, *ChangeBoundaryRequest) (*ChangeBoundaryResponse, error)
+	// One partition of a bucket to the owner of another.
+	ExchangeBucketState(context.Context, *ExchangeBucketStateRequest) (*BucketStateResult, error)
 	mustEmbedUnimplementedTransferServiceServer()
 }
 
@@ -223,6 +270,15 @@ func (UnimplementedTransferServiceServer) RevokeMove(context.Context, *RevokeMov
 }
 func (UnimplementedTransferServiceServer) AssignSpan(context.Context, *Assignment) (*AssignSpanResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method AssignSpan not implemented")
+}
+func (UnimplementedTransferServiceServer) FindBoundary(context.Context, *FindBoundaryRequest) (*FindBoundaryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FindBoundary not implemented")
+}
+func (UnimplementedTransferServiceServer) ChangeBoundary(context.Context, *ChangeBoundaryRequest) (*ChangeBoundaryResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ChangeBoundary not implemented")
+}
+func (UnimplementedTransferServiceServer) ExchangeBucketState(context.Context, *ExchangeBucketStateRequest) (*BucketStateResult, error) {
+	return nil, status.Error(codes.Unimplemented, "method ExchangeBucketState not implemented")
 }
 func (UnimplementedTransferServiceServer) mustEmbedUnimplementedTransferServiceServer() {}
 func (UnimplementedTransferServiceServer) testEmbeddedByValue()                         {}
@@ -396,6 +452,60 @@ func _TransferService_AssignSpan_Handler(srv interface{}, ctx context.Context, d
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TransferService_FindBoundary_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FindBoundaryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TransferServiceServer).FindBoundary(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TransferService_FindBoundary_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TransferServiceServer).FindBoundary(ctx, req.(*FindBoundaryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _TransferService_ChangeBoundary_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ChangeBoundaryRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TransferServiceServer).ChangeBoundary(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TransferService_ChangeBoundary_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TransferServiceServer).ChangeBoundary(ctx, req.(*ChangeBoundaryRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _TransferService_ExchangeBucketState_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ExchangeBucketStateRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TransferServiceServer).ExchangeBucketState(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TransferService_ExchangeBucketState_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TransferServiceServer).ExchangeBucketState(ctx, req.(*ExchangeBucketStateRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 // TransferService_ServiceDesc is the grpc.ServiceDesc for TransferService service.
 // It's only intended for direct use with grpc.RegisterService,
 // and not to be introspected or modified (even as a copy)
@@ -434,6 +544,18 @@ var TransferService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "AssignSpan",
 			Handler:    _TransferService_AssignSpan_Handler,
+		},
+		{
+			MethodName: "FindBoundary",
+			Handler:    _TransferService_FindBoundary_Handler,
+		},
+		{
+			MethodName: "ChangeBoundary",
+			Handler:    _TransferService_ChangeBoundary_Handler,
+		},
+		{
+			MethodName: "ExchangeBucketState",
+			Handler:    _TransferService_ExchangeBucketState_Handler,
 		},
 	},
 	Streams: []grpc.StreamDesc{

@@ -40,8 +40,11 @@ type BucketState struct {
 	// These keep a partition that has lost its record from reusing identifiers.
 	LastSequence     uint64 `protobuf:"varint,10,opt,name=last_sequence,json=lastSequence,proto3" json:"last_sequence,omitempty"`
 	IdentifierOffset uint64 `protobuf:"varint,11,opt,name=identifier_offset,json=identifierOffset,proto3" json:"identifier_offset,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Set from the first step of a bucket restore to its last. The time is in Unix nanoseconds.
+	RestoreId         int64 `protobuf:"varint,20,opt,name=restore_id,json=restoreId,proto3" json:"restore_id,omitempty"`
+	RestoreTargetTime int64 `protobuf:"varint,21,opt,name=restore_target_time,json=restoreTargetTime,proto3" json:"restore_target_time,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
 }
 
 func (x *BucketState) Reset() {
@@ -151,6 +154,20 @@ func (x *BucketState) GetIdentifierOffset() uint64 {
 	return 0
 }
 
+func (x *BucketState) GetRestoreId() int64 {
+	if x != nil {
+		return x.RestoreId
+	}
+	return 0
+}
+
+func (x *BucketState) GetRestoreTargetTime() int64 {
+	if x != nil {
+		return x.RestoreTargetTime
+	}
+	return 0
+}
+
 // BucketStateResult describes a partition that has received a BucketState.
 type BucketStateResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -219,7 +236,7 @@ var File_internal_base_peerpb_partition_state_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_partition_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/base/peerpb/partition_state.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/bucket.proto\"\x98\x03\n" +
+	"*internal/base/peerpb/partition_state.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/bucket.proto\"\xe7\x03\n" +
 	"\vBucketState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
@@ -234,7 +251,10 @@ const file_internal_base_peerpb_partition_state_proto_rawDesc = "" +
 	"\x0eis_unconfirmed\x18\t \x01(\bR\risUnconfirmed\x12#\n" +
 	"\rlast_sequence\x18\n" +
 	" \x01(\x04R\flastSequence\x12+\n" +
-	"\x11identifier_offset\x18\v \x01(\x04R\x10identifierOffset\"\x8d\x01\n" +
+	"\x11identifier_offset\x18\v \x01(\x04R\x10identifierOffset\x12\x1d\n" +
+	"\n" +
+	"restore_id\x18\x14 \x01(\x03R\trestoreId\x12.\n" +
+	"\x13restore_target_time\x18\x15 \x01(\x03R\x11restoreTargetTime\"\x8d\x01\n" +
 	"\x11BucketStateResult\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.cellindex.peer.v1.BucketStateR\x05state\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\tR\x06endKey\x12)\n" +

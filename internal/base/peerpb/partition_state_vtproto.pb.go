@@ -35,6 +35,8 @@ func (m *BucketState) CloneVT() *BucketState {
 	r.IsUnconfirmed = m.IsUnconfirmed
 	r.LastSequence = m.LastSequence
 	r.IdentifierOffset = m.IdentifierOffset
+	r.RestoreId = m.RestoreId
+	r.RestoreTargetTime = m.RestoreTargetTime
 	if rhs := m.Configuration; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface {
 			CloneVT() *v1.BucketConfiguration
@@ -119,6 +121,12 @@ func (this *BucketState) EqualVT(that *BucketState) bool {
 	if this.IdentifierOffset != that.IdentifierOffset {
 		return false
 	}
+	if this.RestoreId != that.RestoreId {
+		return false
+	}
+	if this.RestoreTargetTime != that.RestoreTargetTime {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -183,6 +191,20 @@ func (m *BucketState) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RestoreTargetTime != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreTargetTime))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
+	}
+	if m.RestoreId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.RestoreId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa0
 	}
 	if m.IdentifierOffset != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.IdentifierOffset))
@@ -382,6 +404,12 @@ func (m *BucketState) SizeVT() (n int) {
 	}
 	if m.IdentifierOffset != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.IdentifierOffset))
+	}
+	if m.RestoreId != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreId))
+	}
+	if m.RestoreTargetTime != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.RestoreTargetTime))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -697,6 +725,44 @@ func (m *BucketState) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.IdentifierOffset |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 20:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreId", wireType)
+			}
+			m.RestoreId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RestoreTargetTime", wireType)
+			}
+			m.RestoreTargetTime = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.RestoreTargetTime |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

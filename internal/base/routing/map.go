@@ -127,6 +127,21 @@ func (m *Map) Lookup(position Position) Route {
 	return m.table.routeAt(lower + m.table[lower:upper].findIndex(position))
 }
 
+// LookupBefore returns the route that ends at start, the first position of another route.
+func (m *Map) LookupBefore(start Position) Route {
+	return m.table.routeAt(m.table.findIndex(start) - 1)
+}
+
+// FindPartition is Lookup with the span clipped to the bucket of position.
+func (m *Map) FindPartition(position Position) Route {
+	route := m.Lookup(position)
+	route.Span = route.Span.ClipToBucket(position.Key)
+	return route
+}
+
+// ListPartitions returns the routes of the bucket with the given routing key, in order and clipped to it.
+func (m *Map) ListPartitions(key Key) []Route { return slices.Collect(m.RoutesIn(SingleKeySpan(key))) }
+
 // Routes yields every route in key order.
 func (m *Map) Routes() iter.Seq[Route] { return m.table.routesIn(FullSpan) }
 

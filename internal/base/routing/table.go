@@ -77,7 +77,8 @@ func (t table) findIndex(position Position) int {
 		middle := int(uint(lower+upper) >> 1)
 		start := &t[middle].start
 		high, low := start.Key.high(), start.Key.low()
-		if high < keyHigh || (high == keyHigh && (low < keyLow || (low == keyLow && start.ObjectKey <= position.ObjectKey))) {
+		if high < keyHigh || (high == keyHigh &&
+			(low < keyLow || (low == keyLow && start.ObjectKey <= position.ObjectKey))) {
 			lower = middle
 		} else {
 			upper = middle

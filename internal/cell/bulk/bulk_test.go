@@ -88,9 +88,9 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 	})
 }
 
-func (r *region) Map() *cellindexv1.RoutingMap      { return r.routingMap.Proto() }
-func (r *region) RefreshMap(context.Context) error  { return nil }
-func (r *region) Locate(_, _ string) routing.CellID { return 1 }
+func (r *region) Map() *cellindexv1.RoutingMap            { return r.routingMap.Proto() }
+func (r *region) RefreshMap(context.Context) error        { return nil }
+func (r *region) LocateKey(_, _, _ string) routing.CellID { return 1 }
 
 func (r *region) GetBucket(
 	_ context.Context,

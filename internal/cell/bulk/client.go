@@ -1,6 +1,7 @@
 package bulk
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,8 +32,8 @@ const (
 type Router interface {
 	Map() *cellindexv1.RoutingMap
 	RefreshMap(context.Context) error
-	Locate(account, bucket string) routing.CellID
-	// GetBucket follows redirects, which Locate then reflects.
+	LocateKey(account, bucket, key string) routing.CellID
+	// GetBucket follows redirects, which LocateKey then reflects.
 	GetBucket(context.Context, *cellindexv1.GetBucketRequest) (*cellindexv1.GetBucketResponse, error)
 }
 
@@ -54,12 +55,12 @@ func NewClient(router Router, pool *transport.Pool) *Client {
 
 type serviceCall func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error
 
-// callLeader repeats call until the leader of a bucket's cell gives a final answer.
+// callLeader repeats call until the leader of the cell with key gives a final answer.
 func (c *Client) callLeader(
-	ctx context.Context, account, bucket string, timeout time.Duration, call serviceCall,
+	ctx context.Context, account, bucket, key string, timeout time.Duration, call serviceCall,
 ) error {
 	for answerTime := time.Now(); ; {
-		target := peer.TargetIn(routing.MustParseMap(c.router.Map()), c.router.Locate(account, bucket))
+		target := peer.TargetIn(routing.MustParseMap(c.router.Map()), c.router.LocateKey(account, bucket, key))
 		target.AttemptTimeout, target.MaxAttemptCount = timeout, len(target.Nodes)
 		sendRequest := func(ctx context.Context, node *grpc.ClientConn) (struct{}, error) {
 			return struct{}{}, call(ctx, cellindexv1.NewBulkServiceClient(node), target.Cell)
@@ -77,7 +78,7 @@ func (c *Client) callLeader(
 			cellindexv1.Error_OUTCOME_UNKNOWN:
 			// If these fail, the next attempt uses the same route.
 			_ = c.router.RefreshMap(ctx)
-			_, _ = c.router.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: account, Bucket: bucket})
+			_, _ = c.router.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: account, Bucket: bucket, Key: key})
 		default:
 			return cellindexv1.AsError(err)
 		}
@@ -95,24 +96,41 @@ func (c *Client) callLeader(
 	}
 }
 
-// Export passes the pages of one snapshot of a bucket to visit. It fails if the
-// node that holds the snapshot fails after the first page.
+// Export passes the pages of one snapshot of each partition of a bucket to visit. It fails if the
+// node that holds a snapshot fails after its first page.
 func (c *Client) Export(
 	ctx context.Context, account, bucket string, visit func(*cellindexv1.ExportBucketResponse) error,
+) error {
+	for start := ""; ; {
+		var end string
+		err := c.exportPartition(ctx, account, bucket, start, func(page *cellindexv1.ExportBucketResponse) error {
+			end = cmp.Or(end, page.Partition.GetEnd())
+			return visit(page)
+		})
+		if start = end; err != nil || end == "" {
+			return err
+		}
+	}
+}
+
+func (c *Client) exportPartition(
+	ctx context.Context, account, bucket, start string, visit func(*cellindexv1.ExportBucketResponse) error,
 ) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var stream cellindexv1.BulkService_ExportBucketClient
 	var page *cellindexv1.ExportBucketResponse
 	open := func(_ context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) (err error) {
-		request := &cellindexv1.ExportBucketRequest{Cell: uint32(cell), Account: account, Bucket: bucket}
+		request := &cellindexv1.ExportBucketRequest{
+			Cell: uint32(cell), Account: account, Bucket: bucket, PartitionKey: &start,
+		}
 		stream, err = service.ExportBucket(ctx, request)
 		if err == nil {
 			page, err = stream.Recv()
 		}
 		return err
 	}
-	err := c.callLeader(ctx, account, bucket, attemptTimeout, open)
+	err := c.callLeader(ctx, account, bucket, start, attemptTimeout, open)
 	for ; err == nil; page, err = stream.Recv() {
 		if err := visit(page); err != nil {
 			return err
@@ -135,6 +153,6 @@ func (c *Client) CancelImport(ctx context.Context, account, bucket, importID str
 		isCanceled = response.GetCanceled()
 		return err
 	}
-	err := c.callLeader(ctx, account, bucket, attemptTimeout, call)
+	err := c.callLeader(ctx, account, bucket, "", attemptTimeout, call)
 	return isCanceled, err
 }

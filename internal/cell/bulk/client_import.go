@@ -86,7 +86,7 @@ func (c *Client) sendSegments(
 ) (results []*cellindexv1.ImportResult, sentCount int, _ error) {
 	sendRun := func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error {
 		count := 1
-		for count < len(segments) && c.router.Locate(segments[count].Account, segments[count].Bucket) == cell {
+		for count < len(segments) && c.router.LocateKey(segments[count].Account, segments[count].Bucket, "") == cell {
 			count++
 		}
 		segments[0].Cell = uint32(cell)
@@ -98,7 +98,7 @@ func (c *Client) sendSegments(
 	}
 	ctx, transferTime := announceSegmentSize(ctx, segments)
 	timeout := attemptTimeout + transferTime + time.Duration(segments[0].Offset)*timeoutPerVersion
-	err := c.callLeader(ctx, segments[0].Account, segments[0].Bucket, timeout, sendRun)
+	err := c.callLeader(ctx, segments[0].Account, segments[0].Bucket, "", timeout, sendRun)
 	return results, sentCount, err
 }
 

@@ -58,7 +58,7 @@ func (r *region) sendInterruptedBatch(segments []*cellindexv1.ImportSegment, int
 		_, batchErr = stream.CloseAndRecv()
 		return nil
 	}
-	require.NoError(r.t, r.client.callLeader(r.t.Context(), account, bucket, time.Hour, send))
+	require.NoError(r.t, r.client.callLeader(r.t.Context(), account, bucket, "", time.Hour, send))
 	return batchErr
 }
 

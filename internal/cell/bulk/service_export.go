@@ -18,8 +18,12 @@ func (s *Service) ExportBucket(
 ) error {
 	var progress exportProgress
 	task := func(ctx context.Context, leader *cell.Leader, key routing.Key) error {
-		return cell.NewExporter(leader).ReadSnapshot(ctx, key, func(view kv.Reader) error {
-			export, err := index.OpenExport(view, routing.SingleKeySpan(key), request.Account, request.Bucket)
+		start := routing.Position{Key: key, ObjectKey: request.GetPartitionKey()}
+		return cell.NewExporter(leader).ReadSnapshot(ctx, start, func(view kv.Reader, partition routing.Span) error {
+			if err := checkExportedPartition(request, partition); err != nil {
+				return err
+			}
+			export, err := index.OpenExport(view, partition, request.Account, request.Bucket)
 			if err != nil {
 				return err
 			}
@@ -27,6 +31,19 @@ func (s *Service) ExportBucket(
 		})
 	}
 	return s.runAsLeader(stream.Context(), request, s.exportSlots, progress.runExportTask, task)
+}
+
+func checkExportedPartition(request *cellindexv1.ExportBucketRequest, partition routing.Span) error {
+	switch {
+	case partition.IsPartial() && request.PartitionKey == nil:
+		return cellindexv1.NewError(cellindexv1.Error_NOT_IMPLEMENTED,
+			"the bucket is split into partitions, which this command does not support; upgrade it")
+	case partition.StartKey != request.GetPartitionKey():
+		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+			"the partition from key %q was merged during the export; repeat the export", request.GetPartitionKey())
+	default:
+		return nil
+	}
 }
 
 // exportStallSeconds is how long the export of a former leader may read no version.

@@ -110,7 +110,7 @@ func (e *Evaluator) ExchangeBucketState(
 	if isRejection(refusal) {
 		result.DeletionRefusal, refusal = cellindexv1.AsError(refusal).Message, nil
 	}
-	return result, cmp.Or(err, refusal)
+	return result, cmp.Or(err, refusal, bucket.describeRestore(result.State))
 }
 
 func (b *bucketWriter) receiveState(received *peerpb.BucketState, historyID uint64) error {
@@ -171,7 +171,8 @@ func (b *bucketWriter) adoptState(received *peerpb.BucketState) error {
 	b.account, b.name, b.exists = []byte(received.Account), []byte(received.Name), received.Exists
 	b.generation, b.creationTimeMs, b.isClosed = received.Generation, received.CreationTimeMs, received.IsClosed
 	b.stateRevision, b.isUnpublished, b.modified = sequence(received.Revision), b.start == "" && b.end != "", true
-	return b.adoptConfiguration(cmp.Or(received.Configuration.CloneVT(), &cellindexv1.BucketConfiguration{}))
+	configuration := cmp.Or(received.Configuration.CloneVT(), &cellindexv1.BucketConfiguration{})
+	return errors.Join(b.adoptRestore(received), b.adoptConfiguration(configuration))
 }
 
 func (b *bucketWriter) adoptConfiguration(next *cellindexv1.BucketConfiguration) error {

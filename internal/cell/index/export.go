@@ -19,7 +19,7 @@ type BucketExport struct {
 
 // OpenExport returns the export of one partition of a bucket that exists in view.
 func OpenExport(view kv.Reader, partition routing.Span, account, name string) (*BucketExport, error) {
-	export := &BucketExport{firstPage: &cellindexv1.ExportBucketResponse{}}
+	export := &BucketExport{firstPage: &cellindexv1.ExportBucketResponse{Partition: describeKeyRange(partition)}}
 	err := export.bucket.open(view, partition, account, name)
 	for _, kind := range recordKinds {
 		if describeBucket := kind.onExport.describeBucket; err == nil && describeBucket != nil {

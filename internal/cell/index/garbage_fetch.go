@@ -192,7 +192,7 @@ func (f *garbageFetch) isChunkDue(routingKey routing.Key, encoded []byte) (bool,
 	if err != nil || f.bucket.checkBounds(partition) != nil || f.bucket.transfer != nil {
 		return false, err
 	}
-	if isHeld, err := hasRestoreHold(f.view, routingKey, f.backupStartTime); isHeld || err != nil {
+	if isHeld, err := hasRestoreHold(f.view, partition.Start(), f.backupStartTime); isHeld || err != nil {
 		return false, err
 	}
 	isWithheld, err := hasIncompleteImport(f.view, routingKey)

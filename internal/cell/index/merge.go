@@ -30,6 +30,11 @@ func (e *Evaluator) MergePartitions(transaction kv.Transaction, scope Scope, bou
 	if lower.stateRevision != upper.stateRevision || lower.isUnpublished || lower.isClosed {
 		return newUnavailable("a change of bucket %q has not yet reached all its partitions", lower.name)
 	}
+	for _, side := range [...]*bucketWriter{lower, upper} {
+		if err := side.checkNoRestore(scope); err != nil {
+			return err
+		}
+	}
 
 	lower.flushGarbage()
 	upper.flushGarbage()
@@ -62,6 +67,7 @@ func (b *bucketWriter) deleteRecord() {
 	b.writer.Delete(encodeBucketKey(b.getStart()))
 	b.writer.Delete(b.encodeConfigurationKey())
 	b.writer.Delete(b.encodeCompletionCursorKey())
+	b.deleteRestoreRows()
 	b.bucketRecord, b.modified = bucketRecord{}, false
 }
 

@@ -176,8 +176,8 @@ func (b *bucketWriter) updateLock(
 // NeedsClocks reports whether the bucket has Object Lock in view, or gets it from the restore.
 func (r *BucketRestore) NeedsClocks(view kv.Reader) (bool, error) {
 	var current bucketReader
-	err := current.loadRecord(view, r.Key.Start())
-	return current.hasObjectLock || r.earlier.hasObjectLock, err
+	err := current.loadRecord(view, r.GetStart())
+	return current.hasObjectLock || r.earlier[0].hasObjectLock, err
 }
 
 // predictLocks returns a function that sets VersionRestore.IsLocked for the state of b, and then calls visit.

@@ -105,13 +105,13 @@ var recordKinds = []*recordKind{
 	},
 	{
 		name: "restore record", layout: restoreRecordLayout,
-		minProtocolVersion: everyProtocolVersion, order: inFirstPartition,
+		minProtocolVersion: everyProtocolVersion, order: perPartition,
 		onDeletion: keptOnDeletion, onRestore: readByRestore, onExport: notExported, onImport: notImported,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{
 		name: "restore hold", layout: restoreHoldLayout,
-		minProtocolVersion: everyProtocolVersion, order: inFirstPartition,
+		minProtocolVersion: everyProtocolVersion, order: perPartition,
 		onDeletion: &deletionRule{apply: (*bucketDeletion).markRestoreHoldDeleted},
 		onRestore:  notRestored, onExport: notExported, onImport: notImported,
 		verifyRecords: skipVerification, countRecords: countNoRecords,

@@ -163,7 +163,7 @@ func checkRestoredRanges(t *testing.T, f *fixture) {
 	f.suspendVersioning() // It stores the configuration at protocol version 5.
 	f.enableVersioning()
 	expected, earlier := f.exportVersions(), newEmptyFixture(t)
-	for _, bounds := range ListRestoredRanges(f.getBucketScope().Key) {
+	for _, bounds := range ListRestoredRanges(routing.SingleKeySpan(f.getBucketScope().Key)) {
 		require.NoError(t, kv.Scan(f.store, bounds, func(key, value []byte) error {
 			earlier.store.Set(key, value)
 			return nil

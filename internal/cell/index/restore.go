@@ -13,7 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// BucketRestore returns the versions and delete markers of a bucket to an earlier state.
+// BucketRestore returns the versions and delete markers of a bucket, or of one partition, to an earlier state.
 //
 // It changes one version at a time, through the same functions as requests. Usage and
 // garbage records are therefore right after each step, and other writes can interleave.
@@ -22,8 +22,16 @@ type BucketRestore struct {
 	// MajorityTime is that of the attempt's start. With the zero value, no retention has ended.
 	MajorityTime MajorityTime
 
-	earlier bucketReader
+	// earlier ascends, and covers the partition of the order without a gap.
+	earlier []*earlierPartition
 	copies  []recordCopy
+}
+
+// earlierPartition is one partition of the earlier state, whose boundaries can differ from the present ones.
+type earlierPartition struct {
+	bucketReader
+	// restored is the part of it that the order has.
+	restored routing.Span
 }
 
 // VersionRestore replaces the version of a key that has one ID.
@@ -54,57 +62,115 @@ func (c *VersionRestore) Size() int {
 // BucketRecordRange returns the storage keys that ScanBuckets reads.
 func BucketRecordRange() kv.Range { return kv.PrefixRange([]byte{bucketKeyspace}) }
 
-// ListRestoredRanges returns the storage keys that a BucketRestore reads from the earlier state.
-func ListRestoredRanges(key routing.Key) (ranges []kv.Range) {
+// ListRestoredRanges returns the storage keys that a BucketRestore reads from the earlier state of span,
+// which lies in one bucket.
+func ListRestoredRanges(span routing.Span) (ranges []kv.Range) {
 	for _, kind := range recordKinds {
-		if kind.onRestore.readsEarlierState {
-			ranges = append(ranges, kind.layout.encodeRange(key))
+		switch bounds := kind.layout.encodeRange(span.First); {
+		case !kind.onRestore.readsEarlierState:
+		case kind.order == byObjectKey || kind.order == byShiftedKey:
+			ranges = append(ranges, bounds.Intersect(encodeSpanRange(kind.layout.keyspace, span)))
+		default:
+			ranges = append(ranges, bounds)
 		}
+	}
+	if span.StartKey != "" {
+		key := restoreRecordLayout.encodePartitionKey(span.Start())
+		ranges = append(ranges, kv.Range{Start: key, End: kv.Successor(key)})
 	}
 	return ranges
 }
 
-// NewBucketRestore reports whether the bucket of order exists in earlier.
-func NewBucketRestore(earlier kv.Reader, order RestoreOrder) (_ *BucketRestore, found bool, _ error) {
-	restore := &BucketRestore{RestoreOrder: order}
-	err := restore.earlier.loadRecord(earlier, order.Key.Start())
+// GetMissingSpan returns the keys for which r has no earlier state yet, and whether there are any.
+func (r *BucketRestore) GetMissingSpan() (_ routing.Span, isMissing bool) {
+	missing := r.GetPartition()
+	if len(r.earlier) > 0 {
+		missing.StartKey = r.earlier[len(r.earlier)-1].restored.EndKey
+	}
+	return missing, len(r.earlier) == 0 || missing.StartKey != missing.EndKey
+}
+
+// AddEarlierPartition adds the partition that had the start of GetMissingSpan in the state of reader.
+// It reports whether the bucket existed there.
+func (r *BucketRestore) AddEarlierPartition(reader kv.Reader, partition routing.Span) (exists bool, _ error) {
+	missing, _ := r.GetMissingSpan()
+	earlier := &earlierPartition{}
+	earlier.restored, _ = missing.Intersect(partition)
+	if err := earlier.loadRecord(reader, partition.Start()); err != nil {
+		return false, err
+	}
+	if earlier.checkBounds(partition) != nil {
+		return false, cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+			"partition %v was being repaired after a recovery at that time; restore another time", partition)
+	}
+	r.earlier = append(r.earlier, earlier)
+	if earlier.restored.StartKey != "" {
+		// The first partition restores the state of the bucket, and publishes it.
+		r.copies = append(r.copies, earlier.raiseIdentifiers)
+		return earlier.exists, nil
+	}
 	for _, kind := range recordKinds {
-		if prepareCopy := kind.onRestore.prepareCopy; err == nil && prepareCopy != nil {
-			var copyRecords recordCopy
-			copyRecords, err = prepareCopy(&restore.earlier)
-			restore.copies = append(restore.copies, copyRecords)
+		if prepareCopy := kind.onRestore.prepareCopy; prepareCopy != nil {
+			copyRecords, err := prepareCopy(&earlier.bucketReader)
+			if err != nil {
+				return false, err
+			}
+			r.copies = append(r.copies, copyRecords)
 		}
 	}
-	return restore, restore.earlier.exists, err
+	return earlier.exists, nil
 }
 
 // GetBucketName returns the names in the earlier state.
 func (r *BucketRestore) GetBucketName() (account, bucket string) {
-	return string(r.earlier.account), string(r.earlier.name)
+	return string(r.earlier[0].account), string(r.earlier[0].name)
 }
 
-// checkBucket rejects a restore of the bucket in its current state.
+// checkBucket rejects a restore of the partition in its current state.
 func (r *BucketRestore) checkBucket(current *bucketReader) error {
-	return cmp.Or(
-		current.checkIsWhole("a restore"), r.earlier.checkIsWhole("the earlier state of a restore"),
-		current.checkNoIncompleteImport(), current.checkNothingDeliveredSince(&r.earlier.bucketRecord))
+	err := cmp.Or(current.checkBounds(r.GetPartition()), current.checkNoIncompleteImport())
+	for _, earlier := range r.earlier {
+		err = cmp.Or(err, current.checkNothingDeliveredSince(&earlier.bucketRecord))
+	}
+	return err
+}
+
+// checkPublishedState rejects a step of a partition other than the first, unless its state permits the versions.
+func (r *BucketRestore) checkPublishedState(current *bucketReader) error {
+	hasHistory := slices.ContainsFunc(r.earlier, func(earlier *earlierPartition) bool { return earlier.hasHistory() })
+	if r.StartKey == "" || (current.exists && (current.isVersioned() || !hasHistory)) {
+		return nil
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+		"bucket %q was deleted during the restore, or its versioning was changing at the restored time", current.name)
 }
 
 // ScanChanges visits one change for each version in which view differs from the earlier state.
 func (r *BucketRestore) ScanChanges(ctx context.Context, view kv.Reader, visit func(VersionRestore) error) error {
 	var current bucketReader
-	if err := cmp.Or(current.loadRecord(view, r.Key.Start()), r.checkBucket(&current)); err != nil {
+	if err := cmp.Or(current.loadRecord(view, r.GetStart()), r.checkBucket(&current)); err != nil {
 		return err
 	}
 	if current.hasObjectLock {
 		visit = current.predictLocks(r.MajorityTime, visit)
 	}
+	for _, earlier := range r.earlier {
+		if err := earlier.scanChanges(ctx, &current, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (p *earlierPartition) scanChanges(
+	ctx context.Context, current *bucketReader, visit func(VersionRestore) error,
+) error {
 	for _, kind := range recordKinds {
 		if !kind.onRestore.hasVersions {
 			continue
 		}
-		bounds := kind.layout.encodeRange(r.Key)
-		sides := [2]scanSide{{r.earlier.reader, bounds, 0}, {view, bounds, 0}}
+		bounds := encodeSpanRange(kind.layout.keyspace, p.restored)
+		sides := [2]scanSide{{p.reader, bounds, 0}, {current.reader, bounds, 0}}
 		err := scanPairs(sides, func(storageKey, before, after []byte) error {
 			// Equal multipart versions can have different parts.
 			if ctx.Err() != nil || (bytes.Equal(before, after) && !isMultipart(before)) {
@@ -112,10 +178,10 @@ func (r *BucketRestore) ScanChanges(ctx context.Context, view kv.Reader, visit f
 			}
 			key, err := kind.decodeObjectKey(storageKey)
 			if err == nil && before != nil {
-				err = r.visitInsertion(&current, string(key), before, after != nil, visit)
+				err = p.visitInsertion(current, string(key), before, after != nil, visit)
 			}
 			if err == nil && after != nil {
-				err = r.visitRemoval(string(key), after, visit)
+				err = p.visitRemoval(string(key), after, visit)
 			}
 			return err
 		})
@@ -131,7 +197,7 @@ func isMultipart(encodedVersion []byte) bool {
 }
 
 // visitInsertion skips an earlier version that the bucket still has, under any storage key.
-func (r *BucketRestore) visitInsertion(
+func (p *earlierPartition) visitInsertion(
 	current *bucketReader, key string, encoded []byte, isStorageKeyUsed bool, visit func(VersionRestore) error,
 ) error {
 	restored := &version{}
@@ -140,10 +206,10 @@ func (r *BucketRestore) visitInsertion(
 	}
 	change := VersionRestore{key: key, versionID: restored.formatID(), restored: restored}
 	var err error
-	if change.parts, err = r.earlier.readPartRows(key, restored); err != nil {
+	if change.parts, err = p.readPartRows(key, restored); err != nil {
 		return err
 	}
-	if isStorageKeyUsed || current.hasHistory() || r.earlier.hasHistory() {
+	if isStorageKeyUsed || current.hasHistory() || p.hasHistory() {
 		existing, isRestored, err := current.findChangedEntry(&change)
 		if err != nil || isRestored {
 			return err
@@ -194,13 +260,13 @@ func (b *bucketReader) findStoredID(key, versionID string) (entry, error) {
 }
 
 // visitRemoval skips a current version whose ID the earlier state has, which visitInsertion covers.
-func (r *BucketRestore) visitRemoval(key string, encoded []byte, visit func(VersionRestore) error) error {
+func (p *earlierPartition) visitRemoval(key string, encoded []byte, visit func(VersionRestore) error) error {
 	var existing version
 	if err := existing.decode(encoded); err != nil || existing.isNullPointer {
 		return err
 	}
 	change := VersionRestore{key: key, versionID: existing.formatID(), IsRemoval: true}
-	if restored, err := r.earlier.findStoredID(key, change.versionID); err != nil || restored.found {
+	if restored, err := p.findStoredID(key, change.versionID); err != nil || restored.found {
 		return err
 	}
 	return visit(change)
@@ -222,19 +288,20 @@ func (s RestoreStep) HasInsertion() bool {
 func (e *Evaluator) ApplyRestore(
 	transaction kv.Transaction, scope Scope, restore *BucketRestore, step RestoreStep,
 ) error {
-	bucket, err := e.loadRecord(transaction, scope.Key.Start())
+	bucket, err := e.loadRestoredPartition(transaction, scope, restore.RestoreOrder)
 	if err != nil {
 		return err
 	}
-	if err := restore.checkBucket(&bucket.bucketReader); err != nil {
+	current := &bucket.bucketReader
+	if err := cmp.Or(restore.checkBucket(current), restore.checkPublishedState(current)); err != nil {
 		return err
 	}
+	scope.Clocks = restore.MajorityTime
+	bucket.setScope(scope)
 	if err := bucket.recordRestoreStep(scope, restore.RestoreOrder, step.Result); err != nil {
 		return err
 	}
 	*e.rewrites.getCounter(scope.Key)++
-	scope.Clocks = restore.MajorityTime
-	bucket.setScope(scope)
 	for _, copyRecords := range restore.copies {
 		if err := copyRecords(bucket); err != nil {
 			return err
@@ -249,15 +316,51 @@ func (e *Evaluator) ApplyRestore(
 	return err
 }
 
+// loadRestoredPartition rejects a partition whose boundaries have changed since the attempt began.
+func (e *Evaluator) loadRestoredPartition(
+	transaction kv.Transaction, scope Scope, order RestoreOrder,
+) (*bucketWriter, error) {
+	if scope.getPartition() != order.GetPartition() {
+		return nil, newUnavailable("partition %v has been split or merged", order.GetPartition())
+	}
+	bucket, err := e.loadPartition(transaction, order.GetPartition())
+	if err != nil {
+		return nil, err
+	}
+	return bucket, bucket.checkAcceptsWrites(scope.HistoryID)
+}
+
+// FinishRestore is the last step in the first partition of a split bucket. result counts all partitions.
+func (e *Evaluator) FinishRestore(
+	transaction kv.Transaction, scope Scope, order RestoreOrder, result *cellindexv1.BucketRestorePlan,
+) error {
+	bucket, err := e.loadRestoredPartition(transaction, scope, order)
+	if err != nil {
+		return err
+	}
+	if record, err := order.ReadRecord(transaction); err != nil || record.StartTime.IsZero() {
+		return cmp.Or[error](err, errRestoreNotRunning)
+	}
+	bucket.setScope(scope)
+	return bucket.recordRestoreStep(scope, order, result)
+}
+
 // prepareBucketRecordCopy keeps the generation, because bucket IDs never decrease.
 func prepareBucketRecordCopy(earlier *bucketReader) (recordCopy, error) {
 	return func(b *bucketWriter) error {
 		if !b.exists {
 			b.markExisting()
+			b.recordStateChange()
 		}
-		b.account, b.name, b.creationTimeMs, b.modified = earlier.account, earlier.name, earlier.creationTimeMs, true
-		b.generation, b.lastSequence = max(b.generation, earlier.generation), max(b.lastSequence, earlier.lastSequence)
-		b.identifierOffset = max(b.identifierOffset, earlier.identifierOffset)
-		return nil
+		b.account, b.name, b.creationTimeMs = earlier.account, earlier.name, earlier.creationTimeMs
+		b.generation = max(b.generation, earlier.generation)
+		return earlier.raiseIdentifiers(b)
 	}, nil
+}
+
+// raiseIdentifiers keeps restored from allocating the ID of a version of b.
+func (b *bucketReader) raiseIdentifiers(restored *bucketWriter) error {
+	restored.lastSequence, restored.modified = max(restored.lastSequence, b.lastSequence), true
+	restored.identifierOffset = max(restored.identifierOffset, b.identifierOffset)
+	return nil
 }

@@ -46,8 +46,10 @@ func (f *fixture) readVersions() (responses []*pb.Response, locations []string) 
 // newRestore returns a restore with a new ID.
 func (f *fixture) newRestore(earlier *fixture) *BucketRestore {
 	f.scope.Time++
-	order := RestoreOrder{testHasher.Key(testAccount, testBucket), RestoreID(f.scope.Time), f.scope.WallTime}
-	restore, found, err := NewBucketRestore(earlier.store, order)
+	restore := &BucketRestore{RestoreOrder: RestoreOrder{
+		Key: testHasher.Key(testAccount, testBucket), ID: RestoreID(f.scope.Time), TargetTime: f.scope.WallTime,
+	}}
+	found, err := restore.AddEarlierPartition(earlier.store, restore.GetPartition())
 	require.NoError(f.t, err)
 	require.True(f.t, found)
 	return restore
@@ -206,7 +208,7 @@ func TestAttemptsOfARestoreTakeEffectAtMostOnce(t *testing.T) {
 	earlier := f.copyState()
 	abandoned, restore := f.newRestore(earlier), f.newRestore(earlier)
 	admitAfter := func(attempted *BucketRestore, delay time.Duration) error {
-		_, err := attempted.AdmitAttempt(f.store, f.scope.Time+delay)
+		_, err := attempted.AdmitAttempt(f.store, f.scope.Time+delay, 0)
 		return err
 	}
 	require.ErrorIs(t, admitAfter(restore, -1), pb.Error_INVALID_ARGUMENT)
@@ -226,7 +228,7 @@ func TestAttemptsOfARestoreTakeEffectAtMostOnce(t *testing.T) {
 	require.NoError(t, f.applyRestoreStep(restore, RestoreStep{Result: expected}))
 	f.executeRequest(&pb.DeleteBucketRequest{})
 	f.moveToNewStore()
-	actual, err := restore.AdmitAttempt(f.store, f.scope.Time+time.Hour)
+	actual, err := restore.AdmitAttempt(f.store, f.scope.Time+time.Hour, 0)
 	require.NoError(t, err)
 	requireEqualMessages(t, expected, actual.Result)
 	require.ErrorContains(t, f.applyRestoreStep(restore, RestoreStep{}), "has finished")

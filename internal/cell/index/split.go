@@ -74,21 +74,25 @@ func (b *bucketReader) checkIsDivisible(scope Scope) error {
 	if b.rows != orderedRows {
 		return newUnavailable("bucket %q has not finished the migration of its records", b.name)
 	}
-	isRestoring, restoreErr := hasRestoreHold(b.reader, b.routingKey, scope.BackupStartTime)
 	hasKeylessGarbage, keylessErr := b.hasKeylessGarbage()
 	hasKeylessIDs, idErr := b.hasDeliveredKeylessIDs()
-	switch err := cmp.Or(restoreErr, keylessErr, idErr); {
+	switch err := cmp.Or(b.checkNoRestore(scope), keylessErr, idErr); {
 	case err != nil:
 		return err
-	case isRestoring:
-		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
-			"bucket %q has an unfinished restore; repeat it first", b.name)
 	case hasKeylessGarbage || hasKeylessIDs:
 		return newUnavailable(
 			"bucket %q has garbage records from before the upgrade, which a collector must acknowledge first", b.name)
 	default:
 		return b.checkAcceptsWrites(scope.HistoryID)
 	}
+}
+
+func (b *bucketReader) checkNoRestore(scope Scope) error {
+	if isRestoring, err := hasRestoreHold(b.reader, b.getStart(), scope.BackupStartTime); !isRestoring {
+		return err
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+		"bucket %q has an unfinished restore; wait for it, or repeat it", b.name)
 }
 
 // hasDeliveredKeylessIDs reports whether a collector can still acknowledge a record by an ID that names no partition.

@@ -130,7 +130,7 @@ func TestEarlierCopyNeedsAProofOfEachLaterRecovery(t *testing.T) {
 		return decoded
 	}
 	checkCopy := func(earlier *ownership.State, cellTime time.Duration, current *ownership.State) Level {
-		record, spanTime, err := earlier.DateCopy(routing.Key{}, cellTime)
+		record, spanTime, err := earlier.DateCopy(routing.Position{}, cellTime)
 		require.NoError(t, err)
 		return CheckEarlierCopy(record, spanTime, current.Records[0]).Level
 	}

@@ -60,11 +60,12 @@ func NewService(config Config) *Service {
 func (s *Service) Lead(ctx context.Context, leader *cell.Leader) {
 	state, _ := leader.Ownership()
 	t := &term{
-		ctx:          fence.WithSender(ctx, state.Cell, leader.Replica().Descriptor().Incarnation),
-		config:       s.config,
-		leader:       leader,
-		workers:      map[ownership.Move]*worker{},
-		disputePeers: map[routing.CellID]bool{},
+		ctx:           fence.WithSender(ctx, state.Cell, leader.Replica().Descriptor().Incarnation),
+		config:        s.config,
+		leader:        leader,
+		workers:       map[ownership.Move]*worker{},
+		boundaryTasks: map[boundaryOrder]*boundaryTask{},
+		disputePeers:  map[routing.CellID]bool{},
 	}
 	s.mutex.Lock()
 	s.terms[state.Cell] = t

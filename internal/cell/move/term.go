@@ -25,8 +25,9 @@ type term struct {
 	disputePeers map[routing.CellID]bool
 	barrier      recoveryBarrier
 
-	mutex   sync.Mutex
-	workers map[ownership.Move]*worker
+	mutex         sync.Mutex
+	workers       map[ownership.Move]*worker
+	boundaryTasks map[boundaryOrder]*boundaryTask
 }
 
 // worker advances one move, on either of its cells.

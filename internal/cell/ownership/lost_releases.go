@@ -78,14 +78,14 @@ func (s *State) ApplyRecoveryProof(previous *State, proof *peerpb.RecoveryProof)
 	return next, nil
 }
 
-// DateCopy returns the record of the data that s has of key, and the span time up to which that data is complete.
-// now is the cell time of s. It refuses a key that s neither owns nor has handed off.
-func (s *State) DateCopy(key routing.Key, now time.Duration) (Record, time.Duration, error) {
-	if record := s.FindOwned(key.Start()); record != nil {
+// DateCopy returns the record of the data that s has of position, and the span time up to which that data is complete.
+// now is the cell time of s. It refuses a position that s neither owns nor has handed off.
+func (s *State) DateCopy(position routing.Position, now time.Duration) (Record, time.Duration, error) {
+	if record := s.FindOwned(position); record != nil {
 		return *record, now + record.TimeOffset, nil
 	}
 	for _, outgoing := range s.Outgoing {
-		if outgoing.Phase != HandedOff || !outgoing.Span.Contains(key.Start()) {
+		if outgoing.Phase != HandedOff || !outgoing.Span.Contains(position) {
 			continue
 		}
 		verified, err := verifyHandoff(outgoing.Move, outgoing.Proof)
@@ -93,10 +93,10 @@ func (s *State) DateCopy(key routing.Key, now time.Duration) (Record, time.Durat
 			return Record{}, 0, err
 		}
 		for _, record := range verified.records {
-			if record.Span.Contains(key.Start()) {
+			if record.Span.Contains(position) {
 				return record, verified.sourceTime + record.TimeOffset, nil
 			}
 		}
 	}
-	return Record{}, 0, newRefusal("%v has no complete copy of routing key %v", s.Cell, key)
+	return Record{}, 0, newRefusal("%v has no complete copy of routing key %v", s.Cell, position)
 }

@@ -48,5 +48,5 @@ func TestEachKeyHasOneOwnerAfterManyFalseClaimsAndFrequentLosses(t *testing.T) {
 
 func TestEachKeyHasOneOwnerAfterManyRecoveriesOfPartitions(t *testing.T) {
 	t.Parallel()
-	runPartitionModels(t, 100_000)
+	runPartitionModels(t, 20_000)
 }

@@ -1,8 +1,10 @@
 package bucketfile
 
 import (
+	"errors"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"testing"
 
@@ -213,4 +215,30 @@ func TestExportFailsRatherThanOmitAFieldOfANewerNode(t *testing.T) {
 		_, err := Write(io.Discard, scanPages, func(_, _ int64) {})
 		require.ErrorContains(t, err, "has a field that this command does not know")
 	}
+}
+
+func TestEveryTruncationOfAnExportOfPartitionsIsRefused(t *testing.T) {
+	scanPages := func(visit func(*cellindexv1.ExportBucketResponse) error) (err error) {
+		for _, keys := range [][]string{{}, {"a", "b"}, {}, {"c"}, {"d", "e"}, {}} {
+			page := &cellindexv1.ExportBucketResponse{
+				Partition: &cellindexv1.KeyRange{}, TotalVersionCount: int64(len(keys)),
+			}
+			for _, key := range keys {
+				page.Versions = append(page.Versions, &cellindexv1.ObjectVersion{Key: key, Etag: key})
+			}
+			err = errors.Join(err, visit(page))
+		}
+		return err
+	}
+	var output strings.Builder
+	count, err := Write(&output, scanPages, func(_, _ int64) {})
+	require.NoError(t, err)
+	lines := slices.Collect(strings.Lines(output.String()))
+	require.Equal(t, []int{5, 5}, []int{int(count), len(lines)})
+	for lineCount := 1; lineCount < len(lines); lineCount++ {
+		_, err := readWithOptions(t, strings.Join(lines[:lineCount], ""), &cellindexv1.ImportOptions{})
+		require.ErrorContains(t, err, "truncated", "%d lines", lineCount)
+	}
+	_, err = readWithOptions(t, output.String(), &cellindexv1.ImportOptions{})
+	require.NoError(t, err)
 }

@@ -23,33 +23,53 @@ const linesPerEncoder = 64
 // PageScanner passes the pages of an export to visit, of which there is at least one.
 type PageScanner func(visit func(*cellindexv1.ExportBucketResponse) error) error
 
-// Write writes an export. Its first line states the number of versions, so that Read
-// detects a truncation however the writer has ended.
+// Write writes an export. Its first line states the number of versions of the first partition, and the last line
+// of each partition that of the next. Read therefore detects a truncation however the writer has ended.
 func Write(output io.Writer, scanPages PageScanner, reportProgress func(count, totalCount int64)) (int64, error) {
-	var count int64
-	var first *cellindexv1.ObjectVersion
+	var count, totalCount int64
+	// firstLine has the settings of the bucket. lastLine is not yet written.
+	var firstLine, lastLine *cellindexv1.ObjectVersion
 	buffered := bufio.NewWriter(output)
-	err := scanPages(func(page *cellindexv1.ExportBucketResponse) error {
-		versions := page.Versions
-		if first == nil {
-			if len(versions) == 0 {
-				versions = []*cellindexv1.ObjectVersion{{BucketVersioning: page.Versioning}}
-			}
-			first = versions[0]
-			first.BucketVersionCount = new(page.TotalVersionCount)
-			first.BucketConfiguration = index.ExtractFurtherSettings(page.Configuration)
-		}
+	writeLines := func(versions ...*cellindexv1.ObjectVersion) error {
 		lines, err := encodeLines(versions)
-		if err != nil {
-			return err
+		if err == nil {
+			_, err = buffered.Write(lines)
 		}
-		count += int64(len(page.Versions))
-		reportProgress(count, page.TotalVersionCount)
-		_, err = buffered.Write(lines)
 		return err
+	}
+	err := scanPages(func(page *cellindexv1.ExportBucketResponse) error {
+		if firstLine == nil || page.Partition != nil {
+			totalCount += page.TotalVersionCount
+			if firstLine == nil {
+				firstLine = &cellindexv1.ObjectVersion{
+					BucketVersioning:    page.Versioning,
+					BucketConfiguration: index.ExtractFurtherSettings(page.Configuration),
+				}
+			}
+			announcer := cmp.Or(lastLine, firstLine)
+			announcer.BucketVersionCount = new(announcer.GetBucketVersionCount() + page.TotalVersionCount)
+		}
+		versions := page.Versions
+		if len(versions) == 0 {
+			return nil
+		}
+		count += int64(len(versions))
+		reportProgress(count, totalCount)
+		if first := versions[0]; lastLine == nil {
+			first.BucketVersionCount = firstLine.BucketVersionCount
+			first.BucketConfiguration = firstLine.BucketConfiguration
+		} else {
+			first.BucketVersioning, first.BucketVersionCount = cellindexv1.Bucket_UNVERSIONED, nil
+			versions = slices.Insert(slices.Clip(versions), 0, lastLine)
+		}
+		lastLine = versions[len(versions)-1]
+		return writeLines(versions[:len(versions)-1]...)
 	})
-	if err == nil && count != first.GetBucketVersionCount() {
-		err = fmt.Errorf("the export has %d versions, expected %d", count, first.GetBucketVersionCount())
+	if err == nil && count != totalCount {
+		err = fmt.Errorf("the export has %d versions, expected %d", count, totalCount)
+	}
+	if err == nil {
+		err = writeLines(cmp.Or(lastLine, firstLine))
 	}
 	return count, cmp.Or(err, buffered.Flush())
 }

@@ -36,6 +36,12 @@ func (s *Service) AllocateRestoreID(
 	if err != nil {
 		return nil, err
 	}
+	return s.allocateRestoreID(ctx, order)
+}
+
+func (s *Service) allocateRestoreID(
+	ctx context.Context, order *peerpb.RestoreBucketInCellRequest,
+) (*cellindexv1.AllocateRestoreIDResponse, error) {
 	call := func(ctx context.Context, connection *grpc.ClientConn) (*cellindexv1.AllocateRestoreIDResponse, error) {
 		ctx, cancel := context.WithTimeout(ctx, allocationTimeout)
 		defer cancel()
@@ -58,21 +64,95 @@ func (s *Service) RestoreBucket(
 	order.Time, order.DryRun, order.RestoreId = request.Time, request.DryRun, request.RestoreId
 	order.AcceptUnverifiedLocations = request.AcceptUnverifiedLocations
 	order.AcceptFreedLocations = request.AcceptFreedLocations
-	wasInterrupted := request.Interrupted
+	restore := &bucketRestore{Service: s, order: order, wasInterrupted: request.Interrupted && !request.DryRun}
+	plan, err := restore.callPartition(ctx, "")
+	if err != nil || plan.NextPartitionKey == "" {
+		return plan, err
+	}
+	return restore.restoreSplitBucket(ctx, plan)
+}
+
+// bucketRestore directs one call of RestoreBucket.
+type bucketRestore struct {
+	*Service
+	order *peerpb.RestoreBucketInCellRequest
+	// wasInterrupted means that the bucket may have been changed.
+	wasInterrupted bool
+}
+
+// restoreSplitBucket continues after the plan of the first partition, which begins and ends the restore. In between,
+// all partitions keep their boundaries and their garbage, so that a repetition of the command can finish it.
+func (r *bucketRestore) restoreSplitBucket(
+	ctx context.Context, plan *cellindexv1.BucketRestorePlan,
+) (_ *cellindexv1.BucketRestorePlan, err error) {
+	isDryRun := r.order.DryRun
+	r.order.DryRun = true
+	if err := r.addLaterPartitions(ctx, plan); err != nil || isDryRun {
+		return plan, err
+	}
+	r.order.DryRun, ctx = false, context.WithoutCancel(ctx)
+	if plan, err = r.callFirstPartition(ctx); err != nil || plan.NextPartitionKey == "" {
+		return plan, err
+	}
+	if err := r.addLaterPartitions(ctx, plan); err != nil {
+		return nil, err
+	}
+	r.order.FinalResult = plan
+	return r.callFirstPartition(ctx)
+}
+
+// callFirstPartition renews the time after which that partition takes the request for a delayed one.
+func (r *bucketRestore) callFirstPartition(ctx context.Context) (*cellindexv1.BucketRestorePlan, error) {
+	r.selectPartition("")
+	allocated, err := r.allocateRestoreID(ctx, r.order)
+	if err != nil {
+		return nil, err
+	}
+	r.order.CheckTime = allocated.RestoreId
+	return r.callPartition(ctx, "")
+}
+
+func (r *bucketRestore) addLaterPartitions(ctx context.Context, sum *cellindexv1.BucketRestorePlan) error {
+	for sum.NextPartitionKey != "" {
+		plan, err := r.callPartition(ctx, sum.NextPartitionKey)
+		if err != nil {
+			return err
+		}
+		sum.RestoredVersionCount += plan.RestoredVersionCount
+		sum.RemovedVersionCount += plan.RemovedVersionCount
+		sum.LockedVersionCount += plan.LockedVersionCount
+		sum.NextPartitionKey = plan.NextPartitionKey
+	}
+	return nil
+}
+
+func (r *bucketRestore) selectPartition(partitionKey string) {
+	r.order.PartitionKey = partitionKey
+	r.order.CellId = uint32(lookupPartition(r.config.Maps.Current(), r.order).Cell)
+}
+
+func lookupPartition(routingMap *routing.Map, order *peerpb.RestoreBucketInCellRequest) routing.Route {
+	return routingMap.Lookup(routing.Position{Key: routing.Key(order.RoutingKey), ObjectKey: order.PartitionKey})
+}
+
+func (r *bucketRestore) callPartition(
+	ctx context.Context, partitionKey string,
+) (*cellindexv1.BucketRestorePlan, error) {
+	r.selectPartition(partitionKey)
 	call := func(ctx context.Context, connection *grpc.ClientConn) (*cellindexv1.BucketRestorePlan, error) {
 		var recipient grpcpeer.Peer
-		plan, err := peerpb.NewCellBackupServiceClient(connection).RestoreBucket(ctx, order, grpc.Peer(&recipient))
-		if grpcstatus.Code(err) == codes.FailedPrecondition && wasInterrupted && !request.DryRun {
+		plan, err := peerpb.NewCellBackupServiceClient(connection).RestoreBucket(ctx, r.order, grpc.Peer(&recipient))
+		if grpcstatus.Code(err) == codes.FailedPrecondition && r.wasInterrupted {
 			// A refusal would promise that nothing was changed.
 			return nil, fmt.Errorf("the restore was interrupted and cannot continue: %s",
 				grpcstatus.Convert(err).Message())
 		}
-		if recipient.Addr != nil && cellindexv1.AsError(err).GetReason() != cellindexv1.Error_NOT_LEADER {
-			wasInterrupted = true
-		}
+		reachedLeader := recipient.Addr != nil && cellindexv1.AsError(err).GetReason() != cellindexv1.Error_NOT_LEADER
+		mayHaveApplied := plan.GetApplied() || (err != nil && reachedLeader)
+		r.wasInterrupted = r.wasInterrupted || (mayHaveApplied && !r.order.DryRun)
 		return plan, err
 	}
-	return callBucketLeader(ctx, s.config, order, call)
+	return callBucketLeader(ctx, r.config, r.order, call)
 }
 
 func newRestoreOrder(routingMap *routing.Map, account, bucket string) (*peerpb.RestoreBucketInCellRequest, error) {
@@ -101,7 +181,7 @@ func callBucketLeader[Response any](
 			return response, err
 		}
 		concurrent.Sleep(ctx, restoreRetryDelay)
-		route := config.Maps.Current().Lookup(routing.Key(order.RoutingKey).Start())
+		route := lookupPartition(config.Maps.Current(), order)
 		// A recovered source has no redirect while it disputes a span that it had handed off.
 		if order.CellId == uint32(route.Cell) {
 			route.Cell = cmp.Or(route.MoveDestination, route.Cell)

@@ -44,7 +44,8 @@ const (
 
 // Bucket is a candidate for a move.
 type Bucket struct {
-	Key           routing.Key
+	// Start is the first position of the bucket, or of one of its partitions.
+	Start         routing.Position
 	Account, Name string
 	Usage         Usage
 }

@@ -61,9 +61,20 @@ func DescribeOperation(operation *cellindexv1.Operation) Activity {
 		StartTime: operation.StartTime.AsTime(),
 	}
 	if operation.Bucket != "" {
-		activity.Subject += " for " + operation.Account + "/" + operation.Bucket
+		if activity.Subject != "" {
+			activity.Subject += " for "
+		}
+		activity.Subject += operation.Account + "/" + operation.Bucket
+	}
+	if operation.Boundary != "" {
+		activity.Subject += fmt.Sprintf(" at %q", operation.Boundary)
+	}
+	if operation.Reason != "" {
+		activity.Subject += " (" + operation.Reason + ")"
 	}
 	switch {
+	case operation.Failure != "":
+		activity.Detail = operation.Failure
 	case operation.State == cellindexv1.Operation_PLANNED:
 		activity.Detail = "safe; nothing was changed"
 	case operation.Kind != cellindexv1.Operation_MAINTENANCE:

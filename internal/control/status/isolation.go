@@ -19,9 +19,10 @@ const (
 
 // findIsolationProblems compares the exposure with that before a confirmed drain or
 // removal. A region that was created small has lost nothing.
-func findIsolationProblems(routingMap *routing.Map, cells []*CellView) []*cellindexv1.Problem {
-	var state peerpb.ControlState
-	if err := state.UnmarshalVT(routingMap.ControlBackup()); err != nil || state.ExpectedExposure == 0 {
+func findIsolationProblems(
+	routingMap *routing.Map, state *peerpb.ControlState, cells []*CellView,
+) []*cellindexv1.Problem {
+	if state.ExpectedExposure == 0 {
 		return nil
 	}
 	var placed []placement.CellPlacement

@@ -52,7 +52,8 @@ func LocateAccount(
 				return cell.OverloadingAccount == problem.Subject
 			})
 		}
-		if isRelevant {
+		name, isOwnBucket := strings.CutPrefix(problem.Subject, account+"/")
+		if isRelevant || (isOwnBucket && (bucket == "" || bucket == name)) {
 			location.Problems = append(location.Problems, problem)
 		}
 	}

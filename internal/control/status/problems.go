@@ -36,6 +36,10 @@ func findProblems(
 	nodes []*cellindexv1.NodeStatus,
 	resultsByCell map[routing.CellID]*clientResults,
 ) []*cellindexv1.Problem {
+	var state peerpb.ControlState
+	if state.UnmarshalVT(routingMap.ControlBackup()) != nil {
+		state.Reset()
+	}
 	domainProblems, nodeProblems := findNodeProblems(nodes, topology.CountDataZones() > 0)
 	problems := slices.Concat(
 		findCellProblems(cells),
@@ -45,7 +49,8 @@ func findProblems(
 		findReplicaProblems(cells),
 		findBackupProblems(cells, reports),
 		findMajorityProblems(topology, cells),
-		findIsolationProblems(routingMap, cells))
+		findIsolationProblems(routingMap, &state, cells),
+		findBucketProblems(&state))
 	slices.SortStableFunc(problems, func(a, b *cellindexv1.Problem) int { return cmp.Compare(b.Severity, a.Severity) })
 	return append(domainProblems, problems...)
 }
@@ -73,6 +78,14 @@ func TruncateProblems(problems []*cellindexv1.Problem) (truncated []*cellindexv1
 
 func newProblem(severity cellindexv1.Health, code, subject, message string) *cellindexv1.Problem {
 	return &cellindexv1.Problem{Severity: severity, Code: code, Subject: subject, Message: message}
+}
+
+func findBucketProblems(state *peerpb.ControlState) (problems []*cellindexv1.Problem) {
+	for _, oversized := range state.OversizedBuckets {
+		subject := oversized.Account + "/" + oversized.Bucket
+		problems = append(problems, newProblem(degraded, "bucket_exceeds_cell", subject, oversized.Explanation))
+	}
+	return problems
 }
 
 func findCellProblems(cells []*CellView) (problems []*cellindexv1.Problem) {

@@ -58,9 +58,11 @@ func (r *Region) RunJSONCommand(ctx context.Context, output proto.Message, argum
 	return protojson.Unmarshal([]byte(result.Stdout), output)
 }
 
-// WaitForOperations waits until the control cell serves and lists no running operation.
+// WaitForOperations waits until the control cell serves and lists no running operation on nodes or cells.
 func (r *Region) WaitForOperations(ctx context.Context) error {
-	isRunning := func(operation *cellindexv1.Operation) bool { return operation.State == cellindexv1.Operation_RUNNING }
+	isRunning := func(operation *cellindexv1.Operation) bool {
+		return operation.State == cellindexv1.Operation_RUNNING && len(operation.Nodes)+len(operation.Cells) > 0
+	}
 	for response := new(cellindexv1.ListOperationsResponse); ; {
 		err := r.RunJSONCommand(ctx, response, "operation", "list")
 		if err == nil && !slices.ContainsFunc(response.Operations, isRunning) {

@@ -27,11 +27,15 @@ const restoreWindow = 16 * time.Second
 
 // A bucket is restored to a time on its leader's clock, so no clock jumps here.
 func TestBucketRestoresAreExactUnderRandomFaults(t *testing.T) {
+	runBucketRestores(t, (*backupRun).moveRandomBucket)
+}
+
+func runBucketRestores(t *testing.T, startMoves moveStarter) {
 	runSeeds(t, regionShapes, func(t *testing.T, region *Region) {
 		run := startBackupRun(region, true)
 		run.omitFaultKinds("clock jump")
 		stopMonitor := run.monitorContinuity()
-		run.injectFaultsAndStopTenants()
+		run.injectFaultsAndStopTenants(startMoves)
 		stopMonitor()
 		ctx, cancel := context.WithTimeout(t.Context(), RecoveryTimeout)
 		defer cancel()
@@ -50,10 +54,14 @@ func TestBucketRestoresAreExactUnderRandomFaults(t *testing.T) {
 
 // Buckets are moving when their cells are lost, and further faults interrupt the restores.
 func TestCellRestoresAreExactUnderRandomFaults(t *testing.T) {
+	runCellRestores(t, (*backupRun).moveRandomBucket)
+}
+
+func runCellRestores(t *testing.T, startMoves moveStarter) {
 	runSeeds(t, regionShapes, func(_ *testing.T, region *Region) {
 		run := startBackupRun(region, false)
-		run.injectFaultsAndStopTenants()
-		stopMoves := run.moveBucket(nil)
+		run.injectFaultsAndStopTenants(startMoves)
+		stopMoves := startMoves(run)
 		run.waitForBackup()
 		stopMoves()
 		for _, machine := range region.DataMachines() {
@@ -73,10 +81,14 @@ func TestCellRestoresAreExactUnderRandomFaults(t *testing.T) {
 }
 
 func TestRegionRestoreIsExactAfterRandomFaults(t *testing.T) {
+	runRegionRestore(t, (*backupRun).moveRandomBucket)
+}
+
+func runRegionRestore(t *testing.T, startMoves moveStarter) {
 	runSeeds(t, regionShapes, func(t *testing.T, region *Region) {
 		run := startBackupRun(region, false)
-		run.injectFaultsAndStopTenants()
-		stopMoves := run.moveBucket(nil)
+		run.injectFaultsAndStopTenants(startMoves)
+		stopMoves := startMoves(run)
 		run.waitForBackup()
 		stopMoves()
 		PowerOff(region.Machines...)
@@ -174,9 +186,14 @@ func startBackupRun(region *Region, restoresBuckets bool) *backupRun {
 	return r
 }
 
-func (r *backupRun) injectFaultsAndStopTenants() {
+// moveStarter keeps changing the cells of the tenants' buckets.
+type moveStarter func(*backupRun) (stop func())
+
+func (r *backupRun) moveRandomBucket() (stop func()) { return r.moveBucket(nil) }
+
+func (r *backupRun) injectFaultsAndStopTenants(startMoves moveStarter) {
 	for range 2 {
-		stopMoves := r.moveBucket(nil)
+		stopMoves := startMoves(r)
 		r.injectFaults(stepCount * 3 / 4)
 		stopMoves()
 	}

@@ -67,12 +67,23 @@ func (h *bucketHistory) listStatesSince(startTime time.Time) []bucketState {
 		bucketState{time.Now(), h.getLatestState().versions})
 }
 
-// collectGarbage ignores errors, because the next call gets the same records.
+// fetchGarbage returns the due records of a bucket. It ignores errors, because the next call gets the same records.
+func fetchGarbage(
+	ctx context.Context, collector *client.Client, account, bucket string,
+) (records []*cellindexv1.GarbageRecord) {
+	span := routing.SingleKeySpan(routing.MustParseMap(collector.Map()).Hasher().Key(account, bucket))
+	for request := (&cellindexv1.FetchGarbageRequest{Span: span.Proto()}); ; {
+		page, _ := collector.FetchGarbage(ctx, request)
+		records, request.Cursor = append(records, page.GetRecords()...), page.GetNextCursor()
+		if len(request.Cursor) == 0 {
+			return records
+		}
+	}
+}
+
 func (h *bucketHistory) collectGarbage(ctx context.Context, collector *client.Client) {
-	span := routing.SingleKeySpan(routing.MustParseMap(collector.Map()).Hasher().Key(account, h.name))
-	page, _ := collector.FetchGarbage(ctx, &cellindexv1.FetchGarbageRequest{Span: span.Proto()})
 	var recordIDs [][]byte
-	for _, record := range page.GetRecords() {
+	for _, record := range fetchGarbage(ctx, collector, account, h.name) {
 		if _, isRepeated := h.deliveryTimes[string(record.Location)]; !isRepeated {
 			h.deliveryTimes[string(record.Location)] = time.Now()
 		}

@@ -257,7 +257,7 @@ func TestBucketRestoresAreExactAcrossAnUpgradeUnderRandomFaults(t *testing.T) {
 		require.Positive(region.t, region.countUnmigratedBuckets())
 		region.FinishUpgrade()
 		run.omitFaultKinds("clock jump")
-		run.injectFaultsAndStopTenants()
+		run.injectFaultsAndStopTenants((*backupRun).moveRandomBucket)
 		run.waitForBackup()
 		run.requireLatestStates()
 		PowerOff(region.Machines...)

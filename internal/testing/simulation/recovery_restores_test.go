@@ -22,8 +22,13 @@ const (
 // A recovery loses writes and a lagging store refuses restores, so this run has one actor, which knows
 // each state that the bucket has shown. A restore returns that state or changes nothing.
 func TestBucketRestoresAreExactAcrossRecoveriesAndLaggingMoves(t *testing.T) {
+	runRecoveries(t, false)
+}
+
+func runRecoveries(t *testing.T, changesPartitions bool) {
 	runSeeds(t, []Config{separateCells, {CellCount: 2, NodeCount: 9}}, func(t *testing.T, region *Region) {
 		run := &recoveryRun{restoreProbe: startRestoreProbe(region, recoveryRunWindow)}
+		run.changesPartitions = changesPartitions
 		run.acceptsFreedLocations = true // No garbage is fetched while a survivor falls behind.
 		run.bucket = &bucketHistory{name: bulkName, deliveryTimes: map[string]time.Time{}}
 		run.putRandomKey()
@@ -46,7 +51,8 @@ func TestBucketRestoresAreExactAcrossRecoveriesAndLaggingMoves(t *testing.T) {
 // recoveryRun is the only client of the bulk bucket, and the only operator.
 type recoveryRun struct {
 	restoreProbe
-	bucket *bucketHistory
+	bucket            *bucketHistory
+	changesPartitions bool
 	// acceptUploads is nil unless the backup of a cell lags.
 	acceptUploads func()
 	// lastFaultTime is when a lag or a recovery last ended.
@@ -61,7 +67,7 @@ func (r *recoveryRun) runStep() {
 		r.putRandomKey()
 	case choice < 11:
 		r.restoreRandomState()
-	case choice < 14:
+	case choice < 14 || (choice == 17 && r.changesPartitions):
 		r.startMoveIfIdle()
 	case choice < 18 && r.acceptUploads != nil:
 		r.endLag()
@@ -116,6 +122,14 @@ func (r *recoveryRun) recordState() bucketState {
 			return err
 		})
 	}
+	r.callUntilAnswered(func(ctx context.Context) error {
+		usage, err := r.writer.client.GetBucketUsage(ctx,
+			&cellindexv1.GetBucketUsageRequest{Account: bulkName, Bucket: bulkName})
+		if err == nil {
+			require.EqualValues(r.t, len(state.versions), usage.ObjectCount)
+		}
+		return err
+	})
 	state.time = time.Now()
 	time.Sleep(time.Millisecond)
 	r.bucket.states = append(r.bucket.states, state)
@@ -139,9 +153,7 @@ func (r *recoveryRun) putRandomKey() {
 // collectGarbage fails if a state in the restore window references a delivered location.
 func (r *recoveryRun) collectGarbage() {
 	r.recordState()
-	span := routing.SingleKeySpan(routing.MustParseMap(r.writer.client.Map()).Hasher().Key(bulkName, bulkName))
-	page, _ := r.writer.client.FetchGarbage(r.t.Context(), &cellindexv1.FetchGarbageRequest{Span: span.Proto()})
-	for _, record := range page.GetRecords() {
+	for _, record := range fetchGarbage(r.t.Context(), r.writer.client, bulkName, bulkName) {
 		r.bucket.deliveryTimes[string(record.Location)] = time.Now()
 		for _, state := range r.bucket.listStatesSince(time.Now().Add(-recoveryRunWindow)) {
 			for _, version := range state.versions {
@@ -215,6 +227,11 @@ func (r *recoveryRun) recoverRandomCell() {
 
 // startMoveIfIdle ignores the refusal while the previous move waits for the store.
 func (r *recoveryRun) startMoveIfIdle() {
+	if r.changesPartitions {
+		key := formatKey(1 + r.Random.IntN(mutatedKeyCount-1))
+		repartitionBucket(r.t.Context(), r.ConnectToControl(), bulkName, bulkName, key, r.Random)
+		return
+	}
 	_, err := cellindexv1.NewMoveServiceClient(r.ConnectToControl()).MoveBucket(r.t.Context(),
 		&cellindexv1.MoveBucketRequest{Account: bulkName, Bucket: bulkName})
 	r.logger.Info("requested a move", "error", err)

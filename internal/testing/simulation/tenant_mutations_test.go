@@ -8,6 +8,7 @@ import (
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
 )
 
 // mutatedKeyCount is small, so that most writes replace or follow an earlier one.
@@ -51,9 +52,22 @@ func (t *tenant) mutateBucket(ctx context.Context, bucket *bucketHistory) (err e
 // executeMutation requires a request ID in body, which makes its repetitions idempotent.
 func (t *tenant) executeMutation(ctx context.Context, body cellindexv1.RequestBody) error {
 	return retryCall(ctx, func() error {
-		_, err := t.client.Do(ctx, body.Envelope())
+		_, err := sendWholeRequest(ctx, t.client, body.Envelope())
 		return err
 	})
+}
+
+// sendWholeRequest also returns the error of a DeleteObjects entry whose partition has not answered.
+func sendWholeRequest(
+	ctx context.Context, sender *client.Client, request *cellindexv1.Request,
+) (*cellindexv1.Response, error) {
+	response, err := sender.Do(ctx, request)
+	for _, result := range response.GetDeleteObjects().GetResults() {
+		if result.Error != nil && result.Error.Outcome != cellindexv1.Error_REJECTED {
+			return nil, result.Error
+		}
+	}
+	return response, err
 }
 
 func (t *tenant) deleteAllVersions(ctx context.Context, bucket *bucketHistory) (deletedKeys []string, _ error) {

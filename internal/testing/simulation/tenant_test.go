@@ -114,10 +114,14 @@ func retryCall(ctx context.Context, call func() error) error {
 func (t *tenant) readState(ctx context.Context, bucket *bucketHistory) (state bucketState, _ error) {
 	err := retryCall(ctx, func() error {
 		state = bucketState{time: time.Now()}
-		return t.bulk.Export(ctx, account, bucket.name, func(page *cellindexv1.ExportBucketResponse) error {
+		err := t.bulk.Export(ctx, account, bucket.name, func(page *cellindexv1.ExportBucketResponse) error {
 			state.versions = append(state.versions, page.Versions...)
 			return nil
 		})
+		if strings.Contains(fmt.Sprint(err), "was merged during the export") {
+			return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, err.Error())
+		}
+		return err
 	})
 	for _, version := range state.versions {
 		version.BucketVersioning, version.BucketVersionCount = 0, nil

@@ -37,10 +37,17 @@ func RunRandomFaults(ctx context.Context, config Config, kinds []faults.Kind, du
 			return err
 		}
 		defer lockLoad.Stop()
+		const lockedBucket = locks.Account + "/" + locks.Bucket
 		injector := faults.Injector{
-			Region:         e.Region,
-			Rules:          e.Rules,
-			Buckets:        append(e.Load.Buckets(), locks.Account+"/"+locks.Bucket),
+			Region:  e.Region,
+			Rules:   e.Rules,
+			Buckets: append(e.Load.Buckets(), lockedBucket),
+			ChooseKey: func(bucket string, random *rand.Rand) string {
+				if bucket == lockedBucket {
+					return locks.ChooseKey(random)
+				}
+				return e.Load.ChooseKey(bucket, random)
+			},
 			CompareDigests: e.compareDigests,
 			DeclareOutage:  e.DeclareOutage,
 			Random:         rand.New(rand.NewPCG(config.Seed, 0)),

@@ -18,23 +18,23 @@ import (
 
 const shippingPollInterval = 200 * time.Millisecond
 
-// readBucket returns the data of key in the cell that owned it at instant. The routing map
+// readBucket returns the data of span in the cell that owned its start at instant. The routing map
 // of that time is only a hint, so it follows the cells' own records like a client.
 //
-// Invariant: the log of the only cell that could write to key at instant was read beyond instant.
+// Invariant: the log of the only cell that could write to that start at instant was read beyond instant.
 func (a restoreAttempt) readBucket(
-	ctx context.Context, region *backup.Region, key routing.Key, instant time.Time,
+	ctx context.Context, region *backup.Region, span routing.Span, instant time.Time,
 ) (*backup.PastState, error) {
 	routingMap, _, err := region.ReadMapAt(ctx, backup.NewWallTime(instant))
 	if err != nil {
 		return nil, err
 	}
-	route := routingMap.Lookup(key.Start())
-	state, refusal := a.followOwners(ctx, region, route.Cell, key, instant)
+	route := routingMap.Lookup(span.Start())
+	state, refusal := a.followOwners(ctx, region, route.Cell, span, instant)
 	// The mapped cell may name no owner: it can be removed, have expired instant, or have lost a handoff in a recovery.
 	for _, id := range slices.Compact([]routing.CellID{a.Cell, route.MoveDestination}) {
 		if errors.Is(refusal, backup.ErrNotRestorable) && id != route.Cell {
-			if state, err := a.followOwners(ctx, region, id, key, instant); !errors.Is(err, backup.ErrNotRestorable) {
+			if state, err := a.followOwners(ctx, region, id, span, instant); !errors.Is(err, backup.ErrNotRestorable) {
 				return state, err
 			}
 		}
@@ -44,7 +44,7 @@ func (a restoreAttempt) readBucket(
 
 // followOwners is readBucket for a search that begins in the backup of firstCell.
 func (a restoreAttempt) followOwners(
-	ctx context.Context, region *backup.Region, firstCell routing.CellID, key routing.Key, instant time.Time,
+	ctx context.Context, region *backup.Region, firstCell routing.CellID, span routing.Span, instant time.Time,
 ) (*backup.PastState, error) {
 	// inactiveMoves were still incoming at instant, so the copies of their sources were current.
 	var inactiveMoves []ownership.Move
@@ -57,7 +57,7 @@ func (a restoreAttempt) followOwners(
 			break
 		}
 		state, err := readAvoidingDamage(region.Root, func() (*backup.PastState, error) {
-			return a.readCellState(ctx, region, id, instant, index.ListRestoredRanges(key))
+			return a.readCellState(ctx, region, id, instant, index.ListRestoredRanges(span))
 		})
 		if err != nil {
 			return nil, err
@@ -67,19 +67,20 @@ func (a restoreAttempt) followOwners(
 			outgoing, found := claims.FindOutgoing(move)
 			return found && outgoing.Phase == ownership.HandedOff
 		}
-		if (state.HasSuccessor() && claims.FindOwned(key.Start()) != nil) || slices.ContainsFunc(inactiveMoves, isHandedOff) {
+		if (state.HasSuccessor() && claims.FindOwned(span.Start()) != nil) ||
+			slices.ContainsFunc(inactiveMoves, isHandedOff) {
 			return state, nil
 		}
 		if err := state.Close(); err != nil {
 			return nil, err
 		}
 		// A backup that ends earlier, like that of a removed cell, can still name the next owner.
-		if incoming, found := claims.FindIncoming(key.Start()); !state.HasSuccessor() {
+		if incoming, found := claims.FindIncoming(span.Start()); !state.HasSuccessor() {
 			refusal = newMissingLogError(instant, id, state.Time)
 		} else if found {
 			inactiveMoves = append(inactiveMoves, incoming)
 		}
-		id = findNextOwner(claims, key)
+		id = findNextOwner(claims, span.Start())
 	}
 	return nil, refusal
 }
@@ -89,12 +90,12 @@ func newMissingLogError(instant time.Time, id routing.CellID, endTime time.Time)
 		backup.FormatTime(instant), backup.ErrNotRestorable, id, backup.FormatTime(endTime))
 }
 
-// findNextOwner returns the cell that has the data of key according to state, or the control cell.
-func findNextOwner(state *ownership.State, key routing.Key) routing.CellID {
-	if incoming, found := state.FindIncoming(key.Start()); found {
+// findNextOwner returns the cell that has the data of position according to state, or the control cell.
+func findNextOwner(state *ownership.State, position routing.Position) routing.CellID {
+	if incoming, found := state.FindIncoming(position); found {
 		return incoming.Source
 	}
-	if record := state.FindRecord(key.Start()); record != nil {
+	if record := state.FindRecord(position); record != nil {
 		return record.Cell
 	}
 	return routing.ControlCell

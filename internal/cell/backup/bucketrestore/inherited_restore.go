@@ -13,10 +13,16 @@ import (
 	"github.com/vokara/cellindex/internal/cell/index"
 )
 
-func (a restoreAttempt) isInherited() (bool, error) {
+// isInherited reports whether the attempt continues a restore that began in the source of the region.
+func (a restoreAttempt) isInherited(settings *cellindexv1.RetentionSettings) (bool, error) {
+	if a.order.StartKey != "" {
+		// The backup of this partition can end before the start of the restore, or after its own last step.
+		return backup.FindRestoreSource(settings, a.order.Key, a.order.TargetTime) != "", nil
+	}
 	view := a.Store.NewView()
 	defer view.Close()
-	return index.IsRestoreInherited(view, a.order.Key, a.order.TargetTime)
+	isMarked, err := index.IsRestoreInherited(view, a.order.Key, a.order.TargetTime)
+	return isMarked && a.isUnfinished, err
 }
 
 // finishInheritedRestore takes the RestoreRecord.StartTime of the order.
@@ -46,7 +52,7 @@ func (a restoreAttempt) finishInheritedRestore(
 	}
 	defer region.Close()
 	a.readsSource = true
-	return a.restoreFrom(ctx, region, func(_ *backup.PastState, restore *index.BucketRestore) (*restorePlan, error) {
+	return a.restoreFrom(ctx, region, func(_ bool, restore *index.BucketRestore) (*restorePlan, error) {
 		return a.Leader.Restorer.StartRestore(ctx, restore)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
@@ -18,6 +19,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell/backup/upload"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/locationcheck"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -40,7 +42,7 @@ func (s *Service) AllocateRestoreID(
 		return nil, err
 	}
 	defer t.Release()
-	spanTime, err := t.Leader.Restorer.LogSpanTime(ctx, key)
+	_, spanTime, err := t.Leader.Restorer.LogSpanTime(ctx, key.Start())
 	return &cellindexv1.AllocateRestoreIDResponse{RestoreId: int64(spanTime)}, err
 }
 
@@ -86,9 +88,13 @@ func (s *Service) RestoreBucket(
 	}
 	defer t.Release()
 	// The entry also lets the backup of an idle cell pass a recent request.Time.
-	arrivalTime, err := t.Leader.Restorer.LogSpanTime(ctx, key)
+	position := routing.Position{Key: key, ObjectKey: request.PartitionKey}
+	partition, arrivalTime, err := t.Leader.Restorer.LogSpanTime(ctx, position)
 	if err != nil {
 		return nil, err
+	}
+	if partition.IsPartial() && request.CheckTime == 0 {
+		request.DryRun = true // No partition changes before all have passed their checks.
 	}
 	if err := t.RestoreSlot.Acquire(ctx, 1); err != nil {
 		return nil, err
@@ -104,9 +110,11 @@ func (s *Service) RestoreBucket(
 	}
 	id := index.RestoreID(cmp.Or(request.RestoreId, int64(arrivalTime)))
 	attempt := restoreAttempt{
-		Term:        t,
-		service:     s,
-		order:       index.RestoreOrder{Key: key, ID: id, TargetTime: request.Time.AsTime()},
+		Term:    t,
+		service: s,
+		order: index.RestoreOrder{
+			Key: key, StartKey: partition.StartKey, EndKey: partition.EndKey, ID: id, TargetTime: request.Time.AsTime(),
+		},
 		request:     request,
 		arrivalTime: arrivalTime,
 	}
@@ -125,24 +133,57 @@ func (s *Service) RestoreBucket(
 
 func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePlan, err error) {
 	defer backup.ContainPanic(&err)
-	progress, err := a.Leader.Restorer.AdmitAttempt(a.order, a.arrivalTime)
-	if err != nil || progress.Result != nil {
-		return progress.Result, err
+	progress, isHeld, err := a.readProgress()
+	switch {
+	case err != nil:
+		return nil, err
+	case progress.Result != nil && a.order.StartKey == "":
+		return progress.Result, nil // It counts all partitions.
+	case a.request.FinalResult != nil:
+		return a.request.FinalResult, a.Leader.Restorer.FinishRestore(ctx, a.order, a.request.FinalResult)
 	}
+	plan := progress.Result
+	if plan == nil {
+		if plan, err = a.restorePartition(ctx, progress, isHeld); err != nil {
+			return nil, err
+		}
+	}
+	plan.NextPartitionKey = a.order.EndKey
+	return plan, nil
+}
+
+// readProgress also reports whether a partition other than the first withholds its garbage for the target time.
+func (a restoreAttempt) readProgress() (progress index.RestoreRecord, isHeld bool, _ error) {
+	err := a.Leader.Restorer.ReadPartition(a.order.GetStart(), func(view kv.Reader) (err error) {
+		if a.order.StartKey != "" {
+			isHeld, err = index.IsRestoreHeld(view, a.order.GetStart(), a.order.TargetTime)
+			if err != nil || a.request.DryRun {
+				return err
+			}
+		}
+		progress, err = a.order.AdmitAttempt(view, a.arrivalTime, time.Duration(a.request.CheckTime))
+		return err
+	})
+	return progress, isHeld, err
+}
+
+func (a restoreAttempt) restorePartition(
+	ctx context.Context, progress index.RestoreRecord, isHeld bool,
+) (*restorePlan, error) {
 	// The hold precedes the check, so that the window cannot pass instant afterwards.
 	defer a.Leader.Retention.HoldGarbage()()
 	settings, instant := a.Leader.Retention.Settings(), a.order.TargetTime
-	isUnfinished, err := a.Leader.Restorer.IsUnfinished(a.order.Key, instant)
+	isUnfinished, err := a.Leader.Restorer.IsUnfinished(a.order.GetStart(), instant)
 	if err != nil {
 		return nil, err
 	}
 	a.isUnfinished = isUnfinished
-	if isInherited, err := a.isInherited(); err != nil {
+	if isInherited, err := a.isInherited(settings); err != nil {
 		return nil, err
-	} else if isInherited && isUnfinished {
+	} else if isInherited {
 		return a.finishInheritedRestore(ctx, settings, progress.StartTime)
 	}
-	if err := checkRestoreTime(settings, instant, a.service.Config.WallClock(), isUnfinished); err != nil {
+	if err := checkRestoreTime(settings, instant, a.service.Config.WallClock(), isUnfinished || isHeld); err != nil {
 		return nil, err
 	}
 	region, err := a.service.OpenRegion(settings.BackupUrl, a.service.Config.GetRegionID())
@@ -153,10 +194,13 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 	if _, err := a.FindOwnChain(ctx, region.OpenCell(a.Cell)); err != nil {
 		return nil, err
 	}
-	apply := func(earlier *backup.PastState, restore *index.BucketRestore) (*restorePlan, error) {
-		isOwnState := earlier.Ownership.Cell == a.Cell && earlier.Ownership.FindOwned(a.order.Key.Start()) != nil
-		if err := a.recordHold(ctx, region.OpenCell(a.Cell), restore, !isOwnState && !isUnfinished); err != nil {
-			return nil, err
+	apply := func(isOwnState bool, restore *index.BucketRestore) (*restorePlan, error) {
+		// The hold of the first partition lasts until all have finished.
+		if a.order.StartKey == "" {
+			needsStoredHold := (!isOwnState || a.order.EndKey != "") && !isUnfinished
+			if err := a.recordHold(ctx, region.OpenCell(a.Cell), restore, needsStoredHold); err != nil {
+				return nil, err
+			}
 		}
 		return a.applyRestore(ctx, region, restore, progress.StartTime)
 	}
@@ -165,49 +209,58 @@ func (a restoreAttempt) run(ctx context.Context) (_ *cellindexv1.BucketRestorePl
 
 type restorePlan = cellindexv1.BucketRestorePlan
 
-// restoreFrom reads the bucket's earlier state from region. It plans the restore in a dry run, and else calls apply.
+// restoreFrom reads the partition's earlier state from region. It plans the restore in a dry run, and else calls
+// apply. isOwnState means that all of that state is in the backup of the leader's cell.
 func (a restoreAttempt) restoreFrom(
 	ctx context.Context, region *backup.Region,
-	apply func(*backup.PastState, *index.BucketRestore) (*restorePlan, error),
+	apply func(isOwnState bool, restore *index.BucketRestore) (*restorePlan, error),
 ) (*restorePlan, error) {
-	earlier, err := a.readBucket(ctx, region, a.order.Key, a.order.TargetTime)
-	if err != nil {
-		return nil, err
-	}
-	defer earlier.Close()
-	if earlier.Ownership.IsSplit(a.order.Key) {
-		return nil, fmt.Errorf("%s is %w: the bucket was split into partitions then",
-			backup.FormatTime(a.order.TargetTime), backup.ErrNotRestorable)
-	}
-	restore, found, err := index.NewBucketRestore(earlier, a.order)
-	switch {
-	case err != nil:
-		return nil, err
-	case !found:
-		return nil, fmt.Errorf("%s is %w: the bucket did not exist then",
-			backup.FormatTime(a.order.TargetTime), backup.ErrNotRestorable)
-	}
-	if err := a.checkLocations(earlier); err != nil {
-		return nil, err
+	restore, isOwnState := &index.BucketRestore{RestoreOrder: a.order}, true
+	for missing, isMissing := restore.GetMissingSpan(); isMissing; missing, isMissing = restore.GetMissingSpan() {
+		earlier, err := a.readBucket(ctx, region, missing, a.order.TargetTime)
+		if err != nil {
+			return nil, err
+		}
+		defer earlier.Close()
+		if err := a.addEarlierPartition(restore, earlier, missing.Start()); err != nil {
+			return nil, err
+		}
+		isOwnState = isOwnState && earlier.Ownership.Cell == a.Cell &&
+			earlier.Ownership.FindOwned(missing.Start()) != nil
 	}
 	if a.request.DryRun {
 		return a.Leader.Restorer.PlanRestore(ctx, restore)
 	}
-	return apply(earlier, restore)
+	return apply(isOwnState, restore)
 }
 
-// checkLocations covers what the bucket does not record: the deliveries that recoveries have lost since earlier,
-// and the lost writes that ResolveLocation has called unreferenced.
-func (a restoreAttempt) checkLocations(earlier *backup.PastState) error {
-	if a.readsSource {
-		return nil // finishInheritedRestore has checked the sources.
-	}
-	record, spanTime, err := earlier.Ownership.DateCopy(a.order.Key, earlier.Step.From.Cell)
+// addEarlierPartition adds to restore the partition that contains position in earlier.
+func (a restoreAttempt) addEarlierPartition(
+	restore *index.BucketRestore, earlier *backup.PastState, position routing.Position,
+) error {
+	record, spanTime, err := earlier.Ownership.DateCopy(position, earlier.Step.From.Cell)
 	if err != nil {
 		return err
 	}
+	switch exists, err := restore.AddEarlierPartition(earlier, record.Span.ClipToBucket(position.Key)); {
+	case err != nil:
+		return err
+	case !exists && position.ObjectKey == "":
+		return fmt.Errorf("%s is %w: the bucket did not exist then",
+			backup.FormatTime(a.order.TargetTime), backup.ErrNotRestorable)
+	default:
+		return a.checkLocations(record, spanTime)
+	}
+}
+
+// checkLocations covers what the bucket does not record: the deliveries that recoveries have lost since the earlier
+// state, and the lost writes that ResolveLocation has called unreferenced. It takes the results of DateCopy.
+func (a restoreAttempt) checkLocations(record ownership.Record, spanTime time.Duration) error {
+	if a.readsSource {
+		return nil // finishInheritedRestore has checked the sources.
+	}
 	state, _ := a.Leader.Ownership()
-	current := state.FindOwned(a.order.Key.Start())
+	current := state.FindOwned(a.order.GetStart())
 	if current == nil {
 		return cellindexv1.Errorf(cellindexv1.Error_WRONG_CELL, "%v no longer owns the bucket", a.Cell)
 	}
@@ -240,7 +293,7 @@ func (a restoreAttempt) applyRestore(
 func (a restoreAttempt) resumeRestore(
 	ctx context.Context, region *backup.Region, restore *index.BucketRestore, startTime time.Time,
 ) (*cellindexv1.BucketRestorePlan, error) {
-	initial, err := a.readBucket(ctx, region, a.order.Key, startTime)
+	initial, err := a.readBucket(ctx, region, a.order.GetPartition(), startTime)
 	if errors.Is(err, backup.ErrNotRestorable) {
 		return nil, fmt.Errorf("repeat the command, because the start of the restore at %w", err)
 	} else if err != nil {

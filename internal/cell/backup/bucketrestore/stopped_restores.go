@@ -103,11 +103,20 @@ func reportStoppedRestores(t *upload.Term, holds []backup.HoldName, scanned []in
 	view := t.Store.NewView()
 	defer view.Close()
 	var stopped []*cellindexv1.RestoreBucketRequest
+	var starts []routing.Position
 	for _, key := range slices.SortedFunc(maps.Keys(minTimeByKey), routing.Key.Compare) {
-		if state.FindOwned(key.Start()) == nil {
-			continue
+		if state.FindOwned(key.Start()) != nil {
+			starts = append(starts, key.Start())
 		}
-		restore, err := index.FindUnfinishedRestore(view, key, minTimeByKey[key])
+	}
+	// A recovery can have returned a later partition to the middle of a restore that has ended.
+	for _, record := range state.ListOwned() {
+		if record.Span.StartKey != "" {
+			starts = append(starts, record.Span.Start())
+		}
+	}
+	for _, start := range starts {
+		restore, err := index.FindUnfinishedRestore(view, start, minTimeByKey[start.Key])
 		if err != nil {
 			return
 		}

@@ -70,7 +70,7 @@ func (t *Term) releaseHold(ctx context.Context, hold backup.HoldName, deleteHold
 		return err
 	}
 	targetTime := hold.TargetTime.ToTime()
-	isUnfinished, err := t.Leader.Restorer.IsUnfinished(hold.Key, targetTime)
+	isUnfinished, err := t.Leader.Restorer.IsUnfinished(hold.Key.Start(), targetTime)
 	if err != nil || (isUnfinished && !targetTime.Before(t.Leader.Retention.Settings().BackupEnableTime.AsTime())) {
 		return err
 	}

@@ -98,12 +98,14 @@ func splitAtAcknowledgedWrites(recorded *history.History) (intervals []*writeInt
 	return intervals
 }
 
-// listCells returns the cells that owned the bucket during the interval.
+// listCells returns the cells that owned the keys of the calls during the interval.
 func (w *writeInterval) listCells() []string {
 	cells := []string{w.previousWrite.Cell}
 	for _, call := range w.calls {
-		if !slices.Contains(cells, call.Cell) {
-			cells = append(cells, call.Cell)
+		for _, cell := range append([]string{call.Cell}, call.OtherCells...) {
+			if !slices.Contains(cells, cell) {
+				cells = append(cells, cell)
+			}
 		}
 	}
 	return cells

@@ -39,6 +39,8 @@ type Injector struct {
 	Rules *RuleFile
 	// Buckets are the candidates for moves, as ACCOUNT/BUCKET.
 	Buckets []string
+	// ChooseKey returns a key of one of Buckets that is in use. Splits and merges require it.
+	ChooseKey func(bucket string, random *rand.Rand) string
 	// CompareDigests scrubs cell until every replica reports a digest, which a
 	// corrupt one does only after its rebuild. It fails if any two digests differ.
 	CompareDigests func(ctx context.Context, cell routing.CellID) error
@@ -57,14 +59,9 @@ type Injector struct {
 // fails if the region does not recover from a round.
 func (i *Injector) Run(ctx context.Context, kinds []Kind, duration time.Duration) (counts map[Kind]int, err error) {
 	counts = map[Kind]int{}
-	if slices.Contains(kinds, moveKind) {
-		stopMoves := i.startMoves(ctx)
-		defer func() {
-			moveCount, moveErr := stopMoves()
-			counts[moveKind], err = moveCount, cmp.Or(err, moveErr)
-		}()
-	}
-	kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind Kind) bool { return kind == moveKind })
+	stopCommands := i.startContinuousKinds(ctx, kinds)
+	defer func() { err = cmp.Or(err, stopCommands(counts)) }()
+	kinds = slices.DeleteFunc(slices.Clone(kinds), func(kind Kind) bool { return continuousKinds[kind] != nil })
 	if len(kinds) == 0 {
 		concurrent.Sleep(ctx, duration)
 		return counts, ctx.Err()

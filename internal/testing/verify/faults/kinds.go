@@ -10,9 +10,6 @@ import (
 // Kind names a fault.
 type Kind string
 
-// moveKind runs throughout, so that the other kinds interrupt moves.
-const moveKind Kind = "move"
-
 type phase func(*fault, context.Context) error
 
 // definition describes a kind of fault. Each phase is optional.
@@ -53,7 +50,10 @@ var definitions = map[Kind]definition{
 
 // ListKinds returns the names of all faults.
 func ListKinds() []string {
-	names := []string{string(moveKind)}
+	var names []string
+	for kind := range continuousKinds {
+		names = append(names, string(kind))
+	}
 	for kind := range definitions {
 		names = append(names, string(kind))
 	}

@@ -59,6 +59,8 @@ type Call struct {
 	End    time.Duration `json:"end"`
 	// Cell is the client's route to Bucket at End.
 	Cell string `json:"cell,omitempty"`
+	// OtherCells have further partitions that a listing can reach.
+	OtherCells []string `json:"other_cells,omitempty"`
 
 	// Key is the prefix of a listing.
 	Key         string `json:"key,omitempty"`

@@ -74,6 +74,11 @@ func (b *bucket) formatName() string { return b.account + "/" + b.name }
 // getPrefix returns the prefix of the run's keys and locations.
 func (b *bucket) getPrefix() string { return b.recorder.name + "/" }
 
+// getGroupPrefix returns the prefix of the group that the workers use laterCount groups from now.
+func (b *bucket) getGroupPrefix(laterCount int64) string {
+	return fmt.Sprintf("%s%d/", b.getPrefix(), b.callCount.Load()/callsPerGroup+laterCount)
+}
+
 // executeRequest makes a call that is not part of the history.
 func (b *bucket) executeRequest(ctx context.Context, request cellindexv1.RequestBody) (*cellindexv1.Response, error) {
 	ctx, cancel := context.WithTimeout(ctx, b.recorder.config.CallTimeout)

@@ -13,6 +13,7 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -136,6 +137,12 @@ func (r *Recorder) Buckets() []string {
 		names[i] = target.formatName()
 	}
 	return names
+}
+
+// ChooseKey returns a key that the workers of one of Buckets use now or soon.
+func (r *Recorder) ChooseKey(name string, random *rand.Rand) string {
+	target := r.buckets[slices.Index(r.Buckets(), name)]
+	return fmt.Sprint(target.getGroupPrefix(random.Int64N(3)), random.IntN(keysPerGroup))
 }
 
 // WaitForWrites returns once every bucket has acknowledged count more writes.

@@ -6,6 +6,7 @@ import (
 	"crypto/md5"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -39,7 +40,7 @@ type worker struct {
 
 func (w *worker) repeatCall(ctx context.Context, schedule callSchedule, issueCall func()) {
 	for concurrent.Sleep(ctx, schedule.drawDelay(w.recorder.readClock(), w.random)) {
-		w.groupPrefix = fmt.Sprintf("%s%d/", w.getPrefix(), w.callCount.Load()/callsPerGroup)
+		w.groupPrefix = w.getGroupPrefix(0)
 		w.keyIndex = w.random.IntN(keysPerGroup)
 		w.key = fmt.Sprint(w.groupPrefix, w.keyIndex)
 		issueCall()
@@ -71,7 +72,13 @@ func (w *worker) timeCall(call *history.Call, request *cellindexv1.Request) *cel
 	call.Start = w.recorder.readClock()
 	response, err := w.client.Do(ctx, request)
 	call.End, call.Outcome = w.recorder.readClock(), history.Succeeded
-	call.Cell = w.client.Locate(w.account, w.name).String()
+	call.Cell = w.client.LocateKey(w.account, w.name, call.Key).String()
+	for index := 0; call.Method == history.List && index < keysPerGroup; index++ {
+		cell := w.client.LocateKey(w.account, w.name, fmt.Sprint(call.Key, index)).String()
+		if cell != call.Cell && !slices.Contains(call.OtherCells, cell) {
+			call.OtherCells = append(call.OtherCells, cell)
+		}
+	}
 	if failure := cellindexv1.AsError(err); failure != nil {
 		call.Outcome, call.Reason = history.Outcome(failure.Outcome.String()), failure.Reason.String()
 		if call.Outcome != history.Rejected {
@@ -151,7 +158,9 @@ func (w *worker) deleteObject() {
 func (w *worker) mutateOnceOrTwice(call history.Call, body cellindexv1.RequestBody) {
 	if w.random.IntN(10) == 0 {
 		ctx, cancel := context.WithTimeout(context.Background(), w.timeout)
-		current, err := w.client.GetBucket(ctx, &cellindexv1.GetBucketRequest{Account: w.account, Bucket: w.name})
+		current, err := w.client.GetBucket(ctx, &cellindexv1.GetBucketRequest{
+			Account: w.account, Bucket: w.name, Key: w.key,
+		})
 		cancel()
 		if err == nil {
 			call.RequestID = client.NewRequestID()

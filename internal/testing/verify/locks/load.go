@@ -95,7 +95,7 @@ func (l *Load) addViolation(subject protectedVersion, format string, arguments .
 func (l *Load) raceLock(ctx context.Context) {
 	l.roundNumber++
 	written := protectedVersion{
-		key: fmt.Sprint("key-", l.random.IntN(keyCount)), location: fmt.Append(nil, "locked-", l.roundNumber),
+		key: ChooseKey(l.random), location: fmt.Append(nil, "locked-", l.roundNumber),
 	}
 	startTime := time.Now()
 	response, err := l.client.PutObject(ctx,
@@ -212,3 +212,6 @@ func (l *Load) auditVersion(ctx context.Context, target protectedVersion) error 
 	}
 	return nil
 }
+
+// ChooseKey returns one of the keys that the load writes.
+func ChooseKey(random *rand.Rand) string { return fmt.Sprint("key-", random.IntN(keyCount)) }

@@ -1,0 +1,124 @@
+package move
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+const (
+	// maxBoundaryWait is how long a call of the control cell, which delays its round, waits for a split or a merge.
+	maxBoundaryWait = 100 * time.Millisecond
+	// boundaryOrderTimeout ends the preparation of a split whose operation was canceled.
+	boundaryOrderTimeout = time.Minute
+)
+
+type boundaryOrder struct {
+	position routing.Position
+	isMerge  bool
+}
+
+// boundaryTask is one attempt of a boundaryOrder.
+type boundaryTask struct {
+	expiry *time.Timer
+	// err is set before done is closed.
+	err  error
+	done chan struct{}
+}
+
+// FindBoundary implements peerpb.TransferServiceServer.
+func (s *Service) FindBoundary(
+	ctx context.Context, request *peerpb.FindBoundaryRequest,
+) (*peerpb.FindBoundaryResponse, error) {
+	partition, err := routing.ParseSpan(request.Partition)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	handler := func(ctx context.Context, t *term) (_ *peerpb.FindBoundaryResponse, err error) {
+		response := &peerpb.FindBoundaryResponse{}
+		if request.DividesLoad {
+			response.Boundary, err = t.leader.FindLoadBoundary(ctx, partition)
+		} else {
+			response.Boundary, err = t.leader.Partitions.FindSplitKey(ctx, partition.Start())
+		}
+		return response, err
+	}
+	return handleAsLeader(ctx, s, request.Cell, handler)
+}
+
+// ChangeBoundary implements peerpb.TransferServiceServer.
+func (s *Service) ChangeBoundary(
+	ctx context.Context, request *peerpb.ChangeBoundaryRequest,
+) (*peerpb.ChangeBoundaryResponse, error) {
+	position, err := parsePosition(request.RoutingKey, request.Boundary)
+	if err != nil {
+		return nil, err
+	}
+	order := boundaryOrder{position, request.IsMerge}
+	handler := func(_ context.Context, t *term) (*peerpb.ChangeBoundaryResponse, error) {
+		task, response := t.startBoundaryTask(order), &peerpb.ChangeBoundaryResponse{}
+		select {
+		case <-time.After(maxBoundaryWait):
+			return response, nil
+		case <-task.done:
+		}
+		t.removeBoundaryTask(order, task)
+		if task.err != nil {
+			response.Failure = task.err.Error()
+			failure, isAPIError := errors.AsType[*cellindexv1.Error](task.err)
+			response.IsPermanent = isAPIError && failure.Outcome == cellindexv1.Error_REJECTED
+		}
+		return response, nil
+	}
+	return handleAsLeader(ctx, s, request.Cell, handler)
+}
+
+func parsePosition(routingKey []byte, objectKey string) (routing.Position, error) {
+	key, err := routing.ParseKey(routingKey)
+	if err := errors.Join(err, routing.CheckBoundary(objectKey)); err != nil {
+		return routing.Position{}, status.Error(codes.InvalidArgument, err.Error())
+	}
+	return routing.Position{Key: key, ObjectKey: objectKey}, nil
+}
+
+// startBoundaryTask returns the task of order, and postpones its expiry.
+func (t *term) startBoundaryTask(order boundaryOrder) *boundaryTask {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if task := t.boundaryTasks[order]; task != nil {
+		task.expiry.Reset(boundaryOrderTimeout)
+		return task
+	}
+	change := t.leader.Partitions.Split
+	if order.isMerge {
+		change = t.leader.Partitions.Merge
+	}
+	ctx, cancel := context.WithCancel(t.ctx)
+	task := &boundaryTask{done: make(chan struct{})}
+	task.expiry = time.AfterFunc(boundaryOrderTimeout, func() {
+		cancel()
+		t.removeBoundaryTask(order, task)
+	})
+	t.boundaryTasks[order] = task
+	t.leader.Go(&t.tasks, func() {
+		defer cancel()
+		defer close(task.done)
+		task.err = change(ctx, order.position)
+	})
+	return task
+}
+
+func (t *term) removeBoundaryTask(order boundaryOrder, task *boundaryTask) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if task.expiry.Stop(); t.boundaryTasks[order] == task {
+		delete(t.boundaryTasks, order)
+	}
+}

@@ -1,0 +1,240 @@
+package control
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	grpcstatus "google.golang.org/grpc/status"
+	"google.golang.org/protobuf/types/known/timestamppb"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/control/balancer"
+	"github.com/vokara/cellindex/internal/control/status"
+)
+
+const (
+	// excessPeriod spans two reports of a cell's load. It is below overloadPeriod, because
+	// moving a bucket that must be split anyway would copy twice as much.
+	excessPeriod = 2500 * time.Millisecond
+	// mergePeriod is far longer than a stall, during which every partition seems cold.
+	mergePeriod = 30 * time.Minute
+	// maxOversizedBucketCount bounds a list that the routing map carries.
+	maxOversizedBucketCount = 16
+)
+
+var (
+	errSplitsOff = errors.New(
+		"automatic splits are off; upgrade every client, and run 'cellindex automation splits on'")
+	errNoBoundary = errors.New("no boundary divides it, as with one hot key or with ascending keys")
+	errNoRoom     = errors.New("no other cell has room for half of it; add nodes or cells")
+)
+
+// partitionBalancer splits what alone exceeds the limits of a cell, and merges small, cold partitions.
+type partitionBalancer struct {
+	*bucketBalancer
+	partitioner *partitioner
+	// The partitions of a successful split have new spans, and so no delay.
+	oversizedSpans conditionTimer[routing.Span]
+	splitAttempts  backoff[routing.Span]
+	splitFailures  map[routing.Span]error
+	coldBoundaries conditionTimer[routing.Position]
+	mergeAttempts  backoff[routing.Position]
+}
+
+func newPartitionBalancer(buckets *bucketBalancer, partitioner *partitioner) *partitionBalancer {
+	return &partitionBalancer{
+		bucketBalancer: buckets,
+		partitioner:    partitioner,
+		splitAttempts:  newBackoff[routing.Span](minSourceDelay, maxSourceDelay),
+		mergeAttempts:  newBackoff[routing.Position](mergePeriod, bucketCooldown),
+	}
+}
+
+func (b *partitionBalancer) balancePartitions(ctx context.Context) error {
+	return runSteps(ctx, b.splitOversizedBuckets, b.mergeColdPartitions)
+}
+
+// describeSettledCells returns the serving cells whose counts describe the spans that they own now.
+func (b *partitionBalancer) describeSettledCells() map[routing.CellID]balancer.CellLoad {
+	cells := map[routing.CellID]balancer.CellLoad{}
+	for _, observed := range b.listDataCells() {
+		report := observed.Leader.GetCell()
+		if observed.Status.Serving && report.GetContents().CoversRoutes(report.GetRoutes()) {
+			cell := describeUsage(b.region, observed)
+			cell.Buckets = listBuckets(report)
+			cells[cell.ID] = cell
+		}
+	}
+	return cells
+}
+
+func (b *partitionBalancer) splitOversizedBuckets(ctx context.Context) error {
+	cells, excesses := b.describeSettledCells(), map[routing.Span]balancer.Excess{}
+	for _, cell := range cells {
+		if excess, found := b.omitUnconfirmedWork(cell).FindExcess(); found {
+			if partition := b.routingMap.FindPartition(excess.Bucket.Start); partition.Cell == cell.ID {
+				excesses[partition.Span] = excess
+			}
+		}
+	}
+	spans, failures := slices.SortedFunc(maps.Keys(excesses), routing.CompareStarts), map[routing.Span]error{}
+	var oversized []*peerpb.OversizedBucket
+	for _, span := range b.oversizedSpans.filterSustained(spans, excessPeriod) {
+		excess, failure := excesses[span], b.splitFailures[span]
+		source := cells[b.routingMap.Lookup(span.Start()).Cell]
+		isSource := func(cell balancer.CellLoad) bool { return cell.ID == source.ID }
+		if !b.state.Automation.GetSplitsBuckets() {
+			failure = errSplitsOff
+		} else if !b.splitAttempts.isDelayed(span) && b.canStartMove() &&
+			slices.ContainsFunc(b.describeIdleCells(), isSource) {
+			b.splitAttempts.recordAction(span)
+			if failure = b.startSplit(ctx, source, excess); errors.Is(failure, errNotLeading) {
+				return failure
+			}
+		}
+		if failures[span] = failure; failure != nil && len(oversized) < maxOversizedBucketCount {
+			oversized = append(oversized, &peerpb.OversizedBucket{
+				Account: excess.Bucket.Account, Bucket: excess.Bucket.Name,
+				Explanation: excess.Describe() + ", and " + grpcstatus.Convert(failure).Message(),
+			})
+		}
+	}
+	b.splitFailures = failures
+	return b.updateState(ctx, func(state *peerpb.ControlState, _ *routing.Change) {
+		state.OversizedBuckets = oversized
+	})
+}
+
+func (b *partitionBalancer) startSplit(ctx context.Context, source balancer.CellLoad, excess balancer.Excess) error {
+	destination, found := b.chooseSplitDestination(source, excess)
+	if !found {
+		return errNoRoom
+	}
+	partition := b.routingMap.FindPartition(excess.Bucket.Start)
+	boundary, err := b.findBoundary(ctx, partition, excess.Resource != balancer.Records)
+	if err != nil || boundary == "" {
+		return cmp.Or(err, errNoBoundary)
+	}
+	operation := newBalancerOperation(cellindexv1.Operation_SPLIT_BUCKET, excess.Bucket, excess.Describe())
+	operation.Boundary, operation.Destination = boundary, destination.String()
+	return b.partitioner.startOperation(ctx, operation)
+}
+
+// chooseSplitDestination prefers, for load, the cells that share the fewest nodes with the bucket's partitions.
+func (b *partitionBalancer) chooseSplitDestination(
+	source balancer.CellLoad, excess balancer.Excess,
+) (_ routing.CellID, found bool) {
+	partitionCounts := map[string]int{}
+	if excess.Resource != balancer.Records {
+		for _, partition := range b.routingMap.ListPartitions(excess.Bucket.Start.Key) {
+			for _, node := range b.findCell(partition.Cell).Status.Voters {
+				partitionCounts[node]++
+			}
+		}
+	}
+	candidatesByOverlap := map[int][]balancer.CellLoad{}
+	for _, cell := range b.describeIdleCells() {
+		observed, overlap := b.findCell(cell.ID), 0
+		for _, node := range observed.Status.Voters {
+			overlap += partitionCounts[node]
+		}
+		if cell.ID != source.ID && b.canReceiveHalf(observed, excess) {
+			candidatesByOverlap[overlap] = append(candidatesByOverlap[overlap], cell)
+		}
+	}
+	for _, overlap := range slices.Sorted(maps.Keys(candidatesByOverlap)) {
+		if destination, found := balancer.PlanSplit(source, excess, candidatesByOverlap[overlap]); found {
+			return destination, true
+		}
+	}
+	return 0, false
+}
+
+func (b *partitionBalancer) canReceiveHalf(cell *status.CellView, excess balancer.Excess) bool {
+	hasHeadroom := func(node string) bool { return !b.costs.IsSaturated(node) }
+	return cell.CountLackingVoters() == 0 && b.findRemoval(cell.ID) == nil &&
+		(excess.Resource != balancer.Cores || slices.ContainsFunc(cell.Status.Voters, hasHeadroom))
+}
+
+func newBalancerOperation(
+	kind cellindexv1.Operation_Kind, bucket balancer.Bucket, reason string,
+) *cellindexv1.Operation {
+	return &cellindexv1.Operation{
+		Id: status.NewOperationID(kind), Kind: kind, State: cellindexv1.Operation_RUNNING, StartTime: timestamppb.Now(),
+		Account: bucket.Account, Bucket: bucket.Name, Boundary: bucket.Start.ObjectKey, Reason: "balancer: " + reason,
+	}
+}
+
+// mergeColdPartitions starts at most one merge, and only while no other operation changes partitions.
+func (b *partitionBalancer) mergeColdPartitions(ctx context.Context) error {
+	var boundaries []routing.Position
+	var partitions map[routing.Position]balancer.Bucket
+	if b.state.Automation.GetSplitsBuckets() {
+		partitions = b.describePartitions()
+		boundaries = b.listColdBoundaries(partitions)
+	}
+	for _, boundary := range b.coldBoundaries.filterSustained(boundaries, mergePeriod) {
+		if !b.canStartMove() || slices.ContainsFunc(b.state.Operations, changesPartitions) {
+			break
+		}
+		lower, upper := b.findSides(boundary)
+		if b.mergeAttempts.isDelayed(boundary) || !b.canMoveSpans(b.findCell(lower.Cell)) ||
+			!b.canMoveSpans(b.findCell(upper.Cell)) {
+			continue
+		}
+		b.mergeAttempts.recordAction(boundary)
+		const reason = "both partitions are small and cold"
+		return b.partitioner.startOperation(ctx,
+			newBalancerOperation(cellindexv1.Operation_MERGE_BUCKET, partitions[boundary], reason))
+	}
+	return nil
+}
+
+// listColdBoundaries returns the boundaries whose two partitions are known to be mergeable.
+func (b *partitionBalancer) listColdBoundaries(
+	partitions map[routing.Position]balancer.Bucket,
+) (boundaries []routing.Position) {
+	for _, start := range slices.SortedFunc(maps.Keys(partitions), routing.Position.Compare) {
+		lower, upper := b.findSides(start)
+		previous, isReported := partitions[lower.Span.Start()]
+		if lower != upper && isReported && balancer.CanMerge(previous.Usage, partitions[start].Usage,
+			describeUsage(b.region, b.findCell(lower.Cell)), describeUsage(b.region, b.findCell(upper.Cell))) {
+			boundaries = append(boundaries, start)
+		}
+	}
+	return boundaries
+}
+
+// describePartitions returns upper bounds of the usage of the partitions in serving cells, by their starts.
+func (b *partitionBalancer) describePartitions() map[routing.Position]balancer.Bucket {
+	partitions := map[routing.Position]balancer.Bucket{}
+	for _, cell := range b.listDataCells() {
+		report := cell.Leader.GetCell()
+		if !cell.Status.Serving || report.GetLoad() == nil {
+			continue
+		}
+		for _, size := range report.GetContents().GetPartitions() {
+			load := &peerpb.BucketLoad{}
+			// The list is sorted, so a partition that it lacks is no busier than its last element.
+			for i, busy := range report.Load.BusiestBuckets {
+				isPartition := string(busy.Bucket.GetRoutingKey()) == string(size.RoutingKey) &&
+					busy.Bucket.GetStartKey() == size.StartKey
+				if isPartition || i == peerpb.MaxReportedBucketCount-1 {
+					load = busy
+					break
+				}
+			}
+			bucket, isValid := describeBucket(size, load)
+			if isValid && b.routingMap.Lookup(bucket.Start).Cell == cell.ID {
+				partitions[bucket.Start] = bucket
+			}
+		}
+	}
+	return partitions
+}
