@@ -24,7 +24,8 @@ type collector struct {
 // garbageIndex is the part of client.Client that the collector calls.
 type garbageIndex interface {
 	ListSpans() []*cellindexv1.Span
-	Locate(account, bucket string) client.CellID
+	LocateKey(account, bucket, key string) client.CellID
+	ScanBuckets(context.Context, *cellindexv1.ScanBucketsRequest) (*cellindexv1.ScanBucketsResponse, error)
 	GetBucket(context.Context, *cellindexv1.GetBucketRequest) (*cellindexv1.GetBucketResponse, error)
 	FetchGarbage(context.Context, *cellindexv1.FetchGarbageRequest) (*cellindexv1.FetchGarbageResponse, error)
 	AcknowledgeGarbage(
@@ -45,6 +46,9 @@ func (c collector) run(ctx context.Context, interval time.Duration) {
 		}
 		for _, span := range c.index.ListSpans() {
 			tasks.startTask(ctx, "garbage of span "+span.String(), func() error { return c.collectSpan(ctx, span) })
+			if span.StartKey != "" || span.EndKey != "" {
+				tasks.startTask(ctx, "partition "+span.String(), func() error { return c.registerPartition(ctx, span) })
+			}
 		}
 		for cell, buckets := range c.readLabels(historiesDirectory) {
 			tasks.startTask(ctx, fmt.Sprint("buckets of ", cell),
@@ -122,7 +126,7 @@ func (c collector) readLabels(directory string) map[client.CellID]labelsByName {
 	for _, entry := range entries {
 		stored, labelErr := c.blobs.readLabel(directory, entry.Name())
 		if labelErr == nil {
-			cell := c.index.Locate(stored.Account, stored.Bucket)
+			cell := c.index.LocateKey(stored.Account, stored.Bucket, stored.Key)
 			if labelsByCell[cell] == nil {
 				labelsByCell[cell] = labelsByName{}
 			}

@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
@@ -37,7 +38,14 @@ func waitForCallTimeout(ctx context.Context) error {
 
 func (*fakeIndex) ListSpans() []*cellindexv1.Span { return []*cellindexv1.Span{lostSpan, healthySpan} }
 
-func (*fakeIndex) Locate(_, bucket string) client.CellID {
+func (*fakeIndex) ScanBuckets(
+	context.Context, *cellindexv1.ScanBucketsRequest,
+) (*cellindexv1.ScanBucketsResponse, error) {
+	bucket := &cellindexv1.ScannedBucket{Account: testAccount, Name: *testBucket}
+	return &cellindexv1.ScanBucketsResponse{Buckets: []*cellindexv1.ScannedBucket{bucket}}, nil
+}
+
+func (*fakeIndex) LocateKey(_, bucket, _ string) client.CellID {
 	if bucket == lostBucket {
 		return 1
 	}
@@ -187,4 +195,44 @@ func TestUnresolvedLabelOfAFormerOwnerFreesNothing(t *testing.T) {
 	require.NoError(t, c.resolveLabels(t.Context(), c.readLabels(unresolvedDirectory)[2]))
 	require.NoError(t, store.statBlob(location))
 	require.Empty(t, c.readLabels(unresolvedDirectory))
+}
+
+// splitIndex has testBucket, split at the key "m". Its later partition has been recovered, and has lost every write.
+type splitIndex struct{ fakeIndex }
+
+func (*splitIndex) ListSpans() []*cellindexv1.Span {
+	return []*cellindexv1.Span{{EndKey: "m"}, {StartKey: "m"}}
+}
+
+func (*splitIndex) GetBucket(
+	_ context.Context, request *cellindexv1.GetBucketRequest,
+) (*cellindexv1.GetBucketResponse, error) {
+	response := &cellindexv1.GetBucketResponse{Bucket: &cellindexv1.Bucket{}}
+	if request.Key >= "m" {
+		response.HistoryId = 7
+	}
+	return response, nil
+}
+
+func (*splitIndex) ResolveLocation(
+	_ context.Context, request *cellindexv1.ResolveLocationRequest,
+) (*cellindexv1.ResolveLocationResponse, error) {
+	if request.Key >= "m" {
+		return &cellindexv1.ResolveLocationResponse{State: cellindexv1.ResolveLocationResponse_UNREFERENCED}, nil
+	}
+	return &cellindexv1.ResolveLocationResponse{State: cellindexv1.ResolveLocationResponse_REFERENCED}, nil
+}
+
+func TestRecoveryOfALaterPartitionFreesItsLostWrites(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := requireResult(openBlobStore(t.TempDir()))(t)
+		kept := writeCommittedBlob(t, store)
+		lost := requireResult(store.receiveBlob(strings.NewReader("content")))(t).location
+		require.NoError(t, store.publishBlob(lost, label{owner: owner{testAccount, *testBucket, "z"}}))
+		require.NoError(t, store.removeFile(unresolvedDirectory, lost))
+		go collector{&splitIndex{}, store}.run(t.Context(), time.Second)
+		time.Sleep(5500 * time.Millisecond)
+		require.NoError(t, store.statBlob(kept))
+		require.ErrorIs(t, store.statBlob(lost), fs.ErrNotExist)
+	})
 }

@@ -18,7 +18,8 @@ import (
 // It also changes the history ID of their buckets, so the collector then resolves their labels again.
 //
 // Invariant: a bucket's file in historiesDirectory has a label with the history ID in which all of the bucket's
-// blobs were last known to the index or unresolved, or with an earlier one.
+// blobs were last known to the index or unresolved, or with an earlier one. Each partition of a split bucket has its
+// own history, so it gets a further file, whose label has its first key.
 
 // directoryBatchSize bounds the memory of a scan of ownersDirectory.
 const directoryBatchSize = 1024
@@ -29,7 +30,27 @@ func formatHistoryName(bucket owner) string {
 
 // registerBucket makes the collector watch the bucket of written, unless it does already.
 func (s blobStore) registerBucket(written label) error {
-	name := formatHistoryName(written.owner)
+	return s.registerHistory(formatHistoryName(written.owner), written)
+}
+
+// registerPartition makes the collector watch partition if it watches the bucket. The file starts with the history
+// ID 0, so it also covers the recoveries before the call.
+func (c collector) registerPartition(ctx context.Context, partition *cellindexv1.Span) error {
+	bucketSpan := &cellindexv1.Span{First: partition.First, Last: partition.First}
+	page, err := c.index.ScanBuckets(ctx, &cellindexv1.ScanBucketsRequest{Span: bucketSpan})
+	if err != nil || len(page.Buckets) == 0 {
+		return err
+	}
+	start := owner{page.Buckets[0].Account, page.Buckets[0].Name, partition.StartKey}
+	bucketName := formatHistoryName(start)
+	if _, err := os.Stat(c.blobs.getPath(historiesDirectory, bucketName)); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	name := fmt.Sprintf("%s-%x", bucketName, sha256.Sum256([]byte(start.Key)))
+	return c.blobs.registerHistory(name, label{owner: start})
+}
+
+func (s blobStore) registerHistory(name string, written label) error {
 	if _, err := os.Stat(s.getPath(historiesDirectory, name)); !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
@@ -42,16 +63,22 @@ func (s blobStore) registerBucket(written label) error {
 	return cmp.Or(err, s.syncDirectories(historiesDirectory))
 }
 
+// historyIDsByBucket holds the new history IDs of the partitions of each bucket, by formatHistoryName.
+type historyIDsByBucket map[string][]uint64
+
 // checkHistories marks the labels of the buckets that have a new history as unresolved. It skips a bucket
 // that does not exist, because an import can bring back all objects of one that was lost.
 func (c collector) checkHistories(ctx context.Context, buckets labelsByName) (err error) {
-	changed := labelsByName{}
+	changed, newIDs := labelsByName{}, historyIDsByBucket{}
 	for name, known := range buckets {
-		current, callErr := c.index.GetBucket(ctx,
-			&cellindexv1.GetBucketRequest{Account: known.Account, Bucket: known.Bucket, OmitSpanTime: true})
+		current, callErr := c.index.GetBucket(ctx, &cellindexv1.GetBucketRequest{
+			Account: known.Account, Bucket: known.Bucket, Key: known.Key, OmitSpanTime: true,
+		})
 		if callErr == nil && current.HistoryId != known.HistoryID {
 			known.HistoryID = current.HistoryId
 			changed[name] = known
+			bucketName := formatHistoryName(known.owner)
+			newIDs[bucketName] = append(newIDs[bucketName], known.HistoryID)
 		} else if !errors.Is(callErr, cellindexv1.Error_NO_SUCH_BUCKET) {
 			err = errors.Join(err, callErr)
 		}
@@ -59,7 +86,7 @@ func (c collector) checkHistories(ctx context.Context, buckets labelsByName) (er
 	if len(changed) == 0 {
 		return err
 	}
-	if scanErr := c.blobs.markUnresolved(ctx, changed); scanErr != nil {
+	if scanErr := c.blobs.markUnresolved(ctx, newIDs); scanErr != nil {
 		return errors.Join(err, scanErr)
 	}
 	for name, current := range changed {
@@ -81,9 +108,9 @@ func (c collector) checkBucketSurvives(ctx context.Context, lost label) error {
 	return err
 }
 
-// markUnresolved links into unresolvedDirectory each label of buckets that has another history ID than its bucket.
+// markUnresolved links into unresolvedDirectory each label of buckets that has another history ID than a new one.
 // The link's name ends with the new ID, so that an answer from the earlier history cannot remove it.
-func (s blobStore) markUnresolved(ctx context.Context, buckets labelsByName) error {
+func (s blobStore) markUnresolved(ctx context.Context, buckets historyIDsByBucket) error {
 	directory, err := os.Open(s.getPath(ownersDirectory, ""))
 	if err != nil {
 		return err
@@ -107,7 +134,7 @@ func (s blobStore) markUnresolved(ctx context.Context, buckets labelsByName) err
 }
 
 // markLabelUnresolved skips a label that is unreadable, or whose blob the collector has freed meanwhile.
-func (s blobStore) markLabelUnresolved(location string, buckets labelsByName) error {
+func (s blobStore) markLabelUnresolved(location string, buckets historyIDsByBucket) error {
 	stored, err := s.readLabel(ownersDirectory, location)
 	if err != nil {
 		if !errors.Is(err, fs.ErrNotExist) {
@@ -115,13 +142,14 @@ func (s blobStore) markLabelUnresolved(location string, buckets labelsByName) er
 		}
 		return nil
 	}
-	current, isChanged := buckets[formatHistoryName(stored.owner)]
-	if !isChanged || current.HistoryID == stored.HistoryID {
-		return nil
-	}
-	name := fmt.Sprint(location, historySeparator, current.HistoryID)
-	if err := s.linkFile(ownersDirectory, location, unresolvedDirectory, name); !errors.Is(err, fs.ErrNotExist) {
-		return err
+	for _, newID := range buckets[formatHistoryName(stored.owner)] {
+		if newID == stored.HistoryID {
+			continue
+		}
+		err := s.linkFile(ownersDirectory, location, unresolvedDirectory, fmt.Sprint(location, historySeparator, newID))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
 	}
 	return nil
 }
