@@ -6,8 +6,9 @@ object (issue 52).
 ## Documents
 
 They are part of `BucketConfiguration`, so restores, exports and the publication to partitions already cover them. The
-price is that each change rewrites all of them, hence the limit of 256 KiB. A PUT to a bucket with Object Lock decodes
-them too, to find the default retention. That cost is not measured.
+price is that each change rewrites all of them, hence the limit of 256 KiB. At first, a PUT to a bucket with Object Lock
+read them too, to find the default retention. With 256 KiB that took 534 µs of the cell's ordered step instead of 18 (one run
+of `BenchmarkPutWithDefaultRetention`). The default is now copied into the bucket record, and both take 17 to 33 µs.
 
 A front end must learn of a change without a further call, and other buckets must pay nothing.
 

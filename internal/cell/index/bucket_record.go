@@ -17,9 +17,11 @@ import (
 type bucketRecord struct {
 	account, name []byte
 	exists        bool
-	// These three are copies from the configuration.
+	// These four are copies from the configuration.
 	versioning    cellindexv1.Bucket_Versioning
 	hasObjectLock bool
+	// defaultRetention is stored only with hasObjectLock.
+	defaultRetention retentionRule
 	// documentRevision is the result of getDocumentRevision. It is stored only if it is not 0.
 	documentRevision uint64
 	generation       uint64
@@ -132,6 +134,9 @@ func (r *bucketRecord) encodeHeader(buffer []byte) []byte {
 	buffer = appendField(appendField(buffer, r.account), r.name)
 	flags := selectFlag(r.exists, existsFlag) | selectFlag(r.hasObjectLock, objectLockFlag)
 	buffer = append(buffer, flags|selectFlag(r.documentRevision != 0, documentsFlag), byte(r.versioning))
+	if r.hasObjectLock {
+		buffer = r.defaultRetention.encode(buffer)
+	}
 	if r.documentRevision != 0 {
 		buffer = appendInteger(buffer, r.documentRevision)
 	}
@@ -175,6 +180,9 @@ func (r *bucketRecord) readHeader(d *decoder) {
 	flags := d.readByte()
 	r.exists, r.hasObjectLock = flags&existsFlag != 0, flags&objectLockFlag != 0
 	r.versioning, r.documentRevision = cellindexv1.Bucket_Versioning(d.readByte()), 0
+	if r.defaultRetention = (retentionRule{}); r.hasObjectLock {
+		r.defaultRetention = d.readRetentionRule()
+	}
 	if flags&documentsFlag != 0 {
 		r.documentRevision = d.readUnsigned()
 	}

@@ -69,6 +69,7 @@ func (b *bucketWriter) writeConfiguration(next *cellindexv1.BucketConfiguration)
 // copySettings takes nil for the configuration of a new bucket.
 func (r *bucketRecord) copySettings(source *cellindexv1.BucketConfiguration) {
 	r.versioning, r.hasObjectLock = source.GetVersioning(), source.GetObjectLock().GetEnabled()
+	r.defaultRetention = newRetentionRule(source.GetObjectLock().GetDefaultRetention())
 	r.documentRevision = getDocumentRevision(source)
 }
 
@@ -147,8 +148,8 @@ func ValidateConfiguration(imported *cellindexv1.BucketConfiguration, versioning
 func (b *bucketReader) verifyConfiguration(*usage) error {
 	stored, err := b.readConfiguration()
 	formatCopies := func(r *bucketRecord) string {
-		return fmt.Sprintf("versioning %v, Object Lock %t and document revision %d",
-			r.versioning, r.hasObjectLock, r.documentRevision)
+		return fmt.Sprintf("versioning %v, Object Lock %t, default retention %+v and document revision %d",
+			r.versioning, r.hasObjectLock, r.defaultRetention, r.documentRevision)
 	}
 	var copied bucketRecord
 	copied.copySettings(stored)

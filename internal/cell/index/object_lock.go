@@ -99,9 +99,9 @@ func isAtLeastAsStrict(next, previous *cellindexv1.ObjectRetention) bool {
 }
 
 func (b *bucketWriter) addDefaultRetention(added *version) error {
-	rule, err := b.readDefaultRetention()
-	if err != nil || rule == nil {
-		return err
+	rule := b.defaultRetention
+	if rule == (retentionRule{}) {
+		return nil
 	}
 	decoded, err := decodeAttributes(added.attributes)
 	if err != nil || decoded.extended.GetRetention() != nil {
@@ -111,8 +111,8 @@ func (b *bucketWriter) addDefaultRetention(added *version) error {
 	if !isKnown {
 		return ErrNeedsClocks
 	}
-	end := time.UnixMilli(now.UpperMs).UTC().AddDate(int(rule.Years), 0, int(rule.Days))
-	decoded.openExtended().Retention = &cellindexv1.ObjectRetention{Mode: rule.Mode, RetainUntilMs: end.UnixMilli()}
+	end := time.UnixMilli(now.UpperMs).UTC().AddDate(int(rule.years), 0, int(rule.days))
+	decoded.openExtended().Retention = &cellindexv1.ObjectRetention{Mode: rule.mode, RetainUntilMs: end.UnixMilli()}
 	added.attributes = decoded.encode(nil)
 	return nil
 }

@@ -53,19 +53,31 @@ func (b *bucketWriter) enableObjectLock(rule *cellindexv1.DefaultRetention) erro
 	})
 }
 
-// readDefaultRetention returns nil if the bucket has none.
-func (b *bucketReader) readDefaultRetention() (*cellindexv1.DefaultRetention, error) {
-	stored, err := b.readConfiguration()
-	return stored.GetObjectLock().GetDefaultRetention(), err
+// retentionRule is a DefaultRetention. Its copy in the bucketRecord spares each write the configuration's documents.
+// The zero value means that there is none.
+type retentionRule struct {
+	mode        cellindexv1.ObjectRetention_Mode
+	days, years int32
+}
+
+func newRetentionRule(source *cellindexv1.DefaultRetention) retentionRule {
+	return retentionRule{source.GetMode(), source.GetDays(), source.GetYears()}
+}
+
+func (r retentionRule) encode(buffer []byte) []byte {
+	return appendInteger(appendInteger(append(buffer, byte(r.mode)), int64(r.days)), int64(r.years))
+}
+
+func (d *decoder) readRetentionRule() retentionRule {
+	return retentionRule{cellindexv1.ObjectRetention_Mode(d.readByte()), int32(d.readInteger()), int32(d.readInteger())}
 }
 
 func answerGetObjectLockConfiguration(
 	b bucketReader, _ Scope, _ *cellindexv1.GetObjectLockConfigurationRequest,
 ) (*cellindexv1.Response, error) {
-	rule, err := b.readDefaultRetention()
-	if err != nil {
-		return nil, err
+	response := &cellindexv1.GetObjectLockConfigurationResponse{Enabled: b.hasObjectLock}
+	if rule := b.defaultRetention; rule != (retentionRule{}) {
+		response.DefaultRetention = &cellindexv1.DefaultRetention{Mode: rule.mode, Days: rule.days, Years: rule.years}
 	}
-	response := &cellindexv1.GetObjectLockConfigurationResponse{Enabled: b.hasObjectLock, DefaultRetention: rule}
 	return response.Envelope(), nil
 }

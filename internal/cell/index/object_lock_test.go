@@ -383,3 +383,25 @@ func TestPartitionKeepsObjectLockThatANewerStateLacks(t *testing.T) {
 	f.mergeAll()
 	f.requireRejection(pb.Error_OBJECT_LOCKED, &pb.DeleteObjectRequest{Key: "z", VersionId: id})
 }
+
+func BenchmarkPutWithDefaultRetention(b *testing.B) {
+	for _, documentSize := range []int{0, maxTotalDocumentSize} {
+		b.Run(fmt.Sprint("documents=", documentSize), func(b *testing.B) {
+			f := newPebbleFixture(b)
+			f.setMajorityTime(testTimeMs)
+			rule := &pb.DefaultRetention{Mode: compliance, Days: 1}
+			require.NoError(b, f.executeBatch(
+				addressRequest(&pb.PutBucketVersioningRequest{Enabled: true}),
+				addressRequest(&pb.PutBucketConfigurationRequest{Name: "policy", Value: make([]byte, documentSize)}),
+				addressRequest(&pb.PutObjectLockConfigurationRequest{Enabled: true, DefaultRetention: rule})))
+			requests := make([]*pb.Request, benchmarkBatchSize)
+			b.ReportAllocs()
+			for i := 0; i < b.N; i += len(requests) {
+				for j := range requests {
+					requests[j] = addressRequest(newPut(formatBenchmarkKey(i+j), "A"))
+				}
+				require.NoError(b, f.executeBatch(requests...))
+			}
+		})
+	}
+}
