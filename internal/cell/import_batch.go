@@ -38,7 +38,7 @@ func (b *ImportBatch) AddSegment(ctx context.Context, key routing.Key, segment *
 	}
 	view := b.importer.config.Store.NewView()
 	defer view.Close()
-	return cmp.Or(b.current.AddSegment(ctx, view.NewPacedReader(scheduling.MaintenanceWork), segment), b.rows.err)
+	return cmp.Or(b.current.AddSegment(ctx, view.NewPacedReader(scheduling.MoveWork), segment), b.rows.err)
 }
 
 func (b *ImportBatch) beginBucket(key routing.Key, segment *cellindexv1.ImportSegment) error {

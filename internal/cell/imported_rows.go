@@ -59,7 +59,7 @@ func (r *importedRows) useTablesOnly() {
 
 func (r *importedRows) beginTable(rows *keyspaceRows) {
 	if len(rows.sets) > 0 {
-		rows.table = r.store.NewTableEncoder(scheduling.MaintenanceWork)
+		rows.table = r.store.NewTableEncoder(scheduling.MoveWork)
 		r.err, rows.sets = cmp.Or(r.err, rows.table.AddKeys(rows.sets)), nil
 	}
 }

@@ -17,9 +17,10 @@ const (
 	// OptionalWork only prepares caches.
 	OptionalWork WorkClass = iota
 	// MaintenanceWork can wait for a quiet time: the copy of a replica that its cell does not lack,
-	// scrubs, backups, imports, exports, migrations and statistics.
+	// scrubs, backups, exports, migrations and statistics.
 	MaintenanceWork
-	// MoveWork relieves a cell by a move or split. It must outpace the writes of its data.
+	// MoveWork has a pace to keep: a move or split must outpace the writes of its data, and a batch of an import
+	// its timeout.
 	MoveWork
 	// RepairWork restores a missing replica or lost data.
 	RepairWork
