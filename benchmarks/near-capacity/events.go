@@ -183,10 +183,14 @@ func (e *experiment) measureFlood(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	if flood.clients, err = e.connectClients(ctx, floodClientCount); err != nil {
+	clients, err := e.connectClients(ctx, floodClientCount)
+	if err != nil {
 		return err
 	}
-	defer flood.clients.Close()
+	defer clients.Close()
+	if flood.targets, err = e.listTargets(clients); err != nil {
+		return err
+	}
 	neighbors, bucket := e.newLoad(neighborLoadFraction), flood.dataset.Buckets[0]
 	neighbors.watchedCells = []routing.CellID{e.clients.Locate(bucket.Account, bucket.Name)}
 	if err := e.measureLoad(ctx, "before "+name, neighbors, steadyDuration/2, steadyDuration); err != nil {

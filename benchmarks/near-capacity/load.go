@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -24,8 +25,9 @@ const (
 	// maxLoadDuration outlasts every event.
 	maxLoadDuration = 20 * time.Minute
 	warmupDuration  = time.Second
-	// The saturation rate is that of a closed loop with saturationConcurrency calls in flight.
-	saturationConcurrency = 16384
+	// The saturation rate is that of a closed loop with saturationConcurrency calls in flight. Batches still grow
+	// with a quarter of them, and twice as many fail on the busiest node.
+	saturationConcurrency = 8192
 	saturationDuration    = 6 * time.Second
 )
 
@@ -34,8 +36,11 @@ type experiment struct {
 	options
 	region  *devcluster.Region
 	clients bench.ClientPool
+	targets []bench.Target
 	dataset *workload.Dataset
 	report  report
+	// pools holds the gRPC connections.
+	pools []*transport.Pool
 }
 
 func newExperiment(ctx context.Context, o options, region *devcluster.Region) (e *experiment, err error) {
@@ -43,8 +48,40 @@ func newExperiment(ctx context.Context, o options, region *devcluster.Region) (e
 	if e.clients, err = e.connectClients(ctx, o.clientCount); err != nil {
 		return nil, err
 	}
+	if e.targets, err = e.listTargets(e.clients); err != nil {
+		return nil, err
+	}
 	e.dataset, err = e.preloadDataset(ctx, o.objectCount, func(spec *workload.Spec) { spec.BucketSizeSkew = 1.2 })
 	return e, err
+}
+
+func (e *experiment) close() {
+	e.clients.Close()
+	for _, pool := range e.pools {
+		pool.Close()
+	}
+}
+
+func (e *experiment) newPool() *transport.Pool {
+	pool := transport.NewPool(transport.Dialer{TLS: e.region.Credentials.ClientConfig})
+	e.pools = append(e.pools, pool)
+	return pool
+}
+
+// listTargets divides clients between the generators, or gives each a connection to the router.
+func (e *experiment) listTargets(clients bench.ClientPool) (targets []bench.Target, _ error) {
+	for _, share := range slices.Collect(slices.Chunk(clients, len(clients)/generatorCount))[:generatorCount] {
+		if !e.usesRouter {
+			targets = append(targets, share)
+			continue
+		}
+		connection, err := e.newPool().Get(e.region.Router.Address)
+		if err != nil {
+			return nil, err
+		}
+		targets = append(targets, routerTarget{share, cellindexv1.NewIndexServiceClient(connection)})
+	}
+	return targets, nil
 }
 
 func (e *experiment) connectClients(ctx context.Context, count int) (bench.ClientPool, error) {
@@ -66,22 +103,21 @@ func (e *experiment) preloadDataset(
 	if err != nil {
 		return nil, err
 	}
-	pool := transport.NewPool(transport.Dialer{TLS: e.region.Credentials.ClientConfig})
-	defer pool.Close()
 	target := bench.RegionTarget{Client: e.clients[0]}
-	return dataset, bench.PreloadByImport(ctx, target, pool, dataset, bench.Share{}, func(uint64, uint64) {})
+	return dataset, bench.PreloadByImport(ctx, target, e.newPool(), dataset, bench.Share{}, func(uint64, uint64) {})
 }
 
 // load describes the calls of all generators together. A rate of 0 selects a closed loop.
 type load struct {
-	clients      bench.ClientPool
+	// targets has one element per generator.
+	targets      []bench.Target
 	dataset      *workload.Dataset
 	rate         float64
 	watchedCells []routing.CellID
 }
 
 func (e *experiment) newLoad(fractionOfSaturation float64) load {
-	return load{clients: e.clients, dataset: e.dataset, rate: fractionOfSaturation * e.saturationRate}
+	return load{targets: e.targets, dataset: e.dataset, rate: fractionOfSaturation * e.saturationRate}
 }
 
 // measureDuring returns the calls that were scheduled between the start and the end of action.
@@ -93,7 +129,7 @@ func (l load) measureDuring(
 	startTime := time.Now().Add(warmup + time.Millisecond)
 	var generators errgroup.Group
 	results := make([]*bench.Result, generatorCount)
-	for i, clients := range slices.Collect(slices.Chunk(l.clients, len(l.clients)/generatorCount))[:generatorCount] {
+	for i, target := range l.targets {
 		config := bench.RunConfig{
 			Dataset:      l.dataset,
 			Seed:         rand.Uint64(),
@@ -106,7 +142,7 @@ func (l load) measureDuring(
 			WatchedCells: l.watchedCells,
 		}
 		generators.Go(func() (err error) {
-			if results[i], err = bench.Run(loadContext, clients, config); errors.Is(err, context.Canceled) {
+			if results[i], err = bench.Run(loadContext, target, config); errors.Is(err, context.Canceled) {
 				return ctx.Err()
 			}
 			return err

@@ -29,6 +29,7 @@ type options struct {
 	saturationRate, loadFraction        float64
 	overloadDuration                    time.Duration
 	eventNames                          []string
+	usesRouter                          bool
 }
 
 func parseOptions() (o options, _ error) {
@@ -45,6 +46,7 @@ func parseOptions() (o options, _ error) {
 		"Parent of the temporary data directory")
 	flag.StringVar(&o.logDirectory, "log-dir", "", "Save the log of each node in this directory")
 	flag.IntVar(&o.basePort, "base-port", 0, "First port of the region (default: free ports)")
+	flag.BoolVar(&o.usesRouter, "router", false, "Send the calls through the router, which shares the clients' cores")
 	names := flag.String("events", "move,restart,rack-loss,rebuild,drain,overload,flood", "Events, in order")
 	flag.Parse()
 
@@ -92,7 +94,7 @@ func (o options) runBenchmark(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	defer e.clients.Close()
+	defer e.close()
 	return errors.Join(e.runEvents(ctx), e.report.finish())
 }
 
