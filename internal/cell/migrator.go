@@ -46,7 +46,7 @@ type migrator struct {
 // It returns nil when term ends, and otherwise the error of a read.
 func (m *migrator) run(term context.Context) error {
 	var handled *peerpb.CellContents
-	for concurrent.Sleep(term, statisticsInterval) {
+	for concurrent.SleepUntilTick(term, statisticsInterval) {
 		contents := m.contents.latest.Load()
 		if contents == handled || contents.UnmigratedBucketCount == 0 || m.getProtocolVersion() < peerpb.ProtocolV5 {
 			continue

@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -63,7 +64,7 @@ func (r *ReleaseLimiter) run(term context.Context) {
 		case granted := <-r.grants:
 			// After an error, the next report repeats the request.
 			r.entries.RunEntry(term, func() { _ = r.commitGrant(term, granted) })
-		case <-time.After(tickInterval):
+		case <-time.After(concurrent.GetDelayUntilTick(tickInterval)):
 			now := r.readClock()
 			if dueTime, isDue := r.findDueTime(now); isDue && r.getLimit() < dueTime {
 				r.holdStartTime.CompareAndSwap(0, int64(now))

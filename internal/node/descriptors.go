@@ -21,7 +21,7 @@ func (n *Node) reserveDescriptors() {
 }
 
 func (n *Node) keepDescriptorsReserved(ctx context.Context) {
-	for concurrent.Sleep(ctx, descriptorUpdateInterval) {
+	for concurrent.SleepUntilTick(ctx, descriptorUpdateInterval) {
 		n.reserveDescriptors()
 	}
 }

@@ -17,7 +17,7 @@ const (
 // needs it, until ctx ends. The first touch of a page takes up to 20 µs in a virtual machine, and the
 // cache grows fastest when a cell has just become busy. The reserve follows Store.MeasureStats.
 func (e *Engine) MaintainBlockReserve(ctx context.Context) {
-	for populatedSize := int64(0); concurrent.Sleep(ctx, reserveCheckInterval); {
+	for populatedSize := int64(0); concurrent.SleepUntilTick(ctx, reserveCheckInterval); {
 		if size := chooseBlockReserveSize(e.blocks.MaxSize(), e.diskSize.Load(), populatedSize); size > 0 {
 			e.populateHeap(ctx, size-e.blocks.Size())
 			populatedSize = size

@@ -26,3 +26,14 @@ func WaitForClose(ctx context.Context, signal <-chan struct{}) error {
 		return ctx.Err()
 	}
 }
+
+// GetDelayUntilTick returns the time until the wall clock next shows a multiple of interval.
+// It aligns the periodic work of a process, so that an idle one wakes once for all of it.
+func GetDelayUntilTick(interval time.Duration) time.Duration {
+	return interval - time.Duration(time.Now().UnixNano())%interval
+}
+
+// SleepUntilTick is Sleep for GetDelayUntilTick.
+func SleepUntilTick(ctx context.Context, interval time.Duration) bool {
+	return Sleep(ctx, GetDelayUntilTick(interval))
+}

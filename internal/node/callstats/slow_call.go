@@ -47,7 +47,7 @@ func (l *slowCallLog) takeSlowest() (slowest slowCall, callCount int) {
 
 // LogSlowCalls writes at most one line per slowCallLogInterval, until ctx ends.
 func (n *NodeStats) LogSlowCalls(ctx context.Context) {
-	for concurrent.Sleep(ctx, slowCallLogInterval) {
+	for concurrent.SleepUntilTick(ctx, slowCallLogInterval) {
 		call, callCount := n.slowCalls.takeSlowest()
 		if callCount == 0 {
 			continue

@@ -45,7 +45,7 @@ func NewMonitor(directory *datadir.Directory, reserveBytes int64, logger *slog.L
 
 // Run polls the disk until ctx ends.
 func (m *Monitor) Run(ctx context.Context) {
-	for concurrent.Sleep(ctx, diskPollInterval) {
+	for concurrent.SleepUntilTick(ctx, diskPollInterval) {
 		m.pollDisk()
 	}
 }

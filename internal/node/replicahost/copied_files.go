@@ -102,7 +102,7 @@ func (i *instance) waitForCoveringPeers() []*peerpb.ReplicaStatus {
 		i.logger.Warn("replica does not vote yet", "reason", unverifiedCopyDetail)
 	})
 	defer warning.Stop()
-	for ; i.ctx.Err() == nil; concurrent.Sleep(i.ctx, getDelayUntilTick(peerPollInterval)) {
+	for ; i.ctx.Err() == nil; concurrent.SleepUntilTick(i.ctx, peerPollInterval) {
 		if peers, isCovered := i.probeCoveringPeers(); isCovered {
 			return peers
 		}
@@ -112,7 +112,7 @@ func (i *instance) waitForCoveringPeers() []*peerpb.ReplicaStatus {
 
 // verifyCopy is maintainVoteFloor for a copy. It then records that the replica's files are current.
 func (i *instance) verifyCopy() {
-	for concurrent.Sleep(i.ctx, getDelayUntilTick(peerPollInterval)) {
+	for concurrent.SleepUntilTick(i.ctx, peerPollInterval) {
 		i.gate.clearFloorIfCurrent(i.replica.Status)
 		floor := i.gate.floor.Load()
 		if floor == nil {

@@ -40,18 +40,12 @@ func (r *hostedReplica) monitor() {
 			r.logger.Error("failed to remove the replica's directory", "error", err)
 		}
 		select {
-		case <-time.After(getDelayUntilTick(inspectionInterval)):
+		case <-time.After(concurrent.GetDelayUntilTick(inspectionInterval)):
 		case <-r.inspectionDue:
 		case <-r.host.ctx.Done():
 			return
 		}
 	}
-}
-
-// getDelayUntilTick aligns the periodic work of all replicas, so that an idle
-// process wakes once for it.
-func getDelayUntilTick(interval time.Duration) time.Duration {
-	return interval - time.Duration(time.Now().UnixNano())%interval
 }
 
 func (r *hostedReplica) requestInspection() {

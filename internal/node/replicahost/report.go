@@ -129,7 +129,7 @@ func (r *hostedReplica) isReplayed() bool {
 // monitorDiskUsage runs on its own goroutine, because the store answers only
 // between writes of its metadata.
 func (i *instance) monitorDiskUsage() {
-	for lastTerm := uint64(0); i.ctx.Err() == nil; concurrent.Sleep(i.ctx, getDelayUntilTick(diskUsageInterval)) {
+	for lastTerm := uint64(0); i.ctx.Err() == nil; concurrent.SleepUntilTick(i.ctx, diskUsageInterval) {
 		// An empty replica needs a snapshot in any term, so it keeps what it has received.
 		if term := i.replica.TermState().Term; term != lastTerm && i.replica.Status().AppliedIndex > 0 {
 			lastTerm = term

@@ -148,7 +148,7 @@ func (i *instance) waitForPeers() []*peerpb.ReplicaStatus {
 	if i.isUnverifiedCopy.Load() {
 		return i.waitForCoveringPeers()
 	}
-	for contactTime := time.Now(); i.ctx.Err() == nil; concurrent.Sleep(i.ctx, getDelayUntilTick(peerPollInterval)) {
+	for contactTime := time.Now(); i.ctx.Err() == nil; concurrent.SleepUntilTick(i.ctx, peerPollInterval) {
 		probed := i.probePeers()
 		if len(probed.running) == 0 && !i.gate.hasDroppedMessage.Load() {
 			contactTime = time.Now()
@@ -194,7 +194,7 @@ func (i *instance) maintainVoteFloor() {
 		return
 	}
 	deadline := time.Now().Add(voteFloorTimeout)
-	for isExpired := false; !isExpired && concurrent.Sleep(i.ctx, getDelayUntilTick(peerPollInterval)); {
+	for isExpired := false; !isExpired && concurrent.SleepUntilTick(i.ctx, peerPollInterval); {
 		i.gate.clearFloorIfCurrent(i.replica.Status)
 		floor := i.gate.floor.Load()
 		if floor == nil {

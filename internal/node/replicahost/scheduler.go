@@ -98,7 +98,7 @@ func (r *hostedReplica) yieldToReplays(storeOpenDuration time.Duration) {
 		if len(pending) < previousCount {
 			progressTime = time.Now()
 		}
-		if len(pending) == 0 || !concurrent.Sleep(r.runContext, getDelayUntilTick(peerPollInterval)) {
+		if len(pending) == 0 || !concurrent.SleepUntilTick(r.runContext, peerPollInterval) {
 			return
 		}
 	}

@@ -51,7 +51,7 @@ func (b MemoryBudget) BalanceHeapAndCaches(ctx context.Context, shrinkCaches fun
 	headroomBytes := min(GetMemoryBytes()/headroomDivisor, int64(scheduling.GetCoreCount())*headroomBytesPerCore)
 	liveHeap := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/scan/heap:bytes"}}
 	targetBytes := b.HeapBytes - b.HeapBytes/reserveDivisor
-	for currentPercent, currentLimit := 0, int64(0); ctx.Err() == nil; concurrent.Sleep(ctx, tuningInterval) {
+	for currentPercent, currentLimit := 0, int64(0); ctx.Err() == nil; concurrent.SleepUntilTick(ctx, tuningInterval) {
 		metrics.Read(liveHeap)
 		liveBytes, scannedBytes := int64(liveHeap[0].Value.Uint64()), int64(liveHeap[1].Value.Uint64())
 		percent := chooseGCPercent(liveBytes, min(headroomBytes, targetBytes-liveBytes))

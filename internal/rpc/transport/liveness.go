@@ -1,13 +1,15 @@
 package transport
 
-import "time"
+import (
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/concurrent"
+)
 
 // liveness detects a peer that has stopped without closing its connection.
 // TCP alone takes minutes to do so, and its retransmission backoff delays
 // recovery from a partition by about as long as the partition lasted.
 type liveness struct {
-	// Intervals count from origin, so that the timers of a Mesh share one wake-up.
-	origin       time.Time
 	timer        *time.Timer
 	timerRunning bool
 	// unansweredTime is when a message was first queued after the last bytes arrived, or zero.
@@ -83,7 +85,7 @@ func (s *Stream) expectAnswerLocked() {
 		return
 	}
 	l.timerRunning = true
-	delay := livenessInterval - time.Since(l.origin)%livenessInterval
+	delay := concurrent.GetDelayUntilTick(livenessInterval)
 	if l.timer == nil {
 		l.timer = time.AfterFunc(delay, s.checkLiveness)
 	} else {

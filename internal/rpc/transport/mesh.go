@@ -43,8 +43,7 @@ type MeshConfig struct {
 // acknowledgement of its request instead of following it in another packet.
 // If both have dialed, they use the connection dialed by the lower address.
 type Mesh struct {
-	config       MeshConfig
-	creationTime time.Time
+	config MeshConfig
 	// redials limits the attempts that follow a failed one.
 	redials *rate.Limiter
 
@@ -78,10 +77,9 @@ func (p *meshPeer) isBackingOff(isDialable bool) bool {
 // NewMesh returns a mesh without streams. Register Accept with a Server.
 func NewMesh(config MeshConfig) *Mesh {
 	return &Mesh{
-		config:       config,
-		creationTime: time.Now(),
-		redials:      rate.NewLimiter(maxRedialRate, maxRedialRate),
-		peers:        make(map[string]*meshPeer),
+		config:  config,
+		redials: rate.NewLimiter(maxRedialRate, maxRedialRate),
+		peers:   make(map[string]*meshPeer),
 	}
 }
 
@@ -133,7 +131,7 @@ func (m *Mesh) Stream(address string) *Stream {
 func (m *Mesh) dialLocked(peer *meshPeer, address string, protocol Protocol, checkPeer PeerCheck) {
 	handshake := hello{protocol: protocol, address: m.config.LocalAddress}
 	stream := newStream(address, m.config.Dialer.Loop)
-	stream.window.enabled, stream.liveness.origin = m.config.FrameWindow, m.creationTime
+	stream.window.enabled = m.config.FrameWindow
 	m.config.Dialer.startStream(stream, handshake, m.config.Receiver, checkPeer)
 	m.dialedStreams.Go(func() { <-stream.Done() })
 	peer.dialed, peer.dialTime = stream, time.Now()

@@ -100,8 +100,7 @@ func newStream(peerAddress string, loop *scheduling.Loop) *Stream {
 		done:        make(chan struct{}),
 		writing:     true,
 	}
-	s.flushTask, s.liveness.origin = s.runPostedFlush, time.Now()
-	s.idleStartTime = s.liveness.origin
+	s.flushTask, s.idleStartTime = s.runPostedFlush, time.Now()
 	return s
 }
 

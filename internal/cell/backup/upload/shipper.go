@@ -28,7 +28,7 @@ const (
 
 // runShippers follows the backup URL in the cell's settings until the term ends.
 func (s *Service) runShippers(t *Term) {
-	for ; t.Context.Err() == nil; concurrent.Sleep(t.Context, settingsPollInterval) {
+	for ; t.Context.Err() == nil; concurrent.SleepUntilTick(t.Context, settingsPollInterval) {
 		activation := t.Leader.Retention.GetBackupActivation()
 		if activation.URL == "" {
 			continue
