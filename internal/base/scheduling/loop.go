@@ -171,7 +171,7 @@ func (l *Loop) runTasks(generation uint64) {
 		}
 		switch {
 		case l.canPollLocked() && l.isPollDueLocked(now):
-			now = l.pollLocked()
+			now = l.pollLocked(now)
 		case !l.queue.hasTasks():
 			l.runnerCount--
 			l.busyStartTime = now
@@ -212,9 +212,10 @@ func (l *Loop) runNextTaskLocked(startTime time.Duration) (endTime time.Duration
 
 // pollLocked queues the handlers of ready descriptors, and waits for one if there is no
 // task. It releases the mutex meanwhile.
-func (l *Loop) pollLocked() (endTime time.Duration) {
+func (l *Loop) pollLocked(startTime time.Duration) (endTime time.Duration) {
 	mayWait := !l.queue.hasTasks()
-	if mayWait && l.poller.isIdle() && l.postponeTime != 0 {
+	if mayWait && l.postponeTime != 0 && startTime >= l.postponeTime+stallTimeout/5 {
+		// No task has started for a while, and the watchdog would expire during the next waits.
 		l.postponeTime = 0
 		l.watchdog.Stop()
 	}

@@ -4,24 +4,26 @@ import (
 	"errors"
 	"os"
 	"sync"
-	"time"
 	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
 
-const hangUpEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+const (
+	hangUpEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
+	// maxWaitMilliseconds ends a wait before the runtime preempts it, which would wake two more threads.
+	maxWaitMilliseconds = 9
+)
 
 // poller is an epoll instance. One goroutine at a time may call poll.
 //
-// Under load that goroutine waits in a raw system call, and so keeps its Go processor, which is added
-// for the purpose. Input then wakes one thread. Through Go's own poller it would also wake a second
+// That goroutine waits in a raw system call, and so keeps its Go processor, which is added for
+// the purpose. Input then wakes one thread. Through Go's own poller it would also wake a second
 // one to look for work, and the next system call would wake the runtime's monitor thread.
 type poller struct {
 	descriptor, interruptDescriptor int
 	events                          [256]unix.EpollEvent
 	handlers                        []func()
-	parking                         parking
 	// timerAlarm is watched like any descriptor. watchdog must work while nobody polls.
 	timerAlarm, watchdog kernelAlarm
 	stopWatchdog         func()
@@ -42,7 +44,6 @@ func newPoller(loop *Loop) (*poller, error) {
 	p.watchdog, watchdogErr = newKernelAlarm()
 	p.stopWatchdog = p.watchdog.startNotifying(loop.recoverFromStall)
 	err := errors.Join(epollErr, eventErr, timerErr, watchdogErr,
-		unix.SetNonblock(p.descriptor, true), // Go's poller accepts no other descriptor.
 		p.register(p.interruptDescriptor, unix.EPOLLIN),
 		p.add(loop.NewWatch(int(p.timerAlarm), loop.postDueTimers)))
 	if err != nil {
@@ -81,18 +82,15 @@ func (p *poller) remove(watch *Watch) {
 
 // poll returns the tasks of the watches that have become ready. They are valid until the next call.
 func (p *poller) poll(mayWait bool) []func() {
-	var count int
-	switch {
-	case !mayWait:
-		count, _ = p.readEvents(0)
-	case p.parking.isActive():
-		count = p.parkUntilEvents()
-	default:
+	var timeoutMilliseconds uintptr
+	if mayWait {
+		timeoutMilliseconds = maxWaitMilliseconds
 		yieldProcessor()
-		var isInterrupted bool
-		if count, isInterrupted = p.readEvents(idleWaitDuration); count == 0 && !isInterrupted {
-			p.parking.start(p.descriptor)
-		}
+	}
+	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor),
+		uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), timeoutMilliseconds, 0, 0)
+	if errno != 0 {
+		return nil // With valid arguments, the only error is EINTR.
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -112,28 +110,6 @@ func (p *poller) poll(mayWait bool) []func() {
 	return p.handlers
 }
 
-// isIdle reports whether the next wait may be long. Only the goroutine that may call poll may call it.
-func (p *poller) isIdle() bool { return p.parking.isActive() }
-
-func (p *poller) parkUntilEvents() (count int) {
-	p.parking.waitUntil(func(uintptr) bool {
-		var isInterrupted bool
-		count, isInterrupted = p.readEvents(0)
-		return count > 0 || isInterrupted
-	})
-	return count
-}
-
-// readEvents fills events[:count]. With valid arguments, the only error is EINTR.
-func (p *poller) readEvents(timeout time.Duration) (count int, isInterrupted bool) {
-	result, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor),
-		uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), uintptr(timeout.Milliseconds()), 0, 0)
-	if errno != 0 {
-		return 0, true
-	}
-	return int(result), false
-}
-
 // yieldProcessor runs the goroutines that tasks have woken, which are queued on the caller's processor. It also starts
 // a new time slice, so the runtime does not preempt the loop every 10 ms. runtime.Gosched would wake a thread.
 //
@@ -149,7 +125,6 @@ func (p *poller) interrupt() {
 
 func (p *poller) close() {
 	p.stopWatchdog()
-	p.parking.stop()
 	_, _, _ = unix.Close(p.descriptor), unix.Close(p.interruptDescriptor), unix.Close(int(p.timerAlarm))
 	reserveProcessors(-1)
 }

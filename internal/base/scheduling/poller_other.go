@@ -12,7 +12,6 @@ func newPoller(*Loop) (*poller, error) { return nil, errors.ErrUnsupported }
 func (*poller) add(*Watch) error   { return errors.ErrUnsupported }
 func (*poller) remove(*Watch)      {}
 func (*poller) poll(bool) []func() { return nil }
-func (*poller) isIdle() bool       { return false }
 func (*poller) interrupt()         {}
 func (*poller) close()             {}
 

@@ -68,59 +68,29 @@ func TestPollingLoop_AddsAProcessorThatIsNotACore(t *testing.T) {
 	require.Equal(t, processorCount, GetCoreCount())
 }
 
-// waitUntilParked returns once a task finds that the poller of loop is idle.
-func waitUntilParked(loop *Loop) {
-	for actual := make(chan bool); ; time.Sleep(3 * idleWaitDuration) {
-		loop.Post(func() {
-			loop.mutex.Lock()
-			matches := !loop.isPolling && loop.poller.isIdle()
-			loop.mutex.Unlock()
-			actual <- matches
-		})
-		if <-actual {
-			return
-		}
+// waitUntilWatchdogStops returns once loop has been idle for a while.
+func waitUntilWatchdogStops(loop *Loop) {
+	for isStopped := false; !isStopped; time.Sleep(time.Millisecond) {
+		loop.mutex.Lock()
+		isStopped = loop.postponeTime == 0 && loop.needsInterrupt
+		loop.mutex.Unlock()
 	}
 }
 
-func TestPollingLoop_ServesEventsTimersAndStallsWhileParked(t *testing.T) {
+func TestPollingLoop_ServesTimersAndRecoversFromStallsAfterBeingIdle(t *testing.T) {
 	loop := startPollingLoop(t)
-	handled := make(chan struct{}, 1)
-	signal := watchEvents(t, loop, func() { handled <- struct{}{} })
-	<-handled // The descriptor is writable.
+	for range 2 {
+		waitUntilWatchdogStops(loop)
+		startTime, expired := time.Now(), make(chan time.Duration)
+		loop.NewTimer(func() { expired <- time.Since(startTime) }).Reset(5 * time.Millisecond)
+		assert.GreaterOrEqual(t, <-expired, 5*time.Millisecond)
 
-	waitUntilParked(loop)
-	signal()
-	<-handled
-
-	waitUntilParked(loop)
-	startTime, expired := time.Now(), make(chan time.Duration)
-	loop.NewTimer(func() { expired <- time.Since(startTime) }).Reset(5 * time.Millisecond)
-	assert.GreaterOrEqual(t, <-expired, 5*time.Millisecond)
-
-	waitUntilParked(loop)
-	resumed := make(chan struct{})
-	loop.Post(func() {
-		loop.Post(func() { close(resumed) })
+		waitUntilWatchdogStops(loop)
+		resumed := make(chan struct{})
+		loop.Post(func() {
+			loop.NewTimer(func() { close(resumed) }).Reset(0)
+			<-resumed
+		})
 		<-resumed
-	})
-	<-resumed
-}
-
-func TestParking_EndsOnceNoWaitHasBeenLong(t *testing.T) {
-	descriptor, err := unix.Eventfd(0, unix.EFD_NONBLOCK)
-	require.NoError(t, err)
-	defer unix.Close(descriptor)
-	var actual parking
-	actual.start(descriptor)
-	require.True(t, actual.isActive())
-	defer actual.stop()
-	actual.longWaitTime = time.Now().Add(time.Hour)
-	actual.waitUntil(func(uintptr) bool { return true })
-	require.True(t, actual.isActive())
-
-	actual.longWaitTime = time.Now().Add(-idleHoldDuration)
-	actual.waitUntil(func(uintptr) bool { return true })
-	// A pause of the test's thread counts as a long wait.
-	require.Equal(t, time.Since(actual.longWaitTime) < idleHoldDuration, actual.isActive())
+	}
 }
