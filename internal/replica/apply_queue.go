@@ -11,11 +11,11 @@ import (
 // so it saves a store commit for most entries.
 const followerApplySize = 64 << 10
 
-// A task applies minApplySliceSize, so that it delays reads little, or else the
-// fraction 1/applySliceDivisor of the queue, so that a backlog shrinks quickly.
+// While nothing waits for the entries, a task applies minApplySliceSize, so that it delays reads
+// little, or else the fraction 1/applySliceDivisor of the queue, so that a backlog stays small.
 const (
 	minApplySliceSize = 4 << 10
-	applySliceDivisor = 4
+	applySliceDivisor = 2
 )
 
 // maxUnsyncedSize is the log backlog at which a leader waits for its own disk.
@@ -29,6 +29,8 @@ type applyQueue struct {
 	responses []*raftpb.Message
 	// due is set when a follower should stop accumulating entries.
 	due bool
+	// isAwaited is set when a read needs the entries.
+	isAwaited bool
 	// lastQueuedIndex is the last entry that was added, and possibly taken since.
 	lastQueuedIndex uint64
 }
@@ -67,7 +69,11 @@ func (q *applyQueue) addEntry(entry *raftpb.Entry) {
 }
 
 // requestApply makes a follower apply the queued entries before the next tick.
-func (q *applyQueue) requestApply() { q.due = q.due || len(q.entries) > 0 }
+func (q *applyQueue) requestApply() {
+	if len(q.entries) > 0 {
+		q.due, q.isAwaited = true, true
+	}
+}
 
 // recordTick makes a follower apply what it has accumulated.
 func (q *applyQueue) recordTick() { q.due = q.due || len(q.responses) > 0 }
@@ -75,7 +81,7 @@ func (q *applyQueue) recordTick() { q.due = q.due || len(q.responses) > 0 }
 // takeEntries removes the entries of one task, and the responses that need no later entry.
 func (q *applyQueue) takeEntries() (entries []*raftpb.Entry, responses []*raftpb.Message) {
 	count, remainingSize := 0, q.size-max(minApplySliceSize, q.size/applySliceDivisor)
-	for ; count < len(q.entries) && q.size > remainingSize; count++ {
+	for ; count < len(q.entries) && (q.isAwaited || q.size > remainingSize); count++ {
 		q.size -= len(q.entries[count].Data)
 	}
 	entries, responses = q.entries[:count], q.responses

@@ -7,18 +7,23 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-func TestApplyQueueReportsNoEntryBeforeItIsTaken(t *testing.T) {
-	const entryCount, entriesPerMessage = 300, 3
-	var queue applyQueue
+const committedEntryCount, entriesPerMessage = 300, 3
+
+func newFilledApplyQueue() *applyQueue {
+	queue := &applyQueue{}
 	var entries []*raftpb.Entry
-	for index := uint64(1); index <= entryCount; index++ {
+	for index := uint64(1); index <= committedEntryCount; index++ {
 		entries = append(entries, &raftpb.Entry{Index: &index, Data: make([]byte, 500)})
 		if len(entries) == entriesPerMessage {
 			queue.addCommitted(&raftpb.Message{Entries: entries, Responses: []*raftpb.Message{{Entries: entries}}})
 			entries = nil
 		}
 	}
+	return queue
+}
 
+func TestApplyQueueReportsNoEntryBeforeItIsTaken(t *testing.T) {
+	queue := newFilledApplyQueue()
 	var takenIndex, responseCount, taskCount uint64
 	for ; queue.due; taskCount++ {
 		taken, responses := queue.takeEntries()
@@ -27,6 +32,14 @@ func TestApplyQueueReportsNoEntryBeforeItIsTaken(t *testing.T) {
 		responseCount += uint64(len(responses))
 		require.Equal(t, takenIndex/entriesPerMessage, responseCount)
 	}
-	require.EqualValues(t, entryCount, takenIndex)
-	require.EqualValues(t, 12, taskCount)
+	require.EqualValues(t, committedEntryCount, takenIndex)
+	require.EqualValues(t, 6, taskCount)
+}
+
+func TestApplyQueueReturnsAllEntriesThatAReadAwaits(t *testing.T) {
+	queue := newFilledApplyQueue()
+	queue.requestApply()
+	entries, responses := queue.takeEntries()
+	require.Len(t, entries, committedEntryCount)
+	require.Len(t, responses, committedEntryCount/entriesPerMessage)
 }

@@ -48,10 +48,12 @@ func (w *machineWorker) wakeIfNeededLocked() {
 	}
 }
 
-// isUrgentLocked reports whether writes wait for the next task, and it is short. Reads may overtake any other.
+// isUrgentLocked is false if reads may overtake the next task: a leader's large batch, or an apply that no read needs.
 func (w *machineWorker) isUrgentLocked() bool {
-	lead := w.role.leading
-	return lead != nil && w.committed.size < minApplySliceSize && len(lead.proposals.queued) < minPipelinedCommandCount
+	if lead := w.role.leading; lead != nil {
+		return w.committed.size < minApplySliceSize && len(lead.proposals.queued) < minPipelinedCommandCount
+	}
+	return w.committed.isAwaited
 }
 
 // runTask chooses its work only now, so that it covers whatever has arrived since it was posted.

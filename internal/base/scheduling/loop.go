@@ -21,7 +21,7 @@ const (
 	taskStackSize = 16 << 10
 )
 
-// Loop is the event loop of a node. It starts the tasks of a class in the order of their posting, on as
+// Loop is the event loop of a node. It starts tasks in the order in which they were posted, on as
 // few goroutines as can keep up with them, because waking a thread costs more than a typical task.
 // Tasks can therefore run concurrently, but usually do not. A Loop is safe for concurrent use.
 //
@@ -63,16 +63,19 @@ func NewLoop() *Loop {
 }
 
 // Post queues task. It neither blocks nor calls task, so the caller may hold locks.
-func (l *Loop) Post(task func()) { l.postTo(&l.queue.ordinary, task) }
-
-// PostDeferred is Post for work that other tasks may overtake, because it is long or nobody
-// waits for it. Such tasks start in order, and get at least a quarter of a busy loop's time.
-func (l *Loop) PostDeferred(task func()) { l.postTo(&l.queue.deferred, task) }
-
-func (l *Loop) postTo(list *taskList, task func()) {
+func (l *Loop) Post(task func()) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	list.addTasks(task)
+	l.queue.ordinary.addItems(task)
+	l.ensureRunnerLocked()
+}
+
+// PostDeferred is Post for work that is long, or that nobody waits for.
+// Tasks that are posted within maxDeferralDuration may overtake it.
+func (l *Loop) PostDeferred(task func()) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.queue.deferred.addItems(deferredTask{task, l.readClock()})
 	l.ensureRunnerLocked()
 }
 
@@ -162,16 +165,16 @@ func growStack() {
 
 // runTasks is the body of a goroutine that is counted in generation. It returns once it is not needed.
 func (l *Loop) runTasks(generation uint64) {
-	now := l.readClock()
 	l.mutex.Lock()
 	for generation == l.generation || l.runnerCount < l.coreCount {
 		if generation != l.generation {
 			generation = l.generation
 			l.runnerCount++
 		}
+		now := l.readClock()
 		switch {
 		case l.canPollLocked() && l.isPollDueLocked(now):
-			now = l.pollLocked(now)
+			l.pollLocked(now)
 		case !l.queue.hasTasks():
 			l.runnerCount--
 			l.busyStartTime = now
@@ -182,7 +185,7 @@ func (l *Loop) runTasks(generation uint64) {
 			l.watchdog.Reset(stallTimeout)
 			l.startGenerationLocked() // Other goroutines may have blocked.
 		default:
-			now = l.runNextTaskLocked(now)
+			l.runNextTaskLocked(now)
 		}
 	}
 	l.mutex.Unlock()
@@ -190,31 +193,28 @@ func (l *Loop) runTasks(generation uint64) {
 
 func (l *Loop) isPollDueLocked(now time.Duration) bool {
 	interval := pollInterval
-	if l.queue.isDeferredNext() {
+	if l.queue.ordinary.countItems() == 0 {
 		interval = deferredPollInterval
 	}
 	return !l.queue.hasTasks() || now-l.pollTime >= interval
 }
 
 // runNextTaskLocked releases the mutex during the task.
-func (l *Loop) runNextTaskLocked(startTime time.Duration) (endTime time.Duration) {
-	task, isDeferred := l.queue.takeTask()
-	if l.queue.hasTasks() && l.runnerCount < l.coreCount && startTime-l.busyStartTime >= busyTimeout {
+func (l *Loop) runNextTaskLocked(now time.Duration) {
+	task := l.queue.takeTask(now)
+	if l.queue.hasTasks() && l.runnerCount < l.coreCount && now-l.busyStartTime >= busyTimeout {
 		l.addRunnerLocked()
 	}
 	l.mutex.Unlock()
 	task()
 	l.mutex.Lock()
-	endTime = l.readClock()
-	l.queue.recordDuration(endTime-startTime, isDeferred)
-	return endTime
 }
 
 // pollLocked queues the handlers of ready descriptors, and waits for one if there is no
 // task. It releases the mutex meanwhile.
-func (l *Loop) pollLocked(startTime time.Duration) (endTime time.Duration) {
+func (l *Loop) pollLocked(now time.Duration) {
 	mayWait := !l.queue.hasTasks()
-	if mayWait && l.postponeTime != 0 && startTime >= l.postponeTime+stallTimeout/5 {
+	if mayWait && l.postponeTime != 0 && now >= l.postponeTime+stallTimeout/5 {
 		// No task has started for a while, and the watchdog would expire during the next waits.
 		l.postponeTime = 0
 		l.watchdog.Stop()
@@ -224,11 +224,10 @@ func (l *Loop) pollLocked(startTime time.Duration) (endTime time.Duration) {
 	handlers := l.poller.poll(mayWait)
 	l.mutex.Lock()
 	l.isPolling, l.needsInterrupt, l.pollTime = false, false, l.readClock()
-	l.queue.ordinary.addTasks(handlers...)
+	l.queue.ordinary.addItems(handlers...)
 	if mayWait {
 		l.busyStartTime = l.pollTime
 	}
-	return l.pollTime
 }
 
 // recoverFromStall gives each queued task its own goroutine, because the same cause may block all of them.
@@ -236,8 +235,7 @@ func (l *Loop) recoverFromStall() {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	for l.queue.hasTasks() {
-		task, _ := l.queue.takeTask()
-		l.startGoroutineLocked(task)
+		l.startGoroutineLocked(l.queue.takeTask(l.readClock()))
 	}
 	l.postponeTime = 0
 	l.startGenerationLocked()

@@ -105,22 +105,29 @@ func TestLoop_OrdinaryTaskWaitsForAtMostOneDeferredTask(t *testing.T) {
 	})
 }
 
-func TestLoop_GivesALastingBacklogOfDeferredTasksHalfOfABusyCore(t *testing.T) {
+func TestLoop_BoundsTheDelayOfDeferredTasksUnderSaturation(t *testing.T) {
+	const backlogCount, deferredCount, taskDuration = 10, 25, 100 * time.Microsecond
 	runWithLoop(t, 1, func(t *testing.T, loop *Loop) {
-		var ordinaryTime, deferredTime atomic.Int64
-		postBacklog := func(post func(func()), duration time.Duration, total *atomic.Int64) {
-			for range time.Second / duration {
-				post(func() {
-					time.Sleep(duration)
-					total.Add(int64(duration))
-				})
+		endTime := time.Now().Add(time.Second)
+		var repeat func()
+		repeat = func() {
+			if time.Sleep(taskDuration); time.Now().Before(endTime) {
+				loop.Post(repeat)
 			}
 		}
-		postBacklog(loop.PostDeferred, 2*time.Millisecond, &deferredTime)
-		postBacklog(loop.Post, 100*time.Microsecond, &ordinaryTime)
-		time.Sleep(time.Second)
-		require.InEpsilon(t, time.Second/2, deferredTime.Load(), 0.02)
-		require.InEpsilon(t, time.Second/2, ordinaryTime.Load(), 0.02)
+		for range backlogCount {
+			loop.Post(repeat)
+		}
+		startTime, delays := time.Now(), make(chan time.Duration, deferredCount)
+		for range deferredCount {
+			loop.PostDeferred(func() {
+				delays <- time.Since(startTime)
+				time.Sleep(taskDuration)
+			})
+		}
+		for i := range time.Duration(deferredCount) {
+			require.Equal(t, maxDeferralDuration+(backlogCount+i)*taskDuration, <-delays)
+		}
 	})
 }
 

@@ -5,73 +5,51 @@ import (
 	"time"
 )
 
-const (
-	// While both classes have tasks, the ordinary ones get ordinaryTimeRatio times as much time as the deferred ones.
-	ordinaryTimeRatio = 3
-	// They get equal times once the loop has run for maxBacklogDuration without finishing the deferred ones. Followers
-	// need more than a quarter of a saturated loop to apply their logs, and their reads wait for that.
-	maxBacklogDuration = 10 * time.Millisecond
-	// deferralDuration is how long ordinary tasks may run ahead of a new deferred task.
-	deferralDuration = 500 * time.Microsecond
-	// maxCountedDuration bounds the effect of a task that has waited for a disk.
-	maxCountedDuration = 4 * time.Millisecond
-)
+// maxDeferralDuration is how long later tasks may overtake a deferred one. A share of the loop's time would
+// starve the applies of a saturated node instead; see journal/deferred-tasks.md.
+const maxDeferralDuration = 3 * time.Millisecond
 
-// taskList is a FIFO queue.
-type taskList struct {
-	// tasks[nextIndex:] have not started.
-	tasks     []func()
+// fifo is a first-in, first-out queue.
+type fifo[Item any] struct {
+	// items[nextIndex:] have not been taken.
+	items     []Item
 	nextIndex int
 }
 
-func (l *taskList) countTasks() int { return len(l.tasks) - l.nextIndex }
+func (f *fifo[Item]) countItems() int { return len(f.items) - f.nextIndex }
 
-func (l *taskList) addTasks(tasks ...func()) { l.tasks = append(l.tasks, tasks...) }
+func (f *fifo[Item]) addItems(items ...Item) { f.items = append(f.items, items...) }
 
-func (l *taskList) takeTask() func() {
-	task := l.tasks[l.nextIndex]
-	l.nextIndex++
-	if 2*l.nextIndex >= len(l.tasks) {
-		l.tasks, l.nextIndex = slices.Delete(l.tasks, 0, l.nextIndex), 0
+func (f *fifo[Item]) peekItem() Item { return f.items[f.nextIndex] }
+
+func (f *fifo[Item]) takeItem() Item {
+	item := f.peekItem()
+	f.nextIndex++
+	if 2*f.nextIndex >= len(f.items) {
+		f.items, f.nextIndex = slices.Delete(f.items, 0, f.nextIndex), 0
 	}
-	return task
+	return item
 }
 
-// taskQueue divides the time of a Loop between two classes of tasks, so that neither can starve the other.
+type deferredTask struct {
+	run      func()
+	postTime time.Duration
+}
+
+// taskQueue holds the tasks of a Loop. A deferred task joins the ordinary
+// ones once there are none, or at the latest after maxDeferralDuration.
 type taskQueue struct {
-	ordinary, deferred taskList
-	// ordinaryExcess is the time that ordinary tasks have used beyond their share.
-	ordinaryExcess time.Duration
-	// backlogDuration is the time of all tasks since deferred was last empty.
-	backlogDuration time.Duration
+	ordinary fifo[func()]
+	deferred fifo[deferredTask]
 }
 
-func (q *taskQueue) hasTasks() bool { return q.ordinary.countTasks()+q.deferred.countTasks() > 0 }
-
-func (q *taskQueue) isDeferredNext() bool {
-	return q.deferred.countTasks() > 0 && (q.ordinary.countTasks() == 0 || q.ordinaryExcess >= deferralDuration)
-}
+func (q *taskQueue) hasTasks() bool { return q.ordinary.countItems()+q.deferred.countItems() > 0 }
 
 // takeTask requires hasTasks.
-func (q *taskQueue) takeTask() (task func(), isDeferred bool) {
-	if q.isDeferredNext() {
-		return q.deferred.takeTask(), true
+func (q *taskQueue) takeTask(now time.Duration) func() {
+	for q.deferred.countItems() > 0 &&
+		(q.ordinary.countItems() == 0 || now-q.deferred.peekItem().postTime >= maxDeferralDuration) {
+		q.ordinary.addItems(q.deferred.takeItem().run)
 	}
-	return q.ordinary.takeTask(), false
-}
-
-// recordDuration follows the end of a task.
-func (q *taskQueue) recordDuration(duration time.Duration, isDeferred bool) {
-	duration = min(duration, maxCountedDuration)
-	q.backlogDuration += duration
-	switch {
-	case isDeferred && q.backlogDuration > maxBacklogDuration:
-		duration = -duration
-	case isDeferred:
-		duration *= -ordinaryTimeRatio
-	}
-	q.ordinaryExcess = max(q.ordinaryExcess+duration, -ordinaryTimeRatio*maxCountedDuration)
-	if q.deferred.countTasks() == 0 {
-		q.ordinaryExcess, q.backlogDuration = min(q.ordinaryExcess, 0), 0
-	}
+	return q.ordinary.takeItem()
 }

@@ -16,7 +16,7 @@ const (
 func (l *Loop) GetTimeSlice() time.Duration {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	return min(max(time.Duration(l.queue.ordinary.countTasks())*socketTaskDuration, minTimeSlice), maxTimeSlice)
+	return min(max(time.Duration(l.queue.ordinary.countItems())*socketTaskDuration, minTimeSlice), maxTimeSlice)
 }
 
 // HasBacklog reports whether the queued tasks take longer than the shortest time slice.
