@@ -2,6 +2,8 @@ package simulation
 
 import (
 	"context"
+	"fmt"
+	"math/rand/v2"
 	"sync"
 	"testing"
 	"time"
@@ -32,12 +34,15 @@ func requireIntactLocks(region *Region, load *locks.Load) {
 	require.Positive(region.t, lockCount)
 }
 
+func chooseLockKey(random *rand.Rand) string { return fmt.Sprint("key-", 1+random.IntN(3)) }
+
 func TestLocksHoldUnderRandomFaultsWithOneClockAYearOff(t *testing.T) {
 	runSeeds(t, regionShapes, func(_ *testing.T, region *Region) {
 		load := startLockLoad(region)
 		i := newInjector(region, []string{locks.Account + "/" + locks.Bucket})
 		i.omitFaultKinds("clock jump", "write burst")
 		stopMoves := i.moveBucket(nil)
+		stopSplits := i.repartitionBuckets(map[string]keyChooser{i.buckets[0]: chooseLockKey})
 		for _, offset := range []time.Duration{year, -year} {
 			restoreClock := region.WaitForVoters(faultedCell)[0].StepClock(offset)
 			i.injectFaults(stepCount / 4)
@@ -45,6 +50,7 @@ func TestLocksHoldUnderRandomFaultsWithOneClockAYearOff(t *testing.T) {
 			region.WaitUntilHealthy()
 		}
 		stopMoves()
+		stopSplits()
 		i.waitForOperations()
 		requireIntactLocks(region, load)
 	})
@@ -159,11 +165,20 @@ func TestBucketRestoreCountsTheLockedVersionsThatItKeeps(t *testing.T) {
 }
 
 func TestLocksSurviveRacingRestoresFailoversAndTheLossOfEveryReplica(t *testing.T) {
-	Run(t, Config{}, func(t *testing.T, region *Region) {
+	Run(t, Config{CellCount: 2}, func(t *testing.T, region *Region) {
 		run := enableBackup(region)
 		load := startLockLoad(region)
 		var lockedCount int64
-		for range 4 {
+		for round := range 4 {
+			if round == 2 {
+				_, err := cellindexv1.NewAdminServiceClient(region.ConnectToControl()).StartOperation(t.Context(),
+					&cellindexv1.StartOperationRequest{
+						Id: "split", Kind: cellindexv1.Operation_SPLIT_BUCKET,
+						Account: locks.Account, Bucket: locks.Bucket, Boundary: "key-2",
+					})
+				require.NoError(t, err)
+				run.waitForOperations()
+			}
 			time.Sleep(time.Second)
 			request := &cellindexv1.RestoreBucketRequest{
 				Account: locks.Account, Bucket: locks.Bucket, Time: timestamppb.Now(),
