@@ -34,6 +34,7 @@ var events = map[string]event{
 	"rebuild":   measureOperation((*experiment).rebuildNode),
 	"drain":     measureOperation((*experiment).drainRack),
 	"overload":  (*experiment).measureOverload,
+	"split":     (*experiment).measureSplit,
 	"flood":     (*experiment).measureFlood,
 }
 

@@ -33,10 +33,12 @@ func DescribeContent(reader kv.Reader, span routing.Span) (*cellindexv1.Affected
 		affected.Since = timestamppb.New(latest.wallTime)
 	}
 	bucketsByAccount := map[string][]string{}
+	var previousKey *routing.Key // The partitions of a bucket are adjacent.
 	err = index.ScanBuckets(reader, span, func(bucket index.BucketSummary) {
-		if !bucket.Exists {
+		if !bucket.Exists || (previousKey != nil && *previousKey == bucket.Key) {
 			return
 		}
+		previousKey = &bucket.Key
 		names := bucketsByAccount[string(bucket.Account)]
 		if affected.BucketCount < maxAffectedBucketCount {
 			names = append(names, string(bucket.Name))

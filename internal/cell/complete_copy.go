@@ -7,18 +7,14 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// CheckCompleteCopy fails if the store behind reader was still receiving the data of key from another cell,
-// or has it in partitions.
-func CheckCompleteCopy(reader kv.Reader, key routing.Key) error {
+// CheckCompleteCopy fails if the store behind reader was still receiving the data of span from another cell.
+func CheckCompleteCopy(reader kv.Reader, span routing.Span) error {
 	state, err := readOwnership(reader)
 	if err != nil {
 		return err
 	}
-	if state.IsSplit(key) {
-		return fmt.Errorf("the bucket is split into partitions, and %v may lack some of them", state.Cell)
-	}
 	for _, move := range state.Incoming {
-		if move.Span.TouchesBucket(key) {
+		if move.Span.Overlaps(span) {
 			return fmt.Errorf("%v has only the unfinished copy of a move; use %v or one of its archives",
 				state.Cell, move.Source)
 		}

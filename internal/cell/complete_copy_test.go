@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 )
 
@@ -13,7 +14,7 @@ func TestCopyOfAMoveIsCompleteOnlyAfterItsActivation(t *testing.T) {
 		checkCopy := func(f *fixture) error {
 			view := f.WaitForLeader().Store().NewView()
 			defer view.Close()
-			return cell.CheckCompleteCopy(view, bucketKey)
+			return cell.CheckCompleteCopy(view, routing.SingleKeySpan(bucketKey))
 		}
 		m.copyAll()
 		require.NoError(t, checkCopy(m.source))

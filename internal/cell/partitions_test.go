@@ -399,3 +399,17 @@ func crashNodes(f *fixture) {
 		node.Crash()
 	}
 }
+
+func TestClientWithoutPartitionSupportIsRefusedOnASplitBucket(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		newListing := func() cell.Call {
+			call := f.newKeyedCall(&cellindexv1.ListObjectsRequest{Account: account, Bucket: bucket})
+			call.LacksPartitionSupport = true
+			return call
+		}
+		f.splitAt("m")
+		f.requireFailure(newListing(), cellindexv1.Error_NOT_IMPLEMENTED)
+		f.mergeAt("m")
+		f.requireSuccess(newListing())
+	})
+}

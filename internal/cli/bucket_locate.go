@@ -20,6 +20,8 @@ type bucketLocation struct {
 	Cell       string   `json:"cell"`
 	Nodes      []string `json:"nodes"`
 	RoutingKey string   `json:"routing_key"`
+	// If PartitionCount is above 1, Cell and Nodes are those of the first partition.
+	PartitionCount int `json:"partition_count"`
 	// Confirmed is false if the location comes from the routing map alone.
 	Confirmed bool `json:"confirmed"`
 }
@@ -37,6 +39,10 @@ func newBucketLocateCommand(env *environment) *cobra.Command {
 				location.Cell,
 				locateTimeout,
 			)
+		}
+		if location.PartitionCount > 1 {
+			fmt.Fprintf(env.stderr, "This is the first of %d partitions; 'bucket partitions' lists all.\n",
+				location.PartitionCount)
 		}
 		rows := table{
 			{"CELL", "NODES", "ROUTING KEY"},
@@ -68,10 +74,12 @@ func locateBucket(ctx context.Context, region *client.Client, address dataAddres
 		return bucketLocation{}, err
 	}
 	routes, cell := routing.MustParseMap(region.Map()), region.Locate(address.account, address.bucket)
+	key := routes.Hasher().Key(address.account, address.bucket)
 	location := bucketLocation{
-		Cell:       cell.String(),
-		RoutingKey: routes.Hasher().Key(address.account, address.bucket).String(),
-		Confirmed:  confirmed,
+		Cell:           cell.String(),
+		RoutingKey:     key.String(),
+		PartitionCount: len(routes.ListPartitions(key)),
+		Confirmed:      confirmed,
 	}
 	for _, node := range routes.CellNodes(cell) {
 		location.Nodes = append(location.Nodes, node.Name)

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -24,6 +25,7 @@ import (
 
 func newCellExportArchiveCommand(env *environment) *cobra.Command {
 	var getUncommittedAction func() cellindexv1.UncommittedWrites_Action
+	var key string
 	command := &cobra.Command{
 		Use:   "export-archive DIRECTORY " + string(bucketAddress) + " FILE",
 		Short: "Export a bucket from an archived replica",
@@ -54,12 +56,14 @@ If any remain, it lists their keys, and requires --keep-uncommitted or
 				}
 				return archive.Read(termStarts, func(reader kv.Reader) error {
 					return export.writeFile(func(visit func(*cellindexv1.ExportBucketResponse) error) error {
-						return scanArchivedPages(command.Context(), reader, address, visit)
+						return scanArchivedPages(command.Context(), reader, address, key, visit)
 					})
 				})
 			})
 		},
 	}
+	command.Flags().StringVar(&key, "partition-key", "",
+		"Export only the partition of a split bucket that has the object `KEY`")
 	getUncommittedAction = addUncommittedFlags(command)
 	return command
 }
@@ -125,23 +129,35 @@ func fetchTermStarts(ctx context.Context, env *environment, owner *peerpb.HostTa
 	return termStarts, err
 }
 
+// scanArchivedPages exports a partition only if partitionKey selects it, so that none passes for a whole bucket.
 func scanArchivedPages(
-	ctx context.Context, reader kv.Reader, address dataAddress, visit func(*cellindexv1.ExportBucketResponse) error,
+	ctx context.Context, reader kv.Reader, address dataAddress, partitionKey string,
+	visit func(*cellindexv1.ExportBucketResponse) error,
 ) error {
-	var routingKey routing.Key
+	var partition routing.Span
+	var otherRanges []string
 	err := index.ScanBuckets(reader, routing.FullSpan, func(bucket index.BucketSummary) {
-		if string(bucket.Account) == address.account && string(bucket.Name) == address.bucket {
-			routingKey = bucket.Key
+		span, position := bucket.Partition, routing.Position{Key: bucket.Key, ObjectKey: partitionKey}
+		switch {
+		case string(bucket.Account) != address.account || string(bucket.Name) != address.bucket:
+		case !span.IsPartial() || (partitionKey != "" && span.Contains(position)):
+			partition = span
+		default:
+			otherRanges = append(otherRanges, fmt.Sprintf("%q..%q", span.StartKey, span.EndKey))
 		}
 	})
 	if err != nil {
 		return err
 	}
-	export, err := index.OpenExport(reader, routing.SingleKeySpan(routingKey), address.account, address.bucket)
+	if partition == (routing.Span{}) && len(otherRanges) > 0 {
+		return fmt.Errorf("the bucket is split, and the archive has its keys %s; select one range with --partition-key",
+			strings.Join(otherRanges, ", "))
+	}
+	export, err := index.OpenExport(reader, partition, address.account, address.bucket)
 	if err != nil {
 		return err
 	}
-	if err := cell.CheckCompleteCopy(reader, routingKey); err != nil {
+	if err := cell.CheckCompleteCopy(reader, partition); err != nil {
 		return err
 	}
 	err = export.ScanVersions(func(version *cellindexv1.ObjectVersion) error {

@@ -92,11 +92,12 @@ func checkRepetition(
 	return err
 }
 
-// addOperation appends operation and forgets the oldest finished ones.
+// addOperation appends operation and forgets the oldest finished ones. Splits and merges, which can be frequent,
+// displace no other operation.
 func addOperation(state *peerpb.ControlState, operation *cellindexv1.Operation) {
 	finishedCount := 0
 	for i, existing := range slices.Backward(state.Operations) {
-		if !isRunning(existing) {
+		if !isRunning(existing) && isSplitOrMerge(existing) == isSplitOrMerge(operation) {
 			finishedCount++
 			if finishedCount > maxFinishedOperationCount {
 				state.Operations = slices.Delete(state.Operations, i, i+1)

@@ -30,9 +30,12 @@ type partitioner struct {
 // partitionStepCount counts the entry and the move.
 const partitionStepCount = 2
 
+func isSplitOrMerge(operation *cellindexv1.Operation) bool {
+	return operation.Kind == cellindexv1.Operation_SPLIT_BUCKET || operation.Kind == cellindexv1.Operation_MERGE_BUCKET
+}
+
 func changesPartitions(operation *cellindexv1.Operation) bool {
-	return isRunning(operation) &&
-		(operation.Kind == cellindexv1.Operation_SPLIT_BUCKET || operation.Kind == cellindexv1.Operation_MERGE_BUCKET)
+	return isRunning(operation) && isSplitOrMerge(operation)
 }
 
 func (r *region) getBoundary(operation *cellindexv1.Operation) routing.Position {

@@ -1,7 +1,6 @@
 package ownership
 
 import (
-	"slices"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -19,24 +18,6 @@ func (s *State) FindPartition(position routing.Position) (partition Record, isOw
 	partition = *record
 	partition.Span = record.Span.ClipToBucket(position.Key)
 	return partition, true
-}
-
-// IsSplit reports whether any record, move or dispute of s shows a boundary inside the bucket with the given key.
-func (s *State) IsSplit(key routing.Key) bool {
-	spans := s.listChangingSpans()
-	for _, record := range s.Records {
-		spans = append(spans, record.Span)
-	}
-	for _, outgoing := range s.Outgoing {
-		// A report has no proof, and so shows no records.
-		records, _ := outgoing.listHandoffRecords()
-		for _, record := range records {
-			spans = append(spans, record.Span)
-		}
-	}
-	return slices.ContainsFunc(spans, func(span routing.Span) bool {
-		return span.TouchesBucket(key) && span.ClipToBucket(key).IsPartial()
-	})
 }
 
 // Split makes boundary the start of a partition. It changes nothing if it is one.

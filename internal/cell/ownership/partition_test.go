@@ -54,8 +54,6 @@ func TestSplitAndMergeAreIdempotent(t *testing.T) {
 	merged := mustCommit(split.Merge(modelBoundary, 0, 0))
 	require.Equal(t, whole.Records, merged.Records)
 	require.Same(t, merged, mustCommit(merged.Merge(modelBoundary, 0, 0)))
-	require.True(t, split.IsSplit(splitBucketKey))
-	require.False(t, merged.IsSplit(splitBucketKey))
 }
 
 func TestBoundariesDoNotChangeDuringAMove(t *testing.T) {

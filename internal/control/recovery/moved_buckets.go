@@ -68,7 +68,7 @@ func (r Region) addListedBuckets(affected, content *cellindexv1.AffectedBuckets,
 	for _, account := range content.Accounts {
 		listedCount += uint64(len(account.Buckets))
 		for _, bucket := range account.Buckets {
-			if span.Contains(r.Map.Hasher().Key(account.Name, bucket).Start()) {
+			if span.TouchesBucket(r.Map.Hasher().Key(account.Name, bucket)) {
 				insertBucket(affected, account.Name, bucket)
 			}
 		}

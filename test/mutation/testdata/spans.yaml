@@ -61,3 +61,9 @@ AscendingKeysAreSplit:
   replacement: 'if _ = isBalanced; routing.CheckBoundary(boundary) != nil {'
   test_package: internal/testing/simulation
   tests: TestBusyBucketIsSplitOnlyWhereItsLoadDivides
+
+EarlierClientGetsOnePartition:
+  package: internal/cell
+  original: 'case call.LacksPartitionSupport && call.Request.GetListBuckets() == nil:'
+  replacement: 'case false:'
+  tests: TestClientWithoutPartitionSupportIsRefusedOnASplitBucket

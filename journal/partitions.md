@@ -1,0 +1,65 @@
+# A bucket over several cells
+
+## Problem
+
+A cell is sized for 100 million records and one leader's CPU, and a bucket could not leave that bound. The rows were already
+[ordered by object key](order-by-object-key.md). This entry has the protocol between the parts. [Partition records](partition-records.md)
+has the data model: counters, garbage, retry results and the state that all partitions share.
+
+## One rule
+
+**A partition is an owned span clipped to one bucket.** The cell's ownership record is the authority, the partition's own record must
+have the same bounds, and the routing map follows the cells' reports. Moves, disputes, backups and restores of cells needed no new case.
+
+| Question | Kept | Rejected, and not built |
+|---|---|---|
+| The type of a span | The two inclusive routing keys, plus a start key and an end key | Two positions. The wire form would differ, and eight people had code open that reads `First` and `Last`. `Contains` and `Lookup` take a position, so the compiler found each site that had to decide |
+| The epoch at a split | Unchanged. A merge takes the higher one | Raising it, as first planned. A recovery that forgets a split would then report its span as outdated, and the map would still need a second rule, for a boundary that vanishes at an equal epoch |
+| Who changes the map | The control cell copies boundaries from reports, where owner and epoch agree | The operation itself. A recovery changes boundaries too |
+| The state of an operation | Its boundary. Each round derives the step from the map | A stored step, which a recovery of either cell invalidates |
+| Span time after a merge | The later time, and the earlier elapsed time. A resume time shifts with its part. Different histories give a new one | A new resume time at every merge: it would withhold garbage for a whole restore window |
+
+## Wire
+
+- `Span` has `start_key` and `end_key`, also in redirects and `Reply.span`. `Request.RoutedKey` gives the object key of every method.
+- The map's `entries` and a delta's `set_routes` route a split bucket to its first partition, which is what 6d4c551 reads. `boundaries` and
+  `exact_routes` have the rest. A boundary shares a prefix with the previous one: 10,000 boundaries of 1 KiB that differ at their end take under 200 kB.
+- A client sets `Call.supports_partitions`. Without it the node routes by the bucket's start, and answers `NOT_IMPLEMENTED` if that partition ends
+  inside the bucket. Routing such a call by its key would have produced redirects that the old client cannot follow, and so a timeout in place of an error.
+- A listing names the next partition, usage its bounds, and `DeleteObjects` the keys that it covered. The client combines them.
+- Changes of the whole bucket go to the first partition. Its leader publishes a revisioned state through `ExchangeBucketState`, which follows redirects like a
+  client. After a crash, the next leader finds the unpublished revision and continues. `DeleteBucket` first publishes a closed state, and reopens on a refusal.
+
+## Bucket restore
+
+The first partition begins and ends a restore, and has the only hold in the backup store. The restore's ID and time are part of the published state, so in
+between every partition withholds its garbage and keeps its bounds, and a delayed step is refused afterwards. The directing node first runs a dry run of all
+partitions. Each reads the earlier partitions that overlap it, from whichever cells had them.
+
+Rejected: independent restores of the partitions. A merge of a restored partition with one that had not begun would have looked finished. Also rejected: the
+first leader as the director, because it holds its cell's only restore slot, and two restores could wait for each other.
+
+Costs: the backup is read twice, and partitions are restored in turn. After a merge, the check for delivered garbage compares with the older of two sequences,
+so it can refuse a safe time if one partition was idle for longer than the restore window.
+
+## Export
+
+Holding one snapshot per partition at once would exceed the export slots, so the first line cannot state the total. Each partition's last line states the count
+of the next. The counts add up, and a truncation at a boundary is detected.
+
+## Automation
+
+- The load boundary comes from a sample that exists only on request, so other buckets pay one atomic load per call. The median of the first 250 ms must leave a
+  fifth of the next 250 ms on each side. That one test rejects both a hot key and ascending keys.
+- A merge needs both partitions together below a quarter of each limit for 30 minutes. A stall is shorter, and the result must grow fourfold to be split again.
+- A split takes precedence over a dedicated cell, because it copies half as much.
+- Not built: a cut at the tail of an ascending bucket, which would copy nothing, and splits into more than two parts. A bucket doubles its cells per round.
+
+## What the tests found
+
+- The model of recoveries, with random splits and merges: no violation in 20,000 seeds. By reading, a recovery would have joined two partitions with equal
+  records, and the journal keys of two moves of one bucket were prefixes of each other. Both were fixed before the first run.
+- The simulation: a split waited forever after `cell remove` had left one cell. It is now canceled.
+- `verify` waited for a moment without any running operation, which continuous splits made rare.
+
+## Measurements
