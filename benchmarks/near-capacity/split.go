@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/testing/bench"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
 
@@ -15,6 +16,8 @@ const (
 	// splitLoadFactor multiplies the saturation rate of the bucket's one cell.
 	splitLoadFactor  = 1.2
 	maxSplitDuration = time.Minute
+	// backlogDuration lets the calls that queued during the overload end.
+	backlogDuration = bench.DefaultCallTimeout
 )
 
 // measureSplit overloads one bucket, and reports its calls until it has split by itself, and afterwards.
@@ -27,7 +30,7 @@ func (e *experiment) measureSplit(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	hot := load{clients: e.clients, dataset: dataset}
+	hot := load{targets: e.targets, dataset: dataset}
 	if err := e.runCommand(ctx, "automation", "pause"); err != nil {
 		return err
 	}
@@ -46,8 +49,8 @@ func (e *experiment) measureSplit(ctx context.Context, name string) error {
 		if err := e.waitUntilSpread(ctx, dataset.Buckets[0].Account, dataset.Buckets[0].Name); err != nil {
 			return err
 		}
-		overloadSecondCount = int((time.Since(startTime) + settleDuration).Seconds())
-		return waitFor(settleDuration + recoveryDuration)(ctx)
+		overloadSecondCount = int((time.Since(startTime) + backlogDuration).Seconds())
+		return waitFor(backlogDuration + recoveryDuration)(ctx)
 	})
 	if err != nil {
 		return err

@@ -16,6 +16,7 @@ import (
 	"google.golang.org/protobuf/types/known/timestamppb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/recovery"
 	"github.com/vokara/cellindex/internal/testing/verify/dataplane"
@@ -38,14 +39,15 @@ type dataPlaneRun struct {
 	// acceptedLocations were freed when a command with a flag referenced them again.
 	acceptedLocations map[string]bool
 	// unsentWrites become expiredWrites once their deadline has passed, and only then are sent.
-	expiredWrites, unsentWrites []*cellindexv1.PutObjectRequest
-	instants                    []time.Time
-	clockOffset                 time.Duration
-	hasBackup                   bool
+	expiredWrites, unsentWrites  []*cellindexv1.PutObjectRequest
+	instants                     []time.Time
+	clockOffset                  time.Duration
+	hasBackup, changesPartitions bool
 }
 
-func (r *dataPlaneRun) getBucket() (*cellindexv1.GetBucketResponse, error) {
-	return r.writer.client.GetBucket(r.t.Context(), &cellindexv1.GetBucketRequest{Account: bulkName, Bucket: bulkName})
+func (r *dataPlaneRun) getBucket(key string) (*cellindexv1.GetBucketResponse, error) {
+	return r.writer.client.GetBucket(r.t.Context(),
+		&cellindexv1.GetBucketRequest{Account: bulkName, Bucket: bulkName, Key: key})
 }
 
 func (r *dataPlaneRun) newWrite(bucket *cellindexv1.GetBucketResponse, key string) *cellindexv1.PutObjectRequest {
@@ -63,7 +65,8 @@ func (r *dataPlaneRun) newWrite(bucket *cellindexv1.GetBucketResponse, key strin
 
 // writeObject also repeats the writes that have expired.
 func (r *dataPlaneRun) writeObject() {
-	bucket, err := r.getBucket()
+	key := fmt.Sprint(r.random.IntN(dataPlaneKeyCount))
+	bucket, err := r.getBucket(key)
 	if errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) {
 		_, _ = r.writer.client.CreateBucket(r.t.Context(),
 			&cellindexv1.CreateBucketRequest{Account: bulkName, Bucket: bulkName})
@@ -71,8 +74,11 @@ func (r *dataPlaneRun) writeObject() {
 	if err != nil {
 		return
 	}
-	_, _ = r.writer.client.PutObject(r.t.Context(), r.newWrite(bucket, fmt.Sprint(r.random.IntN(dataPlaneKeyCount))))
+	_, _ = r.writer.client.PutObject(r.t.Context(), r.newWrite(bucket, key))
 	r.instants = append(r.instants, time.Now().Add(r.clockOffset))
+	if bucket, err = r.getBucket("expired"); err != nil {
+		return
+	}
 	r.unsentWrites = slices.DeleteFunc(r.unsentWrites, func(write *cellindexv1.PutObjectRequest) bool {
 		hasExpired := write.HistoryId != bucket.HistoryId || write.CommitDeadline < bucket.SpanTime
 		if hasExpired {
@@ -90,12 +96,7 @@ func (r *dataPlaneRun) writeObject() {
 // collectGarbage resolves every label, which a data plane may do at any time.
 func (r *dataPlaneRun) collectGarbage() {
 	ctx, index := r.t.Context(), r.writer.client
-	span := routing.SingleKeySpan(routing.MustParseMap(index.Map()).Hasher().Key(bulkName, bulkName))
-	page, err := index.FetchGarbage(ctx, &cellindexv1.FetchGarbageRequest{Span: span.Proto()})
-	if err != nil {
-		return
-	}
-	for _, record := range page.Records {
+	for _, record := range fetchGarbage(ctx, index, bulkName, bulkName) {
 		_ = r.blobs.FreeRecord(record) // A recovery can deliver it again.
 		delete(r.labels, string(record.Location))
 		_, _ = index.AcknowledgeGarbage(ctx,
@@ -153,8 +154,26 @@ func (r *dataPlaneRun) chooseCell() routing.CellID {
 }
 
 func (r *dataPlaneRun) startBucketMove() {
-	_, _ = cellindexv1.NewMoveServiceClient(r.ConnectToControl()).MoveBucket(r.t.Context(),
-		&cellindexv1.MoveBucketRequest{Account: bulkName, Bucket: bulkName})
+	request := &cellindexv1.MoveBucketRequest{Account: bulkName, Bucket: bulkName}
+	if r.changesPartitions {
+		r.changeBoundary()
+		request.Key = new(fmt.Sprint(r.random.IntN(dataPlaneKeyCount)))
+	}
+	_, _ = cellindexv1.NewMoveServiceClient(r.ConnectToControl()).MoveBucket(r.t.Context(), request)
+}
+
+// changeBoundary calls the cells itself, because an operation would wait for the paused automation.
+func (r *dataPlaneRun) changeBoundary() {
+	key := routing.MustParseMap(r.writer.client.Map()).Hasher().Key(bulkName, bulkName)
+	request := &peerpb.ChangeBoundaryRequest{
+		RoutingKey: key[:], Boundary: fmt.Sprint(1 + r.random.IntN(2)), IsMerge: r.random.IntN(2) == 0,
+	}
+	for request.Cell = 1; request.Cell <= 2; request.Cell++ {
+		leader := r.WaitForVoters(routing.CellID(request.Cell))[0]
+		response, err := peerpb.NewTransferServiceClient(r.Connect(leader)).ChangeBoundary(r.t.Context(), request)
+		r.t.Logf("boundary change {%v}: {%v}, %v", request, response, err)
+	}
+	time.Sleep(time.Second) // The routing map follows.
 }
 
 func (r *dataPlaneRun) changeSettings() {
@@ -385,7 +404,11 @@ func (r *dataPlaneRun) requireNoLeak() {
 	require.Len(r.t, r.labels, r.checkLocations(false), "some locations are never released")
 }
 
-func TestRandomRecoveriesReferenceNoFreedLocation(t *testing.T) {
+func TestRandomRecoveriesReferenceNoFreedLocation(t *testing.T) { runDataPlanes(t, false) }
+
+func TestRandomRecoveriesOfPartitionsReferenceNoFreedLocation(t *testing.T) { runDataPlanes(t, true) }
+
+func runDataPlanes(t *testing.T, changesPartitions bool) {
 	for seed := *firstSeed; seed < *firstSeed+min(*seedCount, maxDataPlaneSeedCount); seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -397,6 +420,9 @@ func TestRandomRecoveriesReferenceNoFreedLocation(t *testing.T) {
 					r.runLoad, r.runLoad, r.runLoad, r.startBucketMove, r.changeSettings, r.stepClocks,
 					r.restoreBucketToRandomTime, r.restoreBucketToRandomTime, r.restoreBucketToRandomTime,
 					r.loseCells, r.loseCells, r.loseCells, r.loseCells, r.recoverArchive, r.recoverControlCell,
+				}
+				if r.changesPartitions = changesPartitions; changesPartitions {
+					steps = append(steps, slices.Repeat([]func(){r.startBucketMove}, 6)...)
 				}
 				for range dataPlaneStepCount {
 					steps[r.random.IntN(len(steps))]()

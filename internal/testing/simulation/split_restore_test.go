@@ -74,6 +74,39 @@ func (p splitProbe) restoreFirstPartition(instant time.Time) {
 	require.NoError(p.t, err)
 }
 
+func reportsUnfinishedRestore(status *cellindexv1.RegionStatus) bool {
+	return slices.ContainsFunc(status.Problems, func(problem *cellindexv1.Problem) bool {
+		return problem.Code == "restore_unfinished"
+	})
+}
+
+func TestPartitionThatLosesItsShareOfARestoreIsReported(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := newSplitProbe(startRestoreProbe(region, time.Hour))
+		p.acceptsFreedLocations = true
+		p.operator.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
+		p.setRepairDelay(time.Hour)
+		target := p.putBothKeys("old")
+		p.putBothKeys("new")
+		p.restoreFirstPartition(target)
+		upperCell := p.operator.listPartitions()[1].Cell
+		voters := region.WaitForVoters(upperCell)
+		time.Sleep(time.Second)
+		voters[2].Kill()
+		require.NoError(t, p.restoreBucket(target))
+		region.WaitUntil("the restore has ended", func(status *cellindexv1.RegionStatus) bool {
+			return !reportsUnfinishedRestore(status)
+		})
+
+		voters[0].WipeDisk()
+		voters[1].WipeDisk()
+		region.StartAll()
+		p.recoverCell(upperCell)
+		region.WaitUntil("the mix is reported", reportsUnfinishedRestore)
+	})
+}
+
 func TestInterruptedRestoreKeepsTheGarbageAndBoundariesOfEveryPartition(t *testing.T) {
 	t.Parallel()
 	Run(t, Config{CellCount: 2}, func(t *testing.T, region *Region) {
@@ -88,11 +121,7 @@ func TestInterruptedRestoreKeepsTheGarbageAndBoundariesOfEveryPartition(t *testi
 		require.Len(t, p.operator.listPartitions(), 2)
 		time.Sleep(3 * restoreWindow)
 		require.Empty(t, fetchGarbage(t.Context(), p.writer.client, bulkName, bulkName))
-		region.WaitUntil("the restore is reported", func(status *cellindexv1.RegionStatus) bool {
-			return slices.ContainsFunc(status.Problems, func(problem *cellindexv1.Problem) bool {
-				return problem.Code == "restore_unfinished"
-			})
-		})
+		region.WaitUntil("the restore is reported", reportsUnfinishedRestore)
 
 		require.NoError(t, p.restoreBucket(target))
 		p.requireBothKeys("old")

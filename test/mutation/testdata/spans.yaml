@@ -20,7 +20,7 @@ MergeLowersAnEpoch:
   package: internal/cell/ownership
   original: 'Epoch: max(a.Epoch, b.Epoch)'
   replacement: 'Epoch: min(a.Epoch, b.Epoch)'
-  tests: TestEachKeyHasOneOwnerAfterRecoveriesThatForgetSplitsAndMerges
+  tests: TestMergeOpensNoDeadlineAndShortensNoDelay
 
 MergeTurnsSpanTimeBack:
   package: internal/cell/ownership
@@ -64,6 +64,13 @@ AscendingKeysAreSplit:
 
 EarlierClientGetsOnePartition:
   package: internal/cell
-  original: 'case call.LacksPartitionSupport && call.Request.GetListBuckets() == nil:'
-  replacement: 'case false:'
+  original: 'case call.LacksPartitionSupport &&'
+  replacement: 'case false &&'
   tests: TestClientWithoutPartitionSupportIsRefusedOnASplitBucket
+
+RecoveredPartitionHidesItsUnfinishedRestore:
+  package: internal/cell/index
+  original: 'case record.Result == nil && b.exists:'
+  replacement: 'case false:'
+  test_package: internal/testing/simulation
+  tests: TestPartitionThatLosesItsShareOfARestoreIsReported
