@@ -94,6 +94,8 @@ migration was not measured.
 
 ## Next step: spans inside a bucket
 
+[The records of a partition](partition-records.md) says what was built instead of the inexact counters and the IDs that go to every partition.
+
 In this order. The first three change no behaviour.
 
 1. **Positions.** In `base/routing`, `Span` (`span.go`) becomes half-open over a routing key and an object key. `Contains`, `Covers`, `Intersect`, `Subtract`,

@@ -25,10 +25,11 @@ type tableLog interface {
 type Importer struct {
 	config           *Config
 	log              tableLog
+	partitions       *Partitions
 	getOwnership     func() *ownership.State
 	readClock        func() time.Duration
 	setWriteFields   func(*index.Scope, time.Time)
-	checkOwnsBucket  func(*ownership.State, routing.Key) error
+	newRedirect      func(*ownership.State, routing.Position) Result
 	newDiskFullError func() *cellindexv1.Error
 }
 
@@ -37,10 +38,11 @@ func NewImporter(leader *Leader) *Importer {
 	return &Importer{
 		config:           &leader.cell.config,
 		log:              leader,
+		partitions:       leader.Partitions,
 		getOwnership:     leader.applied.Load,
 		readClock:        leader.readClock,
 		setWriteFields:   leader.setWriteFields,
-		checkOwnsBucket:  leader.cell.checkOwnsWholeBucket,
+		newRedirect:      leader.cell.newRedirect,
 		newDiskFullError: leader.cell.newDiskFullError,
 	}
 }
@@ -54,14 +56,14 @@ func (i *Importer) NewBatch(ctx context.Context) (*ImportBatch, error) {
 }
 
 func (i *Importer) prepareImport(ctx context.Context, bucket *index.BucketImport) error {
-	key := bucket.RoutingKey()
+	start := bucket.GetPartition().Start()
 	return waitForImportStep(ctx, i.log.proposeEntry(func(transaction kv.Transaction, e *entry) error {
-		if err := i.checkImportable(e.state, key); err != nil {
+		scope, err := i.findScope(e.state, start)
+		if err != nil {
 			return err
 		}
-		scope := i.newScope(key)
 		scope.Offers, scope.Revision = &e.offers, index.Revision(e.sequence)
-		e.buckets.RecordChange(scope.Revision, key)
+		e.buckets.RecordChange(scope.Revision, start.Key)
 		return e.evaluator.PrepareImport(transaction, scope, bucket)
 	}))
 }
@@ -72,43 +74,50 @@ func (i *Importer) CancelImport(
 	key routing.Key,
 	request *cellindexv1.CancelImportRequest,
 ) (bool, error) {
-	var isCanceled bool
+	var isCanceled, isSplit bool
 	err := waitForImportStep(ctx, i.log.proposeEntry(func(transaction kv.Transaction, e *entry) (err error) {
-		if err := i.checkImportable(e.state, key); err != nil {
+		scope, err := i.findScope(e.state, key.Start())
+		if err != nil {
 			return err
 		}
 		e.buckets.RecordChange(index.Revision(e.sequence), key)
-		isCanceled, err = e.evaluator.CancelImport(transaction, key, request)
+		isSplit = scope.Span.IsPartial()
+		isCanceled, err = e.evaluator.CancelImport(transaction, scope, request)
 		return err
 	}))
+	if err == nil && isSplit {
+		_, err = i.partitions.publishImport(ctx, key)
+	}
 	return err == nil && isCanceled, err
 }
 
-// checkImportable makes an import wait for a move, whose journal cannot carry tables.
-func (i *Importer) checkImportable(state *ownership.State, key routing.Key) error {
-	if err := i.checkOwnsBucket(state, key); err != nil {
-		return err
+// findScope returns that of the partition with position. It makes an import wait for a move, whose journal
+// cannot carry tables.
+func (i *Importer) findScope(state *ownership.State, position routing.Position) (index.Scope, error) {
+	partition, isOwned := state.FindPartition(position)
+	if !isOwned {
+		return index.Scope{}, i.newRedirect(state, position).Error
 	}
 	for _, outgoing := range state.Outgoing {
-		if outgoing.Span.Contains(key.Start()) {
-			return cellindexv1.Errorf(cellindexv1.Error_MOVING, "routing key %v is part of %v", key, outgoing.Move)
+		if outgoing.Span.Contains(position) {
+			return index.Scope{}, cellindexv1.Errorf(cellindexv1.Error_MOVING,
+				"routing key %v is part of %v", position, outgoing.Move)
 		}
 	}
-	return nil
-}
-
-func (i *Importer) newScope(key routing.Key) index.Scope {
-	scope := index.Scope{Key: key}
-	if record := i.getOwnership().FindOwned(key.Start()); record != nil {
-		scope.Time, scope.SkippedTime = i.readClock()+record.TimeOffset, record.SkippedTime
+	scope := index.Scope{
+		Key: position.Key, Span: partition.Span, HistoryID: uint64(partition.HistoryID),
+		Time: i.readClock() + partition.TimeOffset, SkippedTime: partition.SkippedTime,
 	}
 	i.setWriteFields(&scope, i.config.WallClock())
-	return scope
+	return scope, nil
 }
 
-// waitForImportStep returns nil or a *cellindexv1.Error.
 func waitForImportStep(ctx context.Context, proposal *Proposal) error {
-	err := proposal.Wait(ctx)
+	return convertImportError(proposal.Wait(ctx))
+}
+
+// convertImportError returns nil or a *cellindexv1.Error.
+func convertImportError(err error) error {
 	if _, isRejection := errors.AsType[*cellindexv1.Error](err); err == nil || isRejection {
 		return err
 	}

@@ -40,19 +40,6 @@ func isPartitionFenced(state *ownership.State, position routing.Position) bool {
 	return isOwned && state.IsFenced(partition.Span)
 }
 
-// checkOwnsWholeBucket returns the error of an operation that needs all keys of a bucket in one partition, or nil.
-func (c *Cell) checkOwnsWholeBucket(state *ownership.State, key routing.Key) error {
-	switch partition, isOwned := state.FindPartition(key.Start()); {
-	case !isOwned:
-		return c.newRedirect(state, key.Start()).Error
-	case partition.Span.IsPartial():
-		return cellindexv1.NewError(cellindexv1.Error_NOT_IMPLEMENTED,
-			"the bucket is split into partitions; join them with 'cellindex bucket merge' first")
-	default:
-		return nil
-	}
-}
-
 // newRedirect returns the result for a position that state does not own.
 func (c *Cell) newRedirect(state *ownership.State, position routing.Position) Result {
 	c.counters.redirects.Add(1)

@@ -35,6 +35,8 @@ type Config struct {
 	// ExchangeBucketState calls Partitions.ExchangeBucketState of the leader that owns a position in another cell.
 	// It may be nil if the region has one cell.
 	ExchangeBucketState ExchangeFunc
+	// GetRoutingMap lets those calls run in parallel. It may be nil, and may return nil or an outdated map.
+	GetRoutingMap func() *routing.Map
 	// Lead, if set, runs for each term in which the replica leads. It must
 	// return, and stop using leader, once ctx ends.
 	Lead func(ctx context.Context, leader *Leader)

@@ -48,11 +48,14 @@ func (b *ImportBatch) beginBucket(key routing.Key, segment *cellindexv1.ImportSe
 	}
 	b.finishBucket()
 	b.currentKey = &key
-	if err := b.importer.checkImportable(b.importer.getOwnership(), key); err != nil {
+	start := routing.Position{Key: key, ObjectKey: segment.GetPartitionKey()}
+	scope, err := b.importer.findScope(b.importer.getOwnership(), start)
+	if err != nil {
 		return err
 	}
-	err := b.openImport(key, segment)
-	if rejection, isRejected := errors.AsType[*cellindexv1.Error](err); isRejected {
+	err = b.openImport(scope, segment)
+	rejection, isRejected := errors.AsType[*cellindexv1.Error](err)
+	if isRejected && rejection.Reason != cellindexv1.Error_UNAVAILABLE {
 		result := &cellindexv1.ImportResult{Account: segment.Account, Bucket: segment.Bucket, Error: rejection}
 		b.results = append(b.results, result)
 		return nil
@@ -60,10 +63,10 @@ func (b *ImportBatch) beginBucket(key routing.Key, segment *cellindexv1.ImportSe
 	return err
 }
 
-func (b *ImportBatch) openImport(key routing.Key, segment *cellindexv1.ImportSegment) error {
+func (b *ImportBatch) openImport(scope index.Scope, segment *cellindexv1.ImportSegment) error {
 	view := b.importer.config.Store.NewView()
 	defer view.Close()
-	repeated, err := index.FindRepeatedImport(view, key, segment)
+	repeated, err := index.FindRepeatedImport(view, scope.Key, segment)
 	if err != nil {
 		return err
 	}
@@ -71,7 +74,7 @@ func (b *ImportBatch) openImport(key routing.Key, segment *cellindexv1.ImportSeg
 		b.results = append(b.results, repeated)
 		return nil
 	}
-	b.current, err = index.OpenImport(view, b.importer.newScope(key), segment, &b.rows)
+	b.current, err = index.OpenImport(view, scope, segment, &b.rows)
 	return err
 }
 
@@ -104,15 +107,16 @@ func (b *ImportBatch) Commit(ctx context.Context) ([]*cellindexv1.ImportResult, 
 		return nil, ConvertError(err)
 	}
 	proposal := b.importer.log.proposeBulk(func(transaction *storage.Transaction, e *entry) error {
-		if err := b.checkImports(transaction, e); err != nil {
+		scopes, err := b.checkImports(transaction, e)
+		if err != nil {
 			return err
 		}
 		for _, table := range tables {
 			transaction.IngestTable(table)
 		}
-		for _, bucket := range b.imports {
-			e.buckets.RecordChange(index.Revision(e.sequence), bucket.RoutingKey())
-			if err := e.evaluator.CommitImport(b.importer.newScope(bucket.RoutingKey()), bucket); err != nil {
+		for i, bucket := range b.imports {
+			e.buckets.RecordChange(index.Revision(e.sequence), scopes[i].Key)
+			if err := e.evaluator.CommitImport(scopes[i], bucket); err != nil {
 				return err
 			}
 		}
@@ -121,16 +125,19 @@ func (b *ImportBatch) Commit(ctx context.Context) ([]*cellindexv1.ImportResult, 
 	return b.results, waitForImportStep(ctx, proposal)
 }
 
-func (b *ImportBatch) checkImports(transaction kv.Transaction, e *entry) error {
+// checkImports returns the scope of each import.
+func (b *ImportBatch) checkImports(transaction kv.Transaction, e *entry) (scopes []index.Scope, _ error) {
 	for _, bucket := range b.imports {
-		if err := b.importer.checkImportable(e.state, bucket.RoutingKey()); err != nil {
-			return err
+		scope, err := b.importer.findScope(e.state, bucket.GetPartition().Start())
+		if err != nil {
+			return nil, err
 		}
 		if err := e.evaluator.CheckImport(transaction, bucket); err != nil {
-			return err
+			return nil, err
 		}
+		scopes = append(scopes, scope)
 	}
-	return nil
+	return scopes, nil
 }
 
 // Close releases the batch.

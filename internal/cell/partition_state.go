@@ -3,6 +3,7 @@ package cell
 import (
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -15,8 +16,9 @@ import (
 
 const (
 	// exchangeTimeout outlasts an election and the fence of a move.
-	exchangeTimeout       = 5 * time.Second
-	exchangeRetryInterval = 50 * time.Millisecond
+	exchangeTimeout            = 5 * time.Second
+	exchangeRetryInterval      = 50 * time.Millisecond
+	maxConcurrentExchangeCount = 64
 )
 
 // errNeedsClosing marks a DeleteBucket that must be evaluated again after closeBucket.
@@ -66,19 +68,45 @@ func (p *Partitions) exchangeWithOwner(
 	}
 }
 
-// findPartition sends a state, which may be nil, to the partitions from startKey on, until a result matches.
-// It returns that result, or nil. Each result names the next partition, so splits and merges make it omit none.
-func (p *Partitions) findPartition(
-	ctx context.Context, next routing.Position, sent *peerpb.BucketState, matches func(*peerpb.BucketStateResult) bool,
-) (*peerpb.BucketStateResult, error) {
-	for next.ObjectKey != "" {
-		result, err := p.exchangeWithOwner(ctx, next, sent)
-		if err != nil || matches(result) {
-			return result, err
-		}
-		next.ObjectKey = result.EndKey
+// exchangeWithLaterPartitions sends a state, which may be nil, to each partition from second on, and returns
+// their results in order. After an error, it still has those of the partitions that it has reached.
+//
+// The boundaries in the routing map only divide the work. Each result names the next partition, so an outdated
+// map, a split or a merge makes it omit no key.
+func (p *Partitions) exchangeWithLaterPartitions(
+	ctx context.Context, second routing.Position, sent *peerpb.BucketState,
+) ([]*peerpb.BucketStateResult, error) {
+	if second.ObjectKey == "" {
+		return nil, nil
 	}
-	return nil, nil
+	starts := []string{second.ObjectKey}
+	for _, route := range p.listRoutedPartitions(second.Key) {
+		if route.Span.StartKey > second.ObjectKey {
+			starts = append(starts, route.Span.StartKey)
+		}
+	}
+	results, errs := make([][]*peerpb.BucketStateResult, len(starts)), make([]error, len(starts))
+	exchangeUpToNextStart := func(ctx context.Context, i int, next string) error {
+		for next != "" && (i+1 == len(starts) || next < starts[i+1]) {
+			result, err := p.exchangeWithOwner(ctx, routing.Position{Key: second.Key, ObjectKey: next}, sent)
+			if errs[i] = err; err != nil {
+				break
+			}
+			results[i], next = append(results[i], result), result.EndKey
+		}
+		return nil
+	}
+	_ = concurrent.ForEach(ctx, maxConcurrentExchangeCount, starts, exchangeUpToNextStart)
+	return slices.Concat(results...), cmp.Or(errs...)
+}
+
+func (p *Partitions) listRoutedPartitions(key routing.Key) []routing.Route {
+	if getMap := p.cell.config.GetRoutingMap; getMap != nil {
+		if routingMap := getMap(); routingMap != nil {
+			return routingMap.ListPartitions(key)
+		}
+	}
+	return nil
 }
 
 // publishState returns once every partition has the state that the first has now, or a later one.
@@ -91,27 +119,43 @@ func (p *Partitions) publishState(ctx context.Context, key routing.Key) (deletio
 			return deletionRefusal, err
 		}
 		own, second := first.State, routing.Position{Key: key, ObjectKey: first.EndKey}
-		differing, err := p.findPartition(ctx, second, own, func(result *peerpb.BucketStateResult) bool {
-			return result.State.GetRevision() != own.Revision
-		})
+		results, err := p.exchangeWithLaterPartitions(ctx, second, own)
+		var refusing *peerpb.BucketStateResult
 		newer = nil
+		for _, result := range results {
+			if revision := result.State.GetRevision(); revision < own.Revision {
+				refusing = result
+			} else if revision > max(own.Revision, newer.GetRevision()) {
+				newer = result.State
+			}
+		}
 		switch {
-		case err == nil && differing == nil:
+		case newer != nil:
+		case err == nil && refusing == nil:
 			return deletionRefusal, p.finishPublication(ctx, key, own.Revision)
-		case err == nil && differing.State.GetRevision() > own.Revision:
-			newer = differing.State
-		case !own.IsClosed && err == nil:
-			return deletionRefusal, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
-				"the partition before key %q has not adopted revision %d", differing.EndKey, own.Revision)
-		case !own.IsClosed:
-			return deletionRefusal, err
-		default:
+		case own.IsClosed:
+			deletionRefusal = refusing.GetDeletionRefusal()
 			if err := cmp.Or(p.reopenBucket(key, own.Revision), err); err != nil {
 				return deletionRefusal, err
 			}
-			deletionRefusal = differing.DeletionRefusal
+		case err != nil:
+			return deletionRefusal, err
+		default:
+			return deletionRefusal, cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE,
+				"the partition before key %q has not adopted revision %d", refusing.EndKey, own.Revision)
 		}
 	}
+}
+
+// describePartitions returns the result of each partition in order, without sending a state.
+func (p *Partitions) describePartitions(ctx context.Context, key routing.Key) ([]*peerpb.BucketStateResult, error) {
+	first, err := p.ExchangeBucketState(ctx, key.Start(), nil)
+	if err != nil {
+		return nil, err
+	}
+	later, err := p.exchangeWithLaterPartitions(ctx, routing.Position{Key: key, ObjectKey: first.EndKey}, nil)
+	isSamePartition := func(a, b *peerpb.BucketStateResult) bool { return a.EndKey == b.EndKey }
+	return slices.CompactFunc(slices.Insert(later, 0, first), isSamePartition), err
 }
 
 func (p *Partitions) finishPublication(ctx context.Context, key routing.Key, revision uint64) error {
@@ -145,16 +189,14 @@ func (p *Partitions) exchangeWithFirstPartition(start routing.Position) error {
 // closeBucket performs the first phase of a DeleteBucket. It first asks each partition without closing it,
 // so that a deletion which must fail delays no write.
 func (p *Partitions) closeBucket(ctx context.Context, key routing.Key) (deletionRefusal string, _ error) {
-	first, err := p.ExchangeBucketState(ctx, key.Start(), nil)
+	partitions, err := p.describePartitions(ctx, key)
+	for _, partition := range partitions {
+		if partition.DeletionRefusal != "" {
+			return partition.DeletionRefusal, nil
+		}
+	}
 	if err != nil {
 		return "", err
-	}
-	second := routing.Position{Key: key, ObjectKey: first.EndKey}
-	refusing, err := p.findPartition(ctx, second, nil, func(result *peerpb.BucketStateResult) bool {
-		return result.DeletionRefusal != ""
-	})
-	if err != nil || refusing != nil {
-		return refusing.GetDeletionRefusal(), err
 	}
 	err = p.execute(ctx, key.Start(), func(transaction kv.Transaction, e *entry, scope index.Scope) error {
 		return e.evaluator.CloseBucket(transaction, scope)

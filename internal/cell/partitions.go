@@ -15,9 +15,6 @@ import (
 	"github.com/vokara/cellindex/internal/storage"
 )
 
-// transferLimits let one step per commit outpace the garbage that a saturated cell creates.
-var transferLimits = index.MigrationLimits{WriteCount: 512, WriteSize: 1 << 20, ScanCount: 16 << 10}
-
 // Partitions splits and merges the partitions of a leader's buckets, and keeps their records consistent with the
 // ownership and with each other. It is safe for concurrent use.
 //
@@ -194,7 +191,7 @@ func (p *Partitions) transferGarbage(ctx context.Context, position routing.Posit
 		start := partition.Span.Start()
 		var step *index.TransferStep
 		err := p.readView(ctx, scheduling.MoveWork, func(view *storage.View) (err error) {
-			step, err = index.PlanGarbageTransfer(view, start, prepared, transferLimits)
+			step, err = index.PlanGarbageTransfer(view, start, prepared, index.TransferLimits)
 			return err
 		})
 		if err != nil || step == nil {

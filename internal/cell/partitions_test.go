@@ -172,6 +172,7 @@ type splitRegion struct {
 	// interceptExchange, if set, precedes each exchange between the cells, which its error fails.
 	interceptExchange atomic.Pointer[func(routing.Position, *peerpb.BucketState) error]
 	cells             [2]atomic.Pointer[fixture]
+	routingMap        atomic.Pointer[routing.Map]
 }
 
 func runInSplitRegion(t *testing.T, test func(*testing.T, *splitRegion)) {
@@ -192,7 +193,7 @@ func (r *splitRegion) startCell(cellIndex int) *fixture {
 	started := startFixtureWithOptions(r.t, celltest.Options{
 		ID:                  routing.CellID(cellIndex + 1),
 		Spans:               []routing.Span{routing.NewSpan(bounds[cellIndex], bounds[cellIndex+1])},
-		ExchangeBucketState: r.exchangeBucketState,
+		ExchangeBucketState: r.exchangeBucketState, GetRoutingMap: r.routingMap.Load,
 	})
 	r.cells[cellIndex].Store(started)
 	return started
@@ -285,6 +286,31 @@ func TestChangeOfConfigurationIsAcknowledgedOnceEveryPartitionHasIt(t *testing.T
 		r.requireWritable()
 		r.interceptExchange.Store(nil)
 		r.lower.requireSuccess(change)
+		r.requireVersioning(cellindexv1.Bucket_ENABLED)
+	})
+}
+
+func TestPublicationIsParallelAndOmitsNoPartitionOfAnOutdatedMap(t *testing.T) {
+	runInSplitRegion(t, func(t *testing.T, r *splitRegion) {
+		// The map lacks the boundaries "m" and "x", and has "u" and "y", which the cell lacks.
+		var change routing.Change
+		for start, end := range map[string]string{"t": "u", "u": "y"} {
+			span := routing.NewSpan(toPosition(start), toPosition(end))
+			change.SetRoutes = append(change.SetRoutes, routing.Route{Span: span, Cell: 2, Epoch: 2})
+		}
+		outdated, err := celltest.NewRoutingMap(t).Apply(change)
+		require.NoError(t, err)
+		r.routingMap.Store(outdated)
+		r.upper.splitAt("x")
+		r.upper.splitAt("z")
+		const delay = 100 * time.Millisecond
+		r.failExchanges(func(routing.Position, *peerpb.BucketState) bool {
+			time.Sleep(delay)
+			return false
+		})
+		startTime := time.Now()
+		r.requireSuccess(newVersioningChange())
+		require.Less(t, time.Since(startTime), 3*delay, "four partitions take two exchanges in sequence")
 		r.requireVersioning(cellindexv1.Bucket_ENABLED)
 	})
 }

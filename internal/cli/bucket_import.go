@@ -29,8 +29,9 @@ An import copies references, not bytes. If the input has locations, first check 
 their bytes exist and that no other bucket references them, and then pass
 --accept-unverified-locations. An input without bucketVersionCount needs --confirm-count.
 
-The bucket appears only once it is complete. If the command is interrupted, run it
-again with the same input to continue, or run 'bucket cancel-import'.`,
+An input above the limit of a cell splits the bucket first, and fills its partitions in
+parallel. The bucket appears only once it is complete. If the command is interrupted,
+run it again with the same input to continue, or run 'bucket cancel-import'.`,
 		Example: "  cellindex bucket import acme/photos photos.jsonl --accept-unverified-locations",
 		Args:    cobra.ExactArgs(2),
 		RunE:    newBulkRunner(env, importBucket),
@@ -63,8 +64,7 @@ func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.Imp
 	}
 	file, err := c.readInput(ctx, options)
 	if _, isRefused := errors.AsType[*bucketfile.RefusalError](err); isRefused {
-		return withExitCode(exitRefused,
-			fmt.Errorf("import of %s refused. Nothing was changed.\n%w", c.formatBucket(), err))
+		return c.explainRefusedInput(err)
 	}
 	if err != nil {
 		return fmt.Errorf("read %s: %w. Nothing was changed", c.path, err)
@@ -77,7 +77,8 @@ func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.Imp
 	}
 	var addedCount int64
 	var isCompletedByCommand bool
-	err = c.bulk.Import(ctx, slices.Values([]bulk.Source{source}), func(result *cellindexv1.ImportResult) error {
+	c.splitForImport(ctx, file)
+	err = c.importSource(ctx, source, file, func(result *cellindexv1.ImportResult) error {
 		if result.Error != nil {
 			return result.Error
 		}
@@ -86,6 +87,9 @@ func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.Imp
 		c.reportProgress("imported %s of %s versions", result.VersionCount, file.VersionCount)
 		return nil
 	})
+	if _, isRefused := errors.AsType[*bucketfile.RefusalError](err); isRefused {
+		return c.explainRefusedInput(err)
+	}
 	if err == nil && addedCount == 0 && !isCompletedByCommand {
 		return c.confirmEarlierImport(ctx, file.VersionCount)
 	}
@@ -97,6 +101,26 @@ func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.Imp
 		return fmt.Errorf("import %s: %w", c.formatBucket(), handleImportError(err, addedCount, cancelOwnImport))
 	}
 	return c.printSummary("Imported", file.VersionCount)
+}
+
+func (c *bulkCommand) explainRefusedInput(refusal error) error {
+	return withExitCode(exitRefused,
+		fmt.Errorf("import of %s refused. Nothing was changed.\n%w", c.formatBucket(), refusal))
+}
+
+// importSource makes the calls for a split bucket only if it is one, because a node of protocol version 4 lacks them.
+func (c *bulkCommand) importSource(
+	ctx context.Context, source bulk.Source, file *bucketfile.SortedFile, report func(*cellindexv1.ImportResult) error,
+) error {
+	if len(c.listPartitions()) == 1 {
+		return c.bulk.Import(ctx, slices.Values([]bulk.Source{source}), report)
+	}
+	if !source.Options.AllowSharedLocations {
+		if err := file.CheckSharedLocations(ctx); err != nil {
+			return err
+		}
+	}
+	return c.bulk.ImportPartitions(ctx, source, file.SelectVersions, report)
 }
 
 // handleImportError cancels an import that the cell has refused, and adds the remedy to err.
@@ -146,7 +170,7 @@ func (c *bulkCommand) confirmEarlierImport(ctx context.Context, expectedCount in
 	if err != nil {
 		return err
 	}
-	if count := usage.ObjectCount + usage.NoncurrentVersionCount + usage.DeleteMarkerCount; count != expectedCount {
+	if count := countVersions(usage); count != expectedCount {
 		return fmt.Errorf(
 			"%s is not empty: it was imported from this input earlier, and now has %d versions instead of %d",
 			c.formatBucket(),

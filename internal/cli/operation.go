@@ -85,31 +85,40 @@ func (o *operationOptions) addWithdrawalFlags(flags *pflag.FlagSet) {
 func (o *operationOptions) runOperation(
 	ctx context.Context, env *environment, request *cellindexv1.StartOperationRequest,
 ) error {
-	request.Id = cmp.Or(o.id, status.NewOperationID(request.Kind))
-	request.DryRun, request.ConfirmedCount = o.dryRun, o.confirmedCount
 	return env.withControl(ctx, func(control *controlConnection) error {
-		operation, err := control.admin().StartOperation(ctx, request)
+		operation, err := o.awaitOperation(ctx, env, control, request)
 		if err != nil {
-			return explainRefusal(env, status.FormatEnum(request.Kind), err)
-		}
-		if operation.HeadroomWarning != "" {
-			fmt.Fprintf(env.stderr, "Warning: %s.\n", operation.HeadroomWarning)
-		}
-		if !o.dryRun && operation.Kind != cellindexv1.Operation_MAINTENANCE {
-			acceptedNodes := operation.Nodes
-			err := o.waitUntil(ctx, env, func(ctx context.Context) (progress string, isDone bool, err error) {
-				if operation, err = fetchOperation(ctx, control, request.Id); err != nil {
-					return "", false, err
-				}
-				isDone = operation.State == cellindexv1.Operation_SUCCEEDED
-				return status.DescribeOperation(operation).Detail, isDone, checkNodesRetained(operation, acceptedNodes)
-			})
-			if err != nil {
-				return err
-			}
+			return err
 		}
 		return printResult(env, operation, func(output io.Writer) error { return printOperation(output, operation) })
 	})
+}
+
+// awaitOperation starts request, and returns its final state.
+func (o *operationOptions) awaitOperation(
+	ctx context.Context, env *environment, control *controlConnection, request *cellindexv1.StartOperationRequest,
+) (*cellindexv1.Operation, error) {
+	request.Id = cmp.Or(o.id, status.NewOperationID(request.Kind))
+	request.DryRun, request.ConfirmedCount = o.dryRun, o.confirmedCount
+	operation, err := control.admin().StartOperation(ctx, request)
+	if err != nil {
+		return nil, explainRefusal(env, status.FormatEnum(request.Kind), err)
+	}
+	if operation.HeadroomWarning != "" {
+		fmt.Fprintf(env.stderr, "Warning: %s.\n", operation.HeadroomWarning)
+	}
+	if o.dryRun || operation.Kind == cellindexv1.Operation_MAINTENANCE {
+		return operation, nil
+	}
+	acceptedNodes := operation.Nodes
+	err = o.waitUntil(ctx, env, func(ctx context.Context) (progress string, isDone bool, err error) {
+		if operation, err = fetchOperation(ctx, control, request.Id); err != nil {
+			return "", false, err
+		}
+		isDone = operation.State == cellindexv1.Operation_SUCCEEDED
+		return status.DescribeOperation(operation).Detail, isDone, checkNodesRetained(operation, acceptedNodes)
+	})
+	return operation, err
 }
 
 // checkNodesRetained returns an error if operation was canceled for some of acceptedNodes.

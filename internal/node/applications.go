@@ -28,6 +28,7 @@ func (n *Node) newApplication(environment replicahost.Environment) replicahost.A
 		WallClock:           n.config.WallClock,
 		ReadWallClock:       n.newWallClockReader(environment.Cell),
 		ExchangeBucketState: n.moves.SendBucketState,
+		GetRoutingMap:       n.maps.Current,
 		Lead: func(ctx context.Context, leader *cell.Leader) {
 			n.leadCell(ctx, leader, environment.Store)
 		},

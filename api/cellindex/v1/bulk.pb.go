@@ -402,6 +402,9 @@ type ImportSegment struct {
 	RequestId string `protobuf:"bytes,10,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	// If set with is_last, it replaces the settings of the bucket. Its versioning is absent or equals the segment's.
 	Configuration *BucketConfiguration `protobuf:"bytes,11,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The start of the partition with the versions, after BeginImport. offset and is_last then refer to that
+	// partition, and FinishImport takes the configuration.
+	PartitionKey  *string `protobuf:"bytes,12,opt,name=partition_key,json=partitionKey,proto3,oneof" json:"partition_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -511,6 +514,13 @@ func (x *ImportSegment) GetConfiguration() *BucketConfiguration {
 		return x.Configuration
 	}
 	return nil
+}
+
+func (x *ImportSegment) GetPartitionKey() string {
+	if x != nil && x.PartitionKey != nil {
+		return *x.PartitionKey
+	}
+	return ""
 }
 
 // ImportOptions accept input that can lose objects or their bytes.
@@ -731,6 +741,277 @@ func (x *ImportResult) GetCompletedByRequest() bool {
 	return false
 }
 
+type BeginImportRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Cell    uint32                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	// These are as in ImportSegment. request_id is required.
+	ImportId      string            `protobuf:"bytes,4,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	RequestId     string            `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Versioning    Bucket_Versioning `protobuf:"varint,6,opt,name=versioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"versioning,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginImportRequest) Reset() {
+	*x = BeginImportRequest{}
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginImportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginImportRequest) ProtoMessage() {}
+
+func (x *BeginImportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginImportRequest.ProtoReflect.Descriptor instead.
+func (*BeginImportRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *BeginImportRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *BeginImportRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *BeginImportRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *BeginImportRequest) GetImportId() string {
+	if x != nil {
+		return x.ImportId
+	}
+	return ""
+}
+
+func (x *BeginImportRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *BeginImportRequest) GetVersioning() Bucket_Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return Bucket_UNVERSIONED
+}
+
+type BeginImportResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The start of each partition but the first. They do not change until the import ends. Without any,
+	// nothing has begun, and the bucket takes segments without a partition_key.
+	Boundaries []string `protobuf:"bytes,1,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
+	// The bucket has been imported with this import_id already.
+	IsComplete    bool `protobuf:"varint,2,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BeginImportResponse) Reset() {
+	*x = BeginImportResponse{}
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BeginImportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BeginImportResponse) ProtoMessage() {}
+
+func (x *BeginImportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BeginImportResponse.ProtoReflect.Descriptor instead.
+func (*BeginImportResponse) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *BeginImportResponse) GetBoundaries() []string {
+	if x != nil {
+		return x.Boundaries
+	}
+	return nil
+}
+
+func (x *BeginImportResponse) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
+type FinishImportRequest struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Cell    uint32                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
+	// Those of BeginImport.
+	ImportId  string `protobuf:"bytes,4,opt,name=import_id,json=importId,proto3" json:"import_id,omitempty"`
+	RequestId string `protobuf:"bytes,5,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	// The number of versions that all partitions together must have.
+	VersionCount int64 `protobuf:"varint,6,opt,name=version_count,json=versionCount,proto3" json:"version_count,omitempty"`
+	// As in ImportSegment.
+	Configuration *BucketConfiguration `protobuf:"bytes,7,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishImportRequest) Reset() {
+	*x = FinishImportRequest{}
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[9]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishImportRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishImportRequest) ProtoMessage() {}
+
+func (x *FinishImportRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[9]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishImportRequest.ProtoReflect.Descriptor instead.
+func (*FinishImportRequest) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{9}
+}
+
+func (x *FinishImportRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *FinishImportRequest) GetBucket() string {
+	if x != nil {
+		return x.Bucket
+	}
+	return ""
+}
+
+func (x *FinishImportRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *FinishImportRequest) GetImportId() string {
+	if x != nil {
+		return x.ImportId
+	}
+	return ""
+}
+
+func (x *FinishImportRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *FinishImportRequest) GetVersionCount() int64 {
+	if x != nil {
+		return x.VersionCount
+	}
+	return 0
+}
+
+func (x *FinishImportRequest) GetConfiguration() *BucketConfiguration {
+	if x != nil {
+		return x.Configuration
+	}
+	return nil
+}
+
+type FinishImportResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *FinishImportResponse) Reset() {
+	*x = FinishImportResponse{}
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[10]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *FinishImportResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*FinishImportResponse) ProtoMessage() {}
+
+func (x *FinishImportResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[10]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use FinishImportResponse.ProtoReflect.Descriptor instead.
+func (*FinishImportResponse) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{10}
+}
+
 type CancelImportRequest struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -744,7 +1025,7 @@ type CancelImportRequest struct {
 
 func (x *CancelImportRequest) Reset() {
 	*x = CancelImportRequest{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -756,7 +1037,7 @@ func (x *CancelImportRequest) String() string {
 func (*CancelImportRequest) ProtoMessage() {}
 
 func (x *CancelImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -769,7 +1050,7 @@ func (x *CancelImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelImportRequest.ProtoReflect.Descriptor instead.
 func (*CancelImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CancelImportRequest) GetAccount() string {
@@ -810,7 +1091,7 @@ type CancelImportResponse struct {
 
 func (x *CancelImportResponse) Reset() {
 	*x = CancelImportResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +1103,7 @@ func (x *CancelImportResponse) String() string {
 func (*CancelImportResponse) ProtoMessage() {}
 
 func (x *CancelImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +1116,7 @@ func (x *CancelImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelImportResponse.ProtoReflect.Descriptor instead.
 func (*CancelImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CancelImportResponse) GetCanceled() bool {
@@ -893,7 +1174,7 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"versioning\x18\x03 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
 	"versioning\x12G\n" +
 	"\rconfiguration\x18\x04 \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\x124\n" +
-	"\tpartition\x18\x05 \x01(\v2\x16.cellindex.v1.KeyRangeR\tpartition\"\xbc\x03\n" +
+	"\tpartition\x18\x05 \x01(\v2\x16.cellindex.v1.KeyRangeR\tpartition\"\xf8\x03\n" +
 	"\rImportSegment\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1b\n" +
@@ -909,7 +1190,9 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\n" +
 	"request_id\x18\n" +
 	" \x01(\tR\trequestId\x12G\n" +
-	"\rconfiguration\x18\v \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\"\xcc\x02\n" +
+	"\rconfiguration\x18\v \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\x12(\n" +
+	"\rpartition_key\x18\f \x01(\tH\x00R\fpartitionKey\x88\x01\x01B\x10\n" +
+	"\x0e_partition_key\"\xcc\x02\n" +
 	"\rImportOptions\x12;\n" +
 	"\x17confirmed_version_count\x18\x01 \x01(\x03H\x00R\x15confirmedVersionCount\x88\x01\x01\x124\n" +
 	"\x16allow_shared_locations\x18\x02 \x01(\bR\x14allowSharedLocations\x126\n" +
@@ -925,17 +1208,45 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\rversion_count\x18\x03 \x01(\x03R\fversionCount\x12.\n" +
 	"\x13added_version_count\x18\x04 \x01(\x03R\x11addedVersionCount\x12)\n" +
 	"\x05error\x18\x05 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\x120\n" +
-	"\x14completed_by_request\x18\x06 \x01(\bR\x12completedByRequest\"x\n" +
+	"\x14completed_by_request\x18\x06 \x01(\bR\x12completedByRequest\"\xd7\x01\n" +
+	"\x12BeginImportRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x1b\n" +
+	"\timport_id\x18\x04 \x01(\tR\bimportId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12?\n" +
+	"\n" +
+	"versioning\x18\x06 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
+	"versioning\"V\n" +
+	"\x13BeginImportResponse\x12\x1e\n" +
+	"\n" +
+	"boundaries\x18\x01 \x03(\tR\n" +
+	"boundaries\x12\x1f\n" +
+	"\vis_complete\x18\x02 \x01(\bR\n" +
+	"isComplete\"\x85\x02\n" +
+	"\x13FinishImportRequest\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
+	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x1b\n" +
+	"\timport_id\x18\x04 \x01(\tR\bimportId\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x05 \x01(\tR\trequestId\x12#\n" +
+	"\rversion_count\x18\x06 \x01(\x03R\fversionCount\x12G\n" +
+	"\rconfiguration\x18\a \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\"\x16\n" +
+	"\x14FinishImportResponse\"x\n" +
 	"\x13CancelImportRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
 	"\x04cell\x18\x03 \x01(\rR\x04cell\x12\x1b\n" +
 	"\timport_id\x18\x04 \x01(\tR\bimportId\"2\n" +
 	"\x14CancelImportResponse\x12\x1a\n" +
-	"\bcanceled\x18\x01 \x01(\bR\bcanceled2\x8e\x02\n" +
+	"\bcanceled\x18\x01 \x01(\bR\bcanceled2\xb9\x03\n" +
 	"\vBulkService\x12W\n" +
 	"\fExportBucket\x12!.cellindex.v1.ExportBucketRequest\x1a\".cellindex.v1.ExportBucketResponse0\x01\x12O\n" +
-	"\vImportBatch\x12\x1b.cellindex.v1.ImportSegment\x1a!.cellindex.v1.ImportBatchResponse(\x01\x12U\n" +
+	"\vImportBatch\x12\x1b.cellindex.v1.ImportSegment\x1a!.cellindex.v1.ImportBatchResponse(\x01\x12R\n" +
+	"\vBeginImport\x12 .cellindex.v1.BeginImportRequest\x1a!.cellindex.v1.BeginImportResponse\x12U\n" +
+	"\fFinishImport\x12!.cellindex.v1.FinishImportRequest\x1a\".cellindex.v1.FinishImportResponse\x12U\n" +
 	"\fCancelImport\x12!.cellindex.v1.CancelImportRequest\x1a\".cellindex.v1.CancelImportResponseB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
@@ -950,7 +1261,7 @@ func file_api_cellindex_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_bulk_proto_rawDescData
 }
 
-var file_api_cellindex_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_api_cellindex_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_api_cellindex_v1_bulk_proto_goTypes = []any{
 	(*ObjectVersion)(nil),        // 0: cellindex.v1.ObjectVersion
 	(*ExportBucketRequest)(nil),  // 1: cellindex.v1.ExportBucketRequest
@@ -959,47 +1270,57 @@ var file_api_cellindex_v1_bulk_proto_goTypes = []any{
 	(*ImportOptions)(nil),        // 4: cellindex.v1.ImportOptions
 	(*ImportBatchResponse)(nil),  // 5: cellindex.v1.ImportBatchResponse
 	(*ImportResult)(nil),         // 6: cellindex.v1.ImportResult
-	(*CancelImportRequest)(nil),  // 7: cellindex.v1.CancelImportRequest
-	(*CancelImportResponse)(nil), // 8: cellindex.v1.CancelImportResponse
-	nil,                          // 9: cellindex.v1.ObjectVersion.UserMetadataEntry
-	(*SystemMetadata)(nil),       // 10: cellindex.v1.SystemMetadata
-	(*Tag)(nil),                  // 11: cellindex.v1.Tag
-	(*Part)(nil),                 // 12: cellindex.v1.Part
-	(*ExtendedAttributes)(nil),   // 13: cellindex.v1.ExtendedAttributes
-	(Bucket_Versioning)(0),       // 14: cellindex.v1.Bucket.Versioning
-	(*BucketConfiguration)(nil),  // 15: cellindex.v1.BucketConfiguration
-	(*KeyRange)(nil),             // 16: cellindex.v1.KeyRange
-	(*Error)(nil),                // 17: cellindex.v1.Error
+	(*BeginImportRequest)(nil),   // 7: cellindex.v1.BeginImportRequest
+	(*BeginImportResponse)(nil),  // 8: cellindex.v1.BeginImportResponse
+	(*FinishImportRequest)(nil),  // 9: cellindex.v1.FinishImportRequest
+	(*FinishImportResponse)(nil), // 10: cellindex.v1.FinishImportResponse
+	(*CancelImportRequest)(nil),  // 11: cellindex.v1.CancelImportRequest
+	(*CancelImportResponse)(nil), // 12: cellindex.v1.CancelImportResponse
+	nil,                          // 13: cellindex.v1.ObjectVersion.UserMetadataEntry
+	(*SystemMetadata)(nil),       // 14: cellindex.v1.SystemMetadata
+	(*Tag)(nil),                  // 15: cellindex.v1.Tag
+	(*Part)(nil),                 // 16: cellindex.v1.Part
+	(*ExtendedAttributes)(nil),   // 17: cellindex.v1.ExtendedAttributes
+	(Bucket_Versioning)(0),       // 18: cellindex.v1.Bucket.Versioning
+	(*BucketConfiguration)(nil),  // 19: cellindex.v1.BucketConfiguration
+	(*KeyRange)(nil),             // 20: cellindex.v1.KeyRange
+	(*Error)(nil),                // 21: cellindex.v1.Error
 }
 var file_api_cellindex_v1_bulk_proto_depIdxs = []int32{
-	10, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	9,  // 1: cellindex.v1.ObjectVersion.user_metadata:type_name -> cellindex.v1.ObjectVersion.UserMetadataEntry
-	11, // 2: cellindex.v1.ObjectVersion.tags:type_name -> cellindex.v1.Tag
-	12, // 3: cellindex.v1.ObjectVersion.parts:type_name -> cellindex.v1.Part
-	13, // 4: cellindex.v1.ObjectVersion.extended_attributes:type_name -> cellindex.v1.ExtendedAttributes
-	14, // 5: cellindex.v1.ObjectVersion.bucket_versioning:type_name -> cellindex.v1.Bucket.Versioning
-	15, // 6: cellindex.v1.ObjectVersion.bucket_configuration:type_name -> cellindex.v1.BucketConfiguration
+	14, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
+	13, // 1: cellindex.v1.ObjectVersion.user_metadata:type_name -> cellindex.v1.ObjectVersion.UserMetadataEntry
+	15, // 2: cellindex.v1.ObjectVersion.tags:type_name -> cellindex.v1.Tag
+	16, // 3: cellindex.v1.ObjectVersion.parts:type_name -> cellindex.v1.Part
+	17, // 4: cellindex.v1.ObjectVersion.extended_attributes:type_name -> cellindex.v1.ExtendedAttributes
+	18, // 5: cellindex.v1.ObjectVersion.bucket_versioning:type_name -> cellindex.v1.Bucket.Versioning
+	19, // 6: cellindex.v1.ObjectVersion.bucket_configuration:type_name -> cellindex.v1.BucketConfiguration
 	0,  // 7: cellindex.v1.ExportBucketResponse.versions:type_name -> cellindex.v1.ObjectVersion
-	14, // 8: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	15, // 9: cellindex.v1.ExportBucketResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
-	16, // 10: cellindex.v1.ExportBucketResponse.partition:type_name -> cellindex.v1.KeyRange
-	14, // 11: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	18, // 8: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	19, // 9: cellindex.v1.ExportBucketResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
+	20, // 10: cellindex.v1.ExportBucketResponse.partition:type_name -> cellindex.v1.KeyRange
+	18, // 11: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
 	0,  // 12: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
 	4,  // 13: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
-	15, // 14: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
+	19, // 14: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
 	6,  // 15: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
-	17, // 16: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
-	1,  // 17: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
-	3,  // 18: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
-	7,  // 19: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
-	2,  // 20: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
-	5,  // 21: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
-	8,  // 22: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
-	20, // [20:23] is the sub-list for method output_type
-	17, // [17:20] is the sub-list for method input_type
-	17, // [17:17] is the sub-list for extension type_name
-	17, // [17:17] is the sub-list for extension extendee
-	0,  // [0:17] is the sub-list for field type_name
+	21, // 16: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
+	18, // 17: cellindex.v1.BeginImportRequest.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	19, // 18: cellindex.v1.FinishImportRequest.configuration:type_name -> cellindex.v1.BucketConfiguration
+	1,  // 19: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
+	3,  // 20: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
+	7,  // 21: cellindex.v1.BulkService.BeginImport:input_type -> cellindex.v1.BeginImportRequest
+	9,  // 22: cellindex.v1.BulkService.FinishImport:input_type -> cellindex.v1.FinishImportRequest
+	11, // 23: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
+	2,  // 24: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
+	5,  // 25: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
+	8,  // 26: cellindex.v1.BulkService.BeginImport:output_type -> cellindex.v1.BeginImportResponse
+	10, // 27: cellindex.v1.BulkService.FinishImport:output_type -> cellindex.v1.FinishImportResponse
+	12, // 28: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
+	24, // [24:29] is the sub-list for method output_type
+	19, // [19:24] is the sub-list for method input_type
+	19, // [19:19] is the sub-list for extension type_name
+	19, // [19:19] is the sub-list for extension extendee
+	0,  // [0:19] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bulk_proto_init() }
@@ -1012,6 +1333,7 @@ func file_api_cellindex_v1_bulk_proto_init() {
 	file_api_cellindex_v1_object_proto_init()
 	file_api_cellindex_v1_bulk_proto_msgTypes[0].OneofWrappers = []any{}
 	file_api_cellindex_v1_bulk_proto_msgTypes[1].OneofWrappers = []any{}
+	file_api_cellindex_v1_bulk_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_cellindex_v1_bulk_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -1019,7 +1341,7 @@ func file_api_cellindex_v1_bulk_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bulk_proto_rawDesc), len(file_api_cellindex_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   10,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -21,6 +21,8 @@ const _ = grpc.SupportPackageIsVersion9
 const (
 	BulkService_ExportBucket_FullMethodName = "/cellindex.v1.BulkService/ExportBucket"
 	BulkService_ImportBatch_FullMethodName  = "/cellindex.v1.BulkService/ImportBatch"
+	BulkService_BeginImport_FullMethodName  = "/cellindex.v1.BulkService/BeginImport"
+	BulkService_FinishImport_FullMethodName = "/cellindex.v1.BulkService/FinishImport"
 	BulkService_CancelImport_FullMethodName = "/cellindex.v1.BulkService/CancelImport"
 )
 
@@ -37,6 +39,11 @@ type BulkServiceClient interface {
 	// by routing key and offset. Versions that an import already has are skipped, so
 	// a batch can be repeated. The last batch of an import checks its completeness and its locations.
 	ImportBatch(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ImportSegment, ImportBatchResponse], error)
+	// BeginImport precedes the batches of a split bucket. It hides the bucket in all partitions, which must be empty.
+	// Its cell, and that of the next two methods, is the one with the first partition.
+	BeginImport(ctx context.Context, in *BeginImportRequest, opts ...grpc.CallOption) (*BeginImportResponse, error)
+	// FinishImport makes a split bucket exist, once each partition has had its last batch.
+	FinishImport(ctx context.Context, in *FinishImportRequest, opts ...grpc.CallOption) (*FinishImportResponse, error)
 	// CancelImport deletes what an incomplete import has stored.
 	CancelImport(ctx context.Context, in *CancelImportRequest, opts ...grpc.CallOption) (*CancelImportResponse, error)
 }
@@ -81,6 +88,26 @@ func (c *bulkServiceClient) ImportBatch(ctx context.Context, opts ...grpc.CallOp
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type BulkService_ImportBatchClient = grpc.ClientStreamingClient[ImportSegment, ImportBatchResponse]
 
+func (c *bulkServiceClient) BeginImport(ctx context.Context, in *BeginImportRequest, opts ...grpc.CallOption) (*BeginImportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(BeginImportResponse)
+	err := c.cc.Invoke(ctx, BulkService_BeginImport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *bulkServiceClient) FinishImport(ctx context.Context, in *FinishImportRequest, opts ...grpc.CallOption) (*FinishImportResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(FinishImportResponse)
+	err := c.cc.Invoke(ctx, BulkService_FinishImport_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *bulkServiceClient) CancelImport(ctx context.Context, in *CancelImportRequest, opts ...grpc.CallOption) (*CancelImportResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CancelImportResponse)
@@ -104,6 +131,11 @@ type BulkServiceServer interface {
 	// by routing key and offset. Versions that an import already has are skipped, so
 	// a batch can be repeated. The last batch of an import checks its completeness and its locations.
 	ImportBatch(grpc.ClientStreamingServer[ImportSegment, ImportBatchResponse]) error
+	// BeginImport precedes the batches of a split bucket. It hides the bucket in all partitions, which must be empty.
+	// Its cell, and that of the next two methods, is the one with the first partition.
+	BeginImport(context.Context, *BeginImportRequest) (*BeginImportResponse, error)
+	// FinishImport makes a split bucket exist, once each partition has had its last batch.
+	FinishImport(context.Context, *FinishImportRequest) (*FinishImportResponse, error)
 	// CancelImport deletes what an incomplete import has stored.
 	CancelImport(context.Context, *CancelImportRequest) (*CancelImportResponse, error)
 	mustEmbedUnimplementedBulkServiceServer()
@@ -121,6 +153,12 @@ func (UnimplementedBulkServiceServer) ExportBucket(*ExportBucketRequest, grpc.Se
 }
 func (UnimplementedBulkServiceServer) ImportBatch(grpc.ClientStreamingServer[ImportSegment, ImportBatchResponse]) error {
 	return status.Error(codes.Unimplemented, "method ImportBatch not implemented")
+}
+func (UnimplementedBulkServiceServer) BeginImport(context.Context, *BeginImportRequest) (*BeginImportResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method BeginImport not implemented")
+}
+func (UnimplementedBulkServiceServer) FinishImport(context.Context, *FinishImportRequest) (*FinishImportResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method FinishImport not implemented")
 }
 func (UnimplementedBulkServiceServer) CancelImport(context.Context, *CancelImportRequest) (*CancelImportResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CancelImport not implemented")
@@ -164,6 +202,42 @@ func _BulkService_ImportBatch_Handler(srv interface{}, stream grpc.ServerStream)
 // This type alias is provided for backwards compatibility with existing code that references the prior non-generic stream type by name.
 type BulkService_ImportBatchServer = grpc.ClientStreamingServer[ImportSegment, ImportBatchResponse]
 
+func _BulkService_BeginImport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(BeginImportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServiceServer).BeginImport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BulkService_BeginImport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServiceServer).BeginImport(ctx, req.(*BeginImportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _BulkService_FinishImport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(FinishImportRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(BulkServiceServer).FinishImport(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: BulkService_FinishImport_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(BulkServiceServer).FinishImport(ctx, req.(*FinishImportRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _BulkService_CancelImport_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CancelImportRequest)
 	if err := dec(in); err != nil {
@@ -189,6 +263,14 @@ var BulkService_ServiceDesc = grpc.ServiceDesc{
 	ServiceName: "cellindex.v1.BulkService",
 	HandlerType: (*BulkServiceServer)(nil),
 	Methods: []grpc.MethodDesc{
+		{
+			MethodName: "BeginImport",
+			Handler:    _BulkService_BeginImport_Handler,
+		},
+		{
+			MethodName: "FinishImport",
+			Handler:    _BulkService_FinishImport_Handler,
+		},
 		{
 			MethodName: "CancelImport",
 			Handler:    _BulkService_CancelImport_Handler,

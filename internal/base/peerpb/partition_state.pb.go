@@ -33,6 +33,8 @@ type BucketState struct {
 	Generation     uint64                  `protobuf:"varint,5,opt,name=generation,proto3" json:"generation,omitempty"`
 	CreationTimeMs int64                   `protobuf:"varint,6,opt,name=creation_time_ms,json=creationTimeMs,proto3" json:"creation_time_ms,omitempty"`
 	Configuration  *v1.BucketConfiguration `protobuf:"bytes,7,opt,name=configuration,proto3" json:"configuration,omitempty"`
+	// The import that is filling the bucket, or has filled it.
+	LastImport *ImportState `protobuf:"bytes,30,opt,name=last_import,json=lastImport,proto3" json:"last_import,omitempty"`
 	// The first phase of DeleteBucket: only an empty partition adopts the state, and then refuses writes.
 	IsClosed bool `protobuf:"varint,8,opt,name=is_closed,json=isClosed,proto3" json:"is_closed,omitempty"`
 	// The sender's cell has been recovered, and has not yet learned whether its state is the latest.
@@ -126,6 +128,13 @@ func (x *BucketState) GetConfiguration() *v1.BucketConfiguration {
 	return nil
 }
 
+func (x *BucketState) GetLastImport() *ImportState {
+	if x != nil {
+		return x.LastImport
+	}
+	return nil
+}
+
 func (x *BucketState) GetIsClosed() bool {
 	if x != nil {
 		return x.IsClosed
@@ -168,6 +177,75 @@ func (x *BucketState) GetRestoreTargetTime() int64 {
 	return 0
 }
 
+type ImportState struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Id         string                 `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	Versioning v1.Bucket_Versioning   `protobuf:"varint,2,opt,name=versioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"versioning,omitempty"`
+	// An empty bucket existed when the import began.
+	HidesBucket   bool `protobuf:"varint,3,opt,name=hides_bucket,json=hidesBucket,proto3" json:"hides_bucket,omitempty"`
+	IsComplete    bool `protobuf:"varint,4,opt,name=is_complete,json=isComplete,proto3" json:"is_complete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ImportState) Reset() {
+	*x = ImportState{}
+	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ImportState) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ImportState) ProtoMessage() {}
+
+func (x *ImportState) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ImportState.ProtoReflect.Descriptor instead.
+func (*ImportState) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_partition_state_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ImportState) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ImportState) GetVersioning() v1.Bucket_Versioning {
+	if x != nil {
+		return x.Versioning
+	}
+	return v1.Bucket_Versioning(0)
+}
+
+func (x *ImportState) GetHidesBucket() bool {
+	if x != nil {
+		return x.HidesBucket
+	}
+	return false
+}
+
+func (x *ImportState) GetIsComplete() bool {
+	if x != nil {
+		return x.IsComplete
+	}
+	return false
+}
+
 // BucketStateResult describes a partition that has received a BucketState.
 type BucketStateResult struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -177,13 +255,17 @@ type BucketStateResult struct {
 	EndKey string `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	// Why the partition's contents prevent a DeleteBucket, or empty.
 	DeletionRefusal string `protobuf:"bytes,3,opt,name=deletion_refusal,json=deletionRefusal,proto3" json:"deletion_refusal,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	HasUploads      bool   `protobuf:"varint,30,opt,name=has_uploads,json=hasUploads,proto3" json:"has_uploads,omitempty"`
+	// These describe the partition's share of an incomplete import, after its last batch.
+	StagedVersionCount *int64 `protobuf:"varint,31,opt,name=staged_version_count,json=stagedVersionCount,proto3,oneof" json:"staged_version_count,omitempty"`
+	HasLockedVersion   bool   `protobuf:"varint,32,opt,name=has_locked_version,json=hasLockedVersion,proto3" json:"has_locked_version,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *BucketStateResult) Reset() {
 	*x = BucketStateResult{}
-	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[1]
+	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -195,7 +277,7 @@ func (x *BucketStateResult) String() string {
 func (*BucketStateResult) ProtoMessage() {}
 
 func (x *BucketStateResult) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[1]
+	mi := &file_internal_base_peerpb_partition_state_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -208,7 +290,7 @@ func (x *BucketStateResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketStateResult.ProtoReflect.Descriptor instead.
 func (*BucketStateResult) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_partition_state_proto_rawDescGZIP(), []int{1}
+	return file_internal_base_peerpb_partition_state_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *BucketStateResult) GetState() *BucketState {
@@ -232,11 +314,32 @@ func (x *BucketStateResult) GetDeletionRefusal() string {
 	return ""
 }
 
+func (x *BucketStateResult) GetHasUploads() bool {
+	if x != nil {
+		return x.HasUploads
+	}
+	return false
+}
+
+func (x *BucketStateResult) GetStagedVersionCount() int64 {
+	if x != nil && x.StagedVersionCount != nil {
+		return *x.StagedVersionCount
+	}
+	return 0
+}
+
+func (x *BucketStateResult) GetHasLockedVersion() bool {
+	if x != nil {
+		return x.HasLockedVersion
+	}
+	return false
+}
+
 var File_internal_base_peerpb_partition_state_proto protoreflect.FileDescriptor
 
 const file_internal_base_peerpb_partition_state_proto_rawDesc = "" +
 	"\n" +
-	"*internal/base/peerpb/partition_state.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/bucket.proto\"\xe7\x03\n" +
+	"*internal/base/peerpb/partition_state.proto\x12\x11cellindex.peer.v1\x1a\x1dapi/cellindex/v1/bucket.proto\"\xa8\x04\n" +
 	"\vBucketState\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x12\n" +
@@ -246,7 +349,9 @@ const file_internal_base_peerpb_partition_state_proto_rawDesc = "" +
 	"generation\x18\x05 \x01(\x04R\n" +
 	"generation\x12(\n" +
 	"\x10creation_time_ms\x18\x06 \x01(\x03R\x0ecreationTimeMs\x12G\n" +
-	"\rconfiguration\x18\a \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\x12\x1b\n" +
+	"\rconfiguration\x18\a \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\x12?\n" +
+	"\vlast_import\x18\x1e \x01(\v2\x1e.cellindex.peer.v1.ImportStateR\n" +
+	"lastImport\x12\x1b\n" +
 	"\tis_closed\x18\b \x01(\bR\bisClosed\x12%\n" +
 	"\x0eis_unconfirmed\x18\t \x01(\bR\risUnconfirmed\x12#\n" +
 	"\rlast_sequence\x18\n" +
@@ -254,11 +359,24 @@ const file_internal_base_peerpb_partition_state_proto_rawDesc = "" +
 	"\x11identifier_offset\x18\v \x01(\x04R\x10identifierOffset\x12\x1d\n" +
 	"\n" +
 	"restore_id\x18\x14 \x01(\x03R\trestoreId\x12.\n" +
-	"\x13restore_target_time\x18\x15 \x01(\x03R\x11restoreTargetTime\"\x8d\x01\n" +
+	"\x13restore_target_time\x18\x15 \x01(\x03R\x11restoreTargetTime\"\xa2\x01\n" +
+	"\vImportState\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12?\n" +
+	"\n" +
+	"versioning\x18\x02 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
+	"versioning\x12!\n" +
+	"\fhides_bucket\x18\x03 \x01(\bR\vhidesBucket\x12\x1f\n" +
+	"\vis_complete\x18\x04 \x01(\bR\n" +
+	"isComplete\"\xac\x02\n" +
 	"\x11BucketStateResult\x124\n" +
 	"\x05state\x18\x01 \x01(\v2\x1e.cellindex.peer.v1.BucketStateR\x05state\x12\x17\n" +
 	"\aend_key\x18\x02 \x01(\tR\x06endKey\x12)\n" +
-	"\x10deletion_refusal\x18\x03 \x01(\tR\x0fdeletionRefusalB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
+	"\x10deletion_refusal\x18\x03 \x01(\tR\x0fdeletionRefusal\x12\x1f\n" +
+	"\vhas_uploads\x18\x1e \x01(\bR\n" +
+	"hasUploads\x125\n" +
+	"\x14staged_version_count\x18\x1f \x01(\x03H\x00R\x12stagedVersionCount\x88\x01\x01\x12,\n" +
+	"\x12has_locked_version\x18  \x01(\bR\x10hasLockedVersionB\x17\n" +
+	"\x15_staged_version_countB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
 	file_internal_base_peerpb_partition_state_proto_rawDescOnce sync.Once
@@ -272,20 +390,24 @@ func file_internal_base_peerpb_partition_state_proto_rawDescGZIP() []byte {
 	return file_internal_base_peerpb_partition_state_proto_rawDescData
 }
 
-var file_internal_base_peerpb_partition_state_proto_msgTypes = make([]protoimpl.MessageInfo, 2)
+var file_internal_base_peerpb_partition_state_proto_msgTypes = make([]protoimpl.MessageInfo, 3)
 var file_internal_base_peerpb_partition_state_proto_goTypes = []any{
 	(*BucketState)(nil),            // 0: cellindex.peer.v1.BucketState
-	(*BucketStateResult)(nil),      // 1: cellindex.peer.v1.BucketStateResult
-	(*v1.BucketConfiguration)(nil), // 2: cellindex.v1.BucketConfiguration
+	(*ImportState)(nil),            // 1: cellindex.peer.v1.ImportState
+	(*BucketStateResult)(nil),      // 2: cellindex.peer.v1.BucketStateResult
+	(*v1.BucketConfiguration)(nil), // 3: cellindex.v1.BucketConfiguration
+	(v1.Bucket_Versioning)(0),      // 4: cellindex.v1.Bucket.Versioning
 }
 var file_internal_base_peerpb_partition_state_proto_depIdxs = []int32{
-	2, // 0: cellindex.peer.v1.BucketState.configuration:type_name -> cellindex.v1.BucketConfiguration
-	0, // 1: cellindex.peer.v1.BucketStateResult.state:type_name -> cellindex.peer.v1.BucketState
-	2, // [2:2] is the sub-list for method output_type
-	2, // [2:2] is the sub-list for method input_type
-	2, // [2:2] is the sub-list for extension type_name
-	2, // [2:2] is the sub-list for extension extendee
-	0, // [0:2] is the sub-list for field type_name
+	3, // 0: cellindex.peer.v1.BucketState.configuration:type_name -> cellindex.v1.BucketConfiguration
+	1, // 1: cellindex.peer.v1.BucketState.last_import:type_name -> cellindex.peer.v1.ImportState
+	4, // 2: cellindex.peer.v1.ImportState.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	0, // 3: cellindex.peer.v1.BucketStateResult.state:type_name -> cellindex.peer.v1.BucketState
+	4, // [4:4] is the sub-list for method output_type
+	4, // [4:4] is the sub-list for method input_type
+	4, // [4:4] is the sub-list for extension type_name
+	4, // [4:4] is the sub-list for extension extendee
+	0, // [0:4] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_partition_state_proto_init() }
@@ -293,13 +415,14 @@ func file_internal_base_peerpb_partition_state_proto_init() {
 	if File_internal_base_peerpb_partition_state_proto != nil {
 		return
 	}
+	file_internal_base_peerpb_partition_state_proto_msgTypes[2].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_partition_state_proto_rawDesc), len(file_internal_base_peerpb_partition_state_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   2,
+			NumMessages:   3,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

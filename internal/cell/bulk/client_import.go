@@ -39,6 +39,8 @@ type Source struct {
 	Options       *cellindexv1.ImportOptions
 	// Versions yields by key and then newest first. It may reuse the version that it has yielded.
 	Versions iter.Seq2[*cellindexv1.ObjectVersion, error]
+	// partitionKey is set by ImportPartitions.
+	partitionKey *string
 }
 
 // Import creates the buckets of sources, which ascend by routing key. Small buckets share
@@ -86,7 +88,7 @@ func (c *Client) sendSegments(
 ) (results []*cellindexv1.ImportResult, sentCount int, _ error) {
 	sendRun := func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error {
 		count := 1
-		for count < len(segments) && c.router.LocateKey(segments[count].Account, segments[count].Bucket, "") == cell {
+		for count < len(segments) && c.locateSegment(segments[count]) == cell {
 			count++
 		}
 		segments[0].Cell = uint32(cell)
@@ -98,8 +100,12 @@ func (c *Client) sendSegments(
 	}
 	ctx, transferTime := announceSegmentSize(ctx, segments)
 	timeout := attemptTimeout + transferTime + time.Duration(segments[0].Offset)*timeoutPerVersion
-	err := c.callLeader(ctx, segments[0].Account, segments[0].Bucket, "", timeout, sendRun)
+	err := c.callLeader(ctx, segments[0].Account, segments[0].Bucket, segments[0].GetPartitionKey(), timeout, sendRun)
 	return results, sentCount, err
+}
+
+func (c *Client) locateSegment(segment *cellindexv1.ImportSegment) routing.CellID {
+	return c.router.LocateKey(segment.Account, segment.Bucket, segment.GetPartitionKey())
 }
 
 // sendBatch commits the first sentCount of segments.
@@ -202,6 +208,8 @@ func (b *batchBuilder) addSegment(source Source) *cellindexv1.ImportSegment {
 		Versioning: source.Versioning,
 		Offset:     b.offset,
 		Options:    source.Options,
+
+		PartitionKey: source.partitionKey,
 	}
 	segment.ProtoReflect().SetUnknown(bytes.Clone(b.encoded))
 	b.segments, b.size, b.encoded = append(b.segments, segment), b.size+len(b.encoded), b.encoded[:0]

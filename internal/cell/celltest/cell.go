@@ -45,8 +45,9 @@ type Options struct {
 	HoldsGarbage bool
 	// PeriodicEntries, if set, is the cell.Config.PeriodicEntries of each node.
 	PeriodicEntries *cell.EntryLimiter
-	// ExchangeBucketState is the field of cell.Config.
+	// These are the fields of cell.Config.
 	ExchangeBucketState cell.ExchangeFunc
+	GetRoutingMap       func() *routing.Map
 	// Lead, if set, is the cell.Config.Lead of each node.
 	Lead func(context.Context, *replicatest.Node, *cell.Leader)
 }
@@ -101,6 +102,7 @@ func (c *ReplicatedCell) newReplica(node *replicatest.Node, options Options) *ce
 		PeriodicEntries: options.PeriodicEntries,
 
 		ExchangeBucketState: options.ExchangeBucketState,
+		GetRoutingMap:       options.GetRoutingMap,
 	}
 	if options.WallClock != nil {
 		config.WallClock = options.WallClock

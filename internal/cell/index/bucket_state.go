@@ -103,6 +103,7 @@ func (e *Evaluator) ExchangeBucketState(
 		Configuration: configuration, IsClosed: bucket.isClosed, IsUnconfirmed: bucket.isUnconfirmed(scope.HistoryID),
 		LastSequence: uint64(bucket.lastSequence), IdentifierOffset: bucket.identifierOffset,
 	}}
+	err = cmp.Or(err, bucket.describeImport(result))
 	refusal := cmp.Or(bucket.checkNoVersions(), bucket.checkUploadCount())
 	if refusal == nil && received.GetIsClosed() && received.Revision > result.State.Revision {
 		_, refusal = bucket.checkDeletion() // It has prevented the adoption.
@@ -140,6 +141,9 @@ func (b *bucketWriter) confirmState(historyID uint64) {
 // adoptState never deletes a version. Only a recovery can leave one in a bucket that has been deleted since.
 // The partition then keeps its own state under a higher revision, which the others adopt.
 func (b *bucketWriter) adoptState(received *peerpb.BucketState) error {
+	if err := b.endOwnImport(received); err != nil {
+		return err
+	}
 	endsGeneration := b.exists && (!received.Exists || received.Generation != b.generation)
 	var deletion *bucketDeletion
 	var refusal error
@@ -147,6 +151,7 @@ func (b *bucketWriter) adoptState(received *peerpb.BucketState) error {
 		if deletion, refusal = b.checkDeletion(); refusal != nil && !isRejection(refusal) {
 			return refusal
 		}
+		refusal = cmp.Or(refusal, b.checkNoUploads(received))
 	}
 	if refusal != nil && received.IsClosed && b.start != "" {
 		return nil
@@ -167,6 +172,9 @@ func (b *bucketWriter) adoptState(received *peerpb.BucketState) error {
 			return err
 		}
 		b.flushReleases()
+	}
+	if err := b.adoptImport(received); err != nil {
+		return err
 	}
 	b.account, b.name, b.exists = []byte(received.Account), []byte(received.Name), received.Exists
 	b.generation, b.creationTimeMs, b.isClosed = received.Generation, received.CreationTimeMs, received.IsClosed

@@ -25,7 +25,7 @@ type BucketSummary struct {
 // ScanBuckets calls visit for each bucket record in span, in order. Account and
 // Name are valid only during the call.
 func ScanBuckets(view kv.Reader, span routing.Span, visit func(BucketSummary)) error {
-	var bucket bucketReader
+	bucket := bucketReader{reader: view}
 	return kv.Scan(view, encodeSpanRange(bucketKeyspace, span), func(storageKey, value []byte) error {
 		if err := bucket.decodeScanned(storageKey, value); err != nil {
 			return err
@@ -38,6 +38,14 @@ func ScanBuckets(view kv.Reader, span routing.Span, visit func(BucketSummary)) e
 		}
 		for _, kind := range recordKinds {
 			summary.RecordCount += kind.countRecords(&bucket.usage)
+		}
+		if bucket.isPartial() && !bucket.exists {
+			// A partition that an import is filling must not seem small enough for a merge.
+			record, err := bucket.readImport()
+			if err != nil {
+				return err
+			}
+			summary.RecordCount += record.usage.countVersions()
 		}
 		visit(summary)
 		return nil

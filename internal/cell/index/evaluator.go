@@ -166,6 +166,7 @@ type bucketWriter struct {
 	protocolVersion  uint32
 	isRegionUpgraded bool
 	offers           *OfferLog
+	revision         Revision
 	clocks           VoterClocks
 	// Evaluate sets lookahead, which is then not nil, and for a deletion also histories.
 	lookahead *Lookahead
@@ -187,7 +188,7 @@ type bucketWriter struct {
 
 func (b *bucketWriter) setScope(scope Scope) {
 	b.offers, b.clocks, b.histories = scope.Offers, scope.Clocks, nil
-	b.spanTime = scope.Time - scope.SkippedTime
+	b.spanTime, b.revision = scope.Time-scope.SkippedTime, scope.Revision
 	b.wallTimeMs, b.minIdentifier = scope.WallTime.UnixMilli(), scope.MinIdentifier
 	b.identifierClass, b.protocolVersion = scope.IdentifierClass, scope.ProtocolVersion
 	b.isRegionUpgraded, b.rows = scope.IsRegionUpgraded, b.selectRowEncoding(scope.ProtocolVersion)

@@ -195,7 +195,7 @@ func (f *garbageFetch) isChunkDue(routingKey routing.Key, encoded []byte) (bool,
 	if isHeld, err := hasRestoreHold(f.view, partition.Start(), f.backupStartTime); isHeld || err != nil {
 		return false, err
 	}
-	isWithheld, err := hasIncompleteImport(f.view, routingKey)
+	isWithheld, err := hasIncompleteImport(f.view, partition.Start())
 	return !isWithheld, err
 }
 

@@ -16,6 +16,9 @@ import (
 // Invariant: during a transfer, each item of the partition is in exactly one of the two streams. A new chunk enters
 // the partition's own, and FetchGarbage delivers nothing.
 
+// TransferLimits let one step per commit outpace the garbage that a saturated cell creates.
+var TransferLimits = MigrationLimits{WriteCount: 512, WriteSize: 1 << 20, ScanCount: 16 << 10}
+
 // transferMode changes only to joiningStreams.
 type transferMode uint8
 

@@ -54,7 +54,7 @@ func (r *Reader) findRequestedEntry(
 	request *cellindexv1.GetObjectRequest,
 ) (entry, error) {
 	routingKey := partition.First
-	names := bindNames(view, routingKey, request.Account, request.Bucket)
+	names := bindNames(view, partition.Start(), request.Account, request.Bucket)
 	readCurrentFirst := request.VersionId == "" && r.names.contains(names)
 	if readCurrentFirst {
 		if current, err := readEntry(view, encodeCurrentKey(routingKey, request.Key)); err != nil || current.found {

@@ -15,7 +15,7 @@ import (
 // rows outside the log; an Evaluator then commits its progress together with those rows.
 // It is not safe for concurrent use, and is of no use after an error.
 type BucketImport struct {
-	routingKey    routing.Key
+	partition     routing.Span
 	account, name string
 	// stored is the record from which the batch starts. The encoder holds the next one.
 	stored  importRecord
@@ -46,7 +46,7 @@ func OpenImport(
 	output RowWriter,
 ) (*BucketImport, error) {
 	var bucket bucketReader
-	if err := bucket.loadRecord(view, scope.Key.Start()); err != nil {
+	if err := bucket.load(view, scope.getPartition()); err != nil {
 		return nil, err
 	}
 	stored, next, err := bucket.selectImport(scope, segment)
@@ -67,7 +67,7 @@ func OpenImport(
 	tally, err := bucket.readImportTally(next)
 	claims := claimSet{garbage: deliveryChecker{bucket: bucket}, storedCount: tally.claimCount}
 	return &BucketImport{
-		routingKey: scope.Key, account: segment.Account, name: segment.Bucket,
+		partition: scope.getPartition(), account: segment.Account, name: segment.Bucket,
 		stored: stored, encoder: encoder, tally: tally, claims: claims,
 		receipt: newImportReceipt(scope.Key, segment), preparation: preparation, protocolVersion: scope.ProtocolVersion,
 	}, err
@@ -78,6 +78,7 @@ func copySegmentHeader(segment *cellindexv1.ImportSegment) *cellindexv1.ImportSe
 	return &cellindexv1.ImportSegment{
 		Account: segment.Account, Bucket: segment.Bucket, ImportId: segment.ImportId, RequestId: segment.RequestId,
 		Versioning: segment.Versioning, Offset: segment.Offset, IsLast: segment.IsLast, Options: segment.Options,
+		PartitionKey: segment.PartitionKey,
 	}
 }
 
@@ -92,12 +93,12 @@ func (b *bucketReader) selectImport(
 	segment *cellindexv1.ImportSegment,
 ) (stored, next importRecord, _ error) {
 	stored, err := b.readImport()
-	if err == nil {
-		err = cmp.Or(b.checkNames(segment.Account, segment.Bucket), b.checkIsWhole("an import"))
-	}
+	err = cmp.Or(err, b.checkNames(segment.Account, segment.Bucket))
 	versionCount := b.usage.countVersions()
 	switch {
 	case err != nil:
+	case b.isPartial() || segment.PartitionKey != nil:
+		next, err = stored, b.checkPartitionSegment(&stored, segment)
 	case stored.id == segment.ImportId && stored.versioning == segment.Versioning && (!b.exists || versionCount > 0):
 		next = stored
 	case stored.isIncomplete():
@@ -107,12 +108,16 @@ func (b *bucketReader) selectImport(
 			"bucket %q has %d versions and %d open uploads, expected none", b.name, versionCount, b.usage.uploadCount)
 	default:
 		next = importRecord{id: segment.ImportId, hidesBucket: b.exists, versioning: segment.Versioning}
-		minimum := max(b.lastSequence+1, sequence(scope.MinIdentifier+b.identifierOffset), minKeptSequence)
-		next.baseSequence = sequence(scope.IdentifierClass.RoundUp(uint64(minimum)))
-		next.lastSequence = next.baseSequence
+		b.setBaseSequence(&next, scope.MinIdentifier, scope.IdentifierClass)
 		err = next.checkOffset(segment)
 	}
 	return stored, next, err
+}
+
+func (b *bucketReader) setBaseSequence(begun *importRecord, minIdentifier uint64, class IdentifierClass) {
+	minimum := max(b.lastSequence+1, sequence(minIdentifier+b.identifierOffset), minKeptSequence)
+	begun.baseSequence = sequence(class.RoundUp(uint64(minimum)))
+	begun.lastSequence = begun.baseSequence
 }
 
 func (r *importRecord) checkOffset(segment *cellindexv1.ImportSegment) error {
@@ -131,7 +136,7 @@ func (i *BucketImport) AddSegment(ctx context.Context, view kv.Reader, segment *
 		return newInvalidArgument("import_id is %s, expected %q as in the previous segment",
 			quoteValue(segment.ImportId), encoder.id)
 	}
-	if err := encoder.checkOffset(segment); err != nil || encoder.isComplete {
+	if err := encoder.checkOffset(segment); err != nil || encoder.isComplete || encoder.isStaged {
 		return err
 	}
 	i.claims.garbage.bucket.reader, i.claims.options = view, segment.Options
@@ -144,6 +149,10 @@ func (i *BucketImport) AddSegment(ctx context.Context, view kv.Reader, segment *
 	}
 	if !segment.IsLast {
 		return nil
+	}
+	if i.partition.IsPartial() {
+		encoder.isStaged = true // FinishImport checks the count and the configuration.
+		return i.claims.checkClaims(ctx)
 	}
 	encoder.isComplete, i.configuration = true, segment.Configuration
 	if ExtractFurtherSettings(i.configuration) != nil && i.protocolVersion < configurationProtocolVersion {
@@ -164,6 +173,9 @@ func (i *BucketImport) addVersion(
 	if err := ValidateVersion(imported); err != nil {
 		return err
 	}
+	if !isInKeyRange(imported.Key, i.partition.StartKey, i.partition.EndKey) {
+		return newInvalidArgument("key is %s, expected one in partition %v", quoteValue(imported.Key), i.partition)
+	}
 	if err := i.tally.AddVersion(imported, i.encoder.cursorKey, options); err != nil {
 		return err
 	}
@@ -177,7 +189,7 @@ func (i *BucketImport) addVersion(
 		earlier := bucketReader{
 			bucketRecord: bucketRecord{usage: i.stored.usage},
 			reader:       view,
-			routingKey:   i.routingKey,
+			routingKey:   i.partition.First,
 		}
 		duplicate, err := earlier.findEntry(imported.Key, GetVersionID(imported))
 		if duplicate.found {
@@ -193,7 +205,7 @@ func (i *BucketImport) addVersion(
 // Close writes the last rows, and describes the import as it will be once committed.
 func (i *BucketImport) Close() *cellindexv1.ImportResult {
 	i.encoder.finishKey()
-	if i.IsIncomplete() {
+	if i.IsIncomplete() && !i.encoder.isStaged {
 		i.claims.writeClaims(i.encoder.output, i.stored.usage.countVersions())
 		i.tally.claimCount += i.claims.addedCount
 	}
@@ -211,8 +223,8 @@ func (i *BucketImport) Close() *cellindexv1.ImportResult {
 // IsIncomplete reports whether the bucket remains hidden after the batch.
 func (i *BucketImport) IsIncomplete() bool { return i.encoder.isIncomplete() }
 
-// RoutingKey returns that of the bucket.
-func (i *BucketImport) RoutingKey() routing.Key { return i.routingKey }
+// GetPartition returns the keys that the batch can import.
+func (i *BucketImport) GetPartition() routing.Span { return i.partition }
 
 // NeedsPreparation reports whether Evaluator.PrepareImport must be applied before the batch commits.
 func (i *BucketImport) NeedsPreparation() bool { return i.preparation != nil }
@@ -225,7 +237,7 @@ func (i *BucketImport) newChangedBucketError() error {
 // clears the tombstones and aliases of earlier versions. If the bucket has changed since the checks, it
 // does so too, so that the repeated batch meets no further change, but CheckImport rejects i.
 func (e *Evaluator) PrepareImport(transaction kv.Transaction, scope Scope, i *BucketImport) error {
-	bucket, err := e.loadRecord(transaction, scope.Key.Start())
+	bucket, err := e.loadPartition(transaction, i.partition)
 	if err != nil {
 		return err
 	}
@@ -246,22 +258,23 @@ func (e *Evaluator) PrepareImport(transaction kv.Transaction, scope Scope, i *Bu
 	if bucket.usage.garbage.count > 0 {
 		scope.Offers.Invalidate(scope.Revision)
 	}
-	bucket.abandonSplit()
 	bucket.deleteImportedVersions()
 	bucket.exists, bucket.modified = false, true
-	bucket.set(importRecordLayout.encodeKey(scope.Key), next.encode(bucket.valueBuffer))
+	bucket.writeImport(&next)
 	return nil
 }
 
 func (b *bucketWriter) deleteImportedVersions() {
+	b.abandonSplit()
 	for _, space := range listKeyspaces(func(kind *recordKind) bool { return kind.onImport.clearsKeyspace }) {
-		b.writer.DeleteRange(encodeSpanRange(space, routing.SingleKeySpan(b.routingKey)))
+		b.writer.DeleteRange(b.encodeRows(space))
 	}
+	b.deletePartitionImport()
 }
 
 // CheckImport rejects an import whose bucket has changed since OpenImport. It writes nothing.
 func (e *Evaluator) CheckImport(transaction kv.Transaction, i *BucketImport) error {
-	bucket, err := e.loadRecord(transaction, i.routingKey.Start())
+	bucket, err := e.loadPartition(transaction, i.partition)
 	if err != nil {
 		return err
 	}
@@ -276,7 +289,7 @@ func (e *Evaluator) CheckImport(transaction kv.Transaction, i *BucketImport) err
 
 // CommitImport stores the progress of an import that has passed CheckImport.
 func (e *Evaluator) CommitImport(scope Scope, i *BucketImport) error {
-	bucket, next := e.batch[i.routingKey.Start()], i.encoder.importRecord
+	bucket, next := e.batch[i.partition.Start()], i.encoder.importRecord
 	if next == i.stored {
 		return nil
 	}
@@ -292,18 +305,21 @@ func (e *Evaluator) CommitImport(scope Scope, i *BucketImport) error {
 	}
 	switch {
 	case !next.isComplete:
-		bucket.set(importTallyLayout.encodeKey(i.routingKey), i.tally.encode(bucket.valueBuffer))
+		bucket.set(importTallyLayout.encodePartitionKey(bucket.getStart()), i.tally.encode(bucket.valueBuffer))
 	case i.stored.isIncomplete():
-		bucket.writer.Delete(importTallyLayout.encodeKey(i.routingKey))
-		bucket.writer.DeleteRange(importClaimsLayout.encodeRange(i.routingKey))
+		bucket.deleteImportChecks()
 	}
-	bucket.set(importRecordLayout.encodeKey(i.routingKey), next.encode(bucket.valueBuffer))
+	bucket.writeImport(&next)
 	return nil
 }
 
+func (b *bucketWriter) deleteImportChecks() {
+	b.writer.Delete(importTallyLayout.encodePartitionKey(b.getStart()))
+	b.writer.DeleteRange(kv.PrefixRange(b.encodeClaimPrefix()))
+}
+
 func (b *bucketWriter) completeImport(i *BucketImport) error {
-	change := versionChange{cause: causeImport, importedUsage: &i.encoder.usage}
-	if err := b.applyVersionChanges("", change); err != nil {
+	if err := b.countImportedVersions(&i.encoder.importRecord); err != nil {
 		return err
 	}
 	for _, kind := range recordKinds {
@@ -314,6 +330,10 @@ func (b *bucketWriter) completeImport(i *BucketImport) error {
 		}
 	}
 	return nil
+}
+
+func (b *bucketWriter) countImportedVersions(finished *importRecord) error {
+	return b.applyVersionChanges("", versionChange{cause: causeImport, importedUsage: &finished.usage})
 }
 
 func (b *bucketWriter) createImportedBucket(i *BucketImport) error {
@@ -339,18 +359,18 @@ func (b *bucketWriter) deleteImportedParts(canceled *importRecord) error {
 	switch {
 	case !b.rows.hasOrderedRows() || canceled.lastSequence == canceled.baseSequence:
 	case b.usage.garbage.count == 0:
-		b.writer.DeleteRange(partLayout.encodeRange(b.routingKey))
+		b.writer.DeleteRange(b.encodeRows(partKeyspace))
 	default:
 		return b.abandonUploads(sequenceRange{canceled.baseSequence + 1, canceled.lastSequence})
 	}
 	return nil
 }
 
-// CancelImport deletes an incomplete import, and reports whether there was one.
+// CancelImport deletes an incomplete import, and reports whether there was one. scope is that of the first partition.
 func (e *Evaluator) CancelImport(
-	transaction kv.Transaction, routingKey routing.Key, request *cellindexv1.CancelImportRequest,
+	transaction kv.Transaction, scope Scope, request *cellindexv1.CancelImportRequest,
 ) (bool, error) {
-	bucket, err := e.loadRecord(transaction, routingKey.Start())
+	bucket, err := e.loadPartition(transaction, scope.getPartition())
 	if err != nil {
 		return false, err
 	}
@@ -358,17 +378,26 @@ func (e *Evaluator) CancelImport(
 	if err != nil || !stored.isIncomplete() || (request.ImportId != "" && request.ImportId != stored.id) {
 		return false, err
 	}
-	if err := bucket.checkNames(request.Account, request.Bucket); err != nil {
+	err = cmp.Or(bucket.checkNames(request.Account, request.Bucket), bucket.checkAcceptsWrites(scope.HistoryID))
+	if err != nil {
 		return false, err
 	}
-	bucket.deleteImportedVersions()
+	if bucket.exists = stored.hidesBucket; bucket.isPartial() {
+		bucket.setScope(scope)
+		bucket.recordStateChange()
+	}
+	return true, bucket.deleteImport(&stored)
+}
+
+func (b *bucketWriter) deleteImport(canceled *importRecord) error {
+	b.deleteImportedVersions()
+	b.modified = true
 	for _, kind := range recordKinds {
 		if cancel := kind.onImport.cancel; cancel != nil {
-			if err := cancel(bucket, &stored); err != nil {
-				return false, err
+			if err := cancel(b, canceled); err != nil {
+				return err
 			}
 		}
 	}
-	bucket.exists, bucket.modified = stored.hidesBucket, true
-	return true, nil
+	return nil
 }

@@ -130,7 +130,7 @@ func (b *bucketReader) readImportTally(record importRecord) (tally importTally, 
 	if versionCount == 0 {
 		return tally, nil
 	}
-	encoded, found, err := b.reader.Get(importTallyLayout.encodeKey(b.routingKey))
+	encoded, found, err := b.reader.Get(importTallyLayout.encodePartitionKey(b.getStart()))
 	if found {
 		d := decoder{remaining: encoded}
 		tally.ImportChecker = ImportChecker{

@@ -9,7 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 // Each location of an import makes a claim. A batch that leaves the import incomplete stores
@@ -23,7 +23,8 @@ const (
 	maxPassClaimCount        = 1 << 13
 	maxGarbagePassClaimCount = 1 << 19
 
-	sharingHint = "Pass --allow-shared-locations only if the data plane counts references"
+	// SharingHint ends the refusal of a location with two keys.
+	SharingHint = "Pass --allow-shared-locations only if the data plane counts references"
 )
 
 var castagnoliTable = crc32.MakeTable(crc32.Castagnoli)
@@ -72,9 +73,19 @@ func (d *decoder) readClaim(partition byte) claim {
 	}
 }
 
+// encodeClaimPrefix uses the partition keyspace also for the first partition of a split bucket, because
+// the prefix of importClaimsLayout sorts among the aliases of the last.
+func (b *bucketReader) encodeClaimPrefix() []byte {
+	if !b.isPartial() {
+		return importClaimsLayout.encodeKey(b.routingKey)
+	}
+	prefix := append(encodeShiftedKey(partitionKeyspace, b.routingKey, b.start), 0, importKeyspace)
+	return append(prefix, importClaimsLayout.prefix...)
+}
+
 // encodeClaimKey takes the offset of a batch's first version in its import.
-func encodeClaimKey(routingKey routing.Key, offset uint64, partition byte) []byte {
-	return append(binary.BigEndian.AppendUint64(importClaimsLayout.encodeKey(routingKey), offset), partition)
+func (b *bucketReader) encodeClaimKey(offset uint64, partition byte) []byte {
+	return append(binary.BigEndian.AppendUint64(b.encodeClaimPrefix(), offset), partition)
 }
 
 // claimSet holds the claims of one import during a batch.
@@ -116,7 +127,7 @@ func (s *claimSet) addLocation(key string, location []byte, owner claimant) erro
 func (s *claimSet) writeClaims(output RowWriter, offset int64) {
 	for partition, row := range s.added {
 		if len(row) > 0 {
-			output.Set(encodeClaimKey(s.garbage.bucket.routingKey, uint64(offset), byte(partition)), row)
+			output.Set(s.garbage.bucket.encodeClaimKey(uint64(offset), byte(partition)), row)
 		}
 	}
 }
@@ -169,7 +180,7 @@ func (p *claimPass) loadClaim(next claim) error {
 	if earlier, found := p.claimants[next.locationFingerprint]; found {
 		if earlier.keyHash != next.keyHash && !p.options.GetAllowSharedLocations() {
 			return newInvalidArgument("line %d: a location has another key in line %d. %s",
-				max(earlier.lineNumber, next.lineNumber), min(earlier.lineNumber, next.lineNumber), sharingHint)
+				max(earlier.lineNumber, next.lineNumber), min(earlier.lineNumber, next.lineNumber), SharingHint)
 		}
 		if !next.needsRecord {
 			return nil
@@ -191,13 +202,14 @@ func (p *claimPass) loadStoredClaims() (err error) {
 		return nil
 	}
 	bucket := &p.garbage.bucket
-	rows, err := bucket.reader.NewIterator(importClaimsLayout.encodeRange(bucket.routingKey))
+	prefix := bucket.encodeClaimPrefix()
+	rows, err := bucket.reader.NewIterator(kv.PrefixRange(prefix))
 	if err != nil {
 		return err
 	}
 	defer func() { err = cmp.Or(rows.Close(), err) }()
-	for valid := rows.SeekGE(encodeClaimKey(bucket.routingKey, 0, p.first)); valid && err == nil; {
-		suffix := rows.Key()[keyPrefixSize+1:]
+	for valid := rows.SeekGE(bucket.encodeClaimKey(0, p.first)); valid && err == nil; {
+		suffix := rows.Key()[len(prefix):]
 		if len(suffix) != 8+1 {
 			return newCorruptionError("claim key", rows.Key())
 		}
@@ -206,9 +218,9 @@ func (p *claimPass) loadStoredClaims() (err error) {
 			err = p.loadRow(partition, rows.Value())
 		}
 		if partition < p.last {
-			valid = rows.SeekGE(encodeClaimKey(bucket.routingKey, offset, max(partition+1, p.first)))
+			valid = rows.SeekGE(bucket.encodeClaimKey(offset, max(partition+1, p.first)))
 		} else {
-			valid = rows.SeekGE(encodeClaimKey(bucket.routingKey, offset+1, p.first))
+			valid = rows.SeekGE(bucket.encodeClaimKey(offset+1, p.first))
 		}
 	}
 	return err
@@ -256,7 +268,7 @@ func (p *claimPass) checkRecord(key, location []byte, record recordPosition) err
 	// A keylessSearch finds the reference of any key.
 	case len(key) > 0 && uint32(xxhash.Sum64(key)) != owner.keyHash && !p.options.GetAllowSharedLocations():
 		return newInvalidArgument("line %d: location %s is in a garbage record of another key, %s. %s",
-			owner.lineNumber, quoteValue(string(location)), quoteValue(string(key)), sharingHint)
+			owner.lineNumber, quoteValue(string(location)), quoteValue(string(key)), SharingHint)
 	}
 	owner.needsRecord = false
 	p.claimants[fingerprint] = owner

@@ -15,9 +15,9 @@ import (
 // that were read earlier. Otherwise a collector could free and acknowledge a location ahead of
 // its batch, which would then take it for a new one.
 
-// hasIncompleteImport reports whether the garbage records of routingKey are withheld.
-func hasIncompleteImport(view kv.Reader, routingKey routing.Key) (bool, error) {
-	record, err := (&bucketReader{reader: view, routingKey: routingKey}).readImport()
+// hasIncompleteImport reports whether the garbage records of the partition at start are withheld.
+func hasIncompleteImport(view kv.Reader, start routing.Position) (bool, error) {
+	record, err := (&bucketReader{reader: view, routingKey: start.Key, start: start.ObjectKey}).readImport()
 	return record.isIncomplete(), err
 }
 

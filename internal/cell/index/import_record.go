@@ -5,13 +5,15 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// importRecord is the progress of the import that is creating a bucket, or has created it.
+// importRecord is one partition's progress of the import that is creating its bucket, or has created it.
 //
 // Invariant: while an import is incomplete, its bucket does not exist and cannot be
 // created. No request therefore reads or writes the import's rows.
 type importRecord struct {
 	id         string
 	isComplete bool
+	// isStaged means that a partition of a split bucket has had its last batch, and waits for FinishImport.
+	isStaged bool
 	// hidesBucket is set if an empty bucket existed when the import began.
 	hidesBucket bool
 	versioning  cellindexv1.Bucket_Versioning
@@ -24,9 +26,15 @@ type importRecord struct {
 	cursorSequence sequence
 }
 
+const (
+	completeImportFlag = 1 << iota
+	stagedImportFlag
+)
+
 func (r *importRecord) encode(buffer []byte) []byte {
 	buffer = appendField(buffer, r.id)
-	buffer = append(buffer, selectFlag(r.isComplete, 1), selectFlag(r.hidesBucket, 1), byte(r.versioning))
+	buffer = append(buffer, selectFlag(r.isComplete, completeImportFlag)|selectFlag(r.isStaged, stagedImportFlag))
+	buffer = append(buffer, selectFlag(r.hidesBucket, 1), byte(r.versioning))
 	buffer = appendInteger(r.usage.noncurrent.encode(r.usage.current.encode(buffer)), r.usage.deleteMarkerCount)
 	buffer = appendInteger(appendInteger(buffer, r.baseSequence), r.lastSequence)
 	return appendInteger(appendField(buffer, r.cursorKey), r.cursorSequence)
@@ -34,14 +42,16 @@ func (r *importRecord) encode(buffer []byte) []byte {
 
 // readImport returns the zero importRecord if none is stored.
 func (b *bucketReader) readImport() (importRecord, error) {
-	encoded, found, err := b.reader.Get(importRecordLayout.encodeKey(b.routingKey))
+	encoded, found, err := b.reader.Get(importRecordLayout.encodePartitionKey(b.getStart()))
 	if !found {
 		return importRecord{}, err
 	}
 	d := decoder{remaining: encoded}
+	id, flags := d.readString(), d.readByte()
 	record := importRecord{
-		id:             d.readString(),
-		isComplete:     d.readByte() != 0,
+		id:             id,
+		isComplete:     flags&completeImportFlag != 0,
+		isStaged:       flags&stagedImportFlag != 0,
 		hidesBucket:    d.readByte() != 0,
 		versioning:     cellindexv1.Bucket_Versioning(d.readByte()),
 		usage:          usage{current: d.readTotals(), noncurrent: d.readTotals(), deleteMarkerCount: d.readInteger()},
@@ -53,11 +63,20 @@ func (b *bucketReader) readImport() (importRecord, error) {
 	return record, d.finish("import record", encoded)
 }
 
+func (b *bucketWriter) writeImport(record *importRecord) {
+	b.set(importRecordLayout.encodePartitionKey(b.getStart()), record.encode(b.valueBuffer))
+}
+
 func (r *importRecord) isIncomplete() bool { return r.id != "" && !r.isComplete }
 
 // countVersions includes delete markers.
 func (u *usage) countVersions() int64 {
 	return u.current.count + u.noncurrent.count + u.deleteMarkerCount
+}
+
+// selectVersions returns the counters of versions and delete markers.
+func (u *usage) selectVersions() usage {
+	return usage{current: u.current, noncurrent: u.noncurrent, deleteMarkerCount: u.deleteMarkerCount}
 }
 
 // checkNoIncompleteImport guards the creation of a bucket.
@@ -76,6 +95,7 @@ func (d *bucketDeletion) clearImportKeyspace() error {
 	record, err := d.readImport()
 	if record.id != "" || d.start != "" {
 		d.writer.DeleteRange(d.encodeRows(importKeyspace))
+		d.deletePartitionImport()
 	}
 	return err
 }

@@ -59,10 +59,14 @@ func (f *fixture) addRoutineOptions(original *pb.ImportSegment) *pb.ImportSegmen
 
 // importSegment does what a cell does for a batch. It runs each of beforeCommit after the encoding.
 func (f *fixture) importSegment(segment *pb.ImportSegment, beforeCommit ...func()) error {
+	scope := f.buildScope(addressRequest(&pb.GetBucketRequest{Bucket: segment.Bucket}))
+	return f.importInScope(scope, segment, beforeCommit...)
+}
+
+func (f *fixture) importInScope(scope Scope, segment *pb.ImportSegment, beforeCommit ...func()) error {
 	f.evaluator.Flush(f.store)
 	defer f.evaluator.Flush(f.store)
-	segment = f.addRoutineOptions(segment)
-	scope, rows := f.buildScope(addressRequest(&pb.GetBucketRequest{Bucket: segment.Bucket})), &sortedRows{t: f.t}
+	segment, rows := f.addRoutineOptions(segment), &sortedRows{t: f.t}
 	opened, err := OpenImport(f.store, scope, segment, rows)
 	if err != nil {
 		return err
@@ -102,7 +106,7 @@ func (f *fixture) exportVersions() (versions []*pb.ObjectVersion) {
 
 func (f *fixture) cancelImport() bool {
 	request := &pb.CancelImportRequest{Account: testAccount, Bucket: testBucket}
-	isCanceled, err := f.evaluator.CancelImport(f.store, f.getBucketScope().Key, request)
+	isCanceled, err := f.evaluator.CancelImport(f.store, f.getBucketScope(), request)
 	require.NoError(f.t, err)
 	return isCanceled
 }

@@ -3,6 +3,8 @@ package index
 import (
 	"cmp"
 
+	"google.golang.org/protobuf/proto"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
@@ -34,12 +36,9 @@ func ValidateBucketName(account, bucket string) error {
 func ValidateSegment(segment *cellindexv1.ImportSegment) error {
 	return cmp.Or(
 		ValidateBucketName(segment.Account, segment.Bucket),
-		checkSize("import_id", len(segment.ImportId), 1, maxIdentifierSize),
-		checkText("import_id", segment.ImportId, maxIdentifierSize),
-		checkSize("request_id", len(segment.RequestId), 0, maxIdentifierSize),
-		checkRange("versioning", int64(segment.Versioning), 0, int64(cellindexv1.Bucket_SUSPENDED)),
-		checkNoUnknownFields(segment.ProtoReflect().GetUnknown()),
+		checkImportFields(segment, segment.Versioning),
 		checkNestedFields("options", segment.Options),
+		checkText("partition_key", segment.GetPartitionKey(), maxKeySize),
 		ValidateConfiguration(segment.Configuration, segment.Versioning),
 		checkNotNegative("offset", segment.Offset))
 }
@@ -157,4 +156,26 @@ func getAttributes(imported *cellindexv1.ObjectVersion) attributes {
 func newDuplicateVersionError(imported *cellindexv1.ObjectVersion) error {
 	return newInvalidArgument("version_id %s repeats an earlier one of key %s",
 		quoteValue(GetVersionID(imported)), quoteValue(imported.Key))
+}
+
+// ImportStep is a request that begins or finishes the import of a split bucket.
+type ImportStep interface {
+	proto.Message
+	GetImportId() string
+	GetRequestId() string
+}
+
+// ValidateImportStep checks the fields of step that do not depend on the stored import, and its versioning.
+func ValidateImportStep(step ImportStep, versioning cellindexv1.Bucket_Versioning) error {
+	return cmp.Or(
+		checkImportFields(step, versioning), checkSize("request_id", len(step.GetRequestId()), 1, maxIdentifierSize))
+}
+
+func checkImportFields(step ImportStep, versioning cellindexv1.Bucket_Versioning) error {
+	return cmp.Or(
+		checkSize("import_id", len(step.GetImportId()), 1, maxIdentifierSize),
+		checkText("import_id", step.GetImportId(), maxIdentifierSize),
+		checkSize("request_id", len(step.GetRequestId()), 0, maxIdentifierSize),
+		checkRange("versioning", int64(versioning), 0, int64(cellindexv1.Bucket_SUSPENDED)),
+		checkNoUnknownFields(step.ProtoReflect().GetUnknown()))
 }

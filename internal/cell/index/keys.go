@@ -33,8 +33,8 @@ import (
 //	completion  upload suffix                   completionRecord
 //	release     shifted key, 0x00, release      none; see release.go
 //	progress    one byte                        migrationRecord, or see advanceCompletionCursor
-//	partition   shifted start, 0x00, keyspace,  a garbage chunk, delivery, configuration or completion
-//	            and the suffix of that          cursor of a partition other than the first
+//	partition   shifted start, 0x00, keyspace,  a record without an object key, of a partition
+//	            and the suffix of that          other than the first
 //
 // The rowEncoding of a bucket says whether it uses the legacy kinds.
 //

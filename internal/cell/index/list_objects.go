@@ -18,7 +18,7 @@ func (r *Reader) listObjects(
 	if err != nil {
 		return nil, err
 	}
-	names := bindNames(view, partition.First, request.Account, request.Bucket)
+	names := bindNames(view, partition.Start(), request.Account, request.Bucket)
 	if len(response.Objects)+len(response.CommonPrefixes) == 0 || !r.names.contains(names) {
 		if err := bucket.open(view, partition, request.Account, request.Bucket); err != nil {
 			return nil, err

@@ -24,7 +24,7 @@ func (e *Evaluator) MergePartitions(transaction kv.Transaction, scope Scope, bou
 	if err != nil {
 		return err
 	}
-	if err := cmp.Or(lower.checkNoTransfer(), upper.checkNoTransfer()); err != nil {
+	if err := cmp.Or(lower.checkIsMergeable(), upper.checkIsMergeable()); err != nil {
 		return err
 	}
 	if lower.stateRevision != upper.stateRevision || lower.isUnpublished || lower.isClosed {
@@ -52,6 +52,14 @@ func (e *Evaluator) MergePartitions(transaction kv.Transaction, scope Scope, bou
 	return lower.joinFewChunks()
 }
 
+func (b *bucketReader) checkIsMergeable() error {
+	record, err := b.readImport()
+	if record.isIncomplete() || b.rows != orderedRows {
+		return newUnavailable("bucket %q has an incomplete import, or is deleting the parts of a canceled one", b.name)
+	}
+	return cmp.Or(err, b.checkNoTransfer())
+}
+
 // addRecord extends the partition by the following one.
 func (b *bucketWriter) addRecord(upper *bucketRecord) {
 	b.usage.add(&upper.usage)
@@ -64,6 +72,7 @@ func (b *bucketWriter) addRecord(upper *bucketRecord) {
 
 // deleteRecord deletes the rows that describe a partition other than the first, except for its stream.
 func (b *bucketWriter) deleteRecord() {
+	b.deletePartitionImport()
 	b.writer.Delete(encodeBucketKey(b.getStart()))
 	b.writer.Delete(b.encodeConfigurationKey())
 	b.writer.Delete(b.encodeCompletionCursorKey())

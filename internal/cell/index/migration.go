@@ -45,7 +45,7 @@ func (r *migrationRecord) isAbandoned(upload sequence) bool {
 }
 
 func (b *bucketReader) readMigration() (record migrationRecord, _ error) {
-	encoded, found, err := b.reader.Get(migrationLayout.encodeKey(b.routingKey))
+	encoded, found, err := b.reader.Get(migrationLayout.encodePartitionKey(b.getStart()))
 	if !found {
 		return record, err
 	}
@@ -60,7 +60,7 @@ func (b *bucketReader) readMigration() (record migrationRecord, _ error) {
 func (b *bucketWriter) abandonUploads(uploads sequenceRange) error {
 	record, err := b.readMigration()
 	record.cursor, record.abandoned = nil, append(record.abandoned, uploads)
-	b.writer.Set(migrationLayout.encodeKey(b.routingKey), record.encode())
+	b.writer.Set(migrationLayout.encodePartitionKey(b.getStart()), record.encode())
 	b.rows, b.modified = mixedRows, true
 	return err
 }
@@ -77,7 +77,7 @@ func (s *MigrationStep) IsEmpty() bool { return len(s.buckets) == 0 }
 
 // bucketMigration is one bucket's share of a step.
 type bucketMigration struct {
-	routingKey routing.Key
+	start routing.Position
 	// The step applies only to a bucket that still has storedRows and the encoded storedRecord.
 	storedRows, nextRows     rowEncoding
 	storedRecord, nextRecord []byte
@@ -97,19 +97,19 @@ func (e *Evaluator) ApplyMigration(transaction kv.Transaction, protocolVersion u
 		return newProtocolVersionError("the migration", orderedRowsProtocolVersion)
 	}
 	for i := range step.buckets {
-		bucket, err := e.loadRecord(transaction, step.buckets[i].routingKey.Start())
+		bucket, err := e.loadRecord(transaction, step.buckets[i].start)
 		if err == nil {
 			err = bucket.applyMigration(&step.buckets[i])
 		}
 		if err != nil {
-			return fmt.Errorf("migrate routing key %v: %w", step.buckets[i].routingKey, err)
+			return fmt.Errorf("migrate routing key %v: %w", step.buckets[i].start, err)
 		}
 	}
 	return nil
 }
 
 func (b *bucketWriter) applyMigration(m *bucketMigration) error {
-	recordKey := migrationLayout.encodeKey(b.routingKey)
+	recordKey := migrationLayout.encodePartitionKey(b.getStart())
 	stored, _, err := b.reader.Get(recordKey)
 	if err != nil || b.rows != m.storedRows || !bytes.Equal(stored, m.storedRecord) {
 		return err
@@ -164,7 +164,7 @@ func IsOrderedByObjectKey(view kv.Reader, span routing.Span) (bool, error) {
 
 // hasKeylessGarbage reads only the oldest item, because those without a key precede all others.
 func (b *bucketReader) hasKeylessGarbage() (isFound bool, _ error) {
-	if b.usage.garbage.count == 0 {
+	if b.usage.garbage.count == 0 || b.hasBeenSplit {
 		return false, nil
 	}
 	err := kv.Scan(b.reader, encodeChunkRange(b.getStart(), 0, endOfChunks), func(_, value []byte) error {

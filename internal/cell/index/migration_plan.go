@@ -78,7 +78,7 @@ func (p *migrationPlanner) planBucket() (hasCursor bool, _ error) {
 	b := &p.bucket
 	record, err := b.readMigration()
 	p.planned = bucketMigration{
-		routingKey: b.routingKey, storedRows: b.rows, nextRows: mixedRows, storedRecord: record.encode(),
+		start: b.getStart(), storedRows: b.rows, nextRows: mixedRows, storedRecord: record.encode(),
 	}
 	if err != nil || b.rows == legacyRows {
 		return false, err // Writes can add legacy rows until this step is applied.

@@ -17,25 +17,28 @@ const nameCacheSlotCount = 1 << 13
 // names never change.
 //
 // The tables of an incomplete import hold versions without a bucket. An entry is
-// therefore valid only for views with the same tables.
+// therefore valid only for views with the same tables, and for one partition.
 //
 // It is direct-mapped and holds 64-bit fingerprints under a secret seed.
 type nameCache [nameCacheSlotCount]atomic.Uint64
 
 type boundNames struct {
-	routingKey      routing.Key
+	start           routing.Position
 	account, bucket string
 	ingestionEpoch  uint64
 }
 
-func bindNames(view kv.Reader, routingKey routing.Key, account, bucket string) boundNames {
-	return boundNames{routingKey, account, bucket, kv.GetIngestionEpoch(view)}
+func bindNames(view kv.Reader, start routing.Position, account, bucket string) boundNames {
+	return boundNames{start, account, bucket, kv.GetIngestionEpoch(view)}
 }
 
 var fingerprintSeed = maphash.MakeSeed()
 
 func (c *nameCache) findSlot(names boundNames) (slot *atomic.Uint64, fingerprint uint64) {
-	bucketHash := binary.BigEndian.Uint64(names.routingKey[8:])
+	bucketHash := binary.BigEndian.Uint64(names.start.Key[8:])
+	if names.start.ObjectKey != "" {
+		bucketHash += maphash.String(fingerprintSeed, names.start.ObjectKey)
+	}
 	return &c[bucketHash%nameCacheSlotCount], maphash.Comparable(fingerprintSeed, names)
 }
 

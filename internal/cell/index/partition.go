@@ -111,16 +111,6 @@ func (b *bucketReader) checkBounds(partition routing.Span) error {
 	return newUnavailable("the record of partition %v is being replaced after a split, merge or recovery", partition)
 }
 
-// checkIsWhole guards the operations that need all keys of a bucket in one cell.
-func (b *bucketReader) checkIsWhole(operation string) error {
-	if !b.isPartial() {
-		return nil
-	}
-	return cellindexv1.Errorf(cellindexv1.Error_NOT_IMPLEMENTED,
-		"%s needs a bucket with one partition, but bucket %q is split at key %s; merge its partitions first",
-		operation, b.name, quoteValue(max(b.start, b.end)))
-}
-
 // describeKeyRange returns nil for a whole bucket.
 func describeKeyRange(partition routing.Span) *cellindexv1.KeyRange {
 	if !partition.IsPartial() {

@@ -143,20 +143,20 @@ var recordKinds = []*recordKind{
 	},
 	{
 		name: "import record", layout: importRecordLayout,
-		minProtocolVersion: everyProtocolVersion, order: inFirstPartition,
+		minProtocolVersion: everyProtocolVersion, order: perPartition,
 		onDeletion: &deletionRule{apply: (*bucketDeletion).clearImportKeyspace},
 		onRestore:  notRestored, onExport: notExported, onImport: importedAsRows,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{
 		name: "import tally", layout: importTallyLayout,
-		minProtocolVersion: everyProtocolVersion, order: inFirstPartition,
+		minProtocolVersion: everyProtocolVersion, order: perPartition,
 		onDeletion: deletedWithImportRecord, onRestore: notRestored, onExport: notExported, onImport: importedAsRows,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},
 	{
 		name: "import claims", layout: importClaimsLayout,
-		minProtocolVersion: everyProtocolVersion, order: inFirstPartition,
+		minProtocolVersion: everyProtocolVersion, order: perPartition,
 		onDeletion: deletedWithImportRecord, onRestore: notRestored, onExport: notExported, onImport: importedAsRows,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},

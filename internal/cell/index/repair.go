@@ -49,7 +49,7 @@ func (e *Evaluator) ApplyRepair(transaction kv.Transaction, scope Scope, repair 
 	bucket.isUnpublished = bucket.start == "" && bucket.end != ""
 	bucket.deleteInnerRecords()
 	e.invalidateCaches(scope)
-	return nil
+	return bucket.hideImportedVersions()
 }
 
 // deleteInnerRecords deletes what remains of the partitions that started inside this one.
@@ -64,4 +64,15 @@ func (b *bucketWriter) deleteInnerRecords() {
 		rows.Start = kept.End
 	}
 	b.writer.DeleteRange(rows)
+}
+
+// hideImportedVersions moves the counted versions of an incomplete import to its record.
+func (b *bucketWriter) hideImportedVersions() error {
+	record, err := b.readImport()
+	if record.isIncomplete() {
+		record.usage = b.usage.selectVersions()
+		b.usage = b.usage.subtract(&record.usage)
+		b.writeImport(&record)
+	}
+	return err
 }

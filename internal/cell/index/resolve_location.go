@@ -40,7 +40,7 @@ func resolveLocation(
 			return response.Envelope(), err
 		}
 		// So can an unfinished import.
-		if isHeld, err := hasIncompleteImport(view, scope.Key); isHeld || err != nil {
+		if isHeld, err := hasIncompleteImport(view, bucket.getStart()); isHeld || err != nil {
 			return response.Envelope(), err
 		}
 		response.State = cellindexv1.ResolveLocationResponse_UNREFERENCED

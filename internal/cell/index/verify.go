@@ -30,10 +30,7 @@ func (b *bucketReader) verifyBucket() error {
 			return err
 		}
 	}
-	expected := usage{
-		current: b.usage.current, noncurrent: b.usage.noncurrent, deleteMarkerCount: b.usage.deleteMarkerCount,
-	}
-	if actual != expected {
+	if expected := b.usage.selectVersions(); actual != expected {
 		return fmt.Errorf("%w: the versions of bucket %q of account %q amount to %+v, expected %+v",
 			kv.ErrCorruption, b.name, b.account, actual, expected)
 	}

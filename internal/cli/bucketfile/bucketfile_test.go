@@ -242,3 +242,38 @@ func TestEveryTruncationOfAnExportOfPartitionsIsRefused(t *testing.T) {
 	_, err = readWithOptions(t, output.String(), &cellindexv1.ImportOptions{})
 	require.NoError(t, err)
 }
+
+func TestKeyRangesDivideTheVersionsOfAllRuns(t *testing.T) {
+	const keyCount, lineCount = 7000, maxRunLineCount + 4464
+	var text strings.Builder
+	for i := range lineCount {
+		fmt.Fprintf(&text, `{"key":"%04d","versionId":"%d"}`+"\n", i*13%keyCount, i)
+	}
+	file, err := readText(t, addCount(text.String()))
+	require.NoError(t, err)
+	boundaries, err := file.FindBoundaries(t.Context(), 25_005)
+	require.NoError(t, err)
+	require.Equal(t, []string{"2501", "5002"}, boundaries)
+	for expectedCount, selected := range map[int]*cellindexv1.KeyRange{
+		25_010: {End: "2501"}, 10: {Start: "0409", End: "041"}, 19_980: {Start: "5002"}, 0: {Start: "8"},
+	} {
+		actualCount := 0
+		for version, err := range file.SelectVersions(selected) {
+			require.NoError(t, err)
+			require.True(t, selected.Contains(version.Key))
+			actualCount++
+		}
+		require.Equal(t, expectedCount, actualCount, "%v", selected)
+	}
+}
+
+func TestLocationMayRepeatOnlyWithinOneKey(t *testing.T) {
+	for secondKey, expected := range map[string]string{
+		"a": "<nil>", "b": "line 2: a location has another key in line 1",
+	} {
+		file, err := readText(t, addCount(`{"key":"a","versionId":"1","location":"/w=="}
+			{"key":"`+secondKey+`","versionId":"2","size":1,"parts":[{"partNumber":1,"size":1,"location":"/w=="}]}`))
+		require.NoError(t, err)
+		require.Contains(t, fmt.Sprint(file.CheckSharedLocations(t.Context())), expected)
+	}
+}

@@ -9,6 +9,7 @@ import (
 	"io"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -20,9 +21,30 @@ type runFile struct {
 	file *os.File
 
 	mutex sync.Mutex
-	// runEnds holds the offset after each sorted run.
-	runEnds []int64
-	size    int64
+	runs  []sortedRun
+	size  int64
+}
+
+// linesPerMark bounds the lines that a reader of a key range skips in each run.
+const linesPerMark = 4096
+
+type sortedRun struct {
+	// marks has every linesPerMark-th line, from the first.
+	marks []runMark
+	end   int64
+}
+
+type runMark struct {
+	key    string
+	offset int64
+}
+
+// findOffset returns that of a line which precedes all with startKey or a later key, or of the first line.
+func (r *sortedRun) findOffset(startKey string) int64 {
+	next, _ := slices.BinarySearchFunc(r.marks, startKey, func(mark runMark, key string) int {
+		return strings.Compare(mark.key, key)
+	})
+	return r.marks[max(next-1, 0)].offset
 }
 
 func createRunFile() (*runFile, error) {
@@ -40,7 +62,11 @@ func createRunFile() (*runFile, error) {
 func (f *runFile) addRun(lines []*line) error {
 	slices.SortFunc(lines, compareLines)
 	var run []byte
-	for _, next := range lines {
+	var marks []runMark
+	for i, next := range lines {
+		if i%linesPerMark == 0 {
+			marks = append(marks, runMark{next.Key, int64(len(run))})
+		}
 		size := next.SizeVT()
 		run = append(protowire.AppendVarint(run, uint64(size)), make([]byte, size)...)
 		if _, err := next.MarshalToSizedBufferVT(run); err != nil { // It fills the end of its buffer.
@@ -53,25 +79,30 @@ func (f *runFile) addRun(lines []*line) error {
 		return fmt.Errorf("sort the input in the directory that TMPDIR selects: %w", err)
 	}
 	if len(run) > 0 {
+		for i := range marks {
+			marks[i].offset += f.size
+		}
 		f.size += int64(len(run))
-		f.runEnds = append(f.runEnds, f.size)
+		f.runs = append(f.runs, sortedRun{marks, f.size})
 	}
 	return nil
 }
 
 // mergeRuns is an iterator over all lines in order.
-func (f *runFile) mergeRuns(yield func(*line, error) bool) {
+func (f *runFile) mergeRuns(yield func(*line, error) bool) { f.mergeFrom("", yield) }
+
+// mergeFrom yields the lines from startKey on, after up to linesPerMark earlier ones of each run.
+func (f *runFile) mergeFrom(startKey string, yield func(*line, error) bool) {
 	runs := &runHeap{}
-	var start int64
-	for _, end := range f.runEnds {
-		input := bufio.NewReader(io.NewSectionReader(f.file, start, end-start))
+	for _, run := range f.runs {
+		start := run.findOffset(startKey)
+		input := bufio.NewReader(io.NewSectionReader(f.file, start, run.end-start))
 		reader := &runReader{input: input}
 		if err := reader.readLine(); err != nil {
 			yield(reader.current, err)
 			return
 		}
 		heap.Push(runs, reader)
-		start = end
 	}
 	for runs.Len() > 0 && yield(runs.readers[0].current, nil) {
 		switch err := runs.readers[0].readLine(); {

@@ -63,9 +63,7 @@ func (f *SortedFile) checkLines(ctx context.Context, options *cellindexv1.Import
 
 // Versions is an iterator over the versions, by key and then newest first.
 func (f *SortedFile) Versions(yield func(*cellindexv1.ObjectVersion, error) bool) {
-	f.runs.mergeRuns(func(next *line, err error) bool {
-		return (err == nil && isEmptyBucket(next)) || yield(next, err)
-	})
+	f.SelectVersions(nil)(yield)
 }
 
 // Close frees the temporary file.

@@ -33,8 +33,8 @@ RecoveredSpanMovesToProtocolV4:
 
 UnfinishedImportReleasesAnOrphan:
   package: internal/cell/index
-  original: hasIncompleteImport(view, scope.Key); isHeld || err != nil
-  replacement: hasIncompleteImport(view, scope.Key); isHeld && err != nil
+  original: hasIncompleteImport(view, bucket.getStart()); isHeld || err != nil
+  replacement: hasIncompleteImport(view, bucket.getStart()); isHeld && err != nil
   tests: TestIncompleteImportKeepsALocationPending
 
 DataPlaneIgnoresTheOwner:

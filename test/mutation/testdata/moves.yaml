@@ -173,6 +173,6 @@ EntryIsAcknowledgedWithoutItsTable:
 
 ImportCommitsDuringAMove:
   package: internal/cell
-  original: b.importer.checkImportable(e.state, bucket.RoutingKey())
-  replacement: error(nil)
+  original: b.importer.findScope(e.state, bucket.GetPartition().Start())
+  replacement: 'index.Scope{Key: bucket.GetPartition().First}, error(nil)'
   tests: TestImportBatchIsRefusedOnceAMoveHasStarted

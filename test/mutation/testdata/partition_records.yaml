@@ -48,7 +48,7 @@ SplitSurvivesADeletionOfItsBucket:
 
 SplitSurvivesAnImport:
   package: internal/cell/index
-  original: 'bucket.abandonSplit()'
+  original: 'b.abandonSplit()'
   replacement: ''
   tests: TestDeletionOrImportOfTheBucketAbandonsASplit
 
@@ -210,3 +210,51 @@ UnconfirmedStateConfirms:
   original: '&& !received.IsUnconfirmed &&'
   replacement: '&&'
   tests: TestRecoveredPartitionIsNotConfirmedByAnUnconfirmedOne
+
+ImportFinishesWithoutAPartition:
+  package: internal/cell/index
+  original: 'if partition.StagedVersionCount == nil {'
+  replacement: 'if partition.StagedVersionCount = new(partition.GetStagedVersionCount()); false {'
+  tests: TestSplitBucketAppearsOnlyOnceEveryPartitionIsImported
+
+ImportStoresForeignKeys:
+  package: internal/cell/index
+  original: 'if !isInKeyRange(imported.Key, i.partition.StartKey, i.partition.EndKey) {'
+  replacement: 'if false {'
+  tests: TestPartitionAcceptsOnlyItsKeysOfTheBegunImport
+
+ImportAbortsAnUpload:
+  package: internal/cell/index
+  original: 'refusal = cmp.Or(refusal, b.checkNoUploads(received))'
+  replacement: ''
+  tests: TestImportAbortsNoUploadOfAPartition
+
+CanceledImportStaysInAPartition:
+  package: internal/cell/index
+  original: 'return b.deleteImport(&own)'
+  replacement: 'return nil'
+  tests: TestCanceledImportOfASplitBucketLeavesOnlyItsGarbage
+
+ForgottenImportIsCanceled:
+  package: internal/cell/index
+  original: 'case b.start == "" && own.id != last.Id:'
+  replacement: 'case false:'
+  tests: TestFirstPartitionThatForgetsAnImportDoesNotCancelItElsewhere
+
+PartitionsMergeDuringAnImport:
+  package: internal/cell/index
+  original: 'if record.isIncomplete() || b.rows != orderedRows {'
+  replacement: 'if _ = record; b.rows != orderedRows {'
+  tests: TestSplitBucketAppearsOnlyOnceEveryPartitionIsImported
+
+CachedNameCoversOtherPartitions:
+  package: internal/cell/index
+  original: 'return boundNames{start,'
+  replacement: 'return boundNames{start.Key.Start(),'
+  tests: TestPartitionHidesACanceledImportUntilItHasDeletedIt
+
+PublicationTrustsTheRoutingMap:
+  package: internal/cell
+  original: 'results[i], next = append(results[i], result), result.EndKey'
+  replacement: 'results[i], next = append(results[i], result), ""'
+  tests: TestPublicationIsParallelAndOmitsNoPartitionOfAnOutdatedMap
