@@ -13,6 +13,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/node/replicadir"
 	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
@@ -57,7 +58,8 @@ func (m *testMachine) requireOnlyInJournal(key string) {
 // completeLog makes the test cell's log on the disk of a stopped node independent of the journal.
 func completeLog(t *testing.T, disk *testDisk) {
 	journal := raftlog.OpenJournal(raftlog.JournalConfig{
-		FS: disk, Directory: testJournalPath, IsEnabled: func() bool { return false }, Logger: slog.Default(),
+		FS: disk, Directory: testJournalPath, Loop: scheduling.NewLoop(),
+		IsEnabled: func() bool { return false }, Logger: slog.Default(),
 	})
 	require.NoError(t, replicadir.Directory{FS: disk, Path: testReplicaPath}.CompleteLog(journal))
 	require.NoError(t, journal.Close())

@@ -23,6 +23,7 @@ const (
 type logWriter struct {
 	executor  *executor
 	local     *localState
+	role      *role
 	log       *logView
 	snapshots *snapshotReceiver
 	truncator *logTruncator
@@ -97,7 +98,8 @@ func (w *logWriter) wakeWorkerLocked() {
 	w.busy, w.startTick, w.extraTicks = true, w.local.tickCount, 0
 	w.executor.workers.Add(1) // PrepareCommit, FinishCommit or postWork ends it.
 	// Writes that need no sync must not wait for the journal's running commit.
-	if !slices.ContainsFunc(w.queue, logWrite.needsSync) || !w.log.durable.RequestCommit(w, w.queuedSize) {
+	needsSync := slices.ContainsFunc(w.queue, logWrite.needsSync)
+	if !needsSync || !w.log.durable.RequestCommit(w, w.queuedSize, w.getUrgencyLocked()) {
 		w.postWork(func() error {
 			if _, isRunning := w.takeWrites(); !isRunning {
 				return nil
@@ -105,6 +107,20 @@ func (w *logWriter) wakeWorkerLocked() {
 			return w.appendAndSync()
 		})
 	}
+}
+
+// getUrgencyLocked defers the sync of a leader whose followers are likely to commit its entries without it:
+// a majority of the voters, without the leader, is active and has all earlier entries.
+func (w *logWriter) getUrgencyLocked() raftlog.Urgency {
+	lead := w.role.leading
+	if lead == nil || !lead.serving {
+		return raftlog.Urgent
+	}
+	isCurrent := func(voter *peer) bool { return lead.peers.isActive(voter) && voter.matchIndex >= w.log.lastIndex }
+	if lead.peers.hasMajority(false, isCurrent) {
+		return raftlog.Deferrable
+	}
+	return raftlog.Urgent
 }
 
 // postWork continues work that has been added to the executor's workers in another task.

@@ -126,6 +126,7 @@ func (r *Replica) connectLog() {
 	r.writer = logWriter{
 		executor:         &r.executor,
 		local:            &r.local,
+		role:             &r.role,
 		log:              &r.log,
 		snapshots:        &r.snapshots,
 		truncator:        &r.truncator,

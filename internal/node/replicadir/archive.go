@@ -11,6 +11,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
@@ -62,7 +63,7 @@ func OpenArchive(fs vfs.FS, path string, use func(Archive) error) error {
 	// An operator may have moved the directory here from a node that did not stop cleanly.
 	journal := raftlog.OpenJournal(raftlog.JournalConfig{
 		FS: fs, Directory: fs.PathJoin(path, "..", "..", datadir.JournalName),
-		IsEnabled: func() bool { return false }, Logger: logger,
+		Loop: scheduling.NewLoop(), IsEnabled: func() bool { return false }, Logger: logger,
 	})
 	defer journal.Close()
 	options := OpenOptions{Log: raftlog.OpenOptions{Journal: journal}}

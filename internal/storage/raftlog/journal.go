@@ -42,6 +42,8 @@ type Journal struct {
 	config JournalConfig
 	// workers counts the running commit, rebuild and truncation.
 	workers sync.WaitGroup
+	// timer ends a deferral.
+	timer *scheduling.Timer
 	// loadSlot is held during loadIfNeeded.
 	loadSlot    chan struct{}
 	isVerifying atomic.Bool
@@ -55,6 +57,7 @@ type Journal struct {
 	// snapshotQueue lists the streams whose snapshot entry is due.
 	snapshotQueue []*stream
 	writers       []JournalWriter
+	deferral      deferralState
 	// isBusy is true while a commit or a rebuild is scheduled or running. That one alone uses commit, and changes log.
 	isBusy, isClosed bool
 	log              *Log
@@ -84,6 +87,7 @@ type stream struct {
 func OpenJournal(config JournalConfig) *Journal {
 	j := &Journal{config: config, loadSlot: make(chan struct{}, 1), streams: map[uint64]*stream{}}
 	j.minSnapshotInterval = minSnapshotInterval
+	j.timer = config.Loop.NewTimer(j.endDeferral)
 	j.commit.start, j.commit.finish = j.startCommit, j.finishCommit
 	if err := j.loadIfNeeded(); err != nil {
 		config.Logger.Error("failed to read the journal", "error", err)

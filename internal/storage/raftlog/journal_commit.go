@@ -46,12 +46,13 @@ type commitState struct {
 	truncation    *backgroundStep
 }
 
-func (j *Journal) requestCommit(writer JournalWriter) bool {
+func (j *Journal) requestCommit(writer JournalWriter, urgency Urgency) bool {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	if !j.isAvailable {
 		return false
 	}
+	j.deferral.addRequest(writer, urgency, len(j.writers) == 0)
 	j.writers = append(j.writers, writer)
 	j.scheduleLocked()
 	return true
@@ -61,7 +62,8 @@ func (j *Journal) requestCommit(writer JournalWriter) bool {
 func (j *Journal) scheduleLocked() {
 	switch {
 	case j.isBusy || j.isClosed:
-	case len(j.writers) > 0 || len(j.snapshotQueue) > 0 && j.isAvailable:
+	case j.isCommitDueLocked():
+		j.timer.Stop()
 		j.isBusy = true
 		j.workers.Add(1)
 		j.config.Loop.Post(j.commit.start)

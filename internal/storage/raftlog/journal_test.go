@@ -38,7 +38,7 @@ func (w appendedWriter) FinishCommit(isSynced bool) { w.isSynced <- isSynced }
 // commitOrSync syncs through the journal if log allows it.
 func commitOrSync(log *Log) error {
 	writer := appendedWriter{log, make(chan bool, 1)}
-	if log.RequestCommit(writer, len(log.getUnsyncedOperations())) && <-writer.isSynced {
+	if log.RequestCommit(writer, len(log.getUnsyncedOperations()), Urgent) && <-writer.isSynced {
 		return nil
 	}
 	return log.Sync()

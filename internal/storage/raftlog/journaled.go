@@ -14,8 +14,8 @@ const (
 
 // RequestCommit makes the journal call writer once, for its next commit. It returns false, and does nothing,
 // if the log must sync its own files to add about size bytes. It does not block.
-func (l *Log) RequestCommit(writer JournalWriter, size int) bool {
-	return l.FitsJournal(size) && l.journal.requestCommit(writer)
+func (l *Log) RequestCommit(writer JournalWriter, size int, urgency Urgency) bool {
+	return l.FitsJournal(size) && l.journal.requestCommit(writer, urgency)
 }
 
 // FitsJournal reports whether the log may pass about size bytes to a commit of the journal.
