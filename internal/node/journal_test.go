@@ -2,7 +2,6 @@ package node
 
 import (
 	"bytes"
-	"log/slog"
 	"testing"
 	"time"
 
@@ -13,9 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/node/replicadir"
-	"github.com/vokara/cellindex/internal/storage/raftlog"
 )
 
 const (
@@ -57,10 +54,7 @@ func (m *testMachine) requireOnlyInJournal(key string) {
 
 // completeLog makes the test cell's log on the disk of a stopped node independent of the journal.
 func completeLog(t *testing.T, disk *testDisk) {
-	journal := raftlog.OpenJournal(raftlog.JournalConfig{
-		FS: disk, Directory: testJournalPath, Loop: scheduling.NewLoop(),
-		IsEnabled: func() bool { return false }, Logger: slog.Default(),
-	})
+	journal := replicadir.ReadJournal(disk, "/data")
 	require.NoError(t, replicadir.Directory{FS: disk, Path: testReplicaPath}.CompleteLog(journal))
 	require.NoError(t, journal.Close())
 }

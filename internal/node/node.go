@@ -17,7 +17,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
@@ -30,6 +29,7 @@ import (
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/node/diskspace"
 	"github.com/vokara/cellindex/internal/node/gossip"
+	"github.com/vokara/cellindex/internal/node/replicadir"
 	"github.com/vokara/cellindex/internal/node/replicahost"
 	"github.com/vokara/cellindex/internal/node/resources"
 	"github.com/vokara/cellindex/internal/node/termstart"
@@ -44,7 +44,6 @@ import (
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/crashlog"
 	"github.com/vokara/cellindex/internal/storage/directio"
-	"github.com/vokara/cellindex/internal/storage/raftlog"
 	"github.com/vokara/cellindex/internal/storage/shipping"
 )
 
@@ -322,10 +321,7 @@ func (n *Node) openHost() (err error) {
 		GetQueueDelay:      func(id routing.CellID) time.Duration { return n.calls.GetQueueDelay(id) },
 	}
 	shared.Ticker.BeforeTick = n.config.BeforeTick
-	journal := raftlog.OpenJournal(raftlog.JournalConfig{
-		FS: n.config.FS, Directory: n.directory.Path(datadir.JournalName), Loop: n.loop, Queue: n.logWrites,
-		IsEnabled: func() bool { return n.directory.HasFormatOf(peerpb.ProtocolV5) }, Logger: n.config.Logger,
-	})
+	journal := replicadir.OpenJournal(n.directory, n.loop, n.logWrites, n.config.Logger)
 	n.closeOnExit(journal)
 	n.host, err = replicahost.Open(replicahost.Config{
 		Replicas:            shared,

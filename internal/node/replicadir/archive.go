@@ -11,7 +11,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
-	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/node/datadir"
 	"github.com/vokara/cellindex/internal/replica"
 	"github.com/vokara/cellindex/internal/storage"
@@ -57,14 +56,10 @@ func OpenArchive(fs vfs.FS, path string, use func(Archive) error) error {
 	if err != nil || manifest.UnmarshalVT(content) != nil {
 		manifest = nil
 	}
-	logger := slog.New(slog.DiscardHandler)
-	engine := storage.NewEngine(storage.EngineConfig{FS: fs, Logger: logger})
+	engine := storage.NewEngine(storage.EngineConfig{FS: fs, Logger: slog.New(slog.DiscardHandler)})
 	defer engine.Close()
 	// An operator may have moved the directory here from a node that did not stop cleanly.
-	journal := raftlog.OpenJournal(raftlog.JournalConfig{
-		FS: fs, Directory: fs.PathJoin(path, "..", "..", datadir.JournalName),
-		Loop: scheduling.NewLoop(), IsEnabled: func() bool { return false }, Logger: logger,
-	})
+	journal := ReadJournal(fs, fs.PathJoin(path, "..", ".."))
 	defer journal.Close()
 	options := OpenOptions{Log: raftlog.OpenOptions{Journal: journal}}
 	files, err := Directory{fs, path}.openFiles(engine, options.trimAndOpenLog)

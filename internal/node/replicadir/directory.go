@@ -82,18 +82,6 @@ func (o OpenOptions) trimAndOpenLog(fs vfs.FS, directory string, flushedIndex ui
 	return raftlog.OpenWithOptions(fs, directory, o.Log)
 }
 
-// CompleteLog copies what journal holds for the closed log to its files, so that the directory can move.
-func (d Directory) CompleteLog(journal *raftlog.Journal) error {
-	if !journal.HasStream(d.joinPath(logName)) {
-		return nil
-	}
-	log, err := raftlog.OpenWithOptions(d.FS, d.joinPath(logName), raftlog.OpenOptions{Journal: journal})
-	if err != nil {
-		return err
-	}
-	return log.Close()
-}
-
 func (d Directory) openFiles(engine *storage.Engine, openLog openLogFunc) (*Files, error) {
 	store, err := engine.Open(d.joinPath(storeName))
 	if err != nil {

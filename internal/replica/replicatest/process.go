@@ -55,7 +55,8 @@ func (n *Node) newProcess() *process {
 	}
 	p.journal = raftlog.OpenJournal(raftlog.JournalConfig{
 		FS: n.disk, Directory: journalDirectory, Loop: scheduling.NewLoop(), IsEnabled: func() bool { return true },
-		Logger: slog.New(slog.DiscardHandler),
+		ListLogs: func() ([]string, error) { return []string{logDirectory}, nil },
+		Logger:   slog.New(slog.DiscardHandler),
 	})
 	p.ctx, p.cancel = context.WithCancel(context.Background())
 	return p

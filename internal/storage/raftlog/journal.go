@@ -23,7 +23,9 @@ type JournalConfig struct {
 	Queue *directio.Queue
 	// IsEnabled reports whether logs may depend on the journal. It must not block.
 	IsEnabled func() bool
-	Logger    *slog.Logger
+	// ListLogs returns the directories of all logs that can depend on the journal. Only an enabled journal calls it.
+	ListLogs func() ([]string, error)
+	Logger   *slog.Logger
 }
 
 // Journal makes the small writes of all logs of a node durable with one sync. It is safe for concurrent use.
@@ -65,6 +67,8 @@ type Journal struct {
 	isAvailable bool
 	// rebuildTime is the earliest time of the next rebuild.
 	rebuildTime time.Time
+	// hasFailedRebuild keeps the repeated attempts out of the node's log.
+	hasFailedRebuild bool
 
 	commit commitState
 }
@@ -109,15 +113,19 @@ func (j *Journal) Close() error {
 
 // HasStream reports whether the log in directory may depend on the journal. Opening and closing it ends that.
 func (j *Journal) HasStream(directory string) bool {
-	name := j.getStreamName(directory)
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	return !j.isLoaded || j.hasStreamLocked(directory)
+}
+
+func (j *Journal) hasStreamLocked(directory string) bool {
+	name := j.getStreamName(directory)
 	for _, listed := range j.streams {
 		if listed.name == name {
 			return true
 		}
 	}
-	return !j.isLoaded
+	return false
 }
 
 // addStream returns a new stream for the log in directory, or nil if the journal may not be used.
@@ -129,9 +137,6 @@ func (j *Journal) addStream(directory string) *stream {
 	added := &stream{journalLink: link, name: j.getStreamName(directory), isOpen: true}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	if !j.isLoaded {
-		return nil
-	}
 	j.streams[added.streamID] = added
 	j.snapshotQueue = append(j.snapshotQueue, added)
 	j.scheduleLocked()

@@ -159,7 +159,7 @@ func (j *Journal) finishCommit(err error) {
 	}
 	clear(c.writers)
 	clear(c.logs)
-	c.writers, c.logs, c.snapshots = c.writers[:0], c.logs[:0], nil
+	c.writers, c.logs = c.writers[:0], c.logs[:0]
 	j.finishWork()
 }
 
@@ -170,9 +170,7 @@ func (j *Journal) publishCommitLocked() {
 			source.stream.operations = source.record[recordHeaderSize:]
 		}
 	}
-	for _, written := range c.snapshots {
-		written.isDurable = true
-	}
+	c.markSnapshotsDurable()
 	switch {
 	case len(j.snapshotQueue) > 0 || !c.truncation.isDone():
 	case c.obsoleteIndex > 0:
@@ -187,6 +185,14 @@ func (j *Journal) publishCommitLocked() {
 		c.obsoleteIndex = c.lastIndex
 		j.queueAllSnapshotsLocked()
 	}
+}
+
+// markSnapshotsDurable requires the journal's mutex.
+func (c *commitState) markSnapshotsDurable() {
+	for _, written := range c.snapshots {
+		written.isDurable = true
+	}
+	c.snapshots = nil
 }
 
 func (j *Journal) queueAllSnapshotsLocked() {

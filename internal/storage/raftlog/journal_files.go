@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"os"
 	"path/filepath"
@@ -76,7 +77,10 @@ func (j *Journal) getStreamName(directory string) string {
 func (j *Journal) loadIfNeeded() error {
 	j.loadSlot <- struct{}{}
 	defer func() { <-j.loadSlot }()
-	if j.isLoaded {
+	j.mu.Lock()
+	isLoaded := j.isLoaded
+	j.mu.Unlock()
+	if isLoaded {
 		return nil
 	}
 	streams := map[uint64]*stream{}
@@ -92,7 +96,24 @@ func (j *Journal) loadIfNeeded() error {
 	}
 	j.mu.Lock()
 	defer j.mu.Unlock()
-	j.streams, j.isLoaded = streams, true
+	maps.Copy(j.streams, streams)
+	j.isLoaded = true
+	return nil
+}
+
+// loadOrDiscard gives up an unreadable journal once each log has been opened without it, or deleted.
+func (j *Journal) loadOrDiscard() error {
+	loadErr := j.loadIfNeeded()
+	if loadErr == nil {
+		return nil
+	}
+	directories, err := j.config.ListLogs()
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	if err != nil || slices.ContainsFunc(directories, func(path string) bool { return !j.hasStreamLocked(path) }) {
+		return errors.Join(loadErr, err)
+	}
+	j.isLoaded = true
 	return nil
 }
 
@@ -147,7 +168,7 @@ func (j *Journal) findOperations(link journalLink) ([]byte, error) {
 func (j *Journal) failLocked(cause error) {
 	if j.isAvailable {
 		j.isAvailable = false
-		j.config.Logger.Error("the journal failed, so each log syncs its own files until it is rebuilt", "error", cause)
+		j.config.Logger.Error("the journal failed, and is rebuilt", "error", cause)
 	}
 }
 
@@ -163,25 +184,26 @@ func (j *Journal) startRebuildLocked() {
 		j.mu.Lock()
 		defer j.mu.Unlock()
 		j.rebuildTime = time.Now().Add(rebuildInterval)
-		if err != nil {
-			j.config.Logger.Warn("failed to rebuild the journal", "error", err)
-			return
+		if err != nil && !j.hasFailedRebuild {
+			j.config.Logger.Warn("failed to rebuild the journal, so each log syncs its own files", "error", err)
 		}
-		for _, written := range j.commit.snapshots {
-			written.isDurable = true
+		j.isAvailable, j.hasFailedRebuild = err == nil, err != nil
+		if err == nil {
+			j.commit.markSnapshotsDurable()
 		}
-		j.commit.snapshots = nil
-		j.isAvailable = true
 	}()
 }
 
 // rebuild writes all streams to the next version, and deletes the others.
-func (j *Journal) rebuild() (err error) {
+func (j *Journal) rebuild() error {
 	fs, c := j.config.FS, &j.commit
 	_ = c.truncation.wait() // It concerns the previous version.
 	c.truncation, c.snapshots, c.lastIndex, c.obsoleteIndex = nil, nil, 0, 0
 	if previous := j.replaceLog(nil); previous != nil {
 		_ = previous.Close()
+	}
+	if err := j.loadOrDiscard(); err != nil {
+		return err
 	}
 	j.removeOrphanedStreams()
 	version, err := j.findLatestVersion()

@@ -58,6 +58,16 @@ func startNode(t *testing.T, fs vfs.FS, isEnabled bool) *testNode {
 	return &testNode{t: t, fs: fs, journal: OpenJournal(JournalConfig{
 		FS: fs, Directory: journalDirectory, Loop: scheduling.NewLoop(), IsEnabled: func() bool { return isEnabled },
 		Logger: slog.New(slog.DiscardHandler),
+		ListLogs: func() ([]string, error) {
+			names, err := fs.List("/")
+			var directories []string
+			for _, name := range names {
+				if "/"+name != journalDirectory {
+					directories = append(directories, "/"+name)
+				}
+			}
+			return directories, err
+		},
 	})}
 }
 
@@ -432,31 +442,73 @@ func TestJournal_IsNamedByNoLogBeforeItIsDurable(t *testing.T) {
 	})
 }
 
-func TestJournal_IsKeptWhileItIsUnreadable(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		disk := faultfs.New(1)
-		node := createNode(t, disk, 2)
-		defer node.close()
-		commitSmallEntries(t, node.logs[0], 3)
-		require.NoError(t, node.logs[1].Close())
-		node.logs = node.logs[:1]
+func TestJournal_IsKeptWhileItIsUnreadableAndNeeded(t *testing.T) {
+	for _, isDependentDeleted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			disk := faultfs.New(1)
+			node := createNode(t, disk, 2)
+			defer node.close()
+			commitSmallEntries(t, node.logs[0], 3)
+			require.NoError(t, node.logs[1].Close())
+			node.logs = node.logs[:1]
 
-		var isRepaired atomic.Bool
-		restarted := startNode(t, injectFault(disk.LosePower(), journalDirectory, func(operation errorfs.Op) error {
-			if !isRepaired.Load() && operation.Kind == errorfs.OpFileReadAt {
-				return syscall.EIO
+			var isRepaired atomic.Bool
+			restarted := startNode(t, injectFault(disk.LosePower(), node.journal.log.directory, func(o errorfs.Op) error {
+				if !isRepaired.Load() && o.Kind == errorfs.OpFileReadAt {
+					return syscall.EIO
+				}
+				return nil
+			}), true)
+			defer restarted.close()
+			_, err := restarted.openLog(0)
+			require.ErrorIs(t, err, syscall.EIO)
+			require.NotErrorIs(t, err, kv.ErrCorruption)
+			independent := restarted.mustOpenLog(1)
+			usesJournal := func() bool {
+				for range 5 {
+					time.Sleep(rebuildInterval)
+					commitSmallEntries(t, independent, 1)
+				}
+				return len(independent.journaled) > 0
 			}
-			return nil
-		}), true)
-		defer restarted.close()
-		_, err := restarted.openLog(0)
-		require.ErrorIs(t, err, syscall.EIO)
-		require.NotErrorIs(t, err, kv.ErrCorruption)
-		commitSmallEntries(t, restarted.mustOpenLog(1), 5)
-		synctest.Wait()
+			require.False(t, usesJournal())
 
-		isRepaired.Store(true)
-		requireSmallEntries(t, restarted.mustOpenLog(0), 3)
+			if isDependentDeleted {
+				require.NoError(t, restarted.fs.RemoveAll(getLogDirectory(0)))
+			} else {
+				isRepaired.Store(true)
+				requireSmallEntries(t, restarted.mustOpenLog(0), 3)
+			}
+			require.True(t, usesJournal())
+		})
+	}
+}
+
+func TestJournal_DefersACommitOnlyWhileAnotherLogIsActive(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := createNode(t, faultfs.New(1), 2)
+		defer node.close()
+		leader := appendedWriter{node.logs[0], make(chan bool, 1)}
+		measureDeferral := func(meanwhile func()) time.Duration {
+			startTime := time.Now()
+			leader.log.Append(nil, []*raftpb.Entry{newSmallEntry(leader.log.LastIndex() + 1)})
+			require.True(t, leader.log.RequestCommit(leader, 0, Deferrable))
+			meanwhile()
+			require.True(t, <-leader.isSynced)
+			return time.Since(startTime)
+		}
+		require.Zero(t, measureDeferral(func() {}))
+		require.Zero(t, measureDeferral(func() {}))
+
+		commitSmallEntries(t, node.logs[1], 1)
+		require.Equal(t, maxDeferral, measureDeferral(func() {}))
+		require.Equal(t, maxDeferral/2, measureDeferral(func() {
+			time.Sleep(maxDeferral / 2)
+			commitSmallEntries(t, node.logs[1], 1)
+		}))
+
+		time.Sleep(activityWindow)
+		require.Zero(t, measureDeferral(func() {}))
 	})
 }
 

@@ -52,7 +52,13 @@ UnreadableJournalIsDiscarded:
   package: internal/storage/raftlog
   original: if errors.Is(err, kv.ErrCorruption) || errors.Is(err, os.ErrNotExist) { j.config
   replacement: if err != nil { j.config
-  tests: TestJournal_IsKeptWhileItIsUnreadable
+  tests: TestJournal_IsKeptWhileItIsUnreadableAndNeeded
+
+RebuildDiscardsANeededJournal:
+  package: internal/storage/raftlog
+  original: return !j.hasStreamLocked(path)
+  replacement: return false
+  tests: TestJournal_IsKeptWhileItIsUnreadableAndNeeded
 
 RebuildDropsTheStreamsOfClosedLogs:
   package: internal/storage/raftlog
@@ -73,9 +79,10 @@ DisabledJournalIsUsed:
   tests: TestJournal_LeavesNoTraceWhileItIsDisabled
 
 JournalPrecedesTheFormatVersion:
-  package: internal/node
-  original: n.directory.HasFormatOf(peerpb.ProtocolV5)
-  replacement: n.directory.HasFormatOf(peerpb.MinProtocol)
+  package: internal/node/replicadir
+  original: directory.HasFormatOf(peerpb.ProtocolV5)
+  replacement: directory.HasFormatOf(peerpb.MinProtocol)
+  test_package: internal/node
   tests: TestCellKeepsItsProtocolWhileAMemberCanBeRolledBack
 
 CopiedJournalIsTrusted:
