@@ -10,6 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/storage/directio"
 )
 
 const (
@@ -97,12 +98,28 @@ func (l *Log) prepareSpareIfNeeded(active *segment) {
 	}
 	l.spares.preparation = startBackgroundStep(func() error {
 		path := l.newSparePath()
-		if err := createZeroedFile(l.fs, path, min(capacity, maxSegmentCapacity), vfs.File.Sync); err != nil {
+		if err := createSpare(l.fs, path, min(capacity, maxSegmentCapacity)); err != nil {
 			return err
 		}
 		l.spares.addPath(path)
 		return nil
 	})
+}
+
+// createSpare bypasses the page cache if it can. Each record would otherwise have to evict the zeros that it replaces.
+func createSpare(fs vfs.FS, path string, size int64) error {
+	if err := createZeroedFile(fs, path, 0, vfs.File.Sync); err != nil {
+		return err
+	}
+	direct, err := directio.Open(fs, path)
+	if err != nil {
+		return createZeroedFile(fs, path, size, vfs.File.Sync)
+	}
+	zeros := make([]byte, min(size, zeroSyncSize))
+	for offset := int64(0); offset < size && err == nil; offset += zeroSyncSize {
+		err = direct.WriteBlocks(offset, zeros)
+	}
+	return errors.Join(err, direct.Close())
 }
 
 func createZeroedFile(fs vfs.FS, path string, size int64, syncFile func(vfs.File) error) error {
