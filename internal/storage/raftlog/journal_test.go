@@ -601,3 +601,17 @@ func FuzzDecodeJournalEntry(f *testing.F) {
 		require.Equal(t, expected, actual)
 	})
 }
+
+func TestJournal_LargeRecordOfSmallWritesPreparesASmallSpare(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		node := createNode(t, faultfs.New(1), 1)
+		defer node.close()
+		log := node.logs[0]
+		commitSmallEntries(t, log, 200)
+		synctest.Wait()
+		require.Len(t, log.spares.paths, 1)
+		info, err := node.fs.Stat(log.spares.paths[0])
+		require.NoError(t, err)
+		require.EqualValues(t, 4*maxJournaledSize, info.Size())
+	})
+}

@@ -85,7 +85,8 @@ func (l *Log) newSparePath() string {
 
 // prepareSpareIfNeeded precedes the write of l.record to active. A running or failed attempt prevents another.
 func (l *Log) prepareSpareIfNeeded(active *segment) {
-	leadSize := spareLeadCount * int64(len(l.record))
+	// Journaled operations make the record large, but it took many syncs to collect them.
+	leadSize := int64(spareLeadCount*(len(l.record)-len(l.journaled)) + 2*len(l.journaled))
 	if active.capacity-active.size > max(active.capacity/2, leadSize) || !l.spares.preparation.hasSucceeded() {
 		return
 	}
