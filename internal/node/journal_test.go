@@ -12,6 +12,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/atomicfile"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/replicadir"
 )
 
@@ -184,5 +185,26 @@ func TestReplicaThatAnOperatorArchivesAfterACrashIsReadWithTheJournal(t *testing
 		_, err := vfs.Clone(r.b.disk, r.b.disk, testReplicaPath, testArchivePath)
 		require.NoError(t, err)
 		requireKeyInArchive(t, r.b.disk, "first-key")
+	})
+}
+
+// Node a leads both cells, so no other commit ends the wait of its syncs.
+func TestLeaderDefersItsSyncOnlyWhileItsFollowersCommitWithoutIt(t *testing.T) {
+	runInRegion(t, 2, func(t *testing.T, r *testRegion) {
+		isLastWriteSynced := func() bool {
+			for _, id := range []routing.CellID{testCell, testCell + 1, testCell} {
+				time.Sleep(4 * time.Millisecond)
+				startTime := time.Now()
+				require.NoError(t, r.putObject(id, "key"))
+				require.Less(t, time.Since(startTime), time.Millisecond)
+			}
+			status := r.a.findReplica(testCell).Status
+			return status.LastIndex >= status.CommitIndex
+		}
+		require.False(t, isLastWriteSynced())
+
+		r.c.powerOff()
+		time.Sleep(2 * time.Second)
+		require.True(t, isLastWriteSynced())
 	})
 }

@@ -46,7 +46,7 @@
 //	transferPolicy     the rule by which a faulty leader leaves
 //	leaderReports      followers' reports of an unreachable leader
 //
-//	logWriter          appends and syncs
+//	logWriter          appends and syncs, mostly in commits of the node's journal
 //	logTruncator       retention of entries
 //	entryPartSender    large entries to other members, in parts
 //	entryAssembler     the parts of a large entry from the leader

@@ -453,7 +453,8 @@ func TestJournal_IsKeptWhileItIsUnreadableAndNeeded(t *testing.T) {
 			node.logs = node.logs[:1]
 
 			var isRepaired atomic.Bool
-			restarted := startNode(t, injectFault(disk.LosePower(), node.journal.log.directory, func(o errorfs.Op) error {
+			versionPath := node.journal.log.directory
+			restarted := startNode(t, injectFault(disk.LosePower(), versionPath, func(o errorfs.Op) error {
 				if !isRepaired.Load() && o.Kind == errorfs.OpFileReadAt {
 					return syscall.EIO
 				}
