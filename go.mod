@@ -33,7 +33,6 @@ require (
 require (
 	github.com/DataDog/sketches-go v1.4.8
 	github.com/minio/minio-go/v7 v7.4.1
-	golang.org/x/crypto v0.59.0
 	gopkg.in/ini.v1 v1.67.3
 )
 
@@ -47,6 +46,7 @@ require (
 	github.com/rs/xid v1.6.0 // indirect
 	github.com/tinylib/msgp v1.6.4 // indirect
 	github.com/zeebo/xxh3 v1.1.0 // indirect
+	golang.org/x/crypto v0.59.0 // indirect
 )
 
 require (

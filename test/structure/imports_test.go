@@ -78,7 +78,6 @@ func TestClientLinksLittleBeyondGRPCAndProtobuf(t *testing.T) {
 		"github.com/dchest/siphash",
 		"github.com/google/renameio/v2",
 		"github.com/planetscale/vtprotobuf",
-		"golang.org/x/crypto",
 		"golang.org/x/sync",
 		"golang.org/x/time")
 	assert.Subset(t, allowed, listPackages(t, "-deps", "-f", format, module+"client"))

@@ -13,7 +13,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/security"
-	"github.com/vokara/cellindex/internal/rpc/tlsrecord"
 )
 
 const (
@@ -96,15 +95,17 @@ func (d Dialer) connect(stream *Stream, checkPeer PeerCheck) (*socket, error) {
 			return nil, err
 		}
 	}
-	var session *tlsrecord.Session
+	output := newBufferedConn(conn)
+	var secure *tls.Conn
 	if _, err = conn.Write([]byte{streamMarker}); err == nil && d.usesTLS() {
-		session, err = tlsrecord.HandshakeClient(conn, d.configureTLS(address))
+		secure = tls.Client(output, d.configureTLS(address))
+		err = secure.Handshake()
 	}
 	if err != nil {
 		conn.Close()
 		return nil, fmt.Errorf("handshake: %w", err)
 	}
-	return newSocket(conn, session), nil
+	return newSocket(output, secure), nil
 }
 
 func (d Dialer) usesTLS() bool { return d.TLS != nil && d.TLS() != nil }
@@ -118,6 +119,7 @@ func (d Dialer) newTLSConfig() *tls.Config {
 
 func (d Dialer) configureTLS(address string) *tls.Config {
 	config := d.newTLSConfig()
+	config.DynamicRecordSizingDisabled = true
 	if config.ServerName == "" {
 		// A malformed address leaves the name empty, which the handshake rejects.
 		config.ServerName, _, _ = net.SplitHostPort(address)

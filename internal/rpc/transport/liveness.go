@@ -67,7 +67,7 @@ func (s *Stream) IsAcknowledged() bool {
 	if s.link == nil {
 		return false
 	}
-	conn, ok := s.link.wire.(interface{ isAcknowledged() bool })
+	conn, ok := s.link.output.wire.(interface{ isAcknowledged() bool })
 	return ok && conn.isAcknowledged()
 }
 

@@ -29,7 +29,7 @@ func (s *Stream) startReading(established *socket) <-chan struct{} {
 		s.fail(err)
 		close(done)
 	}
-	if conn, ok := established.wire.(watchableConn); ok && s.loop.CanWatch() {
+	if conn, ok := established.output.wire.(watchableConn); ok && s.loop.CanWatch() {
 		s.readOnLoop(established, conn, finish)
 		return done
 	}
@@ -64,11 +64,11 @@ func (s *Stream) readOnLoop(established *socket, conn watchableConn, finish func
 		finish(err)
 		return
 	}
-	established.wire, watch = watched, watched.getWatch()
+	established.output.wire, watch = watched, watched.getWatch()
 	if err := watch.Start(); err != nil {
 		s.fail(err)
 	}
-	watch.Trigger() // The TLS session may have buffered input.
+	watch.Trigger() // crypto/tls may have buffered input during the handshake.
 }
 
 // readMessages reads once, and handles the records that are then complete.

@@ -18,7 +18,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/requestlimit"
 	"github.com/vokara/cellindex/internal/rpc/security"
-	"github.com/vokara/cellindex/internal/rpc/tlsrecord"
 )
 
 // acceptRetryDelay follows a failed accept, whose usual cause is the limit on file descriptors.
@@ -208,16 +207,17 @@ func (s *Server) serveConnection(conn *limitedConn) {
 
 // secureConnection performs the TLS handshake, if the server has a TLS configuration.
 func (s *Server) secureConnection(conn net.Conn) (*socket, *tls.ConnectionState, error) {
+	output := newBufferedConn(conn)
 	if s.tls == nil {
-		return newSocket(conn, nil), nil, nil
+		return newSocket(output, nil), nil, nil
 	}
-	limited, finish := s.handshakes.limitConn(conn)
+	limited, finish := s.handshakes.limitConn(output)
 	defer finish()
-	session, state, err := tlsrecord.HandshakeServer(limited, s.tls)
-	if err != nil {
+	secure := tls.Server(limited, s.tls)
+	if err := secure.Handshake(); err != nil {
 		return nil, nil, err
 	}
-	return newSocket(conn, session), state, nil
+	return newSocket(output, secure), new(secure.ConnectionState()), nil
 }
 
 func (s *Server) acceptStream(

@@ -1,15 +1,16 @@
 package transport
 
 import (
+	"crypto/tls"
 	"io"
 	"net"
+	"sync"
 	"syscall"
 
 	"github.com/vokara/cellindex/internal/base/scheduling"
-	"github.com/vokara/cellindex/internal/rpc/tlsrecord"
 )
 
-// errWouldBlock reports that a socket has no input, or no space for output.
+// errWouldBlock is a temporary net.Error, after which crypto/tls can resume a read.
 var errWouldBlock error = syscall.EAGAIN
 
 // watchedConn is a connection whose Read returns errWouldBlock instead of waiting.
@@ -25,30 +26,34 @@ type watchableConn interface {
 
 // socket is an established connection under a Stream, with or without TLS. One goroutine
 // at a time reads and one at a time writes. Close interrupts both.
+//
+// crypto/tls cannot resume a partial write and issues one system call per
+// 16 KiB record. So it encrypts into a buffer, and socket sends that buffer.
 type socket struct {
-	// wire carries the bytes. It is a net.Conn, or has taken over the file descriptor of one.
-	wire io.ReadWriteCloser
-	// session is nil for plaintext.
-	session *tlsrecord.Session
+	// plaintext is output, or a TLS connection over it.
+	plaintext io.ReadWriter
+	output    *bufferedConn
 
-	// sending[sentSize:] is encoded and has not reached the network.
+	// sending[sentSize:] has left output and has not reached the network.
 	sending  []byte
 	sentSize int
 }
 
-func newSocket(conn net.Conn, session *tlsrecord.Session) *socket {
-	return &socket{wire: wrapRaw(conn), session: session}
+// newSocket returns the socket over output. secure is nil for plaintext, or a
+// connection over output that has completed its handshake.
+func newSocket(output *bufferedConn, secure *tls.Conn) *socket {
+	output.startBuffering()
+	s := &socket{plaintext: output, output: output}
+	if secure != nil {
+		s.plaintext = secure
+	}
+	return s
 }
 
-func (s *socket) Read(buffer []byte) (int, error) {
-	if s.session == nil {
-		return s.wire.Read(buffer)
-	}
-	return s.session.Opener.ReadData(s.wire, buffer)
-}
+func (s *socket) Read(buffer []byte) (int, error) { return s.plaintext.Read(buffer) }
 
 // Close sends no TLS alert: it could block, and records delimit themselves.
-func (s *socket) Close() error { return s.wire.Close() }
+func (s *socket) Close() error { return s.output.wire.Close() }
 
 // tryWrite accepts all of frame without blocking, and reports whether it was
 // sent. If not, the next write sends the remainder first.
@@ -56,7 +61,7 @@ func (s *socket) tryWrite(frame []byte) (bool, error) {
 	if err := s.encode(frame); err != nil {
 		return false, err
 	}
-	if raw, ok := s.wire.(interface{ tryWrite([]byte) int }); ok {
+	if raw, ok := s.output.wire.(interface{ tryWrite([]byte) int }); ok {
 		s.sentSize += raw.tryWrite(s.sending[s.sentSize:])
 	}
 	return s.releaseIfSent(), nil
@@ -67,19 +72,16 @@ func (s *socket) write(frame []byte) error {
 	if err := s.encode(frame); err != nil || len(s.sending) == 0 {
 		return err
 	}
-	count, err := s.wire.Write(s.sending[s.sentSize:])
+	count, err := s.output.wire.Write(s.sending[s.sentSize:])
 	s.sentSize += count
 	s.releaseIfSent()
 	return err
 }
 
 // encode appends the bytes that represent frame on the network to sending.
-func (s *socket) encode(frame []byte) (err error) {
-	if s.session == nil {
-		s.sending = append(s.sending, frame...)
-		return nil
-	}
-	s.sending, err = s.session.Sealer.AppendRecords(s.sending, frame)
+func (s *socket) encode(frame []byte) error {
+	_, err := s.plaintext.Write(frame)
+	s.sending = s.output.drainInto(s.sending)
 	return err
 }
 
@@ -97,4 +99,47 @@ func resetBuffer(buffer []byte) []byte {
 		return nil
 	}
 	return buffer[:0]
+}
+
+// bufferedConn is a connection whose writes, after startBuffering, collect in memory.
+type bufferedConn struct {
+	net.Conn
+	// wire carries the bytes. It is Conn, or has taken over its file descriptor.
+	wire io.ReadWriteCloser
+
+	// mutex is needed because a TLS read can write a key update or an alert.
+	mutex     sync.Mutex
+	buffering bool
+	buffer    []byte
+}
+
+func newBufferedConn(conn net.Conn) *bufferedConn {
+	return &bufferedConn{Conn: conn, wire: wrapRaw(conn)}
+}
+
+func (c *bufferedConn) Read(buffer []byte) (int, error) { return c.wire.Read(buffer) }
+
+func (c *bufferedConn) startBuffering() { c.buffering = true }
+
+func (c *bufferedConn) Write(data []byte) (int, error) {
+	if !c.buffering {
+		return c.wire.Write(data)
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	c.buffer = append(c.buffer, data...)
+	return len(data), nil
+}
+
+// drainInto moves the collected bytes to the end of destination.
+func (c *bufferedConn) drainInto(destination []byte) []byte {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if len(destination) == 0 {
+		destination, c.buffer = c.buffer, destination
+		return destination
+	}
+	destination = append(destination, c.buffer...)
+	c.buffer = resetBuffer(c.buffer)
+	return destination
 }
