@@ -1,6 +1,7 @@
 # One event loop per node
 
-> **Superseded in part:** the `TaskQueue`, by [follower-overload](follower-overload.md).
+> **Superseded in part:** the `TaskQueue`, by [follower-overload](follower-overload.md); the single FIFO queue and the timers, by
+> [deferred-tasks](deferred-tasks.md).
 
 **Problem.** With 384 clients almost no call shares a packet, and a call passed through four or five goroutines. On a
 1-core virtual machine it cost 15 context switches and 680 µs. This entry supersedes the workers of

@@ -73,7 +73,7 @@
 // parts, and the goroutine that has an event processes it: see executor.runEvent.
 // The logWriter, the logTruncator, the machineWorker and the Ticker run as tasks of the node's
 // scheduling.Loop, so a replica at rest has no goroutine. Transfers of files, scrubs,
-// catch-up reads, membership changes and the markReporter's timer each get a goroutine while they last.
+// catch-up reads and membership changes each get a goroutine while they last.
 //
 // In a part that also runs without the mutex, the suffix Locked marks the methods
 // that need it. The methods of the other parts all need it, unless they say otherwise.

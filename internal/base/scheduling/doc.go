@@ -4,5 +4,5 @@
 // goroutines get a lower priority. The Go scheduler has no priorities, and preempts a
 // goroutine only after 10 ms, so they yield voluntarily through a Pacer. They share the node's Budget.
 //
-// journal/event-loops.md and journal/tail-latency.md have the measurements.
+// journal/event-loops.md, journal/deferred-tasks.md and journal/tail-latency.md have the measurements.
 package scheduling

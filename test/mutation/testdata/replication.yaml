@@ -211,3 +211,9 @@ LastRecordIsNotMoved:
   original: syncContent = l.syncRecord
   replacement: l.record = l.record[:recordHeaderSize]
   tests: TestPowerLossBetweenAnyTwoFileOperationsKeepsOldOrNewState
+
+UnappliedEntryIsReportedAsApplied:
+  package: internal/replica
+  original: getLastIndex(responses[i].Entries) >= q.entries[0].GetIndex()
+  replacement: getLastIndex(responses[i].Entries) > q.entries[0].GetIndex()
+  tests: TestApplyQueueReportsNoEntryBeforeItIsTaken
