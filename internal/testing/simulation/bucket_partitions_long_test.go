@@ -12,6 +12,20 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
 
+func TestRandomFaultsDuringSplitsAndMerges(t *testing.T) {
+	runSeeds(t, regionShapes, func(t *testing.T, region *Region) {
+		load, i, stop := startRepartitionedLoad(t, region)
+		time.Sleep(5 * time.Second)
+		i.injectFaults(stepCount)
+		stop()
+
+		load.RequireProgress()
+		t.Logf("checked %+v", load.RequireValidHistory().Total)
+		region.ScrubCells()
+		region.RequireEqualReplicas()
+	})
+}
+
 // repartitionTenants prefers the boundaries between the keys that the tenants write.
 func (r *backupRun) repartitionTenants() (stop func()) {
 	buckets := map[string]keyChooser{}

@@ -203,17 +203,3 @@ func TestSplitsAndMergesFailNoCall(t *testing.T) {
 		require.Positive(t, region.countSucceededOperations(cellindexv1.Operation_MERGE_BUCKET))
 	})
 }
-
-func TestRandomFaultsDuringSplitsAndMerges(t *testing.T) {
-	runSeeds(t, regionShapes, func(t *testing.T, region *Region) {
-		load, i, stop := startRepartitionedLoad(t, region)
-		time.Sleep(5 * time.Second)
-		i.injectFaults(stepCount)
-		stop()
-
-		load.RequireProgress()
-		t.Logf("checked %+v", load.RequireValidHistory().Total)
-		region.ScrubCells()
-		region.RequireEqualReplicas()
-	})
-}
