@@ -82,8 +82,11 @@ type stream struct {
 	operations []byte
 	// isOpen is true while a Log uses the stream.
 	isOpen bool
-	// isDurable is true once the journal's files have a snapshot entry of the stream.
+	// isDurable is true once the journal's files are known to have the stream.
 	isDurable bool
+	// canReopen is true until a Log of this process has used the stream. After that, the journal's files can
+	// have operations of a failed commit, which only a further record of the log makes obsolete.
+	canReopen bool
 }
 
 // OpenJournal reads the journal. If that fails, it opens only logs that do not depend on it, and
@@ -141,6 +144,25 @@ func (j *Journal) addStream(directory string) *stream {
 	j.snapshotQueue = append(j.snapshotQueue, added)
 	j.scheduleLocked()
 	return added
+}
+
+// reopenStream returns the stream that link names, or nil if its log may not continue it. j may be nil.
+func (j *Journal) reopenStream(link journalLink) *stream {
+	if j == nil || !j.config.IsEnabled() {
+		return nil
+	}
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	found := j.streams[link.streamID]
+	if found == nil || !found.isDurable || !found.canReopen {
+		return nil
+	}
+	if found.journalLink != link {
+		found.journalLink, found.operations = link, nil
+	}
+	found.isOpen, found.canReopen = true, false
+	j.scheduleLocked()
+	return found
 }
 
 // getNextLink returns the link for the next record of the log of source, which is zero if that may not name it yet.

@@ -154,7 +154,8 @@ func (j *Journal) finishCommit(err error) {
 	// Writers that request the next commit now are part of it.
 	for i, writer := range c.writers {
 		if source := c.logs[i]; source != nil {
-			writer.FinishCommit(err == nil && source.publishJournaled())
+			// The writer's Sync reports invalid operations.
+			writer.FinishCommit(err == nil && source.publishJournaled() == nil)
 		}
 	}
 	clear(c.writers)

@@ -118,7 +118,11 @@ func (j *Journal) loadOrDiscard() error {
 }
 
 func readStreams(fs vfs.FS, directory string, streams map[uint64]*stream) error {
-	log, err := newLog(fs, directory, "read", (*Log).loadForReading)
+	isDurable := false
+	log, err := newLog(fs, directory, "read", func(log *Log) (err error) {
+		isDurable, err = log.loadForReading()
+		return err
+	})
 	if err != nil {
 		return err
 	}
@@ -137,11 +141,17 @@ func readStreams(fs vfs.FS, directory string, streams map[uint64]*stream) error 
 		}
 		index += uint64(len(entries))
 	}
+	for _, loaded := range streams {
+		loaded.isDurable, loaded.canReopen = isDurable, true
+	}
 	return nil
 }
 
 // findOperations returns the operations that follow the record that ends with link. j may be nil.
 func (j *Journal) findOperations(link journalLink) ([]byte, error) {
+	if link.streamID == 0 {
+		return nil, nil
+	}
 	if j == nil {
 		return nil, fmt.Errorf("%w: the log continues in the journal of its node", kv.ErrCorruption)
 	}

@@ -319,15 +319,12 @@ func TestJournal_DamageNeverShortensALog(t *testing.T) {
 				synctest.Wait()
 			}
 		}
-		copyDisk := func() vfs.FS {
-			return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
-		}
-		requireEntriesAfterRestart(t, copyDisk(), 0, 80)
+		requireEntriesAfterRestart(t, copyAllData(disk), 0, 80)
 		require.Len(t, node.journal.log.segments, 2)
 		for _, damaged := range node.journal.log.segments {
 			path := node.journal.log.getSegmentPath(damaged.sequence)
 			for _, offset := range damaged.listVulnerableOffsets() {
-				fs := copyDisk()
+				fs := copyAllData(disk)
 				file, err := fs.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
 				require.NoError(t, err)
 				require.NoError(t, faultfs.FlipByte(file, offset))
@@ -335,11 +332,11 @@ func TestJournal_DamageNeverShortensALog(t *testing.T) {
 			}
 		}
 		for _, path := range append(node.listJournalFiles()[:2], journalDirectory, node.journal.log.directory) {
-			fs := copyDisk()
+			fs := copyAllData(disk)
 			require.NoError(t, fs.RemoveAll(path))
 			requireCorruptionAfterRestart(t, fs)
 		}
-		_, err := Open(copyDisk(), getLogDirectory(0))
+		_, err := Open(copyAllData(disk), getLogDirectory(0))
 		require.ErrorIs(t, err, kv.ErrCorruption)
 	})
 }
@@ -531,23 +528,97 @@ func TestJournal_KeepsTheStreamOfALogThatIsNotOpened(t *testing.T) {
 	})
 }
 
-func TestJournal_IsNotNeededAfterOpenOrClose(t *testing.T) {
+func TestJournal_IsNotNeededAfterClose(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		disk := faultfs.New(1)
+		disk := vfs.NewCrashableMem()
 		node := createNode(t, disk, 1)
 		commitSmallEntries(t, node.logs[0], 3)
-		crashed := disk.LosePower()
+		killed := copyAllData(disk)
 		node.logs[0].Append(nil, []*raftpb.Entry{newSmallEntry(4)})
 		node.close()
-		restarted := startNode(t, crashed, true)
-		defer restarted.close()
+		restarted := startNode(t, killed, true)
 		restarted.mustOpenLog(0)
+		restarted.close()
 
-		for _, fs := range []vfs.FS{disk.LosePower(), crashed.LosePower()} {
+		for _, closed := range []*vfs.MemFS{disk, killed} {
+			fs := closed.CrashClone(vfs.CrashCloneCfg{})
 			require.NoError(t, fs.RemoveAll(journalDirectory))
 			requireEntriesAfterRestart(t, fs, 0, 3)
 		}
 	})
+}
+
+// copyAllData returns what a kill of the process would leave.
+func copyAllData(disk *vfs.MemFS) *vfs.MemFS {
+	return disk.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: 100, RNG: rand.New(rand.NewPCG(1, 1))})
+}
+
+// Odd rounds end the log with a record that its stream does not know yet.
+func TestJournal_RestartContinuesAStreamWithoutAWriteOfItsLog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := vfs.NewCrashableMem()
+		node := createNode(t, disk, 1)
+		node.logs[0].Append(&raftpb.HardState{}, nil)
+		require.NoError(t, node.logs[0].Sync())
+		for round := range uint64(6) {
+			commitSmallEntries(t, node.logs[0], 5)
+			if round%2 == 1 {
+				node.logs[0].Append(&raftpb.HardState{}, nil)
+				require.NoError(t, node.logs[0].Sync())
+			}
+			expectedCount, expectedLink := node.logs[0].LastIndex(), node.logs[0].link
+			requireEntriesAfterRestart(t, disk.CrashClone(vfs.CrashCloneCfg{}), 0, 5*(round+1))
+			disk = copyAllData(disk)
+			node.close()
+			node = startNode(t, disk, true)
+			log := node.mustOpenLog(0)
+			require.Equal(t, expectedLink, log.link)
+			requireSmallEntries(t, log, expectedCount)
+			synctest.Wait()
+			requireEntriesAfterRestart(t, disk.CrashClone(vfs.CrashCloneCfg{}), 0, expectedCount)
+		}
+		node.close()
+	})
+}
+
+// The commit of entry 6 fails after it has reached the page cache, and so does the log's own write.
+func TestJournal_OpenAfterAFailedCommitPresentsADurableState(t *testing.T) {
+	for _, isProcessRestarted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			var isJournalFailing, isLogFailing atomic.Bool
+			disk := vfs.NewCrashableMem()
+			fs := injectFault(disk, "/", func(operation errorfs.Op) error {
+				isJournal := strings.HasPrefix(operation.Path, journalDirectory)
+				if isJournal && isJournalFailing.Load() && operation.Kind == errorfs.OpFileSyncData ||
+					!isJournal && isLogFailing.Load() {
+					return syscall.EIO
+				}
+				return nil
+			})
+			node := createNode(t, fs, 1)
+			log := node.logs[0]
+			log.Append(&raftpb.HardState{}, nil)
+			require.NoError(t, log.Sync())
+			commitSmallEntries(t, log, 5)
+			isJournalFailing.Store(true)
+			isLogFailing.Store(true)
+			log.Append(nil, []*raftpb.Entry{newSmallEntry(6)})
+			require.Error(t, commitOrSync(log))
+			isLogFailing.Store(false)
+			require.NoError(t, log.Close())
+			node.logs = nil
+			if isProcessRestarted {
+				node.close()
+				node = startNode(t, fs, true)
+			}
+			defer node.close()
+
+			expectedCount := node.mustOpenLog(0).LastIndex()
+			synctest.Wait()
+			requireEntriesAfterRestart(t, disk.CrashClone(vfs.CrashCloneCfg{}), 0, expectedCount)
+			requireEntriesAfterRestart(t, copyAllData(disk), 0, expectedCount)
+		})
+	}
 }
 
 // The previous release takes a journalLink for corruption.

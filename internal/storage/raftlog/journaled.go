@@ -26,16 +26,16 @@ func (l *Log) FitsJournal(size int) bool {
 
 func (l *Log) getUnsyncedOperations() []byte { return l.record[recordHeaderSize+len(l.journaled):] }
 
-// publishJournaled makes the unsynced operations visible, once the journal has them. Sync reports a failure.
-func (l *Log) publishJournaled() (isValid bool) {
+// publishJournaled makes the unsynced operations visible, once the journal has them.
+func (l *Log) publishJournaled() error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	endOffset := int64(len(l.record) - recordHeaderSize)
 	if err := l.index.applyRecord(l.getUnsyncedOperations(), journaledSequence, endOffset); err != nil {
-		return false
+		return err
 	}
 	l.journaled = l.record[recordHeaderSize:]
-	return true
+	return nil
 }
 
 // appendLink completes a record that is about to be written.
@@ -59,24 +59,37 @@ func (l *Log) releaseJournaled() {
 	}
 }
 
-// readStream returns the operations that complete a loaded log and end its dependence on journal, or none
-// if it has no such dependence. recordSize is the size of its last record, l.record, without padding.
-func (l *Log) readStream(journal *Journal) (operations []byte, recordSize int, err error) {
+// findLastLink returns the last link of a loaded log, and the size of its last record, l.record, without padding.
+func (l *Log) findLastLink() (link journalLink, recordSize int, _ error) {
 	link, payload := l.index.link, l.record[recordHeaderSize:]
 	for len(payload) > 0 && operationKind(payload[0]) != operationPadding {
 		next, rest, err := decodeOperation(payload)
 		if err != nil {
-			return nil, 0, err
+			return link, 0, err
 		}
 		if payload = rest; next.kind == operationJournalLink {
 			link = journalLink{next.numbers[0], next.numbers[1]}
 		}
 	}
+	return link, len(l.record) - len(payload), nil
+}
+
+// appendStream adds the operations of the stream that link names to l.record, which then names none.
+func (l *Log) appendStream(link journalLink, operations []byte) {
 	if link.streamID != 0 {
-		operations, err = journal.findOperations(link)
-		operations = journalLink{}.appendTo(operations)
+		l.record = journalLink{}.appendTo(append(l.record, operations...))
 	}
-	return operations, len(l.record) - len(payload), err
+}
+
+// resumeStream follows the last record, which is durable and ends with link. It continues the stream if journal
+// allows that, which saves a restart one write per log. Otherwise it writes operations to the log's files.
+func (l *Log) resumeStream(journal *Journal, link journalLink, operations []byte) error {
+	if l.stream = journal.reopenStream(link); l.stream == nil {
+		l.appendStream(link, operations)
+		return l.Sync()
+	}
+	l.link, l.record = link, append(l.record, operations...)
+	return l.publishJournaled()
 }
 
 // leaveJournal makes the files of a log that is being closed complete, unless a write has failed.

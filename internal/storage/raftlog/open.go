@@ -47,9 +47,10 @@ func OpenWithOptions(fs vfs.FS, directory string, options OpenOptions) (*Log, er
 		if err := l.resumeWriting(options.Journal); err != nil {
 			return err
 		}
-		l.journal = options.Journal
-		l.journal.removeStreams(directory)
-		l.stream = l.journal.addStream(directory)
+		if l.journal = options.Journal; l.stream == nil {
+			l.journal.removeStreams(directory)
+			l.stream = l.journal.addStream(directory)
+		}
 		return nil
 	})
 }

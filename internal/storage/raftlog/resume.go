@@ -17,18 +17,21 @@ const settledRecordCount = 3
 // not write it. Rewriting it in place could destroy it. Unless the disk is known to have it, it therefore
 // moves to a new segment, which takes three syncs.
 //
-// The operations that journal holds for the log are written too. journal may be nil.
+// It then adds the operations that journal holds for the log. journal may be nil.
 func (l *Log) resumeWriting(journal *Journal) error {
 	last := l.active
 	if err := l.verifyMarker(); err != nil {
 		return err
 	}
-	journaled, recordSize, err := l.readStream(journal)
+	link, recordSize, err := l.findLastLink()
 	if err != nil {
 		return err
 	}
-	if last.header.Version == formatVersion && last.loadedRecordCount >= settledRecordCount &&
-		l.marker.getSequence() == last.sequence {
+	operations, err := journal.findOperations(link)
+	if err != nil {
+		return err
+	}
+	if l.hasSettledSegment() {
 		finishRecord(l.record, last.header.Salt)
 		blocks := slices.Concat(last.tail, l.record)
 		switch isDurable, err := l.isLastRecordDurable(blocks); {
@@ -38,12 +41,13 @@ func (l *Log) resumeWriting(journal *Journal) error {
 			if err := l.publishRecord(last, copyPartialBlock(blocks)); err != nil {
 				return err
 			}
-			l.record = append(l.record, journaled...)
-			return l.Sync()
+			return l.resumeStream(journal, link, operations)
 		}
 	}
+	l.record = l.record[:recordSize]
+	l.appendStream(link, operations)
 	syncContent := (*segment).syncFile
-	if l.record = append(l.record[:recordSize], journaled...); len(l.record) > recordHeaderSize {
+	if len(l.record) > recordHeaderSize {
 		syncContent = l.syncRecord
 	}
 	return l.addSegment(last.sequence+1, last.size, syncContent)
@@ -61,15 +65,27 @@ func (l *Log) verifyMarker() error {
 	return l.marker.verifySize(l.active, validSize)
 }
 
-// loadForReading opens a log that takes no writes, so its last record may be only in the page cache.
-func (l *Log) loadForReading() error {
+// loadForReading opens a log that takes no writes. Unless isDurable, its last record may be only in the page cache.
+func (l *Log) loadForReading() (isDurable bool, _ error) {
 	if err := l.load(); err != nil {
-		return err
+		return false, err
 	}
 	if err := l.verifyMarker(); err != nil || len(l.record) == recordHeaderSize {
-		return err
+		return false, err
 	}
-	return l.publishRecord(l.active, copyPartialBlock(slices.Concat(l.active.tail, l.record)))
+	finishRecord(l.record, l.active.header.Salt)
+	blocks := slices.Concat(l.active.tail, l.record)
+	if l.hasSettledSegment() {
+		isDurable, _ = l.isLastRecordDurable(blocks) // After an error, it is not known to be.
+	}
+	return isDurable, l.publishRecord(l.active, copyPartialBlock(blocks))
+}
+
+// hasSettledSegment reports whether the name of the last loaded segment and its marker are known to be durable.
+func (l *Log) hasSettledSegment() bool {
+	last := l.active
+	return last.header.Version == formatVersion && last.loadedRecordCount >= settledRecordCount &&
+		l.marker.getSequence() == last.sequence
 }
 
 // isLastRecordDurable takes the last record, preceded by the earlier bytes of its first block.

@@ -38,8 +38,8 @@ RecordNamesAnUnsyncedStream:
 
 FailedCommitIsAcknowledged:
   package: internal/storage/raftlog
-  original: writer.FinishCommit(err == nil && source.publishJournaled())
-  replacement: writer.FinishCommit(source.publishJournaled())
+  original: writer.FinishCommit(err == nil && source.publishJournaled() == nil)
+  replacement: writer.FinishCommit(source.publishJournaled() == nil)
   tests: TestJournal_FailureStopsNoLog
 
 JournalIsTruncatedPastItsSnapshots:
@@ -112,3 +112,21 @@ FailedCommitCountsAsSynced:
   replacement: if true {
   test_package: internal/node
   tests: TestFailingJournalsFailNoReplicaAndNoCall
+
+UnsyncedStreamIsContinued:
+  package: internal/storage/raftlog
+  original: '|| !found.isDurable'
+  replacement: ''
+  tests: TestJournal_OpenAfterAFailedCommitPresentsADurableState
+
+StreamOfAFailedCommitIsContinued:
+  package: internal/storage/raftlog
+  original: '|| !found.canReopen'
+  replacement: ''
+  tests: TestJournal_OpenAfterAFailedCommitPresentsADurableState
+
+ContinuedStreamKeepsObsoleteOperations:
+  package: internal/storage/raftlog
+  original: found.journalLink, found.operations = link, nil
+  replacement: ''
+  tests: TestJournal_RestartContinuesAStreamWithoutAWriteOfItsLog
