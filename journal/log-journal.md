@@ -59,7 +59,8 @@ The same VM, runs of 13 s, against the parent 5a327c5:
 | | Journal | 296, 312, 293 | 7,768, 7,945, 7,683 | 1.50, 1.53, 1.50 | 6.4, 7.1, 5.4 |
 | | Leaders wait | 275, 315, 281 | 6,736, 7,171, 7,093 | 1.47, 1.65, 1.50 | 3.8, 5.6, 3.9 |
 
-The host was busy during the second run of the rows in which leaders wait. The bytes at 25 replicas showed a bug: a spare holds 16 records, so each log's first record of 64 KiB filled 2 MiB with zeros. Spares are now sized by the writes.
+The host was busy during the second run of the rows in which leaders wait. The bytes at 25 replicas showed a bug: a spare holds 16 records, so each log's first record of 64 KiB filled 2 MiB with zeros. Spares are now sized by the writes,
+after which one run on a busy machine had 5,021 bytes. Without tables and zeros, a node at 4,000 calls/s wrote about 3,800 bytes per write before leaders waited: 3,100 to the journal and 700 to the logs.
 
 ## What remains of a sync
 
@@ -74,15 +75,30 @@ which are now written directly. The proposal queue, the log view and truncation 
 
 ## Slow disks
 
-The method is that of [slow-disks](slow-disks.md), with one run each and no wrong answer. 1,024 cells on 48 nodes were not repeated.
+The method is that of [slow-disks](slow-disks.md), with one run each on three busy cores, and no wrong answer. 1,024 cells on 48 nodes were not repeated, but a quarter of that region was.
 
 | Run | 404d087 | Journal |
 |---|---|---|
 | 64 replicas on each of 3 disks of 60 writes/s, 100 writes/s: p99 and slowest call | 1,854 and 1,994 ms | 80 and 225 ms |
-| Until all cells serve after a kill of all nodes | 7.5 s | 9.6 s |
-| p99 after that | 1,934 ms | 76 ms |
-| p99 without the limit, on busy cores | 2.2 ms | 3.3 ms |
+| Until all cells serve after a kill of all nodes | 7.5 s | 9.6 s; 5.8 s with continued streams |
+| p99 without the limit | 2.2 ms | 3.3 and 4.8 ms |
+| 256 cells on 12 nodes that share a disk of 125 writes/s, 125 calls/s: failed calls in 20 s, p99 | 53, 4.4 s | 0, 1.2 s |
+| Until all cells serve after a kill of all nodes | 54 s | 67 s; not repeated with continued streams |
+| Failed calls in 25 s after that | 445 | 0 |
 | Syncs of 0.9 s, 3 cells, 2,000 calls/s | | No call failed, no election; the slowest took 2.6 s |
 
-**Costs.** A restart after a crash writes one more record per log. A write on a slow disk can wait for another cell's commit, so it takes up to two syncs where an idle cell took one. A log keeps about 150 KiB of
+The restarts were first slower, because each log wrote its stream to its own files when it opened. It now continues the stream, if the disk is known to have the last records of both the log and the journal.
+
+## The batched peak
+
+Three nodes of one core on a shared machine, alternating runs of 5 s of one build with and without the journal, in thousands of calls/s:
+
+| Replicas per node | Without | With | Bytes per write: without; with |
+|---|---|---|---|
+| 1 | 72.5, 59.5, 69.1 | 72.8, 75.3, 59.2 | 817 to 987; 798 to 990 |
+| 8 | 57.6, 49.9, 55.9 | 57.1, 52.2, 58.0 | 1,242 to 1,413; 1,514 to 1,759 |
+
+## Costs
+
+A write on a slow disk can wait for another cell's commit, so it takes up to two syncs where an idle cell took one. Entries under 16 KiB are written twice. A log keeps about 150 KiB of
 buffers, and the journal about 20 MiB of files. Corruption of the journal rebuilds all replicas of the node, where that of a log rebuilt one.

@@ -12,7 +12,10 @@ import (
 
 func TestLogKeepsTheEntriesThatTheStoreHasNotFlushed(t *testing.T) {
 	runGroup(t, replicatest.Options{VoterCount: 1}, func(t *testing.T, g *group, leader *node) {
-		putValues(t, leader, "key", 5)
+		// The journal does not take such values, so they are in the log's segments.
+		for _, key := range []string{"key0", "key1", "key2"} {
+			require.NoError(t, putValue(newContext(t), leader, key, strings.Repeat("v", 17<<10)))
+		}
 		// A restart begins a new segment, so a truncation could free the one that has the entries.
 		for range 2 {
 			time.Sleep(truncationDelay)

@@ -561,7 +561,11 @@ func TestJournal_RestartContinuesAStreamWithoutAWriteOfItsLog(t *testing.T) {
 		node.logs[0].Append(&raftpb.HardState{}, nil)
 		require.NoError(t, node.logs[0].Sync())
 		for round := range uint64(6) {
-			commitSmallEntries(t, node.logs[0], 5)
+			commitSmallEntries(t, node.logs[0], 4)
+			synctest.Wait()
+			node.journal.commit.remainingSize = 0 // The next commit is followed by a snapshot.
+			commitSmallEntries(t, node.logs[0], 1)
+			synctest.Wait()
 			if round%2 == 1 {
 				node.logs[0].Append(&raftpb.HardState{}, nil)
 				require.NoError(t, node.logs[0].Sync())

@@ -74,8 +74,8 @@ RebuiltJournalIsNotSynced:
 
 DisabledJournalIsUsed:
   package: internal/storage/raftlog
-  original: if j == nil || !j.config.IsEnabled() {
-  replacement: if j == nil {
+  original: '|| !j.config.IsEnabled() { return nil } link :='
+  replacement: '{ return nil }; link :='
   tests: TestJournal_LeavesNoTraceWhileItIsDisabled
 
 JournalPrecedesTheFormatVersion:

@@ -41,7 +41,7 @@ SegmentIsNamedBeforeItsPredecessorIsSynced:
 SecondRecordPrecedesTheMarker:
   package: internal/storage/raftlog
   original: err = cmp.Or(err, l.markerSync.wait())
-  replacement: ''
+  replacement: err = cmp.Or(err)
   tests: TestLostSegmentWithTwoSyncedRecordsIsCorruption
 
 UnmarkedRecordCountsAsDurable:
