@@ -90,5 +90,5 @@ Three nodes, 3,000 calls/s, a round trip of 3.3 ms, on ten cores of a busy machi
 | Node CPU per call, µs | 389 | 320, 364 | 359, 355 |
 
 The lease still saved the check's packets, up to a tenth of the CPU, and a round for the reads of hot leaders and busy clients.
-That does not pay for two clocks in the safety argument, 600 ms more after a leader's crash, two flags and 15 mutants. A
+That does not pay for two clocks in the safety argument, 600 ms more after a leader's crash, two flags and 14 mutants. A
 process still waits 600 ms before its first vote, because the one that it replaces in an upgrade may have promised a lease.
