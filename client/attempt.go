@@ -106,7 +106,7 @@ func (s *session) sendMessageLocked(recipient *member, message *callpb.Call) err
 	switch {
 	case recipient.load.isHot(s.now):
 		return recipient.stream.SendPaced(message, recipient.load.getLatency(s.client.latency.getMean(), s.now))
-	case s.isBusyLocked():
+	case len(s.inFlight) > hotCallCount:
 		// The session's other calls and replies would wait for a socket write. See journal/etcd-comparison.md.
 		return recipient.stream.SendAsync(message)
 	}

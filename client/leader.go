@@ -54,7 +54,9 @@ type leaderRoute struct {
 	state *callpb.ReplicaState
 	// startTime is when the session found the route.
 	startTime time.Duration
-	window    sendWindow
+	// minReadLatency estimates the round trip. It is 0 until a read has been answered.
+	minReadLatency time.Duration
+	window         sendWindow
 	// backlogProbeTime is the time of the last probe of checkBacklogLocked.
 	backlogProbeTime   time.Duration
 	awaitsBacklogProbe bool

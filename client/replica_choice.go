@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -12,8 +13,10 @@ import (
 const (
 	// hotReportLifetime is how long a replica counts as hot, and keeps its proxy, without a further reply.
 	hotReportLifetime = 5 * time.Second
-	// A cell also counts as hot while this client alone has over hotCallCount calls in flight.
-	hotCallCount = 64
+	// A cell also counts as hot while this client alone has over hotCallCount calls in flight, and more than
+	// one per minCallInterval of the round trip. The network alone keeps that many in flight.
+	hotCallCount    = 64
+	minCallInterval = 8 * time.Microsecond
 	// loadSampleLifetime lets a replica that was slow, and so gets few reads, regain its share.
 	loadSampleLifetime = 2 * time.Second
 	// mutationCost is about the CPU time of a mutation on its leader, in GETs. See journal/saturated-cell.md.
@@ -81,7 +84,12 @@ func (c *call) mayUseFollower() bool {
 	return c.isObjectRead && c.followerFailureCount < maxFollowerFailureCount && c.handoffProof == nil
 }
 
-func (s *session) isBusyLocked() bool { return len(s.inFlight) > hotCallCount }
+// exceedsRoundTripLocked reports whether over minCount calls are in flight, and more than the round trip explains.
+// The session must have a leader.
+func (s *session) exceedsRoundTripLocked(minCount int) bool {
+	explainedCount := min(int(s.search.leader.minReadLatency/minCallInterval), maxAccountWindow/4)
+	return len(s.inFlight) > max(minCount, explainedCount)
+}
 
 // chooseReplicaLocked returns the first recipient of a call. The session must have a leader.
 func (s *session) chooseReplicaLocked(c *call) *member {
@@ -90,7 +98,7 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 		return leader
 	}
 	// The leader resolves any failure but its own overload.
-	isHot := leader.load.isHot(s.now) || s.isBusyLocked() || s.client.config.FollowerReads
+	isHot := leader.load.isHot(s.now) || s.exceedsRoundTripLocked(hotCallCount) || s.client.config.FollowerReads
 	isNew := c.attemptCount == 0 || c.failure.GetReason() == cellindexv1.Error_OVERLOADED
 	mayLeaveLeader := (isHot || s.client.config.Zone != "") && isNew &&
 		s.reads.unreportedCount < callpb.MaxFollowerReadCount && !s.limits.wasRefused(c, s.now)
@@ -154,6 +162,9 @@ func (s *session) recordReadLocked(c *call, answerIndex int) {
 	s.client.hedges.recordRead(s.now - answered.sendTime)
 	if !answered.isLeader {
 		s.client.counters.followerReads.Add(1)
+	} else if route := s.search.leader; route != nil {
+		latency := max(s.now-answered.sendTime, 1)
+		route.minReadLatency = min(cmp.Or(route.minReadLatency, latency), latency)
 	}
 	if !c.deliveries[0].isLeader {
 		s.reads.unreportedCount = min(s.reads.unreportedCount+1, callpb.MaxFollowerReadCount)

@@ -153,6 +153,24 @@ func TestTermCheck_LeaderConfirmsReadsWhileNoOtherVoterAnswers(t *testing.T) {
 	})
 }
 
+func TestTermCheck_OnlyCallsBeyondTheRoundTripMakeASessionBusy(t *testing.T) {
+	const readCount = 2 * hotCallCount
+	for roundTrip, expectedCount := range map[time.Duration]int{testRoundTrip: readCount, 0: sparseCallCount} {
+		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+			c, account, nodes := connectAndCheck(t, region)
+			region.updateState(func() { nodes[0].replyDelay, nodes[1].checkDelay, nodes[2].checkDelay = roundTrip, 0, 0 })
+			requireGet(t, c, account, 1)
+			region.updateState(func() { nodes[0].replyDelay = testRoundTrip })
+			initialCount := c.Stats().CheckedReads
+			for range readCount {
+				c.Start(newGet(account).Envelope(), 0, func(*cellindexv1.Response, error) {})
+			}
+			time.Sleep(time.Second)
+			require.EqualValues(t, expectedCount, c.Stats().CheckedReads-initialCount)
+		})
+	}
+}
+
 func TestTermCheck_ConcurrentReadsShareChecks(t *testing.T) {
 	for _, readsPerRoundTrip := range []int{40, 400} {
 		t.Run(fmt.Sprint(readsPerRoundTrip), func(t *testing.T) {
