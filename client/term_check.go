@@ -172,7 +172,7 @@ func (s *session) startRoundLocked(recipients []*member) {
 		if err := m.stream.Send(check); err == nil {
 			m.checks.recordCheck(s.checks.lastRound, s.now)
 		} else {
-			m.checks.retryTime = s.now + refreshInterval
+			s.excludeCheckerLocked(m)
 		}
 	}
 }
@@ -185,9 +185,18 @@ func (s *session) handleCheckAnswerLocked(stream *transport.Stream, reply *callp
 	isSlow := min(m.checks.getWaitDuration(s.now), m.checks.roundTrip) > s.client.hedges.getDelay()
 	m.checks.recordAnswer(round, reply.Voter, s.now)
 	if reply.Voter == nil || isSlow {
-		m.checks.retryTime = s.now + refreshInterval
+		s.excludeCheckerLocked(m)
+	}
+	if reply.Voter == nil {
+		s.search.refreshMembers(s.now) // Another node may have replaced m.
 	}
 	s.reviewHeldRepliesLocked()
+}
+
+// excludeCheckerLocked also ranks m behind the other voters. A sparse client would otherwise try it for every read.
+func (s *session) excludeCheckerLocked(m *member) {
+	m.checks.retryTime = s.now + refreshInterval
+	m.checks.roundTrip = max(m.checks.roundTrip, s.client.hedges.getDelay())
 }
 
 // handleUncheckedReplyLocked takes a result that the leader has not confirmed.
@@ -252,7 +261,7 @@ func (s *session) countConfirmationsLocked(c *call, leader *callpb.VoterState) i
 		case answer == nil || m.checks.answeredRound < c.firstCheckRound:
 		case answer.Incarnation != leader.Incarnation || answer.Term != leader.Term ||
 			answer.DescriptorVersion != leader.DescriptorVersion:
-			m.checks.retryTime = s.now + refreshInterval
+			s.excludeCheckerLocked(m)
 		case !slices.Contains(replicaIDs, answer.ReplicaId):
 			replicaIDs = append(replicaIDs, answer.ReplicaId)
 		}

@@ -133,6 +133,21 @@ func TestTermCheck_SilentVoterDelaysOneReadByTwoRoundTripsAtMost(t *testing.T) {
 	}
 }
 
+func TestTermCheck_SparseClientLeavesAReplicaThatIsNoLongerAVoter(t *testing.T) {
+	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
+		c, account, nodes := connectAndCheck(t, region)
+		region.updateState(func() {
+			nodes[1].checkDelay, nodes[1].editVoter = testRoundTrip/2, func(reply *callpb.Reply) { reply.Voter = nil }
+			nodes[2].checkDelay = testRoundTrip * 3 / 2
+		})
+		for range 20 {
+			time.Sleep(2 * refreshInterval)
+			requireGet(t, c, account, 1)
+		}
+		require.Equal(t, 1, takeCheckCounts(region)[1])
+	})
+}
+
 func TestTermCheck_LeaderConfirmsReadsWhileNoOtherVoterAnswers(t *testing.T) {
 	runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 		c, account, nodes := connectAndCheck(t, region)

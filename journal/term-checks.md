@@ -45,7 +45,7 @@ The order of the check and the read does not matter, because both claims concern
 | The result has arrived, and the check has taken 1.5 times that voter's usual round trip plus 0.5 ms | The client checks the remaining voters. The read then takes about as long as every read did before |
 | They stay silent for the delay of a hedge, or report another state | The read is repeated, and the leader confirms it |
 | A voter is silent | It gets no further check until it answers. Without enough voters, reads are sent for the leader to confirm |
-| A voter cannot confirm, or is slower than the delay of a hedge | It gets no check for 1 s |
+| A voter cannot confirm, or is slower than the delay of a hedge | It gets no check for 1 s, and then ranks last. Without that, a sparse client asked a removed voter for every read |
 
 The voter with the lowest measured round trip is asked, which prefers the client's zone without a rule. A read on a follower,
 as in the client's zone, keeps the follower's own exchange: that already crosses between zones only once.
