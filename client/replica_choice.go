@@ -84,11 +84,10 @@ func (c *call) mayUseFollower() bool {
 	return c.isObjectRead && c.followerFailureCount < maxFollowerFailureCount && c.handoffProof == nil
 }
 
-// exceedsRoundTripLocked reports whether over minCount calls are in flight, and more than the round trip explains.
-// The session must have a leader.
-func (s *session) exceedsRoundTripLocked(minCount int) bool {
+// isBusyLocked reports whether more calls are in flight than the round trip explains. The session must have a leader.
+func (s *session) isBusyLocked() bool {
 	explainedCount := min(int(s.search.leader.minReadLatency/minCallInterval), maxAccountWindow/4)
-	return len(s.inFlight) > max(minCount, explainedCount)
+	return len(s.inFlight) > max(hotCallCount, explainedCount)
 }
 
 // chooseReplicaLocked returns the first recipient of a call. The session must have a leader.
@@ -98,7 +97,7 @@ func (s *session) chooseReplicaLocked(c *call) *member {
 		return leader
 	}
 	// The leader resolves any failure but its own overload.
-	isHot := leader.load.isHot(s.now) || s.exceedsRoundTripLocked(hotCallCount) || s.client.config.FollowerReads
+	isHot := leader.load.isHot(s.now) || s.isBusyLocked() || s.client.config.FollowerReads
 	isNew := c.attemptCount == 0 || c.failure.GetReason() == cellindexv1.Error_OVERLOADED
 	mayLeaveLeader := (isHot || s.client.config.Zone != "") && isNew &&
 		s.reads.unreportedCount < callpb.MaxFollowerReadCount && !s.limits.wasRefused(c, s.now)

@@ -20,8 +20,6 @@ const (
 	checkIDFlag = 1 << 62
 	// defaultVoterCount applies until a leader has reported the cell's.
 	defaultVoterCount = 3
-	// With up to sparseCallCount calls in flight, a session checks terms however short the round trip is.
-	sparseCallCount = 4
 	// A session starts a round at once while it has fewer than freeRoundCount in flight to a voter, and
 	// otherwise up to roundsPerRoundTrip per round trip. A read waits for at most that part of one.
 	freeRoundCount     = 2
@@ -114,7 +112,7 @@ func (t *termChecks) getDueTime() time.Duration {
 func (s *session) requestCheckLocked(c *call) bool {
 	route := s.search.leader
 	if !c.isObjectRead || c.attemptCount > 1 || c.deliveryCount > 0 || route.state.Forwarded ||
-		route.member.load.isHot(s.now) || s.exceedsRoundTripLocked(sparseCallCount) {
+		route.member.load.isHot(s.now) || s.isBusyLocked() {
 		return false
 	}
 	if len(s.chooseCheckersLocked()) < s.checks.voterCount/2 {

@@ -170,10 +170,12 @@ func TestTermCheck_LeaderConfirmsReadsWhileNoOtherVoterAnswers(t *testing.T) {
 
 func TestTermCheck_OnlyCallsBeyondTheRoundTripMakeASessionBusy(t *testing.T) {
 	const readCount = 2 * hotCallCount
-	for roundTrip, expectedCount := range map[time.Duration]int{testRoundTrip: readCount, 0: sparseCallCount} {
+	for roundTrip, expectedCount := range map[time.Duration]int{testRoundTrip: readCount, 0: hotCallCount} {
 		runWithRegion(t, func(t *testing.T, region *fakeRegion) {
 			c, account, nodes := connectAndCheck(t, region)
-			region.updateState(func() { nodes[0].replyDelay, nodes[1].checkDelay, nodes[2].checkDelay = roundTrip, 0, 0 })
+			region.updateState(func() {
+				nodes[0].replyDelay, nodes[1].checkDelay, nodes[2].checkDelay = roundTrip, 0, 0
+			})
 			requireGet(t, c, account, 1)
 			region.updateState(func() { nodes[0].replyDelay = testRoundTrip })
 			initialCount := c.Stats().CheckedReads

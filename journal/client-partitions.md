@@ -8,7 +8,7 @@ cover all keys. The first attempt is an ordinary call, so an unsplit bucket pays
 
 | Call | Method | Rejected |
 |---|---|---|
-| Listing | An empty page names the next partition. After two, the client probes 8 and then 128 partitions at a time for one entry each, and reads the page from the first that is not known to be empty. 100 empty partitions take five round trips | Full pages as probes waste up to 128 of them. Looking ahead to clear `is_truncated` would fail a page for a cell that it does not reach |
+| Listing | An empty page names the next partition. After two, the client probes 8 and then 128 partitions at a time for one entry each, and reads the page from the first that is not known to be empty. 100 empty partitions take five round trips: on three shared cores 6.2 ms at the median, 14 at the p99, and 20 for a new client | Full pages as probes waste up to 128 of them. Looking ahead to clear `is_truncated` would fail a page for a cell that it does not reach |
 | Usage | The partitions' ranges must tile the bucket. A gap is fetched; an overlap, after a merge, starts the sum again | Trusting the map's boundaries counts a merged partition twice |
 | `DeleteObjects` | Each partition gets the whole request under one request ID, at once if the map knows the split | Sending each only its entries costs fewer bytes, but one invalid entry would no longer reject the whole call |
 

@@ -79,6 +79,26 @@ Latencies include the generator's send lag, whose median is 0.2 ms.
 | Node CPU per call, µs | 227, 216, 205 | 220, 204, 211 |
 | Client CPU per call, µs | 190, 173, 164 | 246, 232, 230 |
 
+The worse tail and most of the client's extra CPU on loopback came with a [wrong timer](connection-health.md#the-clients-timer).
+Corrected, at 6,000 calls/s on a busy machine and with the nodes' other changes since 404d087, the GET p99 was 1.7 and 1.9 ms against 2.5.
+
+## One client with a high rate
+
+One client, 10,000 calls/s to one cell on three 1-core nodes, ten cores of a busy machine. A session counted as busy above 64
+calls in flight. With a round trip of 2.3 ms it then spread its reads to followers, whose longer latency kept it above 64.
+The limit now grows with the lowest latency of a read, by one call per 8 µs.
+
+| | GET p50, ms | GET p99, ms | Node CPU, µs | Client CPU, µs |
+|---|---|---|---|---|
+| Round trip of 2.3 to 2.5 ms, limit of 64 | 11.7, 8.7 | 27.2, 14.6 | 121, 119 | 73, 79 |
+| The same, **limit by the round trip** | 5.4, 5.4 | 15.8, 11.5 | 85, 87 | 68, 70 |
+| Loopback, **checks up to 64 in flight** | 1.00, 1.00 | 6.2, 6.6 | 133, 135 | 106, 109 |
+| Loopback, checks only up to the round trip's limit, at least 4 | 1.25, 1.20 | 9.2, 7.6 | 135, 140 | 89, 92 |
+| Loopback, no checks, on an earlier commit | 1.53, 1.79 | 8.2, 8.7 | 129, 134 | 70, 72 |
+
+On loopback the checks cost such a client half as much CPU again, and were kept for their latency.
+Its 5.4 ms are 2.3 round trips. The likely cause, not measured, is that a busy stream holds each frame until the next answer.
+
 ## The lease is deleted
 
 Three nodes, 3,000 calls/s, a round trip of 3.3 ms, on ten cores of a busy machine. The lease ran on 404d087.

@@ -70,7 +70,8 @@ func TestSplitBucketGivesTheSameAnswersThroughEachInterface(t *testing.T) {
 	for _, bucket := range []string{"whole", "split"} {
 		setUp.executeRequest(t, &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
 		for _, key := range partitionedKeys {
-			setUp.executeRequest(t, &cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: key})
+			upload := &cellindexv1.CreateMultipartUploadRequest{Account: account, Bucket: bucket, Key: key}
+			setUp.executeRequest(t, upload)
 		}
 	}
 	for _, boundary := range []string{"b", "c", "cc", "d/2", "d/4", "f", "g"} {
