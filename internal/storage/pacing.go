@@ -37,8 +37,6 @@ func (s *Store) NewPacedView(class scheduling.WorkClass) *View {
 func (v *View) NewPacedReader(class scheduling.WorkClass) kv.Reader {
 	paced := *v
 	paced.pacer = v.store.Budget().NewPacer(class)
-	// The copy must retain no iterator of its own, which Close would miss.
-	paced.idleIterator = nil
 	return &paced
 }
 

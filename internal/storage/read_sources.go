@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage/memtable"
 )
 
@@ -21,9 +22,20 @@ type readSources struct {
 	// tables is nil for a checkpoint.
 	tables *tableSet
 
-	// mutex guards iterator, which only pins the tables and is cloned.
+	// mutex guards the following fields. iterator only pins the tables, and is cloned.
 	mutex    sync.Mutex
 	iterator *pebble.Iterator
+	// idleIterators are those of finished scans. The next ones reuse their open tables.
+	idleIterators []*tableIterator
+}
+
+// maxIdleIteratorCount bounds the blocks and descriptors that a store pins between scans.
+const maxIdleIteratorCount = 2
+
+// tableIterator counts each key that it steps over toward budget.
+type tableIterator struct {
+	*pebble.Iterator
+	budget *scanBudget
 }
 
 // newReadSources returns one reference to the tables of db.
@@ -81,6 +93,9 @@ func (r *readSources) close() {
 	if r.tables != nil {
 		r.tables.release()
 	}
+	for _, idle := range r.idleIterators {
+		_ = idle.Close() // It had no error.
+	}
 	_ = r.iterator.Close() // It has read nothing.
 }
 
@@ -90,6 +105,40 @@ func (r *readSources) openIterator(options *pebble.IterOptions) (*pebble.Iterato
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	return r.iterator.Clone(pebble.CloneOptions{IterOptions: options})
+}
+
+// takeIterator returns an unpositioned iterator, which the caller must pass to returnIterator or close.
+func (r *readSources) takeIterator(bounds kv.Range, budget *scanBudget) (taken *tableIterator, err error) {
+	r.mutex.Lock()
+	if last := len(r.idleIterators) - 1; last >= 0 {
+		taken, r.idleIterators = r.idleIterators[last], r.idleIterators[:last]
+	}
+	r.mutex.Unlock()
+	if taken != nil {
+		taken.budget = budget
+		taken.ResetStats()
+		taken.SetBounds(bounds.Start, bounds.End)
+		return taken, nil
+	}
+	opened := &tableIterator{budget: budget}
+	countKey := func([]byte) (isSkipped bool) { return opened.budget.countKey() }
+	opened.Iterator, err = r.openIterator(
+		&pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End, SkipPoint: countKey})
+	return opened, err
+}
+
+// returnIterator returns the read error of finished.
+func (r *readSources) returnIterator(finished *tableIterator) error {
+	r.mutex.Lock()
+	isKept := finished.Error() == nil && len(r.idleIterators) < maxIdleIteratorCount
+	if isKept {
+		finished.budget, r.idleIterators = nil, append(r.idleIterators, finished)
+	}
+	r.mutex.Unlock()
+	if isKept {
+		return nil
+	}
+	return classifyError(finished.Close())
 }
 
 // publishState completes next with the current memtables and tables, and gives it to new views.

@@ -14,11 +14,11 @@ import (
 // runs of tombstones.
 type scanIterator struct {
 	view *View
-	// sources is nil after Close. Its reference keeps the memtables mapped even if view is closed first.
+	// sources and tables are nil after Close. The reference keeps the memtables even if view is closed.
 	sources        *readSources
 	bounds         kv.Range
 	active, frozen memtable.Cursor
-	tables         *pebble.Iterator
+	tables         *tableIterator
 	// tableState is pebble.IterAtLimit if tables must step before its next use.
 	tableState pebble.IterValidityState
 
@@ -40,7 +40,7 @@ func (v *View) newScanIterator(bounds kv.Range) (*scanIterator, error) {
 	if !sources.tryAcquire() {
 		return nil, errViewClosed // v is a paced reader.
 	}
-	tables, err := v.takeTableIterator(bounds)
+	tables, err := sources.takeIterator(bounds, &v.budget)
 	if err != nil {
 		v.store.releaseSources(sources)
 		return nil, err
@@ -122,7 +122,7 @@ func (i *scanIterator) takeWrite() {
 	i.key, i.value = i.written.Key, i.written.Value
 	isHidden := i.written == &i.frozen && i.active.FindDeletionEnd(i.key) != nil
 	if !isHidden {
-		i.view.budget.countKey(i.key)
+		i.view.budget.countKey()
 	}
 	i.isValid = i.written.State == memtable.Present && !isHidden
 	i.writeCount++
@@ -154,7 +154,7 @@ func (i *scanIterator) countSteps() int {
 
 func (i *scanIterator) releaseSources() {
 	i.view.store.releaseSources(i.sources)
-	i.sources = nil
+	i.sources, i.tables = nil, nil
 }
 
 func (i *scanIterator) Close() error {
@@ -169,5 +169,5 @@ func (i *scanIterator) Close() error {
 		}
 		i.view.store.sweeper.requestSweep(kv.Range{Start: i.start, End: end})
 	}
-	return i.view.releaseTableIterator(i.tables)
+	return i.sources.returnIterator(i.tables)
 }

@@ -21,10 +21,10 @@ func (t *Transaction) SetScanLimit(keyCount int) { t.getView().SetScanLimit(keyC
 // scanLimitPanic unwinds Pebble's loop over tombstones, which has no other exit.
 type scanLimitPanic struct{}
 
-// countKey is a pebble.IterOptions.SkipPoint that skips nothing. It is the only
+// countKey serves a pebble.IterOptions.SkipPoint that skips nothing. It is the only
 // code that Pebble calls for a deleted key. Pebble calls it between two steps of
 // its internal iterators, so these can still be closed after the panic.
-func (b *scanBudget) countKey([]byte) bool {
+func (b *scanBudget) countKey() bool {
 	b.keyCount++
 	if b.limit > 0 && b.keyCount > b.limit {
 		panic(scanLimitPanic{})

@@ -29,8 +29,6 @@ type View struct {
 	pacer       *scheduling.Pacer
 	budget      scanBudget
 	lookupCount int
-	// idleIterator is that of a finished scan. The next one reuses its open tables.
-	idleIterator *pebble.Iterator
 }
 
 // NewView returns a view that the caller must close. It never waits for Apply.
@@ -135,36 +133,12 @@ func (v *View) NewCachedIterator(bounds kv.Range) (kv.Iterator, error) {
 	return v.state.caches.ranges.NewIterator(v, v.state.applied.index, bounds)
 }
 
-func (v *View) takeTableIterator(bounds kv.Range) (*pebble.Iterator, error) {
-	if idle := v.idleIterator; idle != nil {
-		v.idleIterator = nil
-		idle.ResetStats()
-		idle.SetBounds(bounds.Start, bounds.End)
-		return idle, nil
-	}
-	options := &pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End, SkipPoint: v.budget.countKey}
-	return v.state.sources.openIterator(options)
-}
-
-// releaseTableIterator returns the read error of finished. It retains no iterator of a
-// paced reader, which is never closed.
-func (v *View) releaseTableIterator(finished *pebble.Iterator) error {
-	if v.idleIterator != nil || v.pacer != nil || v.err != nil || finished.Error() != nil {
-		return classifyError(finished.Close())
-	}
-	v.idleIterator = finished
-	return nil
-}
-
 // Close releases the view. Reads have already reported any error.
 func (v *View) Close() {
-	if v.idleIterator != nil {
-		_ = v.idleIterator.Close()
-	}
 	if v.state != nil {
 		v.store.releaseSources(v.state.sources)
 	}
-	v.state, v.idleIterator, v.err = nil, nil, errViewClosed
+	v.state, v.err = nil, errViewClosed
 }
 
 func (v *View) readApplied() (position, error) {
