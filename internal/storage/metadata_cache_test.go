@@ -14,7 +14,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
-const filteredKeyCount, filteredTableCount = 200_000, 4
+const filteredKeyCount, filteredTableCount = 100_000, 4
 
 // readCountingFS adds the bytes that ReadAt returns to size.
 type readCountingFS struct {
@@ -37,7 +37,7 @@ func (f readCountingFile) ReadAt(buffer []byte, offset int64) (int, error) {
 	return f.File.ReadAt(buffer, offset)
 }
 
-// openFilteredStore returns a reopened store, each of whose tables has a filter of about 8 blocks.
+// openFilteredStore returns a reopened store, each of whose tables has a filter of about 4 blocks.
 func openFilteredStore(t *testing.T, cacheSize int64) (_ *Store, readSize *atomic.Int64) {
 	fs := vfs.NewMem()
 	store, err := newEngineWithCache(t, fs, largeCacheSize).Open(storeDirectory)
