@@ -43,7 +43,7 @@ All followers of a node applied 100 ms of writes at the same tick. They now do s
 |---|---|
 | Deferred tasks get a quarter of a busy loop (ede519a7) | **A regression.** At 65% of the peak, 93 log lines named follower reads that had waited over 400 ms for an apply, against 1 before. The longest took 2.7 s |
 | Half, once their backlog lasts (1885d854) | Replaced at once, because any share can be too small |
-| **A deferred task joins the FIFO queue after 3 ms, and an apply that a read needs is not deferred** | The worst case is the earlier FIFO order plus 3 ms. A test checks that bound. The run at 65% was not repeated |
+| **A deferred task joins the FIFO queue after 3 ms, and an apply that a read needs is not deferred** | The worst case is the earlier FIFO order plus 3 ms. At 65% of the peak no read logged such a wait. During the closed loop that finds the peak, 18 did |
 
 **Wrong guess:** that priorities would cut the GET p99 at the peak. One cell of three 1-core nodes with 1,024 calls in flight, in
 simultaneous pairs, in ms:
@@ -59,6 +59,9 @@ hops: the leader spent 45% of its time in evaluations and applies, and three fif
 evaluation that can be suspended between commands. Running other tasks from inside it would let one cell's disk block another's writes.
 
 Executing a read in the task that decoded it was not built for the same reason: a disk read would stop every cell on that connection.
+
+One run each of `BenchmarkGetWithPausedLeader` and `BenchmarkLeaderFailure` at 28f13a43 gave a slowest GET of 9.7 ms, and a slowest
+call of 0.18 s with a dead leader and 0.69 s with a hung one. No call failed.
 
 ## The idle node
 

@@ -39,12 +39,6 @@ func NewTicker(loop *scheduling.Loop) *Ticker {
 	return t
 }
 
-func newStoppedTimer(expire func()) *time.Timer {
-	timer := time.AfterFunc(time.Hour, expire)
-	timer.Stop()
-	return timer
-}
-
 // addReplica ticks r until it stops.
 func (t *Ticker) addReplica(r *Replica) {
 	t.mutex.Lock()

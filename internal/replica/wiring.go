@@ -56,7 +56,7 @@ func (r *Replica) connectRoles() {
 		speed:         &r.speed,
 		isWritingLog:  r.writer.isBusyLocked,
 		isStalled:     r.isStalledLocked,
-		timer:         newStoppedTimer(func() { r.executor.runEvent(r.election.startCampaign) }),
+		timer:         scheduling.NewStoppedTimer(func() { r.executor.runEvent(r.election.startCampaign) }),
 	}
 	r.speed = speedMonitor{
 		local: &r.local, outbox: &r.outbox, process: r.config.Node.ProcessDelay, congestion: r.config.Node.Congestion,

@@ -58,7 +58,7 @@ type Loop struct {
 // package time, so it runs in a simulation, and it holds no resources while it is idle.
 func NewLoop() *Loop {
 	l := &Loop{coreCount: GetCoreCount(), origin: time.Now()}
-	l.watchdog, l.timers.alarm = newStoppedAlarm(l.recoverFromStall), newStoppedAlarm(l.postDueTimers)
+	l.watchdog, l.timers.alarm = NewStoppedTimer(l.recoverFromStall), NewStoppedTimer(l.postDueTimers)
 	return l
 }
 

@@ -12,7 +12,8 @@ type alarm interface {
 	Stop() bool
 }
 
-func newStoppedAlarm(expire func()) alarm {
+// NewStoppedTimer is time.AfterFunc for a timer that runs only after Reset.
+func NewStoppedTimer(expire func()) *time.Timer {
 	timer := time.AfterFunc(time.Hour, expire)
 	timer.Stop()
 	return timer

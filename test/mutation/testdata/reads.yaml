@@ -94,7 +94,7 @@ LearnerCountsItself:
 LaterTermAnswersLeader:
   package: internal/replica
   original: 'isFromLeader && check.Term < own.term'
-  replacement: 'false'
+  replacement: 'isFromLeader && false'
   tests: TestVoterOfALaterTermAnswersNoLeader
 
 AnswerOfLaterTermConfirmsLeader:
