@@ -63,3 +63,24 @@ of the next. The counts add up, and a truncation at a boundary is detected.
 - `verify` waited for a moment without any running operation, which continuous splits made rare.
 
 ## Measurements
+
+`near-capacity -nodes 6 -cells 2 -objects 10000 -saturation-rate 1000 -events split`: six 1-core nodes and four cores of generators, on pinned cores of a
+busy machine. One bucket of 500,000 objects gets GETs and PUTs in equal parts, at 1.2 times its measured saturation rate. "After" begins 5 s after the
+map shows two cells, which is the calls' timeout. The cell was saturated before the clock started, so the times omit about 7 s of detection.
+
+| Run | Saturation, calls/s | Seconds until two cells | Failed until "after" | After: calls/s | Failed | p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | 31,772 | not within 60 | | | | |
+| 2 | 37,985 | 21 | 261,252 | 44,350 | 0 | 236 |
+| 3 | 37,968 | 19 | 167,550 | 45,564 | 0 | 64 |
+| 4 | 39,687 | 18 | 263,346 | 47,630 | 0 | 231 |
+| 5 | 39,566 | 19 | 241,005 | 47,434 | 0 | 51 |
+
+- **Run 1 is unexplained,** because it kept no logs. At its end 3% of the calls were failing, and `status` did not name the bucket, so a split was either running or not due.
+- In runs 3 to 5, the count took about 4 s, the move of 400,000 keys 12 s, and the fence about 30 ms. Both have only the tenth of a saturated node that the
+  background budget guarantees to moves. The target of 10 s is missed. A larger share for a move that ends an overload was not tried.
+- An earlier run began "after" at 3 s, and had 702 failures in its first second.
+- With the standard mix, six cells and a million objects, the split took 23 s, and calls failed for 11 s more. The generators' p99 send lag was 193 ms at 66,000 calls/s, so that run may have measured them.
+
+`BenchmarkLookup`, with 100,000 moved buckets, alternately: 538, 474 and 527 ns before, and 634, 499 and 625 ns after. An entry of the map grew from 32 to 48
+bytes. A client looks up the map only for a key without a confirmed route. The CPU per call on unsplit buckets was not compared for this change alone.
