@@ -1,5 +1,7 @@
 # Views, memtable sizes and cold stores
 
+> **Superseded in part:** views without iterators, the resizing of Pebble's memtables and the gradual use of filters, by [memtable](memtable.md).
+
 **Problem.** 4b33124 spent 27% more CPU per call than b5bbf82, small nodes had memtables below 1 MiB, and cold nodes failed calls.
 Unless stated, figures are three runs on a fresh 32-core AMD EPYC VM.
 

@@ -1,6 +1,6 @@
 # Which storage mechanisms to keep
 
-> **Superseded in part:** the removal of the range cache, by [range-cache](range-cache.md).
+> **Superseded in part:** the removal of the range cache, by [range-cache](range-cache.md); the memtable filter, by [memtable](memtable.md).
 
 They were tuned on one saturated cell. Each was switched off by itself on a 32-core AMD EPYC VM, with `standard` and TLS. The four variants ran at the same
 time on their own cores, which were drawn anew for each of six runs of 18 s. The host was busy during the first three.
