@@ -46,6 +46,9 @@ func (e *experiment) runEvents(ctx context.Context) error {
 		}
 		e.saturationRate = result.Summarize(0).AchievedRate
 		e.report.addRow("saturation", result)
+		if e.saturationRate == 0 {
+			return fmt.Errorf("no call has succeeded: %q", result.ErrorSamples)
+		}
 	}
 	if err := e.measureLoad(ctx, "steady", e.newLoad(e.loadFraction), steadyDuration/2, steadyDuration); err != nil {
 		return err
@@ -153,7 +156,7 @@ func (e *experiment) drainRack(ctx context.Context) error {
 func (e *experiment) measureOverload(ctx context.Context, name string) error {
 	var excess *bench.Result
 	base, err := e.newLoad(e.loadFraction).measureDuring(ctx, warmupDuration, func(ctx context.Context) (err error) {
-		recoveryEndTime := time.Now().Add(e.overloadDuration + recoveryDuration)
+		recoveryEndTime := time.Now().Add(setupDuration + e.overloadDuration + recoveryDuration)
 		excess, err = e.newLoad(overloadFactor-e.loadFraction).measureDuring(ctx, 0, waitFor(e.overloadDuration))
 		if err != nil {
 			return err

@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/credentials"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
@@ -25,6 +27,8 @@ const (
 	// maxLoadDuration outlasts every event.
 	maxLoadDuration = 20 * time.Minute
 	warmupDuration  = time.Second
+	// setupDuration lets the generators allocate their results on a busy machine.
+	setupDuration = 500 * time.Millisecond
 	// The saturation rate is that of a closed loop with saturationConcurrency calls in flight. Batches still grow
 	// with a quarter of them, and twice as many fail on the busiest node.
 	saturationConcurrency = 8192
@@ -39,8 +43,8 @@ type experiment struct {
 	targets []bench.Target
 	dataset *workload.Dataset
 	report  report
-	// pools holds the gRPC connections.
-	pools []*transport.Pool
+
+	routerConnections []*grpc.ClientConn
 }
 
 func newExperiment(ctx context.Context, o options, region *devcluster.Region) (e *experiment, err error) {
@@ -57,15 +61,9 @@ func newExperiment(ctx context.Context, o options, region *devcluster.Region) (e
 
 func (e *experiment) close() {
 	e.clients.Close()
-	for _, pool := range e.pools {
-		pool.Close()
+	for _, connection := range e.routerConnections {
+		connection.Close()
 	}
-}
-
-func (e *experiment) newPool() *transport.Pool {
-	pool := transport.NewPool(transport.Dialer{TLS: e.region.Credentials.ClientConfig})
-	e.pools = append(e.pools, pool)
-	return pool
 }
 
 // listTargets divides clients between the generators, or gives each a connection to the router.
@@ -75,10 +73,12 @@ func (e *experiment) listTargets(clients bench.ClientPool) (targets []bench.Targ
 			targets = append(targets, share)
 			continue
 		}
-		connection, err := e.newPool().Get(e.region.Router.Address)
+		security := grpc.WithTransportCredentials(credentials.NewTLS(e.region.Credentials.ClientConfig()))
+		connection, err := grpc.NewClient(e.region.Router.Address, security)
 		if err != nil {
 			return nil, err
 		}
+		e.routerConnections = append(e.routerConnections, connection)
 		targets = append(targets, routerTarget{share, cellindexv1.NewIndexServiceClient(connection)})
 	}
 	return targets, nil
@@ -103,8 +103,10 @@ func (e *experiment) preloadDataset(
 	if err != nil {
 		return nil, err
 	}
+	pool := transport.NewPool(transport.Dialer{TLS: e.region.Credentials.ClientConfig})
+	defer pool.Close()
 	target := bench.RegionTarget{Client: e.clients[0]}
-	return dataset, bench.PreloadByImport(ctx, target, e.newPool(), dataset, bench.Share{}, func(uint64, uint64) {})
+	return dataset, bench.PreloadByImport(ctx, target, pool, dataset, bench.Share{}, func(uint64, uint64) {})
 }
 
 // load describes the calls of all generators together. A rate of 0 selects a closed loop.
@@ -126,7 +128,7 @@ func (l load) measureDuring(
 ) (*bench.Result, error) {
 	loadContext, stopLoad := context.WithCancel(ctx)
 	defer stopLoad()
-	startTime := time.Now().Add(warmup + time.Millisecond)
+	startTime := time.Now().Add(warmup + setupDuration)
 	var generators errgroup.Group
 	results := make([]*bench.Result, generatorCount)
 	for i, target := range l.targets {
