@@ -40,6 +40,30 @@ when no call is slow. The page cache is warmed without the budget, because cold 
   70,000, or failed calls. The benchmark uses 8,192. At 65% of the lower figure, 404d087 failed no call in any event.
 - **A shared VM cannot compare versions.** The same binary had a median of 11.7 ms at 28,000 calls/s, and twenty minutes later of 7.3 ms at 45,000.
 
+## Result
+
+`-objects 1000000 -events move,restart,drain` on an idle 32-core VM, alternating. Each run offers 65% of its own saturation rate. The new
+version, 1f44a092, also has the other changes to the request path and storage, so the gain of the budget alone was not measured.
+
+| | 404d087 | 1f44a092 |
+|---|---|---|
+| Saturation, thousand calls/s | 106, 137, 128 | 133, 130, 138 |
+| Steady p99, ms | 88, 77, 82 | 78, 106, 53 |
+| Move | 213, 201, 135 | 104, 245, 137 |
+| Rolling restart | 937, 783, 438 | 366, 352, 146 |
+| Drain | 413, infinite, 294 | 266, 250, 250 |
+| Failed calls | 0, 568,760 in the drain, 0 | 0, 0, 0 |
+
+Other events have single runs on the shared VM, with intermediate versions:
+
+| Event | 404d087 | With the budget |
+|---|---|---|
+| A rack's loss and return; a rebuild | No failure at 45,500 calls/s | No failure at 34,500, which was 65%. At 52,000, with a generator that lagged by 0.1 to 0.2 s and a steady phase that already failed calls, 4,804 and 27,916 failed |
+| Overload of 15 to 20 s: successful calls/s; last failure after it | 91,000; 3 s | 105,000; 4 s. Both generators lagged |
+| Three times the router's saturation rate, for 30 s | Not run | 1,028 of 28,000 calls/s succeeded, and calls still failed 9 s later. The generator shared the router's cores and collapsed too, so the cause is open |
+
+The first version of the budget, with the mistakes above, also failed 57,847 calls in a rolling restart that overlapped the refill of a drained node.
+
 ## A flooded cell
 
 One account offers 70,000 calls/s to one bucket, beside 14,000 of other accounts. One run each, on the shared VM. Each pair is p50 and p99 in
