@@ -3,8 +3,10 @@ package client_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
+	"os/exec"
 	"strings"
 	"testing"
 	"time"
@@ -16,8 +18,36 @@ import (
 	"github.com/vokara/cellindex/internal/storage/faultfs"
 )
 
-// TestMain runs a region of one cell in this process, for the examples.
+// regionVariable makes the test binary run serveRegion.
+const regionVariable = "CELLINDEX_TEST_SERVE_REGION"
+
+// TestMain starts a region for the examples. That gets its own process, because -cpu 1 removes the
+// Go processors on which its event loops wait, and they would then hold the one that the tests need.
 func TestMain(m *testing.M) {
+	if os.Getenv(regionVariable) != "" {
+		serveRegion()
+		return
+	}
+	executable, err := os.Executable()
+	exitOnError(err)
+	region := exec.Command(executable)
+	region.Env, region.Stderr = append(os.Environ(), regionVariable+"=1"), os.Stderr
+	input, err := region.StdinPipe()
+	exitOnError(err)
+	output, err := region.StdoutPipe()
+	exitOnError(err)
+	exitOnError(region.Start())
+	var endpoints string
+	_, err = fmt.Fscanln(output, &endpoints)
+	exitOnError(err)
+	exitOnError(os.Setenv("CELLINDEX_ENDPOINTS", endpoints))
+	m.Run()
+	exitOnError(input.Close())
+	exitOnError(region.Wait())
+}
+
+// serveRegion prints the endpoints of a region of one cell, and runs it until the standard input ends.
+func serveRegion() {
 	const nodeCount = 3
 	var addresses []string
 	for i := range nodeCount {
@@ -43,6 +73,7 @@ func TestMain(m *testing.M) {
 		GarbageGracePeriodNanoseconds: int64(time.Hour),
 	})
 	exitOnError(err)
-	exitOnError(os.Setenv("CELLINDEX_ENDPOINTS", strings.Join(addresses, ",")))
-	m.Run()
+	fmt.Println(strings.Join(addresses, ","))
+	_, err = io.Copy(io.Discard, os.Stdin)
+	exitOnError(err)
 }
