@@ -21,8 +21,8 @@ With these changes, 3 of 180 runs with that seed failed, at a load average of 80
 as the known issue `move-on-slow-disks`.
 
 **What remains.** In all three runs, the disks slowed down within 30 ms of the handoff. A write then takes a commit for its redirect, one for the refusal that
-gives its client the destination's time, and its own. That refusal was tried without the log. A retry after a failover then no longer got its retained result at the first attempt, and
-a write that meets the activation would still wait for it. The client would have to say which attempts can have a result.
+gives its client the destination's time, and its own. That refusal now needs no commit, unless the write meets the activation: see [slow-network](slow-network.md#rare-failures-of-the-test).
+It was first rejected, because a retry after a failover no longer gets its retained result at the first attempt. The second one gets it, and the commit deadline cannot change in between.
 
 A table still stops its destination's writes for three syncs, and for more if it overlaps unflushed writes. A move stops sending tables once
 a replica of the destination is behind, so this needs disks that become slow while a table is on its way.

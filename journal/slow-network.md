@@ -29,3 +29,12 @@ The timeout of a dial stays 2 s.
 **Tests.** `internal/replica/slow_network_test.go` and `TestFailoverSucceedsWithLongRoundTripsBetweenNodes`. The expected failure that
 the latter replaces gave each PUT 5 s, which is less than the four round trips of up to 4 s that an election and a write need. It gives
 20 s, as the tester's case does, and fails without the fix.
+
+## Rare failures of the test
+
+It failed 1 of 48 runs with the race detector, and 6 of 225 at 404d087 without. There were two causes.
+
+| Failure | Cause | Change |
+|---|---|---|
+| One to three PUTs exceeded 20 s | The new leader refused each client's first attempt through the log, only to return its time. With the wait for the entry in flight, that is up to two more round trips | It refuses an attempt of another clock at once. None of 320 runs then failed in this way |
+| 16 to 149 PUTs, in 5 of those 320 | The new leader left as slow, for a follower whose median round trip predated the fault. The third voter was dead, so the successor had the same link | A round trip is no cause for a transfer while every majority includes the leader |

@@ -111,6 +111,7 @@ func (c *Cell) Submit(calls ...*Call) {
 		call.cell = c
 		switch {
 		case call.HandoffProof != nil && leader.activateFor(call):
+		case call.Request.IsMutation() && leader.refuseOtherClock(call):
 		case call.Request.IsMutation():
 			mutations = append(mutations, newCommand(call))
 			leader.load.sampleCall(call, callCounts{writes: 1})

@@ -211,11 +211,14 @@ func TestAttemptIsExecutedOnlyUnderItsClockAndDeadline(t *testing.T) {
 		delayed.AttemptDeadline = committed.AttemptDeadline
 		f.requireSuccess(committed)
 		f.powerCycle(time.Hour)
-		f.requireSuccess(committed)
+		f.requireFailure(committed, cellindexv1.Error_UNAVAILABLE)
 		refusal := f.Do(delayed)
 		require.ErrorIs(t, refusal.Error, cellindexv1.Error_UNAVAILABLE)
 
+		// The retained result needs no valid attempt deadline.
 		delayed.AttemptDeadline = cell.AttemptDeadline{Clock: refusal.Clock, Time: refusal.SpanTime - 1}
+		committed.AttemptDeadline = delayed.AttemptDeadline
+		f.requireSuccess(committed)
 		f.requireFailure(delayed, cellindexv1.Error_UNAVAILABLE)
 		require.Equal(t, 1, f.countVersions())
 		delayed.AttemptDeadline.Time += time.Second

@@ -29,12 +29,30 @@ func (d AttemptDeadline) permitsExecution(clock ClockID, spanTime time.Duration)
 	return d.Clock == 0 || (d.Clock == clock && spanTime <= d.Time)
 }
 
+// refuseOtherClock completes a mutation whose attempt derives from another clock, as each client's first one does
+// after a move or an election. The refusal needs no commit: it says nothing of earlier attempts, and its time
+// binds only attempts that name this clock.
+func (l *Leader) refuseOtherClock(call *Call) bool {
+	record := l.applied.Load().FindOwned(call.getPosition())
+	if record == nil || call.AttemptDeadline.Clock == 0 || call.AttemptDeadline.Clock == l.getClockID(record) {
+		return false
+	}
+	call.result = l.newResult(record, l.readClock())
+	call.result.Error = errOutdatedAttempt
+	call.complete()
+	return true
+}
+
+func (l *Leader) getClockID(record *ownership.Record) ClockID {
+	return (l.clockSeed + ClockID(record.TimeOffset)) | 1
+}
+
 // newResult returns a Result that reports the time of the span of record at cellTime.
 func (l *Leader) newResult(record *ownership.Record, cellTime time.Duration) Result {
 	return Result{
 		Span:      record.Span,
 		SpanTime:  cellTime + record.TimeOffset,
-		Clock:     (l.clockSeed + ClockID(record.TimeOffset)) | 1,
+		Clock:     l.getClockID(record),
 		HistoryID: record.HistoryID,
 	}
 }

@@ -180,6 +180,22 @@ func TestRedirectedWriteActivatesTheDestination(t *testing.T) {
 	})
 }
 
+// The attempt is submitted before the destination owns the span, so only its evaluation can refuse it.
+func TestAttemptThatFollowsAnActivationNeedsTheNewClock(t *testing.T) {
+	runInTransfer(t, func(t *testing.T, m *transfer) {
+		put, observed := m.source.newPut(bucketKey, "a"), m.source.Do(m.source.newGet(bucketKey, "a"))
+		put.AttemptDeadline = cell.AttemptDeadline{Clock: observed.Clock, Time: observed.SpanTime + commitTimeout}
+		m.fenceSource()
+		put.HandoffProof = m.handOff()
+		// The activation is not applied while the syncs stall.
+		for _, node := range m.destination.Nodes() {
+			time.AfterFunc(100*time.Millisecond, node.Disk().Stall())
+		}
+		m.destination.requireFailure(put, cellindexv1.Error_UNAVAILABLE)
+		require.Zero(t, m.destination.countVersions())
+	})
+}
+
 func TestDuplicateCannotOutliveItsResultDuringLateActivation(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
 		put := m.source.newPut(bucketKey, "a")

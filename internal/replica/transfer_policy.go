@@ -128,6 +128,10 @@ func (p *transferPolicy) leaveIfSlowLocked(lead *leadership) {
 		isLocal:     p.speed.sharesNodeWithHotReplica(),
 	}
 	delay := cause.delay - p.delayAllowance - p.getSharedSyncDelayLocked(lead)
+	// If every majority includes this replica, a successor's writes would cross its link too.
+	if !lead.peers.hasConnectedMajorityOfOthers() {
+		delay -= cause.delay - p.speed.getLocalDelay()
+	}
 	if !cause.isLocal {
 		delay = p.discountDelay(delay)
 	}

@@ -15,7 +15,7 @@ AttemptIsExecutedUnderAnyClock:
   package: internal/cell
   original: d.Clock == clock && spanTime <= d.Time
   replacement: spanTime <= d.Time
-  tests: TestAttemptIsExecutedOnlyUnderItsClockAndDeadline
+  tests: TestAttemptThatFollowsAnActivationNeedsTheNewClock
 
 QueuedScanStaysActive:
   package: internal/cell
