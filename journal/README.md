@@ -17,7 +17,7 @@ in the list of the bugs that were known at 2a452cb.
 | [event-loops](event-loops.md) | One event loop per node instead of goroutines per connection and cell | The `TaskQueue`, by [follower-overload](follower-overload.md) |
 | [request-path](request-path.md) | One read protocol for hundreds of clients, and what each mechanism gains | The read protocol, by [quorum-reads](quorum-reads.md); the remedy for a hot cell, by [proxies](proxies.md); workers and direct writes, by [event-loops](event-loops.md) |
 | [slow-leaders](slow-leaders.md) | Leaving a slow leader, and calling an unreachable one | Forwarding through a follower, by [proxies](proxies.md) |
-| [read-lease](read-lease.md) | A lease that two clocks check, and why it is off by default | |
+| [read-lease](read-lease.md) | A lease that two clocks check, and why it is off by default | Deleted, by [term-checks](term-checks.md) |
 | [transport](transport.md) | Records on TCP instead of gRPC streams | The limit of one frame in flight, by [request-path](request-path.md); direct writes, by [event-loops](event-loops.md) |
 | [admission](admission.md) | Fair queues and overload | Inline execution, by [request-path](request-path.md); workers, by [event-loops](event-loops.md) |
 | [follower-reads](follower-reads.md) | Reading on the followers of a busy leader | The protocol, by [quorum-reads](quorum-reads.md); the trigger, by [proxies](proxies.md) |
@@ -31,6 +31,12 @@ in the list of the bugs that were known at 2a452cb.
 | [method-table](method-table.md) | One table of API methods, and generated forwarding code | |
 | [region-choice](region-choice.md) | Which region a list of endpoints means | |
 | [cpu-budget](cpu-budget.md) | A CPU budget per stage, and the benchmarks that check it | |
+| [client-partitions](client-partitions.md) | Listings, usage and deletions across partitions are complete by the cells' answers | |
+| [connection-health](connection-health.md) | One state per connection in the client and in a proxy, and why two ways to forward remain | |
+| [deferred-tasks](deferred-tasks.md) | Reads overtake applies for up to 3 ms; a share of the loop starved them. Profile-guided builds and huge pages gained nothing | |
+| [term-checks](term-checks.md) | The client confirms a leader's read in the same round trip; the safety argument; the lease is deleted | |
+| [tls-records](tls-records.md) | Built, measured and removed: no CPU gain on an idle machine | |
+| [write-admission](write-admission.md) | Writes waited behind admission | |
 
 ## Data model
 
@@ -44,6 +50,10 @@ in the list of the bugs that were known at 2a452cb.
 | [record-kinds](record-kinds.md) | One table of record kinds, bucket settings and room for attributes | |
 | [version-changes](version-changes.md) | One function through which every version changes, and its cost | |
 | [order-by-object-key](order-by-object-key.md) | Parts, completions and releases in key order, their migration, and the plan for spans inside a bucket | |
+| [front-end-settings](front-end-settings.md) | One revision in the bucket record; the conditions that expiry needs | |
+| [object-lock](object-lock.md) | Locks live in the version; a majority of voters' clocks, read on demand, starts and ends a retention | |
+| [partition-records](partition-records.md) | Counters, garbage, bucket state, retries and import across splits and merges | |
+| [partitions](partitions.md) | A partition is an owned span clipped to a bucket; splits raise no epoch; wire, restore, export and automation | |
 
 ## Replication
 
@@ -73,6 +83,8 @@ in the list of the bugs that were known at 2a452cb.
 | [disk-faults](disk-faults.md) | Bad sectors, panics and full disks | |
 | [scrub](scrub.md) | What a scrub reads | |
 | [slow-log-rotation](slow-log-rotation.md) | Changing log segments without stopping the writes | |
+| [log-journal](log-journal.md) | One group commit for the logs of a node; why only leaders wait for it | |
+| [memtable](memtable.md) | The store's own memtable, direct lookups, the cache of filters and indexes, and compactions | |
 
 ## Moves and copies
 
@@ -80,7 +92,7 @@ in the list of the bugs that were known at 2a452cb.
 |---|---|---|
 | [table-shipping](table-shipping.md) | Shipping tables outside the log | |
 | [snapshot-files](snapshot-files.md) | Snapshots as the files of a checkpoint | The sender and the pacing, by [copy-pacing](copy-pacing.md) |
-| [copy-pacing](copy-pacing.md) | The source and the rate of a copy | |
+| [copy-pacing](copy-pacing.md) | The source and the rate of a copy | The rate, by [background-budget](background-budget.md) |
 | [import](import.md) | Importing buckets as tables | Files without a count, by [import-completeness](import-completeness.md) |
 | [import-completeness](import-completeness.md) | Refusing an import that lacks data or references freed bytes | The command's sort of locations, by its last section |
 | [moves](moves.md) | The journal and the handoff of a move | Copying through the memtable, by [table-shipping](table-shipping.md) |
@@ -121,6 +133,8 @@ in the list of the bugs that were known at 2a452cb.
 | [upgrade-floor](upgrade-floor.md) | Refusing nodes below protocol version 4 on every connection, although the previous release declares no version | |
 | [zones](zones.md) | Racks and zones as one concept; getting zones into a running region; the layout that `init` refuses | |
 | [replica-host-parts](replica-host-parts.md) | Splitting the replica host by job | |
+| [background-budget](background-budget.md) | One budget for background work | |
+| [region-size-costs](region-size-costs.md) | Costs that grow with the region | |
 
 ## Testing
 
