@@ -188,6 +188,31 @@ func TestReplicaThatAnOperatorArchivesAfterACrashIsReadWithTheJournal(t *testing
 	})
 }
 
+func TestReplicaThatAnOperatorArchivesAfterACrashSurvivesTheNextStart(t *testing.T) {
+	for name, isMoved := range map[string]bool{"copied": false, "moved": true} {
+		t.Run(name, func(t *testing.T) {
+			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				r.writeOnlyToAAndB("first-key")
+				r.b.requireOnlyInJournal("first-key")
+				_, err := vfs.Clone(r.b.disk, r.b.disk, testReplicaPath, testArchivePath, vfs.CloneSync)
+				require.NoError(t, err)
+				require.NoError(t, atomicfile.SyncDirectory(r.b.disk, "/data/archive"))
+				require.NoError(t, atomicfile.SyncDirectory(r.b.disk, "/data"))
+				if isMoved {
+					require.NoError(t, r.b.disk.RemoveAll(testReplicaPath))
+				}
+				r.a.start()
+				r.b.start()
+				r.waitUntilHealthy()
+				require.Equal(t, isMoved, r.b.findReplica(testCell).ReplicaId != 2, "only a moved replica is rebuilt")
+				r.b.powerOff()
+				require.NoError(t, r.b.disk.RemoveAll(testJournalPath))
+				requireKeyInArchive(t, r.b.disk, "first-key")
+			})
+		})
+	}
+}
+
 // Node a leads both cells, so no other commit ends the wait of its syncs.
 func TestLeaderDefersItsSyncOnlyWhileItsFollowersCommitWithoutIt(t *testing.T) {
 	runInRegion(t, 2, func(t *testing.T, r *testRegion) {

@@ -1,6 +1,7 @@
 package replicadir
 
 import (
+	"errors"
 	"log/slog"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,6 +18,9 @@ import (
 func OpenJournal(
 	directory *datadir.Directory, loop *scheduling.Loop, queue *directio.Queue, logger *slog.Logger,
 ) *raftlog.Journal {
+	if err := completeArchives(directory); err != nil {
+		logger.Warn("the log of an archived replica is damaged", "error", err)
+	}
 	listLogs := func() (paths []string, _ error) {
 		names, err := directory.ListReplicas()
 		for _, name := range names {
@@ -35,6 +39,23 @@ func OpenJournal(
 	})
 }
 
+// completeArchives serves a replica that an operator has moved or copied to the archive after a crash. It must precede
+// the node's use of the journal, which drops or advances that replica's stream.
+func completeArchives(directory *datadir.Directory) error {
+	names, err := directory.ListArchives()
+	for _, name := range names {
+		archive := Directory{directory.FS(), directory.ArchivePath(name)}
+		isIncomplete, archiveErr := raftlog.NeedsJournal(archive.FS, archive.joinPath(logName))
+		if isIncomplete {
+			// The node's own journal would let the archive take the stream from the original replica.
+			journal := ReadJournal(archive.FS, directory.Path())
+			archiveErr = errors.Join(archive.reopenLog(journal), journal.Close())
+		}
+		err = errors.Join(err, archiveErr)
+	}
+	return err
+}
+
 // ReadJournal opens the journal of the data directory at path without a node. It takes no writes.
 func ReadJournal(fs vfs.FS, path string) *raftlog.Journal {
 	return raftlog.OpenJournal(raftlog.JournalConfig{
@@ -51,6 +72,10 @@ func (d Directory) CompleteLog(journal *raftlog.Journal) error {
 	if !journal.HasStream(d.joinPath(logName)) {
 		return nil
 	}
+	return d.reopenLog(journal)
+}
+
+func (d Directory) reopenLog(journal *raftlog.Journal) error {
 	log, err := raftlog.OpenWithOptions(d.FS, d.joinPath(logName), raftlog.OpenOptions{Journal: journal})
 	if err != nil {
 		return err

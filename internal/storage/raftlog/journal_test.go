@@ -174,6 +174,16 @@ func injectFault(fs vfs.FS, prefix string, inject func(errorfs.Op) error) vfs.FS
 	}))
 }
 
+// namesStream is NeedsJournal with all segments.
+func namesStream(t *testing.T, fs vfs.FS, index int) bool {
+	log, err := newLog(fs, getLogDirectory(index), "read", (*Log).load)
+	require.NoError(t, err)
+	defer log.Close()
+	link, _, err := log.findLastLink()
+	require.NoError(t, err)
+	return link.streamID != 0
+}
+
 // Each round changes all logs at once, and may begin with a restart. Its crashes include those of the restart,
 // and of the rebuilds, snapshots and truncations of the journal.
 func TestJournal_PowerLossAtAnyFileOperationKeepsOldOrNewState(t *testing.T) {
@@ -213,6 +223,9 @@ func TestJournal_PowerLossAtAnyFileOperationKeepsOldOrNewState(t *testing.T) {
 				for _, disk := range append(recorder.takeDisks(), fs.LosePower()) {
 					restarted := startNode(t, disk, false)
 					for index := range logCount {
+						needsJournal, err := NeedsJournal(disk, getLogDirectory(index))
+						require.NoError(t, err)
+						require.Equal(t, namesStream(t, disk, index), needsJournal)
 						actual := restarted.mustOpenLog(index)
 						require.True(t, after[index].matchesLog(t, actual) || before[index].matchesLog(t, actual),
 							"seed %d, round %d, log %d", seed, round, index)

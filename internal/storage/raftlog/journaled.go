@@ -1,5 +1,7 @@
 package raftlog
 
+import "github.com/cockroachdb/pebble/v2/vfs"
+
 const (
 	// maxJournaledSize bounds the operations that only the journal and the memory hold for one log.
 	maxJournaledSize = 64 << 10
@@ -72,6 +74,28 @@ func (l *Log) findLastLink() (link journalLink, recordSize int, _ error) {
 		}
 	}
 	return link, len(l.record) - len(payload), nil
+}
+
+// NeedsJournal reports whether the closed log in directory continues in a journal. It writes nothing.
+func NeedsJournal(fs vfs.FS, directory string) (bool, error) {
+	// The last segment can be empty. Open puts a record without a stream before any further one.
+	const segmentCount = 2
+	var link journalLink
+	log, err := newLog(fs, directory, "read", func(l *Log) error {
+		names, err := listSegmentNames(fs, directory)
+		if err != nil {
+			return err
+		}
+		if err := l.loadFiles(names[max(len(names)-segmentCount, 0):]); err != nil {
+			return err
+		}
+		link, _, err = l.findLastLink()
+		return err
+	})
+	if err != nil {
+		return false, err
+	}
+	return link.streamID != 0, log.Close()
 }
 
 // appendStream adds the operations of the stream that link names to l.record, which then names none.

@@ -90,6 +90,11 @@ func (l *Log) load() error {
 		return err
 	}
 	slices.Sort(names)
+	return l.loadFiles(names)
+}
+
+// loadFiles requires sorted names.
+func (l *Log) loadFiles(names []string) error {
 	for _, name := range names {
 		if strings.HasSuffix(name, spareSuffix) {
 			l.spares.addPath(l.fs.PathJoin(l.directory, name))

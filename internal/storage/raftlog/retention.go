@@ -41,9 +41,7 @@ func (l *Log) SizeBetween(low, high uint64) (size int64) {
 // that the work of Open does not depend on how much the log has retained. It
 // keeps every entry after flushedIndex, and leaves damage for Open to report.
 func Trim(fs vfs.FS, directory string, flushedIndex uint64) error {
-	names, err := fs.List(directory)
-	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) })
-	slices.Sort(names)
+	names, err := listSegmentNames(fs, directory)
 	flushedCount := 0
 	for len(names) > keptSegmentCount && flushedCount+1 < len(names) &&
 		startsBy(fs, fs.PathJoin(directory, names[flushedCount+1]), flushedIndex+1) {
@@ -56,6 +54,13 @@ func Trim(fs vfs.FS, directory string, flushedIndex uint64) error {
 		return fmt.Errorf("trim log %s: %w", directory, err)
 	}
 	return nil
+}
+
+func listSegmentNames(fs vfs.FS, directory string) ([]string, error) {
+	names, err := fs.List(directory)
+	names = slices.DeleteFunc(names, func(name string) bool { return !strings.HasSuffix(name, segmentSuffix) })
+	slices.Sort(names)
+	return names, err
 }
 
 // startsBy reports whether the segment at path is known to follow only entries before index.

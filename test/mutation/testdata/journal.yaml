@@ -106,6 +106,13 @@ ArchiveDependsOnTheJournal:
   test_package: internal/node
   tests: TestArchiveOfAReplicaThatNeverReopenedNeedsNoJournal
 
+StartLeavesAnArchiveIncomplete:
+  package: internal/node/replicadir
+  original: err := completeArchives(directory);
+  replacement: err := error(nil);
+  test_package: internal/node
+  tests: TestReplicaThatAnOperatorArchivesAfterACrashSurvivesTheNextStart
+
 FailedCommitCountsAsSynced:
   package: internal/replica
   original: if isSynced {
