@@ -29,7 +29,9 @@ func TestOnlyTheirOwnersWriteVersionsAndSettings(t *testing.T) {
 		`(?i)(set|delete)\((b\.)?encode(Transient)?(Current|History)Key\(`: {"version_change.go"},
 
 		`configurationLayout\.`: {"configuration.go"},
-		`\.(versioning|hasObjectLock|defaultRetention|documentRevision)\b[\w., ]* = [^=]`: {"bucket_record.go", "configuration.go"},
+		`\.(versioning|hasObjectLock|defaultRetention|documentRevision)\b[\w., ]* = [^=]`: {
+			"bucket_record.go", "configuration.go",
+		},
 	} {
 		var actualFiles []string
 		for _, path := range paths {
