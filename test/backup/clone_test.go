@@ -160,15 +160,25 @@ func TestRestartedCellWaitsForTheUploadOfAnOriginal(t *testing.T) {
 	require.Equal(t, expected, listBlobs(t, store, "segments/*"))
 }
 
-// switchDisks exchanges only the files of the two copies. The directories keep their IDs,
+// switchDisks exchanges the contents of the two copies. The directories that both have keep their IDs,
 // as in a copy of a whole disk that has no serial number.
 func switchDisks(directory string) error {
 	other, saved := directory+"-other", directory+"-saved"
 	removeFile := func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
+		if err != nil {
 			return err
 		}
-		return os.Remove(path)
+		_, otherErr := os.Stat(other + strings.TrimPrefix(path, directory))
+		switch {
+		case !entry.IsDir():
+			return os.Remove(path)
+		case otherErr == nil:
+			return nil
+		}
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+		return fs.SkipDir
 	}
 	return errors.Join(
 		os.CopyFS(saved, os.DirFS(directory)), filepath.WalkDir(directory, removeFile),
