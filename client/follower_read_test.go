@@ -127,7 +127,10 @@ func TestClient_AvoidsSilentFollowers(t *testing.T) {
 		}
 		// An unanswered term check can reveal a follower's silence before any read does.
 		region.updateState(func() {
-			require.LessOrEqual(t, max(nodes[1].readCount, nodes[2].readCount), 1)
+			for _, follower := range nodes[1:] {
+				require.LessOrEqual(t, follower.readCount, 1)
+				require.Positive(t, follower.readCount+follower.checkCount, "expected a call to each follower")
+			}
 			require.EqualValues(t, nodes[1].readCount+nodes[2].readCount, c.Stats().Hedges)
 		})
 		require.Zero(t, c.Stats().FollowerReads)
