@@ -2,9 +2,12 @@ package storage
 
 import (
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/vokara/cellindex/internal/base/atomicfile"
@@ -87,6 +90,26 @@ func TestFailedCheckpointLeavesStoreUsable(t *testing.T) {
 	checkpoint, err := store.NewCheckpoint()
 	require.NoError(t, err)
 	checkpoint.Close()
+}
+
+func TestNoFailedSyncOfACheckpointPanics(t *testing.T) {
+	var remainingCount atomic.Int64
+	store := openStore(t, errorfs.Wrap(vfs.NewMem(), errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		isSync := operation.Kind == errorfs.OpFileSync && strings.Contains(operation.Path, "checkpoints/")
+		if isSync && remainingCount.Add(-1) == 0 {
+			return syscall.EIO
+		}
+		return nil
+	})))
+	setKeys(t, store, 10, "value")
+	for failedNumber := int64(1); remainingCount.Load() <= 0; failedNumber++ {
+		remainingCount.Store(failedNumber)
+		if checkpoint, err := store.NewCheckpoint(); err != nil {
+			require.ErrorIs(t, err, syscall.EIO)
+		} else {
+			checkpoint.Close()
+		}
+	}
 }
 
 func TestWriteCheckpointFileRejectsInvalidInput(t *testing.T) {

@@ -103,11 +103,19 @@ func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (_ vfs.File, er
 
 func (fs guardedFS) OpenDir(path string) (vfs.File, error) {
 	directory, err := fs.FS.OpenDir(path)
-	if err != nil || fs.isCheckpointPath(path) {
-		return directory, err
+	if err != nil {
+		return nil, err
+	}
+	if fs.isCheckpointPath(path) {
+		return checkpointDirectoryFile{directory}, nil
 	}
 	return &metadataFile{File: directory, fs: fs, path: path}, nil
 }
+
+// checkpointDirectoryFile omits the sync, at whose failure Pebble panics. No checkpoint outlasts a crash.
+type checkpointDirectoryFile struct{ vfs.File }
+
+func (checkpointDirectoryFile) Sync() error { return nil }
 
 func (fs guardedFS) Rename(oldPath, newPath string) error {
 	return fs.guardChange(func() error {
