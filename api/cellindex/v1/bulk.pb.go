@@ -236,7 +236,8 @@ type ExportBucketRequest struct {
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Cell    uint32                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
-	// The start of the partition to export. A split bucket requires it.
+	// The start of the partition to export, which is empty for the first or only one. A bucket requires it if it is
+	// split, or has extended_attributes or settings other than versioning.
 	PartitionKey  *string `protobuf:"bytes,4,opt,name=partition_key,json=partitionKey,proto3,oneof" json:"partition_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache

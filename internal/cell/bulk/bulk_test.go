@@ -307,3 +307,40 @@ func TestExportIsASnapshotAndOutlivesTheLeadership(t *testing.T) {
 		}))
 	})
 }
+
+// The command of the previous release sends no partition_key, and drops the fields that it does not know.
+func TestExportWithoutAPartitionKeyRefusesNewerFields(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		for name, requests := range map[string][]cellindexv1.RequestBody{
+			"plain": {&cellindexv1.CreateBucketRequest{Account: account, Bucket: "plain"}},
+			"locked": {
+				&cellindexv1.CreateBucketRequest{Account: account, Bucket: "locked", ObjectLockEnabled: true},
+			},
+			"attributes": {
+				&cellindexv1.CreateBucketRequest{Account: account, Bucket: "attributes"},
+				&cellindexv1.PutObjectRequest{
+					Account: account, Bucket: "attributes", Key: "a", FrontEndAttributes: []byte("wrapped key"),
+				},
+			},
+		} {
+			for _, request := range requests {
+				require.Nil(t, r.callCell(request).Error)
+			}
+			export := func(ctx context.Context, service cellindexv1.BulkServiceClient, _ routing.CellID) error {
+				request := &cellindexv1.ExportBucketRequest{Cell: 1, Account: account, Bucket: name}
+				stream, err := service.ExportBucket(ctx, request)
+				if err == nil {
+					_, err = stream.Recv()
+				}
+				return err
+			}
+			if err := r.client.callLeader(t.Context(), account, name, "", time.Minute, export); name == "plain" {
+				require.NoError(t, err)
+			} else {
+				require.ErrorIs(t, err, cellindexv1.Error_NOT_IMPLEMENTED, "bucket %q", name)
+			}
+			ignorePage := func(*cellindexv1.ExportBucketResponse) error { return nil }
+			require.NoError(t, r.client.Export(t.Context(), account, name, ignorePage))
+		}
+	})
+}

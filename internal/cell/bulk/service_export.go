@@ -2,6 +2,7 @@ package bulk
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -27,7 +28,7 @@ func (s *Service) ExportBucket(
 			if err != nil {
 				return err
 			}
-			return sendPages(ctx, stream, export, &progress)
+			return sendPages(ctx, stream, request, export, &progress)
 		})
 	}
 	return s.runAsLeader(stream.Context(), request, s.exportSlots, progress.runExportTask, task)
@@ -44,6 +45,17 @@ func checkExportedPartition(request *cellindexv1.ExportBucketRequest, partition 
 	default:
 		return nil
 	}
+}
+
+// checkCallerKnowsFields refuses a page that the previous release, which sends no partition_key, would store in part.
+func checkCallerKnowsFields(request *cellindexv1.ExportBucketRequest, page *cellindexv1.ExportBucketResponse) error {
+	hasExtendedAttributes := func(version *cellindexv1.ObjectVersion) bool { return version.ExtendedAttributes != nil }
+	if request.PartitionKey == nil && (index.ExtractFurtherSettings(page.Configuration) != nil ||
+		slices.ContainsFunc(page.Versions, hasExtendedAttributes)) {
+		return cellindexv1.NewError(cellindexv1.Error_NOT_IMPLEMENTED,
+			"the bucket has Object Lock, documents or front-end attributes, which this command would omit; upgrade it")
+	}
+	return nil
 }
 
 // exportStallSeconds is how long the export of a former leader may read no version.
@@ -83,13 +95,16 @@ func (p *exportProgress) runExportTask(ctx context.Context, hosted *cell.Cell, t
 
 // sendPages sends at least one page.
 func sendPages(
-	ctx context.Context, stream cellindexv1.BulkService_ExportBucketServer, export *index.BucketExport,
-	progress *exportProgress,
+	ctx context.Context, stream cellindexv1.BulkService_ExportBucketServer, request *cellindexv1.ExportBucketRequest,
+	export *index.BucketExport, progress *exportProgress,
 ) error {
 	var versions []*cellindexv1.ObjectVersion
 	size := 0
 	flush := func() error {
 		page := export.NewPage(versions...)
+		if err := checkCallerKnowsFields(request, page); err != nil {
+			return err
+		}
 		versions, size = nil, 0
 		progress.isSending.Store(true)
 		defer progress.isSending.Store(false)
