@@ -54,10 +54,10 @@ func searchDocuments(sorted []*cellindexv1.BucketDocument, name string) (index i
 }
 
 func answerGetBucketConfiguration(
-	b bucketReader, _ Scope, request *cellindexv1.GetBucketConfigurationRequest,
+	b bucketReader, scope Scope, request *cellindexv1.GetBucketConfigurationRequest,
 ) (*cellindexv1.Response, error) {
 	stored, err := b.readConfiguration()
-	if err != nil {
+	if err := cmp.Or(err, b.checkIsPublished(scope.HistoryID)); err != nil {
 		return nil, err
 	}
 	response := &cellindexv1.GetBucketConfigurationResponse{Revision: b.documentRevision}

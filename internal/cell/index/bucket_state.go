@@ -52,6 +52,15 @@ func (b *bucketReader) checkAcceptsWrites(historyID uint64) error {
 	}
 }
 
+// checkIsPublished refuses a read of settings that another partition may not enforce. A caller would take them as
+// proof that a change with an unknown outcome is in effect.
+func (b *bucketReader) checkIsPublished(historyID uint64) error {
+	if !b.isUnpublished && !b.isUnconfirmed(historyID) {
+		return nil
+	}
+	return newUnavailable("the settings of bucket %q have not yet reached all its partitions", b.name)
+}
+
 // checkAcceptsRequest lets only a DeleteBucket pass a closed state.
 func (b *bucketReader) checkAcceptsRequest(historyID uint64, request *cellindexv1.Request) error {
 	if request.GetDeleteBucket() != nil && !b.isUnconfirmed(historyID) {
@@ -159,11 +168,14 @@ func (b *bucketWriter) adoptState(received *peerpb.BucketState) error {
 	// Only a recovery makes a state lack the Object Lock under which the partition's versions may be.
 	losesLock := b.exists && b.hasObjectLock && !received.Configuration.GetObjectLock().GetEnabled() &&
 		(!endsGeneration || refusal != nil)
-	keepsOwnState := losesLock || (refusal != nil && (received.IsClosed || !received.Exists))
-	if keepsOwnState || b.start == "" {
+	isRejected := losesLock || (refusal != nil && (received.IsClosed || !received.Exists))
+	if isRejected || b.start == "" {
 		b.raiseLastSequence(sequence(received.Revision))
 	}
-	if keepsOwnState {
+	if isRejected && received.Exists && received.Generation > b.generation {
+		return b.joinLaterGeneration(received, losesLock)
+	}
+	if isRejected {
 		b.recordStateChange()
 		return nil
 	}
@@ -173,6 +185,24 @@ func (b *bucketWriter) adoptState(received *peerpb.BucketState) error {
 		}
 		b.flushReleases()
 	}
+	return b.writeState(received)
+}
+
+// joinLaterGeneration adds the versions of a deleted bucket to the one that has its name now. That bucket keeps its
+// ID, uploads and settings, which the partition's own state would replace in all other partitions.
+func (b *bucketWriter) joinLaterGeneration(received *peerpb.BucketState, needsObjectLock bool) error {
+	if err := b.writeState(received); err != nil {
+		return err
+	}
+	b.isClosed = false
+	b.recordStateChange()
+	if !needsObjectLock {
+		return nil
+	}
+	return b.enableObjectLock(nil)
+}
+
+func (b *bucketWriter) writeState(received *peerpb.BucketState) error {
 	if err := b.adoptImport(received); err != nil {
 		return err
 	}

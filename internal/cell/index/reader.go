@@ -60,7 +60,13 @@ func fromBucket[M bucketRequest](answer func(bucketReader, Scope, M) (*cellindex
 	}
 }
 
-func answerGetBucket(b bucketReader, scope Scope, _ *cellindexv1.GetBucketRequest) (*cellindexv1.Response, error) {
+// answerGetBucket describes only the partition of the request's key, if it has one.
+func answerGetBucket(b bucketReader, scope Scope, m *cellindexv1.GetBucketRequest) (*cellindexv1.Response, error) {
+	if m.Key == "" {
+		if err := b.checkIsPublished(scope.HistoryID); err != nil {
+			return nil, err
+		}
+	}
 	return b.getBucket(scope), nil
 }
 

@@ -186,6 +186,60 @@ func TestRecoveredVersionsAreNeverDeletedWithTheirBucket(t *testing.T) {
 	}
 }
 
+func TestRecoveredPartitionOfADeletedBucketChangesNoLaterOne(t *testing.T) {
+	for _, isClosed := range []bool{false, true} {
+		f := newSplitFixture(t)
+		f.identifierStep = 1000
+		f.enableVersioning()
+		f.setDefaultRetention(nil)
+		f.executeRequest(&pb.PutBucketConfigurationRequest{Name: "lifecycle", Value: []byte("expire all")})
+		f.splitAt("m")
+		id := f.executeRequest(&pb.PutObjectRequest{Key: "a", LegalHold: true}).GetPutObject().VersionId
+		earlier := f.copyCell(0)
+		f.executeRequest(&pb.PutObjectLegalHoldRequest{Key: "a"})
+		f.deleteAllVersions()
+		f.executeRequest(&pb.DeleteBucketRequest{})
+		bucketID := f.executeRequest(&pb.CreateBucketRequest{}).GetCreateBucket().BucketId
+		f.executeRequest(&pb.CreateMultipartUploadRequest{Key: "z"})
+		if cell, scope := f.findPartition(""); isClosed {
+			require.NoError(t, cell.evaluator.CloseBucket(cell.store, scope))
+			f.publishState()
+		}
+		f.recoverCell(0, earlier)
+		f.maintainPartitions()
+
+		require.EqualValues(t, 1, f.getUsage().UploadCount)
+		require.Equal(t, bucketID, f.executeRequest(&pb.GetBucketRequest{}).GetGetBucket().Bucket.BucketId)
+		document := f.executeRequest(&pb.GetBucketConfigurationRequest{Name: "lifecycle"})
+		require.Empty(t, document.GetGetBucketConfiguration().Value)
+		f.requireRejection(pb.Error_OBJECT_LOCKED, &pb.DeleteObjectRequest{Key: "a", VersionId: id})
+	}
+}
+
+func TestSettingsAreReadOnlyOnceEveryPartitionHasThem(t *testing.T) {
+	f := newSplitFixture(t)
+	f.splitAt("m")
+	requireWithheldUntilPublication := func() {
+		reads := []pb.RequestBody{
+			&pb.GetBucketRequest{}, &pb.GetObjectLockConfigurationRequest{},
+			&pb.GetBucketConfigurationRequest{Name: "policy"},
+		}
+		for _, read := range reads {
+			f.requireUnavailable(read)
+		}
+		f.executeRequest(&pb.GetBucketRequest{Key: "a"})
+		f.publishState()
+		for _, read := range reads {
+			f.executeRequest(read)
+		}
+	}
+	_, err := f.callPartition(addressRequest(&pb.PutBucketVersioningRequest{Enabled: true}))
+	require.NoError(t, err)
+	requireWithheldUntilPublication()
+	f.recoverCell(0, f.copyCell(0))
+	requireWithheldUntilPublication()
+}
+
 func TestClosedPartitionsRefuseWritesAndBoundaryChanges(t *testing.T) {
 	f := newSplitFixture(t)
 	f.splitAt("m")

@@ -136,6 +136,6 @@ VerifyMissesAnIgnoredLock:
 
 RecoveredStateClearsObjectLock:
   package: internal/cell/index
-  original: 'keepsOwnState := losesLock ||'
-  replacement: 'keepsOwnState := (losesLock && false) ||'
+  original: 'isRejected := losesLock ||'
+  replacement: 'isRejected := (losesLock && false) ||'
   tests: TestPartitionKeepsObjectLockThatANewerStateLacks

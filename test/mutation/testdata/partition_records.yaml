@@ -258,3 +258,15 @@ PublicationTrustsTheRoutingMap:
   original: 'results[i], next = append(results[i], result), result.EndKey'
   replacement: 'results[i], next = append(results[i], result), ""'
   tests: TestPublicationIsParallelAndOmitsNoPartitionOfAnOutdatedMap
+
+UnpublishedSettingsAreRead:
+  package: internal/cell/index
+  original: 'if !b.isUnpublished && !b.isUnconfirmed(historyID) {'
+  replacement: 'if !b.isUnconfirmed(historyID) {'
+  tests: TestSettingsAreReadOnlyOnceEveryPartitionHasThem
+
+RecoveredPartitionReplacesALaterBucket:
+  package: internal/cell/index
+  original: 'if isRejected && received.Exists && received.Generation > b.generation {'
+  replacement: 'if false {'
+  tests: TestRecoveredPartitionOfADeletedBucketChangesNoLaterOne
