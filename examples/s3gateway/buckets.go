@@ -32,15 +32,16 @@ func (g *gateway) DeleteBucket(ctx context.Context, bucket string) error {
 	return convertError(err)
 }
 
-func (g *gateway) getBucket(ctx context.Context, bucket string) (*cellindexv1.Bucket, error) {
+// getBucket needs only the partition of key, unless that is empty.
+func (g *gateway) getBucket(ctx context.Context, bucket, key string) (*cellindexv1.Bucket, error) {
 	response, err := callIndex(ctx, g.index.GetBucket, &cellindexv1.GetBucketRequest{
-		Account: g.getAccount(ctx), Bucket: bucket, OmitSpanTime: true,
+		Account: g.getAccount(ctx), Bucket: bucket, Key: key, OmitSpanTime: true,
 	})
 	return response.GetBucket(), convertError(err)
 }
 
 func (g *gateway) HeadBucket(ctx context.Context, input *s3.HeadBucketInput) (*s3.HeadBucketOutput, error) {
-	_, err := g.getBucket(ctx, *input.Bucket)
+	_, err := g.getBucket(ctx, *input.Bucket, "")
 	return &s3.HeadBucketOutput{}, err
 }
 
@@ -69,7 +70,11 @@ func (g *gateway) GetBucketVersioning(
 	ctx context.Context,
 	name string,
 ) (output s3response.GetBucketVersioningOutput, err error) {
-	bucket, err := g.getBucket(ctx, name)
+	// The server also asks before each write, for a check of locks that the index performs itself.
+	if getOperationName(ctx) != "GetBucketVersioning" && !hasLockParameters(ctx) {
+		return output, nil
+	}
+	bucket, err := g.getBucket(ctx, name, "")
 	switch bucket.GetVersioning() {
 	case cellindexv1.Bucket_ENABLED:
 		output.Status = new(types.BucketVersioningStatusEnabled)

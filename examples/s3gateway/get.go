@@ -108,7 +108,7 @@ func (g *gateway) selectContent(ctx context.Context, input *s3.GetObjectInput) (
 		ruleSubject{selected.Key, selected.Size, selected.Tags}, selected.LastModifiedMs)
 	headers := selected.buildHeaders()
 	if selected.VersionId == nullVersionID {
-		bucket, bucketErr := g.getBucket(ctx, *input.Bucket)
+		bucket, bucketErr := g.getBucket(ctx, *input.Bucket, *input.Key)
 		if bucket.GetVersioning() == cellindexv1.Bucket_UNVERSIONED {
 			headers.VersionId = nil
 		}

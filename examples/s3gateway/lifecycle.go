@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 )
@@ -82,11 +83,16 @@ func (g *gateway) loadRules(ctx context.Context, id configurationID) (_ []lifecy
 	return stored.Rules, id.revision, nil
 }
 
+// expirationHeaderTimeout bounds the delay of a call while another partition of its bucket is down.
+const expirationHeaderTimeout = 2 * time.Second
+
 // setExpirationHeader describes the expiry of a current version. It omits the header if the rules are unavailable.
 func (g *gateway) setExpirationHeader(
 	ctx context.Context, bucket string, revision uint64, subject ruleSubject, lastModifiedMs int64,
 ) {
-	rules, _, _ := g.loadRules(ctx, configurationID{g.getAccount(ctx), bucket, revision})
+	loadContext, cancel := context.WithTimeout(ctx, expirationHeaderTimeout)
+	defer cancel()
+	rules, _, _ := g.loadRules(loadContext, configurationID{g.getAccount(ctx), bucket, revision})
 	if found := (lifecycleSchedule{rules, fullDay}).findCurrentExpiry(subject, lastModifiedMs); found.ruleID != "" {
 		getExchange(ctx).Response.Header.Set("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`,
 			found.time.UTC().Format(http.TimeFormat), url.PathEscape(found.ruleID)))
