@@ -133,7 +133,8 @@ func (p *Partitions) publishState(ctx context.Context, key routing.Key) (deletio
 		case newer != nil:
 		case err == nil && refusing == nil:
 			return deletionRefusal, p.finishPublication(ctx, key, own.Revision)
-		case own.IsClosed:
+		// Reopening raises the revision, so a recovered state would replace a later one that err has hidden.
+		case own.IsClosed && (err == nil || !own.IsUnconfirmed):
 			deletionRefusal = refusing.GetDeletionRefusal()
 			if err := cmp.Or(p.reopenBucket(key, own.Revision), err); err != nil {
 				return deletionRefusal, err

@@ -17,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
+	"github.com/vokara/cellindex/internal/cell/ownership"
 )
 
 func toPosition(key string) routing.Position { return routing.Position{Key: bucketKey, ObjectKey: key} }
@@ -397,6 +398,27 @@ func TestDeleteBucketRollsBackAfterACrashInItsFirstPhase(t *testing.T) {
 		r.interceptExchange.Store(nil)
 		time.Sleep(5 * time.Second)
 		r.requireWritable()
+	})
+}
+
+func TestRecoveredClosedStateDoesNotReplaceALaterOne(t *testing.T) {
+	runInSplitRegion(t, func(t *testing.T, r *splitRegion) {
+		r.failExchanges(func(_ routing.Position, sent *peerpb.BucketState) bool { return sent.GetIsClosed() })
+		result := celltest.Submit(r.lower.FindLeader(), r.lower.newKeyedCall(newBucketDeletion()))
+		time.Sleep(time.Second)
+		effects := r.lower.planRecovery(ownership.Evidence{})
+		require.NotNil(t, (<-result).Error)
+		r.requireSuccess(newVersioningChange())
+
+		r.failExchanges(func(routing.Position, *peerpb.BucketState) bool { return true })
+		crashNodes(r.lower)
+		r.cells[0].Store(startIncarnation(t, celltest.Options{
+			ID: 1, ExtraEffects: effects, ExchangeBucketState: r.exchangeBucketState, GetRoutingMap: r.routingMap.Load,
+		}))
+		time.Sleep(10 * time.Second)
+		r.interceptExchange.Store(nil)
+		time.Sleep(2 * time.Second)
+		r.requireVersioning(cellindexv1.Bucket_ENABLED)
 	})
 }
 

@@ -270,3 +270,9 @@ RecoveredPartitionReplacesALaterBucket:
   original: 'if isRejected && received.Exists && received.Generation > b.generation {'
   replacement: 'if false {'
   tests: TestRecoveredPartitionOfADeletedBucketChangesNoLaterOne
+
+RecoveredClosedStateIsReopenedUnconfirmed:
+  package: internal/cell
+  original: 'case own.IsClosed && (err == nil || !own.IsUnconfirmed):'
+  replacement: 'case own.IsClosed:'
+  tests: TestRecoveredClosedStateDoesNotReplaceALaterOne
