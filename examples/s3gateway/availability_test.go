@@ -43,6 +43,25 @@ func TestLostCellHoldsAtMostHalfOfTheConnections(t *testing.T) {
 	require.NoError(t, ctx.Err(), "the refusals took callTimeout")
 }
 
+func TestKeyOfASplitBucketNeedsNoOtherPartition(t *testing.T) {
+	h := newHarness(t)
+	h.nodeCount = 6 // The two cells share no node.
+	h.startRegion()
+	h.startGateway()
+	requireResult(h.s3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: testBucket}))(t)
+	h.runCLI("bucket", "split", testAccount+"/"+*testBucket, "--at", "m")
+	requireResult(h.putObject("z", "old", s3.PutObjectInput{}))(t)
+	_, leader, followers := h.findReplicas()
+	for _, node := range append(followers, leader) {
+		h.killNode(node)
+	}
+
+	ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+	defer cancel()
+	requireResult(h.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: testBucket, Key: new("z")}))(t)
+	requireResult(h.s3.PutObject(ctx, &s3.PutObjectInput{Bucket: testBucket, Key: new("z")}))(t)
+}
+
 // sumAppliedIndexes returns the sum over the leaders of the data cells.
 func (h *harness) sumAppliedIndexes() (sum uint64) {
 	var status struct {

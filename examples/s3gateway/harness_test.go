@@ -38,6 +38,7 @@ type harness struct {
 		Endpoints []string
 		Nodes     []nodeProcess
 	}
+	nodeCount       int
 	connectionLimit int
 	lifecycleDay    time.Duration
 	gatewayURL      string
@@ -54,7 +55,7 @@ type nodeProcess struct {
 
 // newHarness starts no process.
 func newHarness(t *testing.T) *harness {
-	h := &harness{t: t, binary: os.Getenv("DEVTEST_BINARY"), directory: t.TempDir()}
+	h := &harness{t: t, binary: os.Getenv("DEVTEST_BINARY"), directory: t.TempDir(), nodeCount: 3}
 	h.connectionLimit, h.lifecycleDay, h.stopGateway = maxConnectionCount, fullDay, func() {}
 	if h.binary == "" {
 		h.binary = h.getPath("cellindex")
@@ -107,7 +108,7 @@ func (h *harness) startRegion() {
 		h.binary,
 		"dev",
 		"--data-dir", h.getPath("region"),
-		"--nodes", "3",
+		"--nodes", fmt.Sprint(h.nodeCount),
 		"--racks", "3",
 		"--cells", "2",
 		"--base-port", "0",
