@@ -36,11 +36,19 @@ Three alternating pairs on an idle 32-core VM, whose host was busy in the first 
 The unbatched runs of those pairs were void, because their warm-up of 3 s left a send lag of 60 ms or more. In one unbatched
 profile, lookups, listings and applies were 13% of 248 µs, where they had been 22% of 259.
 
-**The target is missed.** One comparison with PostgreSQL, on the overloaded machine and with all other changes up to ba10847e, gave
-44, 40 and 47 thousand calls/s against 53, 59 and 58: a ratio of 0.76. The cell used only 2.3 of its 3 cores, and the host took
-about 7% of them. Minutes later, single runs with a million objects gave that build 49 thousand calls/s at 59 µs, and 404d087 34 at 85.
-So the cell loses more to a contended machine than PostgreSQL, or this benchmark favors PostgreSQL more than the earlier one. In those
-runs the preload by PUT took 20.7 s, against 17.4 s for 404d087 and 14.2 s for 4a5287f7. That loss is not explained.
+**The target is missed, and so is the minimum of 1.2.** Three alternating pairs of `make bench-postgresql` on an idle 32-core VM,
+with `-objects 1000000 -clients 0 -rate 0 -rounds 2 -warmup 1s -duration 6s`. c3ccc20b also has all other changes since 404d087.
+
+| | 404d087 | c3ccc20b |
+|---|---|---|
+| Peak rate, as a ratio to PostgreSQL's | 0.69, 0.70, 0.80 | **0.91, 0.90, 0.96** |
+| µs per call in the six rounds | 32 to 49 | 24 to 37 |
+| PostgreSQL's µs per call | 23 to 32 | 21 to 32 |
+| Preload by PUT, s | 11.5, 7.9, 8.6 | 10.7, 10.9, 14.6 |
+
+This benchmark favors PostgreSQL more than the earlier one did, so twice its rate needs about 13 µs here. On the overloaded machine,
+with 2 million objects, ba10847e reached 0.76. **The slower preload is not explained.** In single runs on that machine it took 17.4 s
+at 404d087, 14.2 s at 4a5287f7 and 20.7 s at ba10847e, so it probably began after the memtable.
 
 ## The memtable
 
@@ -141,5 +149,5 @@ and preloaded objects have times spread over a year. An import then takes 90 byt
 | Evaluation, 7 | Flat. Its largest function has under 1% |
 | Everything else, 41 | System calls 12, decoding and replies 11, allocation in all parts 6 |
 
-Evaluation and everything else take about 17 of 36 µs. The target of 26 needs storage to halve again. A scan
+Evaluation and everything else take about 17 of 36 µs. Even free storage would therefore only about reach twice PostgreSQL's rate. A scan
 that bypasses Pebble's iterator, as lookups do, might save 3%, and was not built.
