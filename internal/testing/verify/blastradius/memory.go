@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"net/http"
 	"strings"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 	"google.golang.org/grpc"
@@ -27,6 +28,7 @@ const (
 
 	concurrentRequestCount = 12
 	emptyEntryCount        = 5_500_000
+	refusalTimeout         = time.Minute
 )
 
 var smallMemory = []string{"--cache-size=64MiB", fmt.Sprint("--memory-budget=", memoryBudgetBytes)}
@@ -120,9 +122,13 @@ func sendOverGRPC(ctx context.Context, server *devcluster.Process, encoded []byt
 	request := &cellindexv1.DeleteObjectsRequest{}
 	request.ProtoReflect().SetUnknown(encoded)
 	sizeLimit := grpc.MaxCallSendMsgSize(len(encoded))
-	_, err = cellindexv1.NewIndexServiceClient(connection).DeleteObjects(ctx, request, sizeLimit)
+	// Encoding the concurrent requests can stall this process for longer than the timeout of a dial.
+	ctx, cancel := context.WithTimeout(ctx, refusalTimeout)
+	defer cancel()
+	service := cellindexv1.NewIndexServiceClient(connection)
+	_, err = service.DeleteObjects(ctx, request, sizeLimit, grpc.WaitForReady(true))
 	if code := status.Code(err); code != codes.ResourceExhausted && code != codes.InvalidArgument {
-		return fmt.Errorf("%s answered %d bytes with %v, expected a refusal", server.Name, len(encoded), code)
+		return fmt.Errorf("%s answered %d bytes with %q, expected a refusal", server.Name, len(encoded), fmt.Sprint(err))
 	}
 	return nil
 }
