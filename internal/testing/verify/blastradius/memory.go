@@ -128,7 +128,8 @@ func sendOverGRPC(ctx context.Context, server *devcluster.Process, encoded []byt
 	service := cellindexv1.NewIndexServiceClient(connection)
 	_, err = service.DeleteObjects(ctx, request, sizeLimit, grpc.WaitForReady(true))
 	if code := status.Code(err); code != codes.ResourceExhausted && code != codes.InvalidArgument {
-		return fmt.Errorf("%s answered %d bytes with %q, expected a refusal", server.Name, len(encoded), fmt.Sprint(err))
+		return fmt.Errorf("%s answered %d bytes with %v (%s), expected a refusal",
+			server.Name, len(encoded), code, status.Convert(err).Message())
 	}
 	return nil
 }
