@@ -78,6 +78,19 @@ func TestIngestionIntoACachedRangeIsVisibleOnlyToLaterViews(t *testing.T) {
 	require.Equal(t, expected, readAll(t, cachedReader{openView(t, store)}, bounds))
 }
 
+func TestCachedRowOfAnIngestedKeyIsVisibleOnlyToLaterViews(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	table, err := store.Tables().Write(t.Context(), encodeTable(t, store, 0, 10, "ingested"))
+	require.NoError(t, err)
+	earlier := openView(t, store)
+	applyNext(t, store, func(effects *kv.Batch) { effects.IngestTable(table) })
+	for _, view := range []*View{openView(t, store), earlier, openView(t, store)} {
+		_, found, err := view.Get(makeKey(3))
+		require.NoError(t, err)
+		require.Equal(t, view != earlier, found)
+	}
+}
+
 func TestIngestionThatWaitsForAFlushFailsOnAFullDisk(t *testing.T) {
 	for name, overlapTable := range map[string]func(*kv.Batch){
 		"key":             func(effects *kv.Batch) { effects.Set(append(makeKey(5), 0), nil) },

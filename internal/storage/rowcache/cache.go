@@ -122,7 +122,8 @@ func (p *Partition) Fill(key []byte, version uint64, row Row) {
 	if isFilled := &p.filledKeyspaces[kv.GetKeyspace(key)]; !isFilled.Load() {
 		isFilled.Store(true)
 	}
-	unchangedSince := max(lastWrite.Load(), p.rangeDeletions.findLastStamp(key), p.findMinStamp(row))
+	// The last ingestion may have added a present row, which earlier versions then lack.
+	unchangedSince := max(lastWrite.Load(), p.rangeDeletions.findLastStamp(key), p.lastIngestion.Load())
 	if unchangedSince <= stampEnd(version) {
 		shard.appendRecord(shard.findRecord(id).slot, id, unchangedSince, row)
 	}

@@ -53,3 +53,10 @@ RangeDeletionHidesLaterWrites:
   original: deleted != nil && version < deleted.end
   replacement: deleted != nil
   tests: TestEachSnapshotEqualsTheWritesBeforeIt
+
+EarlierViewSeesACachedIngestedRow:
+  package: internal/storage/rowcache
+  original: p.rangeDeletions.findLastStamp(key), p.lastIngestion.Load())
+  replacement: p.rangeDeletions.findLastStamp(key), p.findMinStamp(row))
+  test_package: internal/storage
+  tests: TestCachedRowOfAnIngestedKeyIsVisibleOnlyToLaterViews
