@@ -193,7 +193,14 @@ func TestDamagedBlockIsNotReadAgainWithoutAPause(t *testing.T) {
 		_, err = table.WriteAt([]byte("damage"), int64(bytes.Index(content, deleted.Start)))
 		require.NoError(t, errors.Join(err, table.Close()))
 
-		store = openStore(t, disk)
+		// Open would fail if the statistics found the damage before it returns.
+		readTime := time.Now().Add(time.Second)
+		store = openStore(t, errorfs.Wrap(disk, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+			if operation.Kind == errorfs.OpFileReadAt && operation.Path == path {
+				time.Sleep(time.Until(readTime))
+			}
+			return nil
+		})))
 		time.Sleep(time.Minute) // The simulated clock stops while a goroutine spins.
 		require.ErrorIs(t, store.Apply(100, 1), kv.ErrCorruption)
 	})
