@@ -2,10 +2,13 @@ package node
 
 import (
 	"bytes"
+	"strings"
+	"syscall"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -14,6 +17,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/replicadir"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 const (
@@ -211,6 +215,32 @@ func TestReplicaThatAnOperatorArchivesAfterACrashSurvivesTheNextStart(t *testing
 			})
 		})
 	}
+}
+
+func TestReplicaThatIsArchivedWhileTheJournalIsUnreadableStaysReadable(t *testing.T) {
+	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+		r.writeOnlyToAAndB("first-key")
+		r.b.requireOnlyInJournal("first-key")
+		r.b.rewriteFiles("", "manifest", flipFirstByte)
+		r.b.disk.FS = errorfs.Wrap(r.b.disk.FS, errorfs.InjectorFunc(func(o errorfs.Op) error {
+			if o.Kind == errorfs.OpFileReadAt && strings.HasPrefix(o.Path, testJournalPath) {
+				return syscall.EIO
+			}
+			return nil
+		}))
+		r.b.start()
+		require.NoError(t, r.b.node.host.ArchiveSuspectReplicas(testCell))
+		r.a.start()
+		r.waitUntilHealthy()
+		for range 3 { // A write repeats the rebuild of the journal.
+			time.Sleep(2 * time.Second)
+			require.NoError(t, r.putObject(testCell, "second-key"))
+		}
+		r.b.powerOff() // This ends the read errors.
+		err := replicadir.OpenArchive(r.b.disk, testArchivePath, func(replicadir.Archive) error { return nil })
+		isStreamLost := err != nil && strings.Contains(err.Error(), "which /data/journal lacks")
+		knownissue.ExpectFailure(t, "archive-without-journal", isStreamLost)
+	})
 }
 
 // Node a leads both cells, so no other commit ends the wait of its syncs.
