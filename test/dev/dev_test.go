@@ -3,6 +3,7 @@
 package dev
 
 import (
+	"context"
 	"encoding/json"
 	"io"
 	"net/http"
@@ -195,8 +196,11 @@ func readResponse(t *testing.T, response *http.Response, err error) (code int, b
 
 func (r regionDescription) requireObject(t *testing.T) {
 	index := cellindexv1.NewIndexServiceClient(dialAddress(t, strings.TrimPrefix(r.Router.URL, "http://")))
+	// The default timeout of 5 s can be too short for a restart of all voters.
+	ctx, cancel := context.WithTimeout(t.Context(), devtest.Timeout)
+	defer cancel()
 	response, err := index.GetObject(
-		t.Context(),
+		ctx,
 		&cellindexv1.GetObjectRequest{Account: "acme", Bucket: "photos", Key: "a.jpg"},
 		grpc.WaitForReady(true),
 	)
