@@ -38,3 +38,5 @@ It failed 1 of 48 runs with the race detector, and 6 of 225 at 404d087 without. 
 |---|---|---|
 | One to three PUTs exceeded 20 s | The new leader refused each client's first attempt through the log, only to return its time. With the wait for the entry in flight, that is up to two more round trips | It refuses an attempt of another clock at once. None of 320 runs then failed in this way |
 | 16 to 149 PUTs, in 5 of those 320 | The new leader left as slow, for a follower whose median round trip predated the fault. The third voter was dead, so the successor had the same link | A round trip is no cause for a transfer while every majority includes the leader |
+
+After both, 2 of 360 runs failed. Their election took two terms, presumably because a round trip exceeded the one that the winner had measured. That is open.
