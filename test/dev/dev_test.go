@@ -6,11 +6,13 @@ import (
 	"context"
 	"encoding/json"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -70,7 +72,9 @@ func requireReadiness(t *testing.T, node processDescription) {
 
 func TestDevRegion(t *testing.T) {
 	directory := t.TempDir()
-	region, stop := startDev(t, directory, "--nodes", "3", "--racks", "3", "--cells", "1", "--base-port", "0")
+	// Nothing reserves the ports between the two runs, so they are below those that --base-port=0 selects.
+	basePort := strconv.Itoa(20_000 + rand.IntN(1900))
+	region, stop := startDev(t, directory, "--nodes", "3", "--racks", "3", "--cells", "1", "--base-port", basePort)
 	region.runCLI(t, "bucket", "create", "acme/photos")
 	code, body := region.postJSON(t,
 		"PutObject",
