@@ -27,6 +27,18 @@ An old copy of a running replica's directory can now become current, because the
 
 As before, a damaged last record whose marker a power loss has dropped counts as torn. That record can now hold one write of each of several cells.
 
+## Archives
+
+A replica that was archived during read errors, of the journal or of its own log, kept a link to a stream that the journal then dropped.
+**Invariant: the journal changes only if no archive depends on it.** A log that cannot be completed gets its own copy, which needs no read: the streams from memory, or hard links to
+the files of an unreadable journal, which no process overwrites. Only the copy was built.
+
+| Option | Decision |
+|---|---|
+| Archive only complete logs | One bad sector would block the cell's recovery, and operators also create archives. It remains the result if the copy fails |
+| Keep the streams that archives need | An unreadable log does not tell its stream, names are reused, and the original of a copied replica advances the stream. An unreadable journal could never be replaced |
+| A copy in the log's directory | Chosen. It moves with the log, so inspection, recovery and offline reads need no change. It costs up to the journal's size per such archive. Open deletes it, because it lacks later streams |
+
 ## How long to wait
 
 An idle 32-core VM, 6 nodes with 8 replicas and 4,000 calls/s each, on one disk with syncs of about 0.35 ms. Three runs of 8 s each. Bytes include tables, and the zeros of new segments, which such short runs overstate.

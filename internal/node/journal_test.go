@@ -2,7 +2,9 @@ package node
 
 import (
 	"bytes"
+	"log/slog"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"time"
@@ -17,7 +19,6 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/node/replicadir"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 const (
@@ -60,7 +61,7 @@ func (m *testMachine) requireOnlyInJournal(key string) {
 // completeLog makes the test cell's log on the disk of a stopped node independent of the journal.
 func completeLog(t *testing.T, disk *testDisk) {
 	journal := replicadir.ReadJournal(disk, "/data")
-	require.NoError(t, replicadir.Directory{FS: disk, Path: testReplicaPath}.CompleteLog(journal))
+	require.NoError(t, replicadir.Directory{FS: disk, Path: testReplicaPath}.CompleteLog(journal, slog.Default()))
 	require.NoError(t, journal.Close())
 }
 
@@ -192,16 +193,21 @@ func TestReplicaThatAnOperatorArchivesAfterACrashIsReadWithTheJournal(t *testing
 	})
 }
 
+func (m *testMachine) copyReplicaToArchive() {
+	t := m.region.t
+	_, err := vfs.Clone(m.disk, m.disk, testReplicaPath, testArchivePath, vfs.CloneSync)
+	require.NoError(t, err)
+	require.NoError(t, atomicfile.SyncDirectory(m.disk, "/data/archive"))
+	require.NoError(t, atomicfile.SyncDirectory(m.disk, "/data"))
+}
+
 func TestReplicaThatAnOperatorArchivesAfterACrashSurvivesTheNextStart(t *testing.T) {
 	for name, isMoved := range map[string]bool{"copied": false, "moved": true} {
 		t.Run(name, func(t *testing.T) {
 			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
 				r.writeOnlyToAAndB("first-key")
 				r.b.requireOnlyInJournal("first-key")
-				_, err := vfs.Clone(r.b.disk, r.b.disk, testReplicaPath, testArchivePath, vfs.CloneSync)
-				require.NoError(t, err)
-				require.NoError(t, atomicfile.SyncDirectory(r.b.disk, "/data/archive"))
-				require.NoError(t, atomicfile.SyncDirectory(r.b.disk, "/data"))
+				r.b.copyReplicaToArchive()
 				if isMoved {
 					require.NoError(t, r.b.disk.RemoveAll(testReplicaPath))
 				}
@@ -217,30 +223,58 @@ func TestReplicaThatAnOperatorArchivesAfterACrashSurvivesTheNextStart(t *testing
 	}
 }
 
-func TestReplicaThatIsArchivedWhileTheJournalIsUnreadableStaysReadable(t *testing.T) {
-	runInRegion(t, 1, func(t *testing.T, r *testRegion) {
-		r.writeOnlyToAAndB("first-key")
-		r.b.requireOnlyInJournal("first-key")
-		r.b.rewriteFiles("", "manifest", flipFirstByte)
-		r.b.disk.FS = errorfs.Wrap(r.b.disk.FS, errorfs.InjectorFunc(func(o errorfs.Op) error {
-			if o.Kind == errorfs.OpFileReadAt && strings.HasPrefix(o.Path, testJournalPath) {
-				return syscall.EIO
-			}
-			return nil
-		}))
-		r.b.start()
-		require.NoError(t, r.b.node.host.ArchiveSuspectReplicas(testCell))
-		r.a.start()
-		r.waitUntilHealthy()
-		for range 3 { // A write repeats the rebuild of the journal.
-			time.Sleep(2 * time.Second)
-			require.NoError(t, r.putObject(testCell, "second-key"))
-		}
-		r.b.powerOff() // This ends the read errors.
-		err := replicadir.OpenArchive(r.b.disk, testArchivePath, func(replicadir.Archive) error { return nil })
-		isStreamLost := err != nil && strings.Contains(err.Error(), "which /data/journal lacks")
-		knownissue.ExpectFailure(t, "archive-without-journal", isStreamLost)
-	})
+func TestReplicaThatIsArchivedDuringReadErrorsStaysReadable(t *testing.T) {
+	for name, test := range map[string]struct {
+		unreadablePath                 string
+		isCopiedByOperator, isReadOnly bool
+	}{
+		"node, journal":           {unreadablePath: testJournalPath},
+		"node, log":               {unreadablePath: testReplicaPath + "/log/0"},
+		"operator, journal":       {unreadablePath: testJournalPath, isCopiedByOperator: true},
+		"operator, log":           {unreadablePath: testArchivePath + "/log/0", isCopiedByOperator: true},
+		"operator, read-only log": {unreadablePath: testArchivePath, isCopiedByOperator: true, isReadOnly: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			runInRegion(t, 1, func(t *testing.T, r *testRegion) {
+				r.writeOnlyToAAndB("first-key")
+				r.b.requireOnlyInJournal("first-key")
+				if test.isCopiedByOperator {
+					r.b.copyReplicaToArchive()
+					require.NoError(t, r.b.disk.RemoveAll(testReplicaPath))
+				} else {
+					r.b.rewriteFiles("", "manifest", flipFirstByte)
+				}
+				r.a.start()
+				for start := range 2 { // The second start must not replace what the first has saved.
+					var isRepaired atomic.Bool
+					r.b.disk.FS = errorfs.Wrap(r.b.disk.FS, errorfs.InjectorFunc(func(o errorfs.Op) error {
+						isAffected := o.Kind == errorfs.OpFileReadAt || test.isReadOnly && o.Kind == errorfs.OpMkdirAll
+						if isAffected && !isRepaired.Load() && strings.HasPrefix(o.Path, test.unreadablePath) {
+							return syscall.EIO
+						}
+						return nil
+					}))
+					r.b.start()
+					if start == 0 {
+						require.NoError(t, r.b.node.host.ArchiveSuspectReplicas(testCell))
+					}
+					isRepaired.Store(true)
+					r.waitUntilHealthy()
+					for range 3 { // A write repeats the rebuild of the journal.
+						time.Sleep(2 * time.Second)
+						require.NoError(t, r.putObject(testCell, "second-key"))
+					}
+					r.b.powerOff()
+				}
+				if !test.isReadOnly {
+					require.NoError(t, r.b.disk.RemoveAll(testJournalPath))
+				}
+				for range 2 { // The first read deletes the saved journal.
+					requireKeyInArchive(t, r.b.disk, "first-key")
+				}
+			})
+		})
+	}
 }
 
 // Node a leads both cells, so no other commit ends the wait of its syncs.

@@ -3,9 +3,11 @@ package replicadir
 import (
 	"errors"
 	"log/slog"
+	"os"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/node/datadir"
@@ -18,8 +20,9 @@ import (
 func OpenJournal(
 	directory *datadir.Directory, loop *scheduling.Loop, queue *directio.Queue, logger *slog.Logger,
 ) *raftlog.Journal {
-	if err := completeArchives(directory); err != nil {
-		logger.Warn("the log of an archived replica is damaged", "error", err)
+	archiveErr := completeArchives(directory, logger)
+	if archiveErr != nil {
+		logger.Error("an archive may need the journal, so each log syncs its own files", "error", archiveErr)
 	}
 	listLogs := func() (paths []string, _ error) {
 		names, err := directory.ListReplicas()
@@ -33,7 +36,7 @@ func OpenJournal(
 		Directory: directory.Path(datadir.JournalName),
 		Loop:      loop,
 		Queue:     queue,
-		IsEnabled: func() bool { return directory.HasFormatOf(peerpb.ProtocolV5) },
+		IsEnabled: func() bool { return archiveErr == nil && directory.HasFormatOf(peerpb.ProtocolV5) },
 		ListLogs:  listLogs,
 		Logger:    logger,
 	})
@@ -41,17 +44,20 @@ func OpenJournal(
 
 // completeArchives serves a replica that an operator has moved or copied to the archive after a crash. It must precede
 // the node's use of the journal, which drops or advances that replica's stream.
-func completeArchives(directory *datadir.Directory) error {
+func completeArchives(directory *datadir.Directory, logger *slog.Logger) error {
 	names, err := directory.ListArchives()
 	for _, name := range names {
 		archive := Directory{directory.FS(), directory.ArchivePath(name)}
 		isIncomplete, archiveErr := raftlog.NeedsJournal(archive.FS, archive.joinPath(logName))
-		if isIncomplete {
-			// The node's own journal would let the archive take the stream from the original replica.
-			journal := ReadJournal(archive.FS, directory.Path())
-			archiveErr = errors.Join(archive.reopenLog(journal), journal.Close())
+		if !isIncomplete && archiveErr == nil {
+			continue
 		}
-		err = errors.Join(err, archiveErr)
+		// The node's own journal would let the archive take the stream from the original replica.
+		journal := ReadJournal(archive.FS, directory.Path())
+		if isIncomplete {
+			archiveErr = archive.reopenLog(journal)
+		}
+		err = errors.Join(err, archive.saveJournalIfFailed(journal, archiveErr, logger), journal.Close())
 	}
 	return err
 }
@@ -67,12 +73,25 @@ func ReadJournal(fs vfs.FS, path string) *raftlog.Journal {
 	})
 }
 
-// CompleteLog copies what journal holds for the closed log to its files, so that the directory can move.
-func (d Directory) CompleteLog(journal *raftlog.Journal) error {
+// CompleteLog copies what journal holds for the closed log to its directory, so that the directory can move.
+// Unless it fails, the log no longer depends on journal. A damaged log stays damaged, and is no error.
+func (d Directory) CompleteLog(journal *raftlog.Journal, logger *slog.Logger) error {
 	if !journal.HasStream(d.joinPath(logName)) {
 		return nil
 	}
-	return d.reopenLog(journal)
+	return d.saveJournalIfFailed(journal, d.reopenLog(journal), logger)
+}
+
+// saveJournalIfFailed stores journal with the log if a later attempt may not fail with openErr.
+func (d Directory) saveJournalIfFailed(journal *raftlog.Journal, openErr error, logger *slog.Logger) error {
+	if openErr == nil {
+		return nil
+	}
+	logger.Warn("the log of the archived replica is damaged", "path", d.Path, "error", openErr)
+	if errors.Is(openErr, kv.ErrCorruption) || errors.Is(openErr, os.ErrNotExist) {
+		return nil
+	}
+	return journal.SaveTo(d.joinPath(logName))
 }
 
 func (d Directory) reopenLog(journal *raftlog.Journal) error {

@@ -2,12 +2,8 @@ package replicahost
 
 import (
 	"context"
-	"errors"
-	"os"
 	"time"
 
-	"github.com/vokara/cellindex/internal/base/atomicfile"
-	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/node/replicadir"
 	"github.com/vokara/cellindex/internal/storage"
 	"github.com/vokara/cellindex/internal/storage/raftlog"
@@ -30,16 +26,6 @@ func (r *hostedReplica) openFilesForRun() (_ *replicadir.Files, storeOpenDuratio
 		AfterStoreOpen: func() { storeOpenDuration = time.Since(startTime) },
 	})
 	return files, storeOpenDuration, err
-}
-
-// completeLog precedes archiving. A damaged log is archived as it is, and fails each attempt to read it.
-func (r *hostedReplica) completeLog() error {
-	err := r.getDirectory().CompleteLog(r.host.config.Journal)
-	if errors.Is(err, kv.ErrCorruption) || errors.Is(err, os.ErrNotExist) || atomicfile.IsUnreadable(err) {
-		r.logger.Warn("the log of the archived replica is damaged", "error", err)
-		return nil
-	}
-	return err
 }
 
 // archiveStore adds a replica with the current content of store to the archive. It consists of hard links.

@@ -495,6 +495,36 @@ func TestJournal_IsKeptWhileItIsUnreadableAndNeeded(t *testing.T) {
 	}
 }
 
+func TestJournal_SavedInALogSurvivesPowerLossAndServesOneOpen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		disk := faultfs.New(1)
+		node := createNode(t, disk, 1)
+		defer node.close()
+		commitSmallEntries(t, node.logs[0], 3)
+
+		disk = disk.LosePower()
+		saving := startNode(t, disk, false)
+		defer saving.close()
+		require.NoError(t, saving.journal.SaveTo(getLogDirectory(0)))
+
+		disk = disk.LosePower()
+		require.NoError(t, disk.RemoveAll(journalDirectory))
+		restored := startNode(t, disk, true)
+		defer restored.close()
+		log := restored.mustOpenLog(0)
+		requireSmallEntries(t, log, 3)
+		for range 5 {
+			time.Sleep(rebuildInterval)
+			commitSmallEntries(t, log, 1)
+		}
+		require.NotEmpty(t, log.journaled)
+
+		restarted := startNode(t, disk.LosePower(), true)
+		defer restarted.close()
+		requireSmallEntries(t, restarted.mustOpenLog(0), 8)
+	})
+}
+
 func TestJournal_DefersACommitOnlyWhileAnotherLogIsActive(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node := createNode(t, faultfs.New(1), 2)

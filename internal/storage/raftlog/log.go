@@ -39,6 +39,8 @@ const maxIdleBufferSize = 256 << 10
 type Log struct {
 	fs        vfs.FS
 	directory string
+	// hasSavedJournal is true if Open found the result of Journal.SaveTo.
+	hasSavedJournal bool
 
 	// record is the next record: space for its header, then the journaled operations, then the unsynced ones.
 	record []byte

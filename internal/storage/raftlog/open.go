@@ -47,6 +47,9 @@ func OpenWithOptions(fs vfs.FS, directory string, options OpenOptions) (*Log, er
 		if err := l.resumeWriting(options.Journal); err != nil {
 			return err
 		}
+		if err := l.removeSavedJournal(); err != nil {
+			return err
+		}
 		if l.journal = options.Journal; l.stream == nil {
 			l.journal.removeStreams(directory)
 			l.stream = l.journal.addStream(directory)
@@ -90,6 +93,7 @@ func (l *Log) load() error {
 		return err
 	}
 	slices.Sort(names)
+	l.hasSavedJournal = slices.Contains(names, savedJournalName)
 	return l.loadFiles(names)
 }
 

@@ -27,6 +27,11 @@ func (l *Log) resumeWriting(journal *Journal) error {
 	if err != nil {
 		return err
 	}
+	if l.hasSavedJournal && link.streamID != 0 {
+		if journal, err = l.readSavedJournal(); err != nil {
+			return err
+		}
+	}
 	operations, err := journal.findOperations(link)
 	if err != nil {
 		return err

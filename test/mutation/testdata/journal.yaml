@@ -101,17 +101,37 @@ RestartForgetsACopiedJournal:
 
 ArchiveDependsOnTheJournal:
   package: internal/node/replicahost
-  original: err := r.completeLog();
+  original: err := r.getDirectory().CompleteLog(r.host.config.Journal, r.logger);
   replacement: err := error(nil);
   test_package: internal/node
   tests: TestArchiveOfAReplicaThatNeverReopenedNeedsNoJournal
 
 StartLeavesAnArchiveIncomplete:
   package: internal/node/replicadir
-  original: err := completeArchives(directory);
-  replacement: err := error(nil);
+  original: archiveErr := completeArchives(directory, logger)
+  replacement: archiveErr := error(nil)
   test_package: internal/node
   tests: TestReplicaThatAnOperatorArchivesAfterACrashSurvivesTheNextStart
+
+UnreadableArchiveLosesItsStream:
+  package: internal/node/replicadir
+  original: return journal.SaveTo(d.joinPath(logName))
+  replacement: return nil
+  test_package: internal/node
+  tests: TestReplicaThatIsArchivedDuringReadErrorsStaysReadable
+
+JournalChangesWhileAnArchiveNeedsIt:
+  package: internal/node/replicadir
+  original: return archiveErr == nil &&
+  replacement: return
+  test_package: internal/node
+  tests: TestReplicaThatIsArchivedDuringReadErrorsStaysReadable
+
+SavedJournalOutlivesOpen:
+  package: internal/storage/raftlog
+  original: err := l.removeSavedJournal();
+  replacement: err := error(nil);
+  tests: TestJournal_SavedInALogSurvivesPowerLossAndServesOneOpen
 
 FailedCommitCountsAsSynced:
   package: internal/replica
