@@ -66,3 +66,31 @@ with a load average of 600 to 2,000, so this entry has no result of theirs.
 The earlier comparison with PostgreSQL drew keys by Zipf 0.99 over all buckets, so its hottest key had 6% of the calls.
 `standard` draws a bucket first, and its hottest key has under 1%. PostgreSQL then waits less for row locks, so the ratios
 of 6d4c551 must be measured again with `-binary`.
+
+## After the first redesigns
+
+6d4c551 against 91cafedd, which has [term checks](term-checks.md), the [log journal](log-journal.md), the [memtable](memtable.md) and
+[deferred tasks](deferred-tasks.md). An idle 32-core VM, 6 nodes of 2 cores, 384 clients with TLS, three alternating runs of 15 s. The host delayed the
+first run of 6d4c551 and the third of 91cafedd by 148 and 99 vCPU-seconds, against 2 to 5 in the others. The third run with a round trip was void for its send lag.
+
+| Load per node | Measure | 6d4c551 | 91cafedd | Ratio of the medians |
+|---|---|---|---|---|
+| 4,000 calls/s | Node CPU per call, µs | 221, 208, 215 | 180, 185, 185 | 0.86 |
+| | Of that, in the kernel | 99, 96, 95 | 81, 80, 84 | 0.85 |
+| | Client CPU per call, µs | 169, 154, 164 | 202, 207, 210 | **1.26** |
+| | GET p50, ms | 1.04, 0.89, 1.02 | 0.73, 0.74, 0.77 | 0.73 |
+| | GET p99, ms | 3.8, 3.1, 3.5 | 3.9, 4.4, 7.7 | **1.27** |
+| | PUT p99, ms | 5.8, 4.6, 5.2 | 5.4, 6.3, 23.6 | **1.22** |
+| | The generator's send lag, p99, ms | 1.4, 1.2, 1.2 | 3.1, 3.3, 3.9 | 2.7 |
+| | Disk bytes per write and replica | 4,701, 4,936, 4,782 | 3,866, 3,782, 3,848 | 0.80 |
+| 1,300 calls/s, 25 replicas | Node CPU per call, µs | 425, 353, 366 | 262, 255, 273 | 0.71 |
+| | Client CPU per call, µs | 265, 207, 214 | 204, 203, 219 | 0.95 |
+| | GET p99, ms | 12.0, 2.6, 2.7 | 2.2, 2.2, 2.4 | 0.80 |
+| | PUT p99, ms | 19.7, 3.8, 4.0 | 3.2, 3.4, 3.8 | 0.85 |
+| | Disk bytes per write and replica | 5,575, 5,675, 5,442 | 5,382, 5,259, 5,164 | 0.94 |
+| 2,000 calls/s, round trip of 3.3 to 3.4 ms | GET p50, ms | 10.6, 8.9, 9.0 | 4.5, 4.4 | 0.49, or 1.32 round trips |
+| | GET p99, ms | 42.2, 11.7, 12.5 | 6.4, 6.6 | 0.52 |
+| | PUT p99, ms | 52.6, 14.3, 15.5 | 14.6, 14.3 | 0.93 |
+
+At 4,000 calls/s the p99s are worse. They include the send lag, which rose by 2 ms together with the client's CPU, so the term checks may have
+brought the generators near their limit. That is a guess: no run gave the generators more processes. These runs are too short for the steady state of tables.

@@ -9,6 +9,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -42,7 +43,9 @@ func (m mutant) buildBinary(t *testing.T, directory string, goCommand ...string)
 	require.NoError(t, os.WriteFile(overlayPath, overlay, 0o600))
 
 	binary = filepath.Join(outputDirectory, "mutant")
-	command := exec.CommandContext(t.Context(), "go", append(goCommand, "-overlay", overlayPath, "-o", binary)...)
+	// Debug information would only slow the link.
+	arguments := slices.Concat(goCommand, []string{"-ldflags=-w", "-overlay", overlayPath, "-o", binary})
+	command := exec.CommandContext(t.Context(), "go", arguments...)
 	command.Dir = directory
 	output, err := command.CombinedOutput()
 	require.NoError(t, err, "the mutant does not compile: %s", output)
