@@ -57,6 +57,11 @@ that order to a third with new data. The partition revives the bucket instead, a
 
 A record whose bounds differ from its span is recounted. Garbage that a recovery leaves under another partition's start is lost. That leaks bytes and frees none.
 
+**A partition that is lost as a whole** adopts the bucket's ID, so the gateway could not tell it from one that had lost a few writes, and `ResolveLocation` answered
+`UNREFERENCED` for all its objects. A restore or an import still needed a flag, but the bytes were gone, whereas those of an unsplit bucket stay. A repair that finds no record
+and no row now sets `hasLostAllRows`, and a write of another history then gets `NO_SUCH_BUCKET`, on which the gateway already keeps a blob. `PENDING` was rejected: the
+collector would ask again for every lost object in each round. So was a bound on the deadline, which a wrong clock defeats. The cost is that later recoveries of those keys leak bytes.
+
 ## Retries
 
 Results are stored by routing key, so both sides keep all of them. `DeleteObjects` can have several results under one request ID, each with its key range. A retry gets the

@@ -64,6 +64,7 @@ func (b *bucketReader) checkIsMergeable() error {
 func (b *bucketWriter) addRecord(upper *bucketRecord) {
 	b.usage.add(&upper.usage)
 	b.end, b.modified = upper.end, true
+	b.hasLostAllRows = b.hasLostAllRows || upper.hasLostAllRows
 	b.lastSequence = max(b.lastSequence, upper.lastSequence)
 	b.identifierOffset = max(b.identifierOffset, upper.identifierOffset)
 	b.collectedTimeMs = max(b.getCollectedTimeMs(), upper.getCollectedTimeMs())

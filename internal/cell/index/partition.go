@@ -29,6 +29,9 @@ type partitionFields struct {
 	isClosed bool
 	// lacksState means that a repair has created the record, which has no peerpb.BucketState yet.
 	lacksState bool
+	// hasLostAllRows means that a repair has found neither a record nor a row for some of the partition's keys,
+	// as after "cell recreate". It is never cleared.
+	hasLostAllRows bool
 	// confirmedHistoryID is the Scope.HistoryID in which stateRevision was last known to be the latest.
 	confirmedHistoryID uint64
 	// transfer is nil unless garbage is moving between two streams.
@@ -39,11 +42,12 @@ const (
 	unpublishedFlag = 1 << iota
 	closedFlag
 	lacksStateFlag
+	lostAllRowsFlag
 )
 
 func (f *partitionFields) encode(buffer []byte) []byte {
 	buffer = append(buffer, selectFlag(f.isUnpublished, unpublishedFlag)|selectFlag(f.isClosed, closedFlag)|
-		selectFlag(f.lacksState, lacksStateFlag))
+		selectFlag(f.lacksState, lacksStateFlag)|selectFlag(f.hasLostAllRows, lostAllRowsFlag))
 	buffer = appendInteger(appendInteger(appendField(buffer, f.end), f.stateRevision), f.confirmedHistoryID)
 	if f.transfer == nil {
 		return buffer
@@ -56,8 +60,8 @@ func (d *decoder) readPartitionFields() partitionFields {
 	fields := partitionFields{
 		hasBeenSplit:  true,
 		isUnpublished: flags&unpublishedFlag != 0, isClosed: flags&closedFlag != 0,
-		lacksState: flags&lacksStateFlag != 0,
-		end:        d.readString(), stateRevision: d.readSequence(), confirmedHistoryID: d.readUnsigned(),
+		lacksState: flags&lacksStateFlag != 0, hasLostAllRows: flags&lostAllRowsFlag != 0,
+		end: d.readString(), stateRevision: d.readSequence(), confirmedHistoryID: d.readUnsigned(),
 	}
 	if d.hasMore() {
 		fields.transfer = d.readGarbageTransfer()

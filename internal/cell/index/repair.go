@@ -37,7 +37,10 @@ func (e *Evaluator) ApplyRepair(transaction kv.Transaction, scope Scope, repair 
 	if err != nil || bucket.hasBounds(partition) {
 		return err
 	}
-	bucket.lacksState = bucket.lacksState || (!bucket.isStored() && partition.IsPartial())
+	if !bucket.isStored() && partition.IsPartial() {
+		bucket.lacksState = true
+		bucket.hasLostAllRows = bucket.hasLostAllRows || repair.counted == usage{}
+	}
 	bucket.setScope(scope)
 	bucket.dropForeignStream(partition)
 	pruning := transferProgress{id: bucket.allocateSequence(), mode: pruningStream}

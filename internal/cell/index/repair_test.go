@@ -3,6 +3,7 @@ package index
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -125,6 +126,11 @@ func TestPartitionWhoseRecordLeftWithAnotherKeepsItsVersions(t *testing.T) {
 	f.maintainPartitions()
 	require.Greater(t, f.putObject("z", "B"), latestID)
 	require.Equal(t, "A", string(f.getObject("z", firstID).Location))
+
+	f.scope.Time += time.Hour
+	state, err := f.resolveExpiredWrite("y", 0)
+	require.NoError(t, err)
+	require.Equal(t, pb.ResolveLocationResponse_UNREFERENCED, state)
 }
 
 func TestRepairDeletesTheRecordsOfPartitionsInsideIt(t *testing.T) {
@@ -263,4 +269,40 @@ func TestPartitionWithAVersionRefusesToClose(t *testing.T) {
 	f.putKeys("z")
 	f.requireRejection(pb.Error_BUCKET_NOT_EMPTY, &pb.DeleteBucketRequest{})
 	f.putKeys("a", "y")
+}
+
+func (f *splitFixture) resolveExpiredWrite(key string, historyID uint64) (pb.ResolveLocationResponse_State, error) {
+	response, err := f.tryRequest(&pb.ResolveLocationRequest{
+		BucketId: f.bucketID, Key: key, Location: []byte("A"), WriteDeadline: 1, HistoryId: historyID,
+	})
+	return response.GetResolveLocation().GetState(), err
+}
+
+func TestLostPartitionNeverCallsItsLocationsUnreferenced(t *testing.T) {
+	for cellIndex, key := range []string{"a", "z"} {
+		f := newSplitFixture(t)
+		f.scope.Time += time.Hour
+		f.splitAt("m")
+		f.putObject(key, "A")
+		f.recoverCell(cellIndex, newEmptyFixture(t))
+		f.maintainPartitions()
+		requireKeptLocation := func() {
+			state, err := f.resolveExpiredWrite(key, 0)
+			require.ErrorIs(t, err, pb.Error_NO_SUCH_BUCKET, "key %q has state %v", key, state)
+			state, err = f.resolveExpiredWrite(key, 1)
+			require.NoError(t, err)
+			require.Equal(t, pb.ResolveLocationResponse_UNREFERENCED, state, "a write of the current history")
+		}
+		requireKeptLocation()
+		f.spans[0].historyID = 1 // A merge of two histories starts a new one.
+		f.mergeAll()
+		requireKeptLocation()
+		f.splitAt("m")
+		requireKeptLocation()
+
+		f.putObject(key, "A")
+		state, err := f.resolveExpiredWrite(key, 0)
+		require.NoError(t, err)
+		require.Equal(t, pb.ResolveLocationResponse_REFERENCED, state)
+	}
 }

@@ -43,6 +43,12 @@ func resolveLocation(
 		if isHeld, err := hasIncompleteImport(view, bucket.getStart()); isHeld || err != nil {
 			return response.Envelope(), err
 		}
+		// The bucket ID has survived in other partitions, so the caller cannot detect this loss itself.
+		if bucket.hasLostAllRows && request.HistoryId != scope.HistoryID {
+			return nil, cellindexv1.Errorf(cellindexv1.Error_NO_SUCH_BUCKET,
+				"bucket %q has lost a partition, whose locations a restore or an import can reference again: "+
+					"history_id is %d, expected %d", request.Bucket, request.HistoryId, scope.HistoryID)
+		}
 		response.State = cellindexv1.ResolveLocationResponse_UNREFERENCED
 	}
 	return response.Envelope(), nil

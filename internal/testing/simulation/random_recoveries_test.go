@@ -94,7 +94,8 @@ func (r *dataPlaneRun) writeObject() {
 }
 
 // collectGarbage resolves every label, which a data plane may do at any time.
-func (r *dataPlaneRun) collectGarbage() {
+// It returns the number of locations that the index keeps because a whole partition was lost.
+func (r *dataPlaneRun) collectGarbage() (keptCount int) {
 	ctx, index := r.t.Context(), r.writer.client
 	for _, record := range fetchGarbage(ctx, index, bulkName, bulkName) {
 		_ = r.blobs.FreeRecord(record) // A recovery can deliver it again.
@@ -103,15 +104,18 @@ func (r *dataPlaneRun) collectGarbage() {
 			&cellindexv1.AcknowledgeGarbageRequest{RecordIds: [][]byte{record.RecordId}})
 	}
 	for location, label := range r.labels {
-		resolved, _ := index.ResolveLocation(ctx, &cellindexv1.ResolveLocationRequest{
+		resolved, err := index.ResolveLocation(ctx, &cellindexv1.ResolveLocationRequest{
 			Account: bulkName, Bucket: bulkName, BucketId: label.BucketID, Key: label.Key, Location: []byte(location),
 			WriteDeadline: label.CommitDeadline, HistoryId: label.HistoryID,
 		})
 		if resolved.GetState() == cellindexv1.ResolveLocationResponse_UNREFERENCED {
 			require.NoError(r.t, r.blobs.Free([]byte(location), label.Owner))
 			delete(r.labels, location)
+		} else if strings.Contains(fmt.Sprint(err), "has lost a partition") {
+			keptCount++
 		}
 	}
+	return keptCount
 }
 
 // checkLocations waits until the bucket's span is served. It returns the number of objects that have their bytes.
@@ -385,7 +389,7 @@ func startDataPlaneRun(region *Region) *dataPlaneRun {
 	return r
 }
 
-// requireNoLeak waits until every location without a reference is freed.
+// requireNoLeak waits until every location without a reference is freed, except those of a lost partition.
 func (r *dataPlaneRun) requireNoLeak() {
 	require.NoError(r.t, r.updateRetention(&cellindexv1.UpdateRetentionRequest{GarbagePaused: new(false)}))
 	r.writeObject()
@@ -397,11 +401,12 @@ func (r *dataPlaneRun) requireNoLeak() {
 		time.Sleep(time.Minute)
 		require.NoError(r.t, r.restoreBucket(time.Now().Add(offset-5*time.Second)))
 	}
+	var keptCount int
 	for range 20 {
 		time.Sleep(time.Minute)
-		r.collectGarbage()
+		keptCount = r.collectGarbage()
 	}
-	require.Len(r.t, r.labels, r.checkLocations(false), "some locations are never released")
+	require.Len(r.t, r.labels, r.checkLocations(false)+keptCount, "some locations are never released")
 }
 
 func TestRandomRecoveriesReferenceNoFreedLocation(t *testing.T) { runDataPlanes(t, false) }

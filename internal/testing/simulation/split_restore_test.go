@@ -161,3 +161,46 @@ func TestRecoveryThatForgetsASplitKeepsBothPartitions(t *testing.T) {
 		require.Equal(t, []int64{3, 2}, []int64{usage.ObjectCount, usage.NoncurrentVersionCount})
 	})
 }
+
+func (p restoreProbe) recreateCell(id routing.CellID) {
+	admin := cellindexv1.NewAdminServiceClient(p.ConnectToControl())
+	p.WaitUntil("the recreation is accepted", func(*cellindexv1.RegionStatus) bool {
+		request := &cellindexv1.RecreateCellRequest{Cell: id.String(), DryRun: true}
+		plan, err := admin.RecreateCell(p.t.Context(), request)
+		if err == nil {
+			request.DryRun, request.DiscardedNodes = false, plan.DiscardedNodes
+			_, err = admin.RecreateCell(p.t.Context(), request)
+		}
+		p.logger.Info("requested the recreation of a cell", "cell", id, "error", err)
+		return err == nil
+	})
+	p.WaitForCell(id)
+}
+
+func TestRecreatedPartitionKeepsTheLocationsOfItsLostObjects(t *testing.T) {
+	t.Parallel()
+	Run(t, separateCells, func(t *testing.T, region *Region) {
+		p := newSplitProbe(startRestoreProbe(region, lostWriteWindow))
+		p.removeGracePeriod()
+		p.operator.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
+		described, err := p.writer.client.GetBucket(t.Context(),
+			&cellindexv1.GetBucketRequest{Account: bulkName, Bucket: bulkName, Key: "z"})
+		require.NoError(t, err)
+		target := p.putBothKeys("old")
+		p.waitForBackup()
+		upperCell := p.operator.listPartitions()[1].Cell
+		p.destroyAndRestart(region.WaitForVoters(upperCell))
+		p.recreateCell(upperCell)
+		p.waitForBackup()
+
+		require.ErrorContains(t, p.restoreBucket(target), "--accept-unverified-locations")
+		query := &cellindexv1.ResolveLocationRequest{
+			Account: bulkName, Bucket: bulkName, BucketId: described.Bucket.BucketId,
+			Key: "z", Location: []byte("zold"),
+			WriteDeadline: described.SpanTime + int64(time.Minute), HistoryId: described.HistoryId,
+		}
+		time.Sleep(lostWriteWindow + backupDelay)
+		resolved, err := p.writer.client.ResolveLocation(t.Context(), query)
+		require.ErrorIs(t, err, cellindexv1.Error_NO_SUCH_BUCKET, "the state is %v", resolved.GetState())
+	})
+}

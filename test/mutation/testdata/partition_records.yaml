@@ -199,6 +199,18 @@ PartitionWithoutARecordHasNoBucket:
   replacement: 'if b.hasBounds(partition) {'
   tests: TestPartitionWhoseRecordLeftWithAnotherKeepsItsVersions
 
+LostPartitionFreesItsLocations:
+  package: internal/cell/index
+  original: 'if bucket.hasLostAllRows && request.HistoryId != scope.HistoryID {'
+  replacement: 'if false {'
+  tests: TestLostPartitionNeverCallsItsLocationsUnreferenced
+
+MergeForgetsALostPartition:
+  package: internal/cell/index
+  original: 'b.hasLostAllRows = b.hasLostAllRows || upper.hasLostAllRows'
+  replacement: ''
+  tests: TestLostPartitionNeverCallsItsLocationsUnreferenced
+
 RecoveredPartitionWritesWithAnOldState:
   package: internal/cell/index
   original: '(b.lacksState || b.confirmedHistoryID != historyID)'
