@@ -103,7 +103,7 @@ RELEASE = cellindex-$(VERSION)-$(shell go env GOOS)-$(shell go env GOARCH)
 DIST := dist
 # The API's definition, the manual, and every file to which the manual links.
 RELEASE_FILES = README.md CHANGELOG.md $(wildcard api/cellindex/v1/*.proto) client/example_test.go deploy docs \
-	examples internal/testing/bench/workload/standard.yaml journal scenarios
+	examples internal/testing/bench/workload/standard.yaml internal/testing/knownissue/knownissue.go journal scenarios
 # The source of the Go client, against which the gateway in examples/ is built.
 CLIENT_PACKAGES = $(shell go list -deps -f '{{with .Module}}{{if .Main}}{{$$.ImportPath}}{{end}}{{end}}' ./client/...)
 CLIENT_FILES = go.mod go.sum $(filter-out %_test.go,$(wildcard $(CLIENT_PACKAGES:github.com/vokara/cellindex/%=%/*.go)))

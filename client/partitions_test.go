@@ -2,6 +2,7 @@ package client
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // runWithSplitBucket runs test once with a map that has the partitions, and once with a map that lacks them.
@@ -195,6 +197,18 @@ func TestPartitions_DeletionAppliesEachEntryOnceAndKeepsTheOrder(t *testing.T) {
 			require.Empty(t, bucket.objectKeys)
 			require.Len(t, bucket.deletions, 2)
 		})
+	})
+}
+
+func TestPartitions_QuietDeletionKeepsTheOrderOfARepeatedEntry(t *testing.T) {
+	runWithSplitBucket(t, []string{"g"}, []string{"a"}, func(t *testing.T, c *Client, _ *fakeSplitBucket) {
+		request := newSplitDeletion("a", "x", "a")
+		request.Quiet = true
+		response, err := c.DeleteObjects(t.Context(), request)
+		require.NoError(t, err)
+		expected, actual := []string{"x NO_SUCH_KEY", "a NO_SUCH_KEY"}, describeDeletions(response)
+		require.ElementsMatch(t, expected, actual)
+		knownissue.ExpectFailure(t, "quiet-deletion-order", !slices.Equal(expected, actual))
 	})
 }
 

@@ -10,8 +10,11 @@ import (
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func TestLostCellHoldsAtMostHalfOfTheConnections(t *testing.T) {
@@ -51,14 +54,22 @@ func TestKeyOfASplitBucketNeedsNoOtherPartition(t *testing.T) {
 	requireResult(h.s3.CreateBucket(t.Context(), &s3.CreateBucketInput{Bucket: testBucket}))(t)
 	h.runCLI("bucket", "split", testAccount+"/"+*testBucket, "--at", "m")
 	requireResult(h.putObject("z", "old", s3.PutObjectInput{}))(t)
+	requireResult(h.s3.PutBucketLifecycleConfiguration(t.Context(), &s3.PutBucketLifecycleConfigurationInput{
+		Bucket: testBucket,
+		LifecycleConfiguration: &types.BucketLifecycleConfiguration{Rules: []types.LifecycleRule{{
+			Status: types.ExpirationStatusEnabled, Filter: &types.LifecycleRuleFilter{},
+			Expiration: &types.LifecycleExpiration{Days: new(int32(3))},
+		}}},
+	}))(t)
 	_, leader, followers := h.findReplicas()
 	for _, node := range append(followers, leader) {
 		h.killNode(node)
 	}
 
-	ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), callTimeout+2*expirationHeaderTimeout)
 	defer cancel()
-	requireResult(h.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: testBucket, Key: new("z")}))(t)
+	head := requireResult(h.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: testBucket, Key: new("z")}))(t)
+	knownissue.ExpectFailure(t, "lifecycle-needs-first-partition", head.Expiration == nil)
 	requireResult(h.s3.PutObject(ctx, &s3.PutObjectInput{Bucket: testBucket, Key: new("z")}))(t)
 }
 
