@@ -106,7 +106,12 @@ func TestReplicasThatReturnAfterARecreationNeverAnswer(t *testing.T) {
 	})
 	require.Contains(t, region.RequireCLI("bucket", "list", "acme"), "new")
 
-	plan := getPrintedCommand(t, region, "cell", "recover", "cell-001", "--from-archive")
+	// The plan changes once, when the control cell records the first release limit of the new incarnation.
+	var plan []string
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool {
+		plan = getPrintedCommand(t, region, "cell", "recover", "cell-001", "--from-archive")
+		return slices.Contains(plan, "--accept-unverified-locations")
+	})
 	source := region.FindNode(plan[slices.Index(plan, "--from")+1])
 	archive := filepath.Join(source.DataDirectory, "archive", "cell-001.1")
 	exported := filepath.Join(t.TempDir(), "lost")
