@@ -117,12 +117,14 @@ func recordGrant(transaction kv.Transaction, grant *releaseGrant) (bool, error) 
 // CloseReleaseLimit implements peerpb.ControlServiceServer. It does not wait for a round, which a lost node can delay.
 func (c *Controller) CloseReleaseLimit(
 	ctx context.Context, request *peerpb.CloseReleaseLimitRequest,
-) (record *peerpb.ReleaseRecord, _ error) {
+) (*peerpb.ReleaseRecord, error) {
 	current := c.leader.Load()
 	if current == nil {
 		return nil, newNotLeaderError()
 	}
 	id := routing.CellID(request.CellId)
+	// The command can still run after Execute has failed, so record must not be a named result.
+	var record *peerpb.ReleaseRecord
 	err := current.log.Execute(ctx, func(transaction kv.Transaction) (err error) {
 		record, err = readReleaseRecord(transaction, id)
 		if err != nil || request.MinIncarnation <= record.MinIncarnation {
