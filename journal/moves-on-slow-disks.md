@@ -17,8 +17,8 @@ took over 5 s while syncs took 1 s. A commit then takes 1 to 2 s, so a write can
 - That a write may be the trial while its leader's node is silent. A leader whose disk is slow is silent until the client pings it, and 3 of 80 runs still failed.
 - That the timeout of the fence could stay armed during the handoff. Its removal then resubmitted the writes just before their redirect.
 
-With these changes, 3 of 180 runs with that seed failed, at a load average of 80 to 150. The test therefore accepts a violation of `move-pause`, and no other,
-as the known issue `move-on-slow-disks`.
+With these changes, 3 of 180 runs with that seed failed, at a load average of 80 to 150. For a while the test accepted any violation of `move-pause`. That weakened it, so it is strict again,
+and the known issue `move-on-slow-disks` has its own expected failure in `internal/cell/move`.
 
 **What remains.** In all three runs, the disks slowed down within 30 ms of the handoff. A write then takes a commit for its redirect, one for the refusal that
 gives its client the destination's time, and its own. That refusal now needs no commit, unless the write meets the activation: see [slow-network](slow-network.md#rare-failures-of-the-test).

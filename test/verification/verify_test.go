@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -15,7 +14,6 @@ import (
 
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 	"github.com/vokara/cellindex/internal/testing/verify"
 	"github.com/vokara/cellindex/internal/testing/verify/check"
 	"github.com/vokara/cellindex/internal/testing/verify/faults"
@@ -35,20 +33,14 @@ func runVerify(t *testing.T, arguments ...string) (result verify.Result, err err
 	return result, err
 }
 
-// runVerifyWithFaults requires each of the faults to occur.
-func runVerifyWithFaults(t *testing.T, faultNames []string, arguments ...string) (verify.Result, error) {
-	result, err := runVerify(t, append(arguments, "--faults", strings.Join(faultNames, ","))...)
-	for _, name := range faultNames {
-		require.Positive(t, result.FaultCounts[faults.Kind(name)], "%s: %v", name, result.Violations)
-	}
-	t.Logf("faults: %v; calls: %+v", result.FaultCounts, result.Total)
-	return result, err
-}
-
 func requireNoViolation(t *testing.T, faultNames []string, arguments ...string) {
-	result, err := runVerifyWithFaults(t, faultNames, arguments...)
+	result, err := runVerify(t, append(arguments, "--faults", strings.Join(faultNames, ","))...)
 	require.Empty(t, result.Violations)
 	require.NoError(t, err)
+	for _, name := range faultNames {
+		require.Positive(t, result.FaultCounts[faults.Kind(name)], name)
+	}
+	t.Logf("faults: %v; calls: %+v", result.FaultCounts, result.Total)
 }
 
 func TestProcessAndNetworkFaults(t *testing.T) {
@@ -60,10 +52,7 @@ func TestProcessAndNetworkFaults(t *testing.T) {
 func TestSlowAndPausedRegion(t *testing.T) {
 	t.Parallel()
 	faultNames := []string{"all-disks-slow", "all-paused", "move"}
-	result, err := runVerifyWithFaults(t, faultNames, "--duration=0", "--nodes=3", "--cells=2", "--rate=500")
-	isOtherViolation := func(violation check.Violation) bool { return violation.Guarantee != check.MovePause }
-	require.False(t, slices.ContainsFunc(result.Violations, isOtherViolation), result.Violations)
-	knownissue.ExpectIntermittentFailure(t, "move-on-slow-disks", len(result.Violations) > 0, err == nil)
+	requireNoViolation(t, faultNames, "--duration=0", "--nodes=3", "--cells=2", "--rate=500")
 }
 
 func TestCellChangesDuringMoves(t *testing.T) {

@@ -19,6 +19,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/replica/replicatest"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 var (
@@ -175,37 +176,52 @@ func (r *region) replaceInValues(table []byte, original, replacement string) []b
 	return encoder.TakeOutput()
 }
 
+// cutOverOnSlowDisks makes each log write take 1 s from step on, and returns the longest delay of a write.
+func cutOverOnSlowDisks(r *region, step string, bindsClock bool) (longestDelay time.Duration) {
+	// The writes to other buckets keep an entry in flight in the source.
+	writers := []*writer{r.startWriter(bucketKey), r.startWriter(routing.Key{2}), r.startWriter(routing.Key{3})}
+	writers[0].bindsClock.Store(bindsClock)
+	resume := r.startUntil(bucketMove, "move is "+step)
+	nodes := append(r.cells[1].Nodes(), r.cells[2].Nodes()...)
+	for _, node := range nodes {
+		// A log write is three file operations.
+		node.Disk().SetHook(func() error {
+			time.Sleep(time.Second / 3)
+			return nil
+		})
+	}
+	time.Sleep(100 * time.Millisecond)
+	resume()
+	time.Sleep(10 * time.Second)
+	for _, node := range nodes {
+		node.Disk().SetHook(nil)
+	}
+	r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
+	for i, owner := range []routing.CellID{2, 1, 1} {
+		writers[i].finish(owner)
+		longestDelay = max(longestDelay, writers[i].longestDelay)
+	}
+	return longestDelay
+}
+
+const maxSlowWriteDelay = 4500 * time.Millisecond
+
 func TestWritesMeetTheirTimeoutWhenAllDisksSlowDownAtEachStep(t *testing.T) {
-	const syncDuration, maxWriteDelay = time.Second, 4500 * time.Millisecond
 	for _, step := range []string{"verified", "fenced", "prepared", "handed off"} {
 		t.Run(step, func(t *testing.T) {
 			runInRegion(t, func(t *testing.T, r *region) {
-				writers := []*writer{r.startWriter(bucketKey)}
-				// The writes to other buckets keep an entry in flight in the source.
-				writers = append(writers, r.startWriter(routing.Key{2}), r.startWriter(routing.Key{3}))
-				resume := r.startUntil(bucketMove, "move is "+step)
-				nodes := append(r.cells[1].Nodes(), r.cells[2].Nodes()...)
-				for _, node := range nodes {
-					// A log write is three file operations.
-					node.Disk().SetHook(func() error {
-						time.Sleep(syncDuration / 3)
-						return nil
-					})
-				}
-				time.Sleep(100 * time.Millisecond)
-				resume()
-				time.Sleep(10 * time.Second)
-				for _, node := range nodes {
-					node.Disk().SetHook(nil)
-				}
-				r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
-				for i, owner := range []routing.CellID{2, 1, 1} {
-					writers[i].finish(owner)
-					assert.Less(t, writers[i].longestDelay, maxWriteDelay)
-				}
+				require.Less(t, cutOverOnSlowDisks(r, step, false), maxSlowWriteDelay)
 			})
 		})
 	}
+}
+
+func TestKnownIssueWriteWaitsForTheDestinationsClockOnSlowDisks(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		delay := cutOverOnSlowDisks(r, "prepared", true)
+		isLate := delay >= maxSlowWriteDelay && delay < 7*time.Second
+		knownissue.ExpectIntermittentFailure(t, "move-on-slow-disks", isLate, delay < maxSlowWriteDelay)
+	})
 }
 
 func TestSmallSpanMovesWithoutATable(t *testing.T) {

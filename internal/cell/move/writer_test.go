@@ -1,9 +1,11 @@
 package move
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
+	"sync/atomic"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -33,6 +35,9 @@ type writer struct {
 	longestDelay time.Duration
 	// spanTime is that of the last successful call. Without it, a write takes one more commit to learn the time.
 	spanTime time.Duration
+	// With bindsClock, each attempt names the last clock that a reply has reported, as the Go client's do.
+	bindsClock atomic.Bool
+	clock      cell.ClockID
 }
 
 func (r *region) startWriter(key routing.Key) *writer {
@@ -87,7 +92,11 @@ func (w *writer) sendRequest(request *cellindexv1.Request) (*cellindexv1.Respons
 	}
 	call := cell.Call{Request: request, Key: w.key, GeneratedID: true, GeneratedDeadline: true}
 	for startTime := time.Now(); ; {
+		if w.bindsClock.Load() {
+			call.AttemptDeadline = cell.AttemptDeadline{Clock: w.clock, Time: w.spanTime + callTimeout}
+		}
 		result := w.region.cells[w.cell].Do(call)
+		w.clock = cmp.Or(result.Clock, w.clock)
 		w.longestDelay = max(w.longestDelay, time.Since(startTime))
 		switch failure := result.Error; {
 		case failure == nil:
