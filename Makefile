@@ -17,7 +17,8 @@ SIMULATION_FLAGS :=
 # crashes if two threads fire timers at once. These packages therefore get one thread.
 SYNCTEST_PACKAGES = $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | \
 	awk '/testing\/synctest/ {print $$1}')
-PROCESS_PACKAGES = $(filter-out $(SYNCTEST_PACKAGES),$(shell go list ./test/...))
+# The longest package starts first.
+PROCESS_PACKAGES = $(filter-out $(SYNCTEST_PACKAGES),$(shell go list ./test/verification ./test/...))
 UNIT_PACKAGES = $(filter-out $(SIMULATION_PACKAGE) $(SYNCTEST_PACKAGES) $(PROCESS_PACKAGES),$(shell go list ./...))
 TEST_BINARY := $(CURDIR)/bin/test/cellindex
 
@@ -47,16 +48,16 @@ test-unit:
 	go test $(TEST_FLAGS) -race -timeout 30m $(UNIT_PACKAGES)
 
 test-synctest:
-	go test -count 1 -race -timeout 30m -cpu 1 $(filter-out $(SIMULATION_PACKAGE),$(SYNCTEST_PACKAGES))
+	go test $(TEST_FLAGS) -race -timeout 30m -cpu 1 -exec '$(CURDIR)/test/run-in-shards 4 10' \
+		$(filter-out $(SIMULATION_PACKAGE),$(SYNCTEST_PACKAGES))
 
-# Each test gets a process, because a simulation keeps few cores busy.
 test-simulation:
-	go test $(SIMULATION_FLAGS) -run '^$$' $(SIMULATION_PACKAGE)
-	go test $(SIMULATION_FLAGS) -list '^Test' $(SIMULATION_PACKAGE) | grep '^Test' | GOGC=400 \
-		xargs -P $(CORE_COUNT) -I NAME go test -count 1 $(SIMULATION_FLAGS) -timeout 30m -run '^NAME$$' $(SIMULATION_PACKAGE)
+	GOGC=400 go test -count 1 $(SIMULATION_FLAGS) -timeout 30m -exec '$(CURDIR)/test/run-in-shards $(CORE_COUNT) 1' \
+		$(SIMULATION_PACKAGE)
 
+# Most of its time is the compiler's and the linker's.
 test-mutation:
-	go test -count 1 -tags long -timeout 1h -parallel $(shell expr 1 + $(CORE_COUNT) / 2) ./test/mutation
+	GOGC=400 go test -count 1 -tags long -timeout 1h -parallel $(shell expr 1 + $(CORE_COUNT) / 2) ./test/mutation
 
 test-long:
 	go test $(TEST_FLAGS) -tags long -timeout 3h ./...
