@@ -39,7 +39,7 @@ build-test-binary:
 # The tests on real processes come last, so that the others add no load to them.
 test:
 	$(MAKE) --jobs=$(shell expr 1 + $(CORE_COUNT) / 8) test-synctest test-simulation test-unit
-	$(MAKE) test-processes
+	$(MAKE) --jobs=2 test-processes test-s3gateway
 
 test-processes: build-test-binary
 	DEVTEST_BINARY=$(TEST_BINARY) go test $(TEST_FLAGS) -race -timeout 30m $(PROCESS_PACKAGES)
