@@ -129,7 +129,7 @@ func (d *splitDeletion) mergeResults() (*cellindexv1.Response, error) {
 			})
 			continue
 		}
-		hasSuccess = true
+		hasSuccess, merged.ConfigurationRevision = true, part.response.GetConfigurationRevision()
 		// A quiet response lacks the entries that have succeeded.
 		results := part.response.GetResults()
 		if len(results) > 0 && results[0].Key == entry.GetKey() && results[0].VersionId == entry.GetVersionId() {

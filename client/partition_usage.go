@@ -4,8 +4,6 @@ import (
 	"context"
 	"math"
 
-	"google.golang.org/protobuf/reflect/protoreflect"
-
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 )
@@ -56,13 +54,8 @@ func sumTilingUsages(
 	usagesByStart map[string]*cellindexv1.GetBucketUsageResponse,
 ) (sum *cellindexv1.GetBucketUsageResponse, missingKey string) {
 	sum = &cellindexv1.GetBucketUsageResponse{}
-	total := sum.ProtoReflect()
 	for usage := usagesByStart[""]; usage != nil; usage = usagesByStart[missingKey] {
-		for field, value := range usage.ProtoReflect().Range {
-			if field.Kind() == protoreflect.Int64Kind {
-				total.Set(field, protoreflect.ValueOfInt64(total.Get(field).Int()+value.Int()))
-			}
-		}
+		sum.AddPartition(usage)
 		if missingKey = usage.GetPartition().GetEnd(); missingKey == "" {
 			return sum, ""
 		}

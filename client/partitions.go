@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -28,7 +29,8 @@ func completeResponse(response *cellindexv1.Response) (isComplete bool) {
 		}
 		*page.nextPartitionKey = ""
 	}
-	return response.GetDeleteObjects().GetCovered() == nil && response.GetGetBucketUsage().GetPartition() == nil
+	return response.GetDeleteObjects().GetCovered() == nil && response.GetGetBucketUsage().GetPartition() == nil &&
+		!slices.ContainsFunc(response.GetScanBuckets().GetBuckets(), needsUsageSum)
 }
 
 func (c *Client) continueInBackground(started *call) {
@@ -46,6 +48,8 @@ func (c *Client) continueAcrossCells(ctx context.Context, first *call) (*cellind
 		return c.deleteAcrossPartitions(ctx, first)
 	case request.GetGetBucketUsage() != nil:
 		return c.sumUsage(ctx, first)
+	case request.GetScanBuckets() != nil:
+		return c.addSplitUsages(ctx, first.response.GetScanBuckets())
 	default:
 		return c.listAcrossPartitions(ctx, first)
 	}

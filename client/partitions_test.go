@@ -168,6 +168,28 @@ func TestPartitions_UsageCountsEachKeyOnceAcrossAMerge(t *testing.T) {
 	})
 }
 
+func TestPartitions_ScanAddsUpTheUsage(t *testing.T) {
+	runWithSplitBucket(t, []string{"g"}, []string{"a", "h"}, func(t *testing.T, c *Client, bucket *fakeSplitBucket) {
+		expected := bucket.scanBuckets()
+		expected.Buckets[0].NeedsUsageSum = false
+		expected.Buckets[0].Usage = &cellindexv1.GetBucketUsageResponse{ObjectCount: 2, GarbageBytes: 4}
+		actual, err := c.ScanBuckets(t.Context(), &cellindexv1.ScanBucketsRequest{})
+		require.NoError(t, err)
+		require.True(t, expected.EqualVT(actual), "actual: %v", actual)
+
+		scanWithFailure := func(reason cellindexv1.Error_Reason) (*cellindexv1.ScanBucketsResponse, error) {
+			bucket.region.updateState(func() { bucket.usageFailure = cellindexv1.NewError(reason, "refused") })
+			return c.ScanBuckets(t.Context(), &cellindexv1.ScanBucketsRequest{})
+		}
+		_, err = scanWithFailure(cellindexv1.Error_UNAVAILABLE)
+		require.ErrorIs(t, err, cellindexv1.Error_UNAVAILABLE)
+		actual, err = scanWithFailure(cellindexv1.Error_NO_SUCH_BUCKET)
+		require.NoError(t, err)
+		expected.Buckets = expected.Buckets[1:]
+		require.True(t, expected.EqualVT(actual), "actual: %v", actual)
+	})
+}
+
 func TestPartitions_DeletionAppliesEachEntryOnceAndKeepsTheOrder(t *testing.T) {
 	keys := []string{"a", "b", "g", "h", "p", "z"}
 	runWithSplitBucket(t, []string{"g", "p"}, keys, func(t *testing.T, c *Client, bucket *fakeSplitBucket) {

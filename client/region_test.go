@@ -387,6 +387,9 @@ func (n *fakeNode) describeVoter() *callpb.VoterState {
 
 func (n *fakeNode) executeCall(received *callpb.Call, reply *callpb.Reply) (*cellindexv1.Response, *cellindexv1.Error) {
 	r, account := n.region, received.Request.Account()
+	if received.Request.GetScanBuckets() != nil {
+		return r.split.scanBuckets().Envelope(), nil
+	}
 	if received.Request.Bucket() == splitBucket {
 		return r.split.executeCall(n.cell.id, received, reply)
 	}

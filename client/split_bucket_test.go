@@ -26,6 +26,8 @@ type fakeSplitBucket struct {
 	deletions map[string][]*cellindexv1.DeleteObjectsResponse
 	// observe, if set, precedes each call that reaches its partition.
 	observe func(*callpb.Call)
+	// usageFailure, if set, answers GetBucketUsage in each partition but the first.
+	usageFailure *cellindexv1.Error
 }
 
 // splitBucketAt creates splitBucket, with partitions that alternate between cell 1 and cell 2.
@@ -80,6 +82,8 @@ func (b *fakeSplitBucket) executeCall(
 	switch {
 	case request.GetListObjects() != nil:
 		return listFakeKeys(request.GetListObjects(), keys, span.EndKey).Envelope(), nil
+	case request.GetGetBucketUsage() != nil && b.usageFailure != nil && index > 0:
+		return nil, b.usageFailure.CloneVT()
 	case request.GetGetBucketUsage() != nil:
 		count := int64(len(keys))
 		usage := &cellindexv1.GetBucketUsageResponse{ObjectCount: count, GarbageBytes: 2 * count, Partition: keyRange}
@@ -92,6 +96,13 @@ func (b *fakeSplitBucket) executeCall(
 		return nil, cellindexv1.NewError(cellindexv1.Error_NO_SUCH_KEY, "no such key")
 	}
 	return (&cellindexv1.GetObjectResponse{}).Envelope(), nil
+}
+
+func (b *fakeSplitBucket) scanBuckets() *cellindexv1.ScanBucketsResponse {
+	return &cellindexv1.ScanBucketsResponse{NextCursor: []byte{1}, Buckets: []*cellindexv1.ScannedBucket{
+		{Account: splitAccount, Name: splitBucket, NeedsUsageSum: true},
+		{Account: splitAccount, Name: "whole", Usage: &cellindexv1.GetBucketUsageResponse{ObjectCount: 9}},
+	}}
 }
 
 func listFakeKeys(request *cellindexv1.ListObjectsRequest, keys []string, end string) *cellindexv1.ListObjectsResponse {

@@ -13,8 +13,6 @@ import (
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 func TestLostCellHoldsAtMostHalfOfTheConnections(t *testing.T) {
@@ -66,11 +64,12 @@ func TestKeyOfASplitBucketNeedsNoOtherPartition(t *testing.T) {
 		h.killNode(node)
 	}
 
-	ctx, cancel := context.WithTimeout(t.Context(), callTimeout+2*expirationHeaderTimeout)
+	ctx, cancel := context.WithTimeout(t.Context(), callTimeout)
 	defer cancel()
 	head := requireResult(h.s3.HeadObject(ctx, &s3.HeadObjectInput{Bucket: testBucket, Key: new("z")}))(t)
-	knownissue.ExpectFailure(t, "lifecycle-needs-first-partition", head.Expiration == nil)
-	requireResult(h.s3.PutObject(ctx, &s3.PutObjectInput{Bucket: testBucket, Key: new("z")}))(t)
+	require.NotNil(t, head.Expiration)
+	put := requireResult(h.s3.PutObject(ctx, &s3.PutObjectInput{Bucket: testBucket, Key: new("z")}))(t)
+	require.NotNil(t, put.Expiration)
 }
 
 // sumAppliedIndexes returns the sum over the leaders of the data cells.

@@ -37,7 +37,7 @@ func (s blobStore) registerBucket(written label) error {
 // ID 0, so it also covers the recoveries before the call.
 func (c collector) registerPartition(ctx context.Context, partition *cellindexv1.Span) error {
 	bucketSpan := &cellindexv1.Span{First: partition.First, Last: partition.First}
-	page, err := c.index.ScanBuckets(ctx, &cellindexv1.ScanBucketsRequest{Span: bucketSpan})
+	page, err := c.index.ScanBuckets(ctx, &cellindexv1.ScanBucketsRequest{Span: bucketSpan, OmitUsage: true})
 	if err != nil || len(page.Buckets) == 0 {
 		return err
 	}

@@ -65,12 +65,16 @@ func (c *ruleCache) addRules(id configurationID, rules []lifecycleRule) {
 }
 
 // loadRules returns the lifecycle rules of id, or those of a later revision together with it.
-func (g *gateway) loadRules(ctx context.Context, id configurationID) (_ []lifecycleRule, revision uint64, _ error) {
+// With a key, it needs only the partition of that key.
+func (g *gateway) loadRules(
+	ctx context.Context, id configurationID, key string,
+) (_ []lifecycleRule, revision uint64, _ error) {
 	if rules, found := g.rules.findRules(id); found || id.revision == 0 {
 		return rules, id.revision, nil
 	}
-	response, err := callIndex(ctx, g.index.GetBucketConfiguration,
-		&cellindexv1.GetBucketConfigurationRequest{Account: id.account, Bucket: id.bucket, Name: lifecycleDocument})
+	response, err := callIndex(ctx, g.index.GetBucketConfiguration, &cellindexv1.GetBucketConfigurationRequest{
+		Account: id.account, Bucket: id.bucket, Name: lifecycleDocument, Key: key,
+	})
 	var stored lifecycleConfiguration
 	if len(response.GetValue()) > 0 {
 		stored, err = parseLifecycle(response.Value) // An import can have written any document.
@@ -83,7 +87,7 @@ func (g *gateway) loadRules(ctx context.Context, id configurationID) (_ []lifecy
 	return stored.Rules, id.revision, nil
 }
 
-// expirationHeaderTimeout bounds the delay of a call while another partition of its bucket is down.
+// expirationHeaderTimeout bounds the delay of a call whose cell has failed since its answer.
 const expirationHeaderTimeout = 2 * time.Second
 
 // setExpirationHeader describes the expiry of a current version. It omits the header if the rules are unavailable.
@@ -92,7 +96,7 @@ func (g *gateway) setExpirationHeader(
 ) {
 	loadContext, cancel := context.WithTimeout(ctx, expirationHeaderTimeout)
 	defer cancel()
-	rules, _, _ := g.loadRules(loadContext, configurationID{g.getAccount(ctx), bucket, revision})
+	rules, _, _ := g.loadRules(loadContext, configurationID{g.getAccount(ctx), bucket, revision}, subject.key)
 	if found := (lifecycleSchedule{rules, fullDay}).findCurrentExpiry(subject, lastModifiedMs); found.ruleID != "" {
 		getExchange(ctx).Response.Header.Set("x-amz-expiration", fmt.Sprintf(`expiry-date="%s", rule-id="%s"`,
 			found.time.UTC().Format(http.TimeFormat), url.PathEscape(found.ruleID)))

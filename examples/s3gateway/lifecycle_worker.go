@@ -44,7 +44,7 @@ func (g *gateway) runLifecycle(ctx context.Context, day time.Duration) {
 }
 
 func (w *lifecycleWorker) scanSpan(ctx context.Context, span *cellindexv1.Span) error {
-	for request := (&cellindexv1.ScanBucketsRequest{Span: span}); ; {
+	for request := (&cellindexv1.ScanBucketsRequest{Span: span, OmitUsage: true}); ; {
 		page, err := w.index.ScanBuckets(ctx, request)
 		if err != nil {
 			return err
@@ -66,7 +66,8 @@ func (w *lifecycleWorker) expireBucket(ctx context.Context, bucket *cellindexv1.
 		return err
 	}
 	defer w.slots.Release(1)
-	rules, revision, err := w.loadRules(ctx, configurationID{bucket.Account, bucket.Name, bucket.ConfigurationRevision})
+	id := configurationID{bucket.Account, bucket.Name, bucket.ConfigurationRevision}
+	rules, revision, err := w.loadRules(ctx, id, "")
 	if err != nil || len(rules) == 0 {
 		return err
 	}

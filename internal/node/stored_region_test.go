@@ -338,6 +338,7 @@ func (r *testRegion) requireTranscript(zipFile fs.FS) {
 		difference := cmp.Diff(expected, actual, protocmp.Transform(),
 			// The transcripts predate these fields.
 			protocmp.IgnoreFields(&cellindexv1.Object{}, "write_id"),
+			protocmp.IgnoreFields(&cellindexv1.GetBucketUsageResponse{}, "storage_classes"),
 			protocmp.IgnoreFields(&cellindexv1.ObjectSummary{}, "write_id"))
 		require.Empty(r.t, difference, "%v", request)
 	}

@@ -16,13 +16,14 @@ func TestOnlyTheirOwnersWriteVersionsAndSettings(t *testing.T) {
 	paths, err := filepath.Glob("../../internal/cell/index/*.go")
 	require.NoError(t, err)
 	for pattern, expectedFiles := range map[string][]string{
-		`\.encodeEntryKey\(`: {"import_encoder.go", "version_change.go"},
+		`\.encodeEntryKey\(`: {"class_count.go", "import_encoder.go", "version_change.go"},
 		`\.discardVersion\(`: {"version_change.go"},
-		`\.countEntry\(`:     {"import_encoder.go", "recount.go", "version_change.go"},
+
+		`\.countEntry(InClass)?\(`: {"class_usage.go", "import_encoder.go", "recount.go", "version_change.go"},
 
 		// Any other change of a counter needs addUsage, which a split relies on.
 		`\.usage(\.\w+)*(\+\+|--| [+-]?= |\.add\(|\.subtract\()`: {
-			"bucket_record.go", "delete_bucket.go", "garbage_transfer.go",
+			"bucket_record.go", "class_count.go", "delete_bucket.go", "garbage_transfer.go", "import_record.go",
 			"merge.go", "migration.go", "prefetch.go", "repair.go", "split.go",
 		},
 

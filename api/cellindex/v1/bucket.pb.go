@@ -816,9 +816,11 @@ func (x *PutBucketVersioningRequest) GetEnabled() bool {
 }
 
 type PutBucketVersioningResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PutBucketVersioningResponse) Reset() {
@@ -849,6 +851,13 @@ func (x *PutBucketVersioningResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use PutBucketVersioningResponse.ProtoReflect.Descriptor instead.
 func (*PutBucketVersioningResponse) Descriptor() ([]byte, []int) {
 	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{11}
+}
+
+func (x *PutBucketVersioningResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type PutBucketConfigurationRequest struct {
@@ -1007,10 +1016,12 @@ func (x *PutBucketConfigurationResponse) GetRevision() uint64 {
 }
 
 type GetBucketConfigurationRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
-	Bucket        string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
-	Name          string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
+	Name    string                 `protobuf:"bytes,3,opt,name=name,proto3" json:"name,omitempty"`
+	// If set, the partition of this object key answers from its own copy, as for GetBucketRequest.
+	Key           string `protobuf:"bytes,4,opt,name=key,proto3" json:"key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1062,6 +1073,13 @@ func (x *GetBucketConfigurationRequest) GetBucket() string {
 func (x *GetBucketConfigurationRequest) GetName() string {
 	if x != nil {
 		return x.Name
+	}
+	return ""
+}
+
+func (x *GetBucketConfigurationRequest) GetKey() string {
+	if x != nil {
+		return x.Key
 	}
 	return ""
 }
@@ -1201,9 +1219,12 @@ type GetBucketUsageResponse struct {
 	GarbageBytes       int64 `protobuf:"varint,10,opt,name=garbage_bytes,json=garbageBytes,proto3" json:"garbage_bytes,omitempty"`
 	// The partition that the counts describe, or absent for the whole bucket. The Go client and the router
 	// add up the partitions.
-	Partition     *KeyRange `protobuf:"bytes,11,opt,name=partition,proto3" json:"partition,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Partition *KeyRange `protobuf:"bytes,11,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The share of each storage class that has versions, sorted by name. It is empty while it is unknown: until the
+	// bucket has been migrated after an upgrade, and in a partition that has exceeded 32 classes or a name of 64 bytes.
+	StorageClasses []*StorageClassUsage `protobuf:"bytes,12,rep,name=storage_classes,json=storageClasses,proto3" json:"storage_classes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetBucketUsageResponse) Reset() {
@@ -1313,6 +1334,91 @@ func (x *GetBucketUsageResponse) GetPartition() *KeyRange {
 	return nil
 }
 
+func (x *GetBucketUsageResponse) GetStorageClasses() []*StorageClassUsage {
+	if x != nil {
+		return x.StorageClasses
+	}
+	return nil
+}
+
+type StorageClassUsage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty for the versions without one.
+	StorageClass string `protobuf:"bytes,1,opt,name=storage_class,json=storageClass,proto3" json:"storage_class,omitempty"`
+	// These are as in GetBucketUsageResponse.
+	ObjectCount            int64 `protobuf:"varint,2,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
+	ObjectBytes            int64 `protobuf:"varint,3,opt,name=object_bytes,json=objectBytes,proto3" json:"object_bytes,omitempty"`
+	NoncurrentVersionCount int64 `protobuf:"varint,4,opt,name=noncurrent_version_count,json=noncurrentVersionCount,proto3" json:"noncurrent_version_count,omitempty"`
+	NoncurrentVersionBytes int64 `protobuf:"varint,5,opt,name=noncurrent_version_bytes,json=noncurrentVersionBytes,proto3" json:"noncurrent_version_bytes,omitempty"`
+	unknownFields          protoimpl.UnknownFields
+	sizeCache              protoimpl.SizeCache
+}
+
+func (x *StorageClassUsage) Reset() {
+	*x = StorageClassUsage{}
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *StorageClassUsage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*StorageClassUsage) ProtoMessage() {}
+
+func (x *StorageClassUsage) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use StorageClassUsage.ProtoReflect.Descriptor instead.
+func (*StorageClassUsage) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *StorageClassUsage) GetStorageClass() string {
+	if x != nil {
+		return x.StorageClass
+	}
+	return ""
+}
+
+func (x *StorageClassUsage) GetObjectCount() int64 {
+	if x != nil {
+		return x.ObjectCount
+	}
+	return 0
+}
+
+func (x *StorageClassUsage) GetObjectBytes() int64 {
+	if x != nil {
+		return x.ObjectBytes
+	}
+	return 0
+}
+
+func (x *StorageClassUsage) GetNoncurrentVersionCount() int64 {
+	if x != nil {
+		return x.NoncurrentVersionCount
+	}
+	return 0
+}
+
+func (x *StorageClassUsage) GetNoncurrentVersionBytes() int64 {
+	if x != nil {
+		return x.NoncurrentVersionBytes
+	}
+	return 0
+}
+
 type ListBucketsRequest struct {
 	state             protoimpl.MessageState `protogen:"open.v1"`
 	Account           string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -1333,7 +1439,7 @@ type ListBucketsRequest struct {
 
 func (x *ListBucketsRequest) Reset() {
 	*x = ListBucketsRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[18]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1345,7 +1451,7 @@ func (x *ListBucketsRequest) String() string {
 func (*ListBucketsRequest) ProtoMessage() {}
 
 func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[18]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1358,7 +1464,7 @@ func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ListBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{18}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ListBucketsRequest) GetAccount() string {
@@ -1427,7 +1533,7 @@ type ListBucketsResponse struct {
 
 func (x *ListBucketsResponse) Reset() {
 	*x = ListBucketsResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[19]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1439,7 +1545,7 @@ func (x *ListBucketsResponse) String() string {
 func (*ListBucketsResponse) ProtoMessage() {}
 
 func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[19]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1452,7 +1558,7 @@ func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ListBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{19}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListBucketsResponse) GetBuckets() []*Bucket {
@@ -1491,14 +1597,16 @@ type ScanBucketsRequest struct {
 	// The next_cursor of the previous page, or empty to start a scan.
 	Cursor []byte `protobuf:"bytes,2,opt,name=cursor,proto3" json:"cursor,omitempty"`
 	// 0 selects the default, which is also the maximum: 1,000.
-	MaxBuckets    int32 `protobuf:"varint,3,opt,name=max_buckets,json=maxBuckets,proto3" json:"max_buckets,omitempty"`
+	MaxBuckets int32 `protobuf:"varint,3,opt,name=max_buckets,json=maxBuckets,proto3" json:"max_buckets,omitempty"`
+	// Without it, a page needs all partitions of its split buckets.
+	OmitUsage     bool `protobuf:"varint,4,opt,name=omit_usage,json=omitUsage,proto3" json:"omit_usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScanBucketsRequest) Reset() {
 	*x = ScanBucketsRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[20]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1510,7 +1618,7 @@ func (x *ScanBucketsRequest) String() string {
 func (*ScanBucketsRequest) ProtoMessage() {}
 
 func (x *ScanBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[20]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1523,7 +1631,7 @@ func (x *ScanBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ScanBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{20}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ScanBucketsRequest) GetSpan() *Span {
@@ -1547,6 +1655,13 @@ func (x *ScanBucketsRequest) GetMaxBuckets() int32 {
 	return 0
 }
 
+func (x *ScanBucketsRequest) GetOmitUsage() bool {
+	if x != nil {
+		return x.OmitUsage
+	}
+	return false
+}
+
 type ScanBucketsResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Buckets of one cell, in no useful order. A page may be empty although the scan is incomplete.
@@ -1559,7 +1674,7 @@ type ScanBucketsResponse struct {
 
 func (x *ScanBucketsResponse) Reset() {
 	*x = ScanBucketsResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[21]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1571,7 +1686,7 @@ func (x *ScanBucketsResponse) String() string {
 func (*ScanBucketsResponse) ProtoMessage() {}
 
 func (x *ScanBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[21]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1584,7 +1699,7 @@ func (x *ScanBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ScanBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{21}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanBucketsResponse) GetBuckets() []*ScannedBucket {
@@ -1610,16 +1725,17 @@ type ScannedBucket struct {
 	Versioning     Bucket_Versioning `protobuf:"varint,4,opt,name=versioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"versioning,omitempty"`
 	CreationTimeMs int64             `protobuf:"varint,5,opt,name=creation_time_ms,json=creationTimeMs,proto3" json:"creation_time_ms,omitempty"`
 	// The revision of GetBucketConfigurationResponse.
-	ConfigurationRevision uint64 `protobuf:"varint,6,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
-	// Absent for a split bucket, whose usage only GetBucketUsage adds up.
-	Usage         *GetBucketUsageResponse `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
+	ConfigurationRevision uint64                  `protobuf:"varint,6,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	Usage                 *GetBucketUsageResponse `protobuf:"bytes,7,opt,name=usage,proto3" json:"usage,omitempty"`
+	// Replaces the usage of a split bucket. The Go client and the router add up its partitions, and never return it.
+	NeedsUsageSum bool `protobuf:"varint,8,opt,name=needs_usage_sum,json=needsUsageSum,proto3" json:"needs_usage_sum,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ScannedBucket) Reset() {
 	*x = ScannedBucket{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[22]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1631,7 +1747,7 @@ func (x *ScannedBucket) String() string {
 func (*ScannedBucket) ProtoMessage() {}
 
 func (x *ScannedBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[22]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1644,7 +1760,7 @@ func (x *ScannedBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScannedBucket.ProtoReflect.Descriptor instead.
 func (*ScannedBucket) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{22}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScannedBucket) GetAccount() string {
@@ -1694,6 +1810,13 @@ func (x *ScannedBucket) GetUsage() *GetBucketUsageResponse {
 		return x.Usage
 	}
 	return nil
+}
+
+func (x *ScannedBucket) GetNeedsUsageSum() bool {
+	if x != nil {
+		return x.NeedsUsageSum
+	}
+	return false
 }
 
 var File_api_cellindex_v1_bucket_proto protoreflect.FileDescriptor
@@ -1769,8 +1892,9 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\n" +
 	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x18\n" +
-	"\aenabled\x18\x06 \x01(\bR\aenabled\"\x1d\n" +
-	"\x1bPutBucketVersioningResponse\"\xb5\x02\n" +
+	"\aenabled\x18\x06 \x01(\bR\aenabled\"T\n" +
+	"\x1bPutBucketVersioningResponse\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xb5\x02\n" +
 	"\x1dPutBucketConfigurationRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -1786,18 +1910,19 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"ifRevision\x88\x01\x01B\x0e\n" +
 	"\f_if_revision\"<\n" +
 	"\x1ePutBucketConfigurationResponse\x12\x1a\n" +
-	"\brevision\x18\x01 \x01(\x04R\brevision\"e\n" +
+	"\brevision\x18\x01 \x01(\x04R\brevision\"w\n" +
 	"\x1dGetBucketConfigurationRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
-	"\x04name\x18\x03 \x01(\tR\x04name\"R\n" +
+	"\x04name\x18\x03 \x01(\tR\x04name\x12\x10\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\"R\n" +
 	"\x1eGetBucketConfigurationResponse\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"n\n" +
 	"\x15GetBucketUsageRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12#\n" +
-	"\rpartition_key\x18\x03 \x01(\tR\fpartitionKey\"\xf0\x03\n" +
+	"\rpartition_key\x18\x03 \x01(\tR\fpartitionKey\"\xba\x04\n" +
 	"\x16GetBucketUsageResponse\x12!\n" +
 	"\fobject_count\x18\x01 \x01(\x03R\vobjectCount\x12!\n" +
 	"\fobject_bytes\x18\x02 \x01(\x03R\vobjectBytes\x128\n" +
@@ -1812,7 +1937,14 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\x14garbage_record_count\x18\t \x01(\x03R\x12garbageRecordCount\x12#\n" +
 	"\rgarbage_bytes\x18\n" +
 	" \x01(\x03R\fgarbageBytes\x124\n" +
-	"\tpartition\x18\v \x01(\v2\x16.cellindex.v1.KeyRangeR\tpartition\"\x80\x02\n" +
+	"\tpartition\x18\v \x01(\v2\x16.cellindex.v1.KeyRangeR\tpartition\x12H\n" +
+	"\x0fstorage_classes\x18\f \x03(\v2\x1f.cellindex.v1.StorageClassUsageR\x0estorageClasses\"\xf2\x01\n" +
+	"\x11StorageClassUsage\x12#\n" +
+	"\rstorage_class\x18\x01 \x01(\tR\fstorageClass\x12!\n" +
+	"\fobject_count\x18\x02 \x01(\x03R\vobjectCount\x12!\n" +
+	"\fobject_bytes\x18\x03 \x01(\x03R\vobjectBytes\x128\n" +
+	"\x18noncurrent_version_count\x18\x04 \x01(\x03R\x16noncurrentVersionCount\x128\n" +
+	"\x18noncurrent_version_bytes\x18\x05 \x01(\x03R\x16noncurrentVersionBytes\"\x80\x02\n" +
 	"\x12ListBucketsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06prefix\x18\x02 \x01(\tR\x06prefix\x12-\n" +
@@ -1826,16 +1958,18 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\abuckets\x18\x01 \x03(\v2\x14.cellindex.v1.BucketR\abuckets\x126\n" +
 	"\x17next_continuation_token\x18\x02 \x01(\tR\x15nextContinuationToken\x12\x18\n" +
 	"\apartial\x18\x03 \x01(\bR\apartial\x12&\n" +
-	"\x04span\x18\x04 \x01(\v2\x12.cellindex.v1.SpanR\x04span\"u\n" +
+	"\x04span\x18\x04 \x01(\v2\x12.cellindex.v1.SpanR\x04span\"\x94\x01\n" +
 	"\x12ScanBucketsRequest\x12&\n" +
 	"\x04span\x18\x01 \x01(\v2\x12.cellindex.v1.SpanR\x04span\x12\x16\n" +
 	"\x06cursor\x18\x02 \x01(\fR\x06cursor\x12\x1f\n" +
 	"\vmax_buckets\x18\x03 \x01(\x05R\n" +
-	"maxBuckets\"m\n" +
+	"maxBuckets\x12\x1d\n" +
+	"\n" +
+	"omit_usage\x18\x04 \x01(\bR\tomitUsage\"m\n" +
 	"\x13ScanBucketsResponse\x125\n" +
 	"\abuckets\x18\x01 \x03(\v2\x1b.cellindex.v1.ScannedBucketR\abuckets\x12\x1f\n" +
 	"\vnext_cursor\x18\x02 \x01(\fR\n" +
-	"nextCursor\"\xb8\x02\n" +
+	"nextCursor\"\xe0\x02\n" +
 	"\rScannedBucket\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x1b\n" +
@@ -1845,7 +1979,8 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"versioning\x12(\n" +
 	"\x10creation_time_ms\x18\x05 \x01(\x03R\x0ecreationTimeMs\x125\n" +
 	"\x16configuration_revision\x18\x06 \x01(\x04R\x15configurationRevision\x12:\n" +
-	"\x05usage\x18\a \x01(\v2$.cellindex.v1.GetBucketUsageResponseR\x05usageB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\x05usage\x18\a \x01(\v2$.cellindex.v1.GetBucketUsageResponseR\x05usage\x12&\n" +
+	"\x0fneeds_usage_sum\x18\b \x01(\bR\rneedsUsageSumB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_bucket_proto_rawDescOnce sync.Once
@@ -1860,7 +1995,7 @@ func file_api_cellindex_v1_bucket_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cellindex_v1_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 23)
+var file_api_cellindex_v1_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
 var file_api_cellindex_v1_bucket_proto_goTypes = []any{
 	(Bucket_Versioning)(0),                 // 0: cellindex.v1.Bucket.Versioning
 	(*Bucket)(nil),                         // 1: cellindex.v1.Bucket
@@ -1881,33 +2016,35 @@ var file_api_cellindex_v1_bucket_proto_goTypes = []any{
 	(*GetBucketConfigurationResponse)(nil), // 16: cellindex.v1.GetBucketConfigurationResponse
 	(*GetBucketUsageRequest)(nil),          // 17: cellindex.v1.GetBucketUsageRequest
 	(*GetBucketUsageResponse)(nil),         // 18: cellindex.v1.GetBucketUsageResponse
-	(*ListBucketsRequest)(nil),             // 19: cellindex.v1.ListBucketsRequest
-	(*ListBucketsResponse)(nil),            // 20: cellindex.v1.ListBucketsResponse
-	(*ScanBucketsRequest)(nil),             // 21: cellindex.v1.ScanBucketsRequest
-	(*ScanBucketsResponse)(nil),            // 22: cellindex.v1.ScanBucketsResponse
-	(*ScannedBucket)(nil),                  // 23: cellindex.v1.ScannedBucket
-	(*ObjectLockConfiguration)(nil),        // 24: cellindex.v1.ObjectLockConfiguration
-	(*Span)(nil),                           // 25: cellindex.v1.Span
+	(*StorageClassUsage)(nil),              // 19: cellindex.v1.StorageClassUsage
+	(*ListBucketsRequest)(nil),             // 20: cellindex.v1.ListBucketsRequest
+	(*ListBucketsResponse)(nil),            // 21: cellindex.v1.ListBucketsResponse
+	(*ScanBucketsRequest)(nil),             // 22: cellindex.v1.ScanBucketsRequest
+	(*ScanBucketsResponse)(nil),            // 23: cellindex.v1.ScanBucketsResponse
+	(*ScannedBucket)(nil),                  // 24: cellindex.v1.ScannedBucket
+	(*ObjectLockConfiguration)(nil),        // 25: cellindex.v1.ObjectLockConfiguration
+	(*Span)(nil),                           // 26: cellindex.v1.Span
 }
 var file_api_cellindex_v1_bucket_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Bucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
 	0,  // 1: cellindex.v1.BucketConfiguration.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	24, // 2: cellindex.v1.BucketConfiguration.object_lock:type_name -> cellindex.v1.ObjectLockConfiguration
+	25, // 2: cellindex.v1.BucketConfiguration.object_lock:type_name -> cellindex.v1.ObjectLockConfiguration
 	3,  // 3: cellindex.v1.BucketConfiguration.documents:type_name -> cellindex.v1.BucketDocument
 	1,  // 4: cellindex.v1.GetBucketResponse.bucket:type_name -> cellindex.v1.Bucket
 	4,  // 5: cellindex.v1.GetBucketUsageResponse.partition:type_name -> cellindex.v1.KeyRange
-	25, // 6: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
-	1,  // 7: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
-	25, // 8: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
-	25, // 9: cellindex.v1.ScanBucketsRequest.span:type_name -> cellindex.v1.Span
-	23, // 10: cellindex.v1.ScanBucketsResponse.buckets:type_name -> cellindex.v1.ScannedBucket
-	0,  // 11: cellindex.v1.ScannedBucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	18, // 12: cellindex.v1.ScannedBucket.usage:type_name -> cellindex.v1.GetBucketUsageResponse
-	13, // [13:13] is the sub-list for method output_type
-	13, // [13:13] is the sub-list for method input_type
-	13, // [13:13] is the sub-list for extension type_name
-	13, // [13:13] is the sub-list for extension extendee
-	0,  // [0:13] is the sub-list for field type_name
+	19, // 6: cellindex.v1.GetBucketUsageResponse.storage_classes:type_name -> cellindex.v1.StorageClassUsage
+	26, // 7: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
+	1,  // 8: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
+	26, // 9: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
+	26, // 10: cellindex.v1.ScanBucketsRequest.span:type_name -> cellindex.v1.Span
+	24, // 11: cellindex.v1.ScanBucketsResponse.buckets:type_name -> cellindex.v1.ScannedBucket
+	0,  // 12: cellindex.v1.ScannedBucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	18, // 13: cellindex.v1.ScannedBucket.usage:type_name -> cellindex.v1.GetBucketUsageResponse
+	14, // [14:14] is the sub-list for method output_type
+	14, // [14:14] is the sub-list for method input_type
+	14, // [14:14] is the sub-list for extension type_name
+	14, // [14:14] is the sub-list for extension extendee
+	0,  // [0:14] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bucket_proto_init() }
@@ -1924,7 +2061,7 @@ func file_api_cellindex_v1_bucket_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bucket_proto_rawDesc), len(file_api_cellindex_v1_bucket_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   23,
+			NumMessages:   24,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

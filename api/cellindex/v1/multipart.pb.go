@@ -174,9 +174,11 @@ func (x *CreateMultipartUploadRequest) GetFrontEndAttributes() []byte {
 type CreateMultipartUploadResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The upload IDs of a bucket sort in creation order.
-	UploadId      string `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	UploadId string `protobuf:"bytes,1,opt,name=upload_id,json=uploadId,proto3" json:"upload_id,omitempty"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CreateMultipartUploadResponse) Reset() {
@@ -214,6 +216,13 @@ func (x *CreateMultipartUploadResponse) GetUploadId() string {
 		return x.UploadId
 	}
 	return ""
+}
+
+func (x *CreateMultipartUploadResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type UploadPartRequest struct {
@@ -360,9 +369,11 @@ func (x *UploadPartRequest) GetChecksum() string {
 }
 
 type UploadPartResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *UploadPartResponse) Reset() {
@@ -393,6 +404,13 @@ func (x *UploadPartResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use UploadPartResponse.ProtoReflect.Descriptor instead.
 func (*UploadPartResponse) Descriptor() ([]byte, []int) {
 	return file_api_cellindex_v1_multipart_proto_rawDescGZIP(), []int{3}
+}
+
+func (x *UploadPartResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type CompletedPart struct {
@@ -583,12 +601,14 @@ func (x *CompleteMultipartUploadRequest) GetChecksum() string {
 }
 
 type CompleteMultipartUploadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VersionId     string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	Etag          string                 `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
-	Size          int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	Etag      string                 `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
+	Size      int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *CompleteMultipartUploadResponse) Reset() {
@@ -638,6 +658,13 @@ func (x *CompleteMultipartUploadResponse) GetEtag() string {
 func (x *CompleteMultipartUploadResponse) GetSize() int64 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *CompleteMultipartUploadResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
 	}
 	return 0
 }
@@ -743,9 +770,11 @@ func (x *AbortMultipartUploadRequest) GetUploadId() string {
 }
 
 type AbortMultipartUploadResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *AbortMultipartUploadResponse) Reset() {
@@ -776,6 +805,13 @@ func (x *AbortMultipartUploadResponse) ProtoReflect() protoreflect.Message {
 // Deprecated: Use AbortMultipartUploadResponse.ProtoReflect.Descriptor instead.
 func (*AbortMultipartUploadResponse) Descriptor() ([]byte, []int) {
 	return file_api_cellindex_v1_multipart_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *AbortMultipartUploadResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type ListPartsRequest struct {
@@ -869,8 +905,10 @@ type ListPartsResponse struct {
 	Parts                []*Part                `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
 	IsTruncated          bool                   `protobuf:"varint,2,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	NextPartNumberMarker int32                  `protobuf:"varint,3,opt,name=next_part_number_marker,json=nextPartNumberMarker,proto3" json:"next_part_number_marker,omitempty"`
-	unknownFields        protoimpl.UnknownFields
-	sizeCache            protoimpl.SizeCache
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ListPartsResponse) Reset() {
@@ -920,6 +958,13 @@ func (x *ListPartsResponse) GetIsTruncated() bool {
 func (x *ListPartsResponse) GetNextPartNumberMarker() int32 {
 	if x != nil {
 		return x.NextPartNumberMarker
+	}
+	return 0
+}
+
+func (x *ListPartsResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
 	}
 	return 0
 }
@@ -1114,8 +1159,10 @@ type ListMultipartUploadsResponse struct {
 	NextUploadIdMarker string             `protobuf:"bytes,5,opt,name=next_upload_id_marker,json=nextUploadIdMarker,proto3" json:"next_upload_id_marker,omitempty"`
 	// As in ListObjectsResponse.
 	NextPartitionKey string `protobuf:"bytes,6,opt,name=next_partition_key,json=nextPartitionKey,proto3" json:"next_partition_key,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ListMultipartUploadsResponse) Reset() {
@@ -1190,6 +1237,13 @@ func (x *ListMultipartUploadsResponse) GetNextPartitionKey() string {
 	return ""
 }
 
+func (x *ListMultipartUploadsResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
+}
+
 var File_api_cellindex_v1_multipart_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
@@ -1216,9 +1270,10 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\x14front_end_attributes\x18\r \x01(\fR\x12frontEndAttributes\x1a?\n" +
 	"\x11UserMetadataEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"<\n" +
+	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01\"s\n" +
 	"\x1dCreateMultipartUploadResponse\x12\x1b\n" +
-	"\tupload_id\x18\x01 \x01(\tR\buploadId\"\xf9\x02\n" +
+	"\tupload_id\x18\x01 \x01(\tR\buploadId\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xf9\x02\n" +
 	"\x11UploadPartRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -1236,8 +1291,9 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\x04etag\x18\n" +
 	" \x01(\tR\x04etag\x12\x1a\n" +
 	"\blocation\x18\v \x01(\fR\blocation\x12\x1a\n" +
-	"\bchecksum\x18\f \x01(\tR\bchecksum\"\x14\n" +
-	"\x12UploadPartResponse\"D\n" +
+	"\bchecksum\x18\f \x01(\tR\bchecksum\"K\n" +
+	"\x12UploadPartResponse\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"D\n" +
 	"\rCompletedPart\x12\x1f\n" +
 	"\vpart_number\x18\x01 \x01(\x05R\n" +
 	"partNumber\x12\x12\n" +
@@ -1257,12 +1313,13 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\bif_match\x18\t \x01(\tR\aifMatch\x12\"\n" +
 	"\rif_none_match\x18\n" +
 	" \x01(\tR\vifNoneMatch\x12\x1a\n" +
-	"\bchecksum\x18\v \x01(\tR\bchecksum\"h\n" +
+	"\bchecksum\x18\v \x01(\tR\bchecksum\"\x9f\x01\n" +
 	"\x1fCompleteMultipartUploadResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\"\x82\x02\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\x82\x02\n" +
 	"\x1bAbortMultipartUploadRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -1273,8 +1330,9 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x10\n" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1b\n" +
-	"\tupload_id\x18\a \x01(\tR\buploadId\"\x1e\n" +
-	"\x1cAbortMultipartUploadResponse\"\xd1\x01\n" +
+	"\tupload_id\x18\a \x01(\tR\buploadId\"U\n" +
+	"\x1cAbortMultipartUploadResponse\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xd1\x01\n" +
 	"\x10ListPartsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x10\n" +
@@ -1283,11 +1341,12 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\x12part_number_marker\x18\x05 \x01(\x05R\x10partNumberMarker\x12 \n" +
 	"\tmax_parts\x18\x06 \x01(\x05H\x00R\bmaxParts\x88\x01\x01B\f\n" +
 	"\n" +
-	"_max_parts\"\x97\x01\n" +
+	"_max_parts\"\xce\x01\n" +
 	"\x11ListPartsResponse\x12(\n" +
 	"\x05parts\x18\x01 \x03(\v2\x12.cellindex.v1.PartR\x05parts\x12!\n" +
 	"\fis_truncated\x18\x02 \x01(\bR\visTruncated\x125\n" +
-	"\x17next_part_number_marker\x18\x03 \x01(\x05R\x14nextPartNumberMarker\"\x9e\x01\n" +
+	"\x17next_part_number_marker\x18\x03 \x01(\x05R\x14nextPartNumberMarker\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\x9e\x01\n" +
 	"\x0fMultipartUpload\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1b\n" +
 	"\tupload_id\x18\x02 \x01(\tR\buploadId\x12!\n" +
@@ -1305,14 +1364,15 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"key_marker\x18\x06 \x01(\tR\tkeyMarker\x12(\n" +
 	"\x10upload_id_marker\x18\a \x01(\tR\x0euploadIdMarker\x12#\n" +
 	"\rpartition_key\x18\b \x01(\tR\fpartitionKeyB\x0e\n" +
-	"\f_max_uploads\"\xac\x02\n" +
+	"\f_max_uploads\"\xe3\x02\n" +
 	"\x1cListMultipartUploadsResponse\x127\n" +
 	"\auploads\x18\x01 \x03(\v2\x1d.cellindex.v1.MultipartUploadR\auploads\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12&\n" +
 	"\x0fnext_key_marker\x18\x04 \x01(\tR\rnextKeyMarker\x121\n" +
 	"\x15next_upload_id_marker\x18\x05 \x01(\tR\x12nextUploadIdMarker\x12,\n" +
-	"\x12next_partition_key\x18\x06 \x01(\tR\x10nextPartitionKeyB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\x12next_partition_key\x18\x06 \x01(\tR\x10nextPartitionKey\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevisionB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_multipart_proto_rawDescOnce sync.Once

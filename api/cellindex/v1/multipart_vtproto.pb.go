@@ -72,6 +72,7 @@ func (m *CreateMultipartUploadResponse) CloneVT() *CreateMultipartUploadResponse
 	}
 	r := new(CreateMultipartUploadResponse)
 	r.UploadId = m.UploadId
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -121,6 +122,7 @@ func (m *UploadPartResponse) CloneVT() *UploadPartResponse {
 		return (*UploadPartResponse)(nil)
 	}
 	r := new(UploadPartResponse)
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -192,6 +194,7 @@ func (m *CompleteMultipartUploadResponse) CloneVT() *CompleteMultipartUploadResp
 	r.VersionId = m.VersionId
 	r.Etag = m.Etag
 	r.Size = m.Size
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -232,6 +235,7 @@ func (m *AbortMultipartUploadResponse) CloneVT() *AbortMultipartUploadResponse {
 		return (*AbortMultipartUploadResponse)(nil)
 	}
 	r := new(AbortMultipartUploadResponse)
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -275,6 +279,7 @@ func (m *ListPartsResponse) CloneVT() *ListPartsResponse {
 	r := new(ListPartsResponse)
 	r.IsTruncated = m.IsTruncated
 	r.NextPartNumberMarker = m.NextPartNumberMarker
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if rhs := m.Parts; rhs != nil {
 		tmpContainer := make([]*Part, len(rhs))
 		for k, v := range rhs {
@@ -350,6 +355,7 @@ func (m *ListMultipartUploadsResponse) CloneVT() *ListMultipartUploadsResponse {
 	r.NextKeyMarker = m.NextKeyMarker
 	r.NextUploadIdMarker = m.NextUploadIdMarker
 	r.NextPartitionKey = m.NextPartitionKey
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if rhs := m.Uploads; rhs != nil {
 		tmpContainer := make([]*MultipartUpload, len(rhs))
 		for k, v := range rhs {
@@ -463,6 +469,9 @@ func (this *CreateMultipartUploadResponse) EqualVT(that *CreateMultipartUploadRe
 	if this.UploadId != that.UploadId {
 		return false
 	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -532,6 +541,9 @@ func (this *UploadPartResponse) EqualVT(that *UploadPartResponse) bool {
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -647,6 +659,9 @@ func (this *CompleteMultipartUploadResponse) EqualVT(that *CompleteMultipartUplo
 	if this.Size != that.Size {
 		return false
 	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -701,6 +716,9 @@ func (this *AbortMultipartUploadResponse) EqualVT(that *AbortMultipartUploadResp
 	if this == that {
 		return true
 	} else if this == nil || that == nil {
+		return false
+	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -774,6 +792,9 @@ func (this *ListPartsResponse) EqualVT(that *ListPartsResponse) bool {
 		return false
 	}
 	if this.NextPartNumberMarker != that.NextPartNumberMarker {
+		return false
+	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -899,6 +920,9 @@ func (this *ListMultipartUploadsResponse) EqualVT(that *ListMultipartUploadsResp
 		return false
 	}
 	if this.NextPartitionKey != that.NextPartitionKey {
+		return false
+	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1097,6 +1121,11 @@ func (m *CreateMultipartUploadResponse) MarshalToSizedBufferVT(dAtA []byte) (int
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.UploadId) > 0 {
 		i -= len(m.UploadId)
 		copy(dAtA[i:], m.UploadId)
@@ -1255,6 +1284,11 @@ func (m *UploadPartResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
 	}
 	return len(dAtA) - i, nil
 }
@@ -1455,6 +1489,11 @@ func (m *CompleteMultipartUploadResponse) MarshalToSizedBufferVT(dAtA []byte) (i
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Size != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
 		i--
@@ -1595,6 +1634,11 @@ func (m *AbortMultipartUploadResponse) MarshalToSizedBufferVT(dAtA []byte) (int,
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
+	}
 	return len(dAtA) - i, nil
 }
 
@@ -1698,6 +1742,11 @@ func (m *ListPartsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.NextPartNumberMarker != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.NextPartNumberMarker))
@@ -1912,6 +1961,11 @@ func (m *ListMultipartUploadsResponse) MarshalToSizedBufferVT(dAtA []byte) (int,
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.NextPartitionKey) > 0 {
 		i -= len(m.NextPartitionKey)
 		copy(dAtA[i:], m.NextPartitionKey)
@@ -2046,6 +2100,9 @@ func (m *CreateMultipartUploadResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2114,6 +2171,9 @@ func (m *UploadPartResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2210,6 +2270,9 @@ func (m *CompleteMultipartUploadResponse) SizeVT() (n int) {
 	if m.Size != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
 	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2260,6 +2323,9 @@ func (m *AbortMultipartUploadResponse) SizeVT() (n int) {
 	}
 	var l int
 	_ = l
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2313,6 +2379,9 @@ func (m *ListPartsResponse) SizeVT() (n int) {
 	}
 	if m.NextPartNumberMarker != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.NextPartNumberMarker))
+	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -2420,6 +2489,9 @@ func (m *ListMultipartUploadsResponse) SizeVT() (n int) {
 	l = len(m.NextPartitionKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3045,6 +3117,25 @@ func (m *CreateMultipartUploadResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.UploadId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3504,6 +3595,25 @@ func (m *UploadPartResponse) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: UploadPartResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4142,6 +4252,25 @@ func (m *CompleteMultipartUploadResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4465,6 +4594,25 @@ func (m *AbortMultipartUploadResponse) UnmarshalVT(dAtA []byte) error {
 			return fmt.Errorf("proto: AbortMultipartUploadResponse: illegal tag %d (wire type %d)", fieldNum, wire)
 		}
 		switch fieldNum {
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4803,6 +4951,25 @@ func (m *ListPartsResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.NextPartNumberMarker |= int32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
@@ -5533,6 +5700,25 @@ func (m *ListMultipartUploadsResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NextPartitionKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

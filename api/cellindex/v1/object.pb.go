@@ -967,9 +967,11 @@ type PutObjectResponse struct {
 	VersionId      string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	LastModifiedMs int64                  `protobuf:"varint,2,opt,name=last_modified_ms,json=lastModifiedMs,proto3" json:"last_modified_ms,omitempty"`
 	// As in Object.
-	WriteId       int64 `protobuf:"varint,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	WriteId int64 `protobuf:"varint,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PutObjectResponse) Reset() {
@@ -1019,6 +1021,13 @@ func (x *PutObjectResponse) GetLastModifiedMs() int64 {
 func (x *PutObjectResponse) GetWriteId() int64 {
 	if x != nil {
 		return x.WriteId
+	}
+	return 0
+}
+
+func (x *PutObjectResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
 	}
 	return 0
 }
@@ -1428,9 +1437,11 @@ type DeleteObjectResponse struct {
 	// The delete marker that was added, or the version_id of the request.
 	VersionId string `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// Whether a delete marker was added or removed.
-	DeleteMarker  bool `protobuf:"varint,2,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	DeleteMarker bool `protobuf:"varint,2,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DeleteObjectResponse) Reset() {
@@ -1475,6 +1486,13 @@ func (x *DeleteObjectResponse) GetDeleteMarker() bool {
 		return x.DeleteMarker
 	}
 	return false
+}
+
+func (x *DeleteObjectResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type DeleteObjectsRequest struct {
@@ -1712,9 +1730,11 @@ type DeleteObjectsResponse struct {
 	// In request order.
 	Results []*DeleteResult `protobuf:"bytes,1,rep,name=results,proto3" json:"results,omitempty"`
 	// The keys whose entries the cell has applied, or absent for all. The Go client and the router never return it.
-	Covered       *KeyRange `protobuf:"bytes,2,opt,name=covered,proto3" json:"covered,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Covered *KeyRange `protobuf:"bytes,2,opt,name=covered,proto3" json:"covered,omitempty"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *DeleteObjectsResponse) Reset() {
@@ -1759,6 +1779,13 @@ func (x *DeleteObjectsResponse) GetCovered() *KeyRange {
 		return x.Covered
 	}
 	return nil
+}
+
+func (x *DeleteObjectsResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type DeleteResult struct {
@@ -1950,10 +1977,12 @@ func (x *PutObjectTaggingRequest) GetTags() []*Tag {
 }
 
 type PutObjectTaggingResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VersionId     string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PutObjectTaggingResponse) Reset() {
@@ -1991,6 +2020,13 @@ func (x *PutObjectTaggingResponse) GetVersionId() string {
 		return x.VersionId
 	}
 	return ""
+}
+
+func (x *PutObjectTaggingResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type GetObjectTaggingRequest struct {
@@ -2241,10 +2277,12 @@ func (x *PutFrontEndAttributesRequest) GetIfMatchWriteId() int64 {
 }
 
 type PutFrontEndAttributesResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VersionId     string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PutFrontEndAttributesResponse) Reset() {
@@ -2282,6 +2320,13 @@ func (x *PutFrontEndAttributesResponse) GetVersionId() string {
 		return x.VersionId
 	}
 	return ""
+}
+
+func (x *PutFrontEndAttributesResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type UpdateObjectLocationRequest struct {
@@ -2424,10 +2469,12 @@ func (x *UpdateObjectLocationRequest) GetPartNumber() int32 {
 }
 
 type UpdateObjectLocationResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VersionId     string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *UpdateObjectLocationResponse) Reset() {
@@ -2467,6 +2514,13 @@ func (x *UpdateObjectLocationResponse) GetVersionId() string {
 	return ""
 }
 
+func (x *UpdateObjectLocationResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
+}
+
 type ListObjectsRequest struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	Account   string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -2483,8 +2537,10 @@ type ListObjectsRequest struct {
 	PartitionKey string `protobuf:"bytes,8,opt,name=partition_key,json=partitionKey,proto3" json:"partition_key,omitempty"`
 	// Adds ObjectSummary.details. A page then also ends once it has 1 MiB.
 	IncludeDetails bool `protobuf:"varint,9,opt,name=include_details,json=includeDetails,proto3" json:"include_details,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// Costs one more lookup.
+	IncludeConfigurationRevision bool `protobuf:"varint,10,opt,name=include_configuration_revision,json=includeConfigurationRevision,proto3" json:"include_configuration_revision,omitempty"`
+	unknownFields                protoimpl.UnknownFields
+	sizeCache                    protoimpl.SizeCache
 }
 
 func (x *ListObjectsRequest) Reset() {
@@ -2580,6 +2636,13 @@ func (x *ListObjectsRequest) GetIncludeDetails() bool {
 	return false
 }
 
+func (x *ListObjectsRequest) GetIncludeConfigurationRevision() bool {
+	if x != nil {
+		return x.IncludeConfigurationRevision
+	}
+	return false
+}
+
 type ListObjectsResponse struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
 	Objects        []*ObjectSummary       `protobuf:"bytes,1,rep,name=objects,proto3" json:"objects,omitempty"`
@@ -2593,8 +2656,10 @@ type ListObjectsResponse struct {
 	// Set if the page ends with its partition, and a later one can have entries. If the page is empty, the
 	// Go client and the router repeat the request with this partition_key. They never return the field.
 	NextPartitionKey string `protobuf:"bytes,6,opt,name=next_partition_key,json=nextPartitionKey,proto3" json:"next_partition_key,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// On request, the revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ListObjectsResponse) Reset() {
@@ -2667,6 +2732,13 @@ func (x *ListObjectsResponse) GetNextPartitionKey() string {
 		return x.NextPartitionKey
 	}
 	return ""
+}
+
+func (x *ListObjectsResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type ListObjectVersionsRequest struct {
@@ -2789,8 +2861,10 @@ type ListObjectVersionsResponse struct {
 	NextVersionIdMarker string           `protobuf:"bytes,5,opt,name=next_version_id_marker,json=nextVersionIdMarker,proto3" json:"next_version_id_marker,omitempty"`
 	// As in ListObjectsResponse.
 	NextPartitionKey string `protobuf:"bytes,6,opt,name=next_partition_key,json=nextPartitionKey,proto3" json:"next_partition_key,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *ListObjectVersionsResponse) Reset() {
@@ -2863,6 +2937,13 @@ func (x *ListObjectVersionsResponse) GetNextPartitionKey() string {
 		return x.NextPartitionKey
 	}
 	return ""
+}
+
+func (x *ListObjectVersionsResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 var File_api_cellindex_v1_object_proto protoreflect.FileDescriptor
@@ -2971,12 +3052,13 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\x14\n" +
 	"\x12_if_match_write_id\"0\n" +
 	"\aTagList\x12%\n" +
-	"\x04tags\x18\x01 \x03(\v2\x11.cellindex.v1.TagR\x04tags\"w\n" +
+	"\x04tags\x18\x01 \x03(\v2\x11.cellindex.v1.TagR\x04tags\"\xae\x01\n" +
 	"\x11PutObjectResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12(\n" +
 	"\x10last_modified_ms\x18\x02 \x01(\x03R\x0elastModifiedMs\x12\x19\n" +
-	"\bwrite_id\x18\x03 \x01(\x03R\awriteId\";\n" +
+	"\bwrite_id\x18\x03 \x01(\x03R\awriteId\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\";\n" +
 	"\tByteRange\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x03R\x06offset\x12\x16\n" +
 	"\x06length\x18\x02 \x01(\x03R\x06length\"\xca\x02\n" +
@@ -3020,11 +3102,12 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x0e_if_match_sizeB\x1c\n" +
 	"\x1a_if_match_last_modified_msB\x14\n" +
 	"\x12_if_match_write_idB\x1c\n" +
-	"\x1a_if_configuration_revision\"Z\n" +
+	"\x1a_if_configuration_revision\"\x91\x01\n" +
 	"\x14DeleteObjectResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12#\n" +
-	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\"\xcd\x03\n" +
+	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xcd\x03\n" +
 	"\x14DeleteObjectsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -3052,10 +3135,11 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\rif_noncurrent\x18\b \x01(\bR\fifNoncurrentB\x10\n" +
 	"\x0e_if_match_sizeB\x1c\n" +
 	"\x1a_if_match_last_modified_msB\x14\n" +
-	"\x12_if_match_write_id\"\x7f\n" +
+	"\x12_if_match_write_id\"\xb6\x01\n" +
 	"\x15DeleteObjectsResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.cellindex.v1.DeleteResultR\aresults\x120\n" +
-	"\acovered\x18\x02 \x01(\v2\x16.cellindex.v1.KeyRangeR\acovered\"\xc8\x01\n" +
+	"\acovered\x18\x02 \x01(\v2\x16.cellindex.v1.KeyRangeR\acovered\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xc8\x01\n" +
 	"\fDeleteResult\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -3075,10 +3159,11 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\a \x01(\tR\tversionId\x12%\n" +
-	"\x04tags\x18\b \x03(\v2\x11.cellindex.v1.TagR\x04tags\"9\n" +
+	"\x04tags\x18\b \x03(\v2\x11.cellindex.v1.TagR\x04tags\"p\n" +
 	"\x18PutObjectTaggingResponse\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x01 \x01(\tR\tversionId\"|\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"|\n" +
 	"\x17GetObjectTaggingRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x10\n" +
@@ -3106,10 +3191,11 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x11if_match_write_id\x18\n" +
 	" \x01(\x03H\x01R\x0eifMatchWriteId\x88\x01\x01B\x16\n" +
 	"\x14_if_match_attributesB\x14\n" +
-	"\x12_if_match_write_id\">\n" +
+	"\x12_if_match_write_id\"u\n" +
 	"\x1dPutFrontEndAttributesResponse\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x01 \x01(\tR\tversionId\"\x93\x03\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\x93\x03\n" +
 	"\x1bUpdateObjectLocationRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -3127,10 +3213,11 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\rstorage_class\x18\n" +
 	" \x01(\tR\fstorageClass\x12\x1f\n" +
 	"\vpart_number\x18\v \x01(\x05R\n" +
-	"partNumber\"=\n" +
+	"partNumber\"t\n" +
 	"\x1cUpdateObjectLocationResponse\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x01 \x01(\tR\tversionId\"\xc7\x02\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\x8d\x03\n" +
 	"\x12ListObjectsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x16\n" +
@@ -3141,8 +3228,10 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\bmax_keys\x18\x06 \x01(\x05H\x00R\amaxKeys\x88\x01\x01\x12-\n" +
 	"\x12continuation_token\x18\a \x01(\tR\x11continuationToken\x12#\n" +
 	"\rpartition_key\x18\b \x01(\tR\fpartitionKey\x12'\n" +
-	"\x0finclude_details\x18\t \x01(\bR\x0eincludeDetailsB\v\n" +
-	"\t_max_keys\"\x9f\x02\n" +
+	"\x0finclude_details\x18\t \x01(\bR\x0eincludeDetails\x12D\n" +
+	"\x1einclude_configuration_revision\x18\n" +
+	" \x01(\bR\x1cincludeConfigurationRevisionB\v\n" +
+	"\t_max_keys\"\xd6\x02\n" +
 	"\x13ListObjectsResponse\x125\n" +
 	"\aobjects\x18\x01 \x03(\v2\x1b.cellindex.v1.ObjectSummaryR\aobjects\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12!\n" +
@@ -3150,7 +3239,8 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x17next_continuation_token\x18\x04 \x01(\tR\x15nextContinuationToken\x12\x1f\n" +
 	"\vnext_marker\x18\x05 \x01(\tR\n" +
 	"nextMarker\x12,\n" +
-	"\x12next_partition_key\x18\x06 \x01(\tR\x10nextPartitionKey\"\xc9\x02\n" +
+	"\x12next_partition_key\x18\x06 \x01(\tR\x10nextPartitionKey\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xc9\x02\n" +
 	"\x19ListObjectVersionsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x16\n" +
@@ -3162,14 +3252,15 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x11version_id_marker\x18\a \x01(\tR\x0fversionIdMarker\x12#\n" +
 	"\rpartition_key\x18\b \x01(\tR\fpartitionKey\x12'\n" +
 	"\x0finclude_details\x18\t \x01(\bR\x0eincludeDetailsB\v\n" +
-	"\t_max_keys\"\xac\x02\n" +
+	"\t_max_keys\"\xe3\x02\n" +
 	"\x1aListObjectVersionsResponse\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.cellindex.v1.ObjectSummaryR\bversions\x12'\n" +
 	"\x0fcommon_prefixes\x18\x02 \x03(\tR\x0ecommonPrefixes\x12!\n" +
 	"\fis_truncated\x18\x03 \x01(\bR\visTruncated\x12&\n" +
 	"\x0fnext_key_marker\x18\x04 \x01(\tR\rnextKeyMarker\x123\n" +
 	"\x16next_version_id_marker\x18\x05 \x01(\tR\x13nextVersionIdMarker\x12,\n" +
-	"\x12next_partition_key\x18\x06 \x01(\tR\x10nextPartitionKeyB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"\x12next_partition_key\x18\x06 \x01(\tR\x10nextPartitionKey\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevisionB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_object_proto_rawDescOnce sync.Once

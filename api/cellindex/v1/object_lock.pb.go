@@ -345,9 +345,11 @@ func (x *PutObjectLockConfigurationRequest) GetDefaultRetention() *DefaultRetent
 }
 
 type PutObjectLockConfigurationResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PutObjectLockConfigurationResponse) Reset() {
@@ -378,6 +380,13 @@ func (x *PutObjectLockConfigurationResponse) ProtoReflect() protoreflect.Message
 // Deprecated: Use PutObjectLockConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*PutObjectLockConfigurationResponse) Descriptor() ([]byte, []int) {
 	return file_api_cellindex_v1_object_lock_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *PutObjectLockConfigurationResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type GetObjectLockConfigurationRequest struct {
@@ -612,10 +621,12 @@ func (x *PutObjectRetentionRequest) GetBypassGovernance() bool {
 }
 
 type PutObjectRetentionResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VersionId     string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PutObjectRetentionResponse) Reset() {
@@ -653,6 +664,13 @@ func (x *PutObjectRetentionResponse) GetVersionId() string {
 		return x.VersionId
 	}
 	return ""
+}
+
+func (x *PutObjectRetentionResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type PutObjectLegalHoldRequest struct {
@@ -765,10 +783,12 @@ func (x *PutObjectLegalHoldRequest) GetEnabled() bool {
 }
 
 type PutObjectLegalHoldResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	VersionId     string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// The revision of GetBucketConfigurationResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PutObjectLegalHoldResponse) Reset() {
@@ -808,6 +828,13 @@ func (x *PutObjectLegalHoldResponse) GetVersionId() string {
 	return ""
 }
 
+func (x *PutObjectLegalHoldResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
+}
+
 var File_api_cellindex_v1_object_lock_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_object_lock_proto_rawDesc = "" +
@@ -839,8 +866,9 @@ const file_api_cellindex_v1_object_lock_proto_rawDesc = "" +
 	"history_id\x18\x1e \x01(\x06R\thistoryId\x12\x1b\n" +
 	"\tbucket_id\x18\x05 \x01(\tR\bbucketId\x12\x18\n" +
 	"\aenabled\x18\x06 \x01(\bR\aenabled\x12K\n" +
-	"\x11default_retention\x18\a \x01(\v2\x1e.cellindex.v1.DefaultRetentionR\x10defaultRetention\"$\n" +
-	"\"PutObjectLockConfigurationResponse\"U\n" +
+	"\x11default_retention\x18\a \x01(\v2\x1e.cellindex.v1.DefaultRetentionR\x10defaultRetention\"[\n" +
+	"\"PutObjectLockConfigurationResponse\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"U\n" +
 	"!GetObjectLockConfigurationRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\"\x8b\x01\n" +
@@ -862,10 +890,11 @@ const file_api_cellindex_v1_object_lock_proto_rawDesc = "" +
 	"\x04mode\x18\b \x01(\x0e2\".cellindex.v1.ObjectRetention.ModeR\x04mode\x12&\n" +
 	"\x0fretain_until_ms\x18\t \x01(\x03R\rretainUntilMs\x12+\n" +
 	"\x11bypass_governance\x18\n" +
-	" \x01(\bR\x10bypassGovernance\";\n" +
+	" \x01(\bR\x10bypassGovernance\"r\n" +
 	"\x1aPutObjectRetentionResponse\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x01 \x01(\tR\tversionId\"\x9c\x02\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\x9c\x02\n" +
 	"\x19PutObjectLegalHoldRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -878,10 +907,11 @@ const file_api_cellindex_v1_object_lock_proto_rawDesc = "" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\a \x01(\tR\tversionId\x12\x18\n" +
-	"\aenabled\x18\b \x01(\bR\aenabled\";\n" +
+	"\aenabled\x18\b \x01(\bR\aenabled\"r\n" +
 	"\x1aPutObjectLegalHoldResponse\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x01 \x01(\tR\tversionIdB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
+	"version_id\x18\x01 \x01(\tR\tversionId\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevisionB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (
 	file_api_cellindex_v1_object_lock_proto_rawDescOnce sync.Once

@@ -312,6 +312,7 @@ func (m *PutObjectResponse) CloneVT() *PutObjectResponse {
 	r.VersionId = m.VersionId
 	r.LastModifiedMs = m.LastModifiedMs
 	r.WriteId = m.WriteId
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -442,6 +443,7 @@ func (m *DeleteObjectResponse) CloneVT() *DeleteObjectResponse {
 	r := new(DeleteObjectResponse)
 	r.VersionId = m.VersionId
 	r.DeleteMarker = m.DeleteMarker
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -528,6 +530,7 @@ func (m *DeleteObjectsResponse) CloneVT() *DeleteObjectsResponse {
 	}
 	r := new(DeleteObjectsResponse)
 	r.Covered = m.Covered.CloneVT()
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if rhs := m.Results; rhs != nil {
 		tmpContainer := make([]*DeleteResult, len(rhs))
 		for k, v := range rhs {
@@ -604,6 +607,7 @@ func (m *PutObjectTaggingResponse) CloneVT() *PutObjectTaggingResponse {
 	}
 	r := new(PutObjectTaggingResponse)
 	r.VersionId = m.VersionId
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -703,6 +707,7 @@ func (m *PutFrontEndAttributesResponse) CloneVT() *PutFrontEndAttributesResponse
 	}
 	r := new(PutFrontEndAttributesResponse)
 	r.VersionId = m.VersionId
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -756,6 +761,7 @@ func (m *UpdateObjectLocationResponse) CloneVT() *UpdateObjectLocationResponse {
 	}
 	r := new(UpdateObjectLocationResponse)
 	r.VersionId = m.VersionId
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -780,6 +786,7 @@ func (m *ListObjectsRequest) CloneVT() *ListObjectsRequest {
 	r.ContinuationToken = m.ContinuationToken
 	r.PartitionKey = m.PartitionKey
 	r.IncludeDetails = m.IncludeDetails
+	r.IncludeConfigurationRevision = m.IncludeConfigurationRevision
 	if rhs := m.MaxKeys; rhs != nil {
 		tmpVal := *rhs
 		r.MaxKeys = &tmpVal
@@ -804,6 +811,7 @@ func (m *ListObjectsResponse) CloneVT() *ListObjectsResponse {
 	r.NextContinuationToken = m.NextContinuationToken
 	r.NextMarker = m.NextMarker
 	r.NextPartitionKey = m.NextPartitionKey
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if rhs := m.Objects; rhs != nil {
 		tmpContainer := make([]*ObjectSummary, len(rhs))
 		for k, v := range rhs {
@@ -864,6 +872,7 @@ func (m *ListObjectVersionsResponse) CloneVT() *ListObjectVersionsResponse {
 	r.NextKeyMarker = m.NextKeyMarker
 	r.NextVersionIdMarker = m.NextVersionIdMarker
 	r.NextPartitionKey = m.NextPartitionKey
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if rhs := m.Versions; rhs != nil {
 		tmpContainer := make([]*ObjectSummary, len(rhs))
 		for k, v := range rhs {
@@ -1339,6 +1348,9 @@ func (this *PutObjectResponse) EqualVT(that *PutObjectResponse) bool {
 	if this.WriteId != that.WriteId {
 		return false
 	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1529,6 +1541,9 @@ func (this *DeleteObjectResponse) EqualVT(that *DeleteObjectResponse) bool {
 	if this.DeleteMarker != that.DeleteMarker {
 		return false
 	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1668,6 +1683,9 @@ func (this *DeleteObjectsResponse) EqualVT(that *DeleteObjectsResponse) bool {
 	if !this.Covered.EqualVT(that.Covered) {
 		return false
 	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1773,6 +1791,9 @@ func (this *PutObjectTaggingResponse) EqualVT(that *PutObjectTaggingResponse) bo
 		return false
 	}
 	if this.VersionId != that.VersionId {
+		return false
+	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1907,6 +1928,9 @@ func (this *PutFrontEndAttributesResponse) EqualVT(that *PutFrontEndAttributesRe
 	if this.VersionId != that.VersionId {
 		return false
 	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1978,6 +2002,9 @@ func (this *UpdateObjectLocationResponse) EqualVT(that *UpdateObjectLocationResp
 	if this.VersionId != that.VersionId {
 		return false
 	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2019,6 +2046,9 @@ func (this *ListObjectsRequest) EqualVT(that *ListObjectsRequest) bool {
 		return false
 	}
 	if this.IncludeDetails != that.IncludeDetails {
+		return false
+	}
+	if this.IncludeConfigurationRevision != that.IncludeConfigurationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2073,6 +2103,9 @@ func (this *ListObjectsResponse) EqualVT(that *ListObjectsResponse) bool {
 		return false
 	}
 	if this.NextPartitionKey != that.NextPartitionKey {
+		return false
+	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2170,6 +2203,9 @@ func (this *ListObjectVersionsResponse) EqualVT(that *ListObjectVersionsResponse
 		return false
 	}
 	if this.NextPartitionKey != that.NextPartitionKey {
+		return false
+	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3086,6 +3122,11 @@ func (m *PutObjectResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.WriteId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteId))
 		i--
@@ -3484,6 +3525,11 @@ func (m *DeleteObjectResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.DeleteMarker {
 		i--
 		if m.DeleteMarker {
@@ -3743,6 +3789,11 @@ func (m *DeleteObjectsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error)
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
+	}
 	if m.Covered != nil {
 		size, err := m.Covered.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -3971,6 +4022,11 @@ func (m *PutObjectTaggingResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.VersionId) > 0 {
 		i -= len(m.VersionId)
@@ -4232,6 +4288,11 @@ func (m *PutFrontEndAttributesResponse) MarshalToSizedBufferVT(dAtA []byte) (int
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.VersionId) > 0 {
 		i -= len(m.VersionId)
 		copy(dAtA[i:], m.VersionId)
@@ -4386,6 +4447,11 @@ func (m *UpdateObjectLocationResponse) MarshalToSizedBufferVT(dAtA []byte) (int,
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
+	}
 	if len(m.VersionId) > 0 {
 		i -= len(m.VersionId)
 		copy(dAtA[i:], m.VersionId)
@@ -4425,6 +4491,16 @@ func (m *ListObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IncludeConfigurationRevision {
+		i--
+		if m.IncludeConfigurationRevision {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.IncludeDetails {
 		i--
@@ -4522,6 +4598,11 @@ func (m *ListObjectsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.NextPartitionKey) > 0 {
 		i -= len(m.NextPartitionKey)
@@ -4704,6 +4785,11 @@ func (m *ListObjectVersionsResponse) MarshalToSizedBufferVT(dAtA []byte) (int, e
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
 	}
 	if len(m.NextPartitionKey) > 0 {
 		i -= len(m.NextPartitionKey)
@@ -5153,6 +5239,9 @@ func (m *PutObjectResponse) SizeVT() (n int) {
 	if m.WriteId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteId))
 	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5319,6 +5408,9 @@ func (m *DeleteObjectResponse) SizeVT() (n int) {
 	if m.DeleteMarker {
 		n += 2
 	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5428,6 +5520,9 @@ func (m *DeleteObjectsResponse) SizeVT() (n int) {
 		l = m.Covered.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5516,6 +5611,9 @@ func (m *PutObjectTaggingResponse) SizeVT() (n int) {
 	l = len(m.VersionId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5628,6 +5726,9 @@ func (m *PutFrontEndAttributesResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5697,6 +5798,9 @@ func (m *UpdateObjectLocationResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5741,6 +5845,9 @@ func (m *ListObjectsRequest) SizeVT() (n int) {
 	if m.IncludeDetails {
 		n += 2
 	}
+	if m.IncludeConfigurationRevision {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5777,6 +5884,9 @@ func (m *ListObjectsResponse) SizeVT() (n int) {
 	l = len(m.NextPartitionKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5858,6 +5968,9 @@ func (m *ListObjectVersionsResponse) SizeVT() (n int) {
 	l = len(m.NextPartitionKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -8725,6 +8838,25 @@ func (m *PutObjectResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -9835,6 +9967,25 @@ func (m *DeleteObjectResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DeleteMarker = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -10553,6 +10704,25 @@ func (m *DeleteObjectsResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11145,6 +11315,25 @@ func (m *PutObjectTaggingResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11884,6 +12073,25 @@ func (m *PutFrontEndAttributesResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12358,6 +12566,25 @@ func (m *UpdateObjectLocationResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12673,6 +12900,26 @@ func (m *ListObjectsRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IncludeDetails = bool(v != 0)
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IncludeConfigurationRevision", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IncludeConfigurationRevision = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -12906,6 +13153,25 @@ func (m *ListObjectsResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NextPartitionKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -13454,6 +13720,25 @@ func (m *ListObjectVersionsResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.NextPartitionKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,7 +44,6 @@ func (b *bucketWriter) markExisting() {
 func (b *bucketReader) getBucket(scope Scope) *cellindexv1.Response {
 	return (&cellindexv1.GetBucketResponse{
 		Bucket: b.toListed().describe(), SpanTime: int64(scope.Time), HistoryId: scope.HistoryID,
-		ConfigurationRevision: b.documentRevision,
 	}).Envelope()
 }
 
@@ -61,5 +60,6 @@ func (b *bucketReader) describeUsage() *cellindexv1.GetBucketUsageResponse {
 		GarbageRecordCount:     b.usage.garbage.count,
 		GarbageBytes:           b.usage.garbage.bytes,
 		Partition:              describeKeyRange(b.getPartition()),
+		StorageClasses:         b.describeClasses(),
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"strings"
 
+	"google.golang.org/protobuf/reflect/protoreflect"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -28,7 +30,7 @@ func getDocumentRevision(configuration *cellindexv1.BucketConfiguration) uint64 
 	return configuration.Revision
 }
 
-// readDocumentRevision is for a GET of key that has found the bucket.
+// readDocumentRevision is for a read of key that has found the bucket.
 func readDocumentRevision(view kv.Reader, partition routing.Span, key string) (uint64, error) {
 	var bucket bucketReader
 	if err := bucket.load(view, partition); err != nil {
@@ -36,6 +38,18 @@ func readDocumentRevision(view kv.Reader, partition routing.Span, key string) (u
 	}
 	bucket.narrowDependencies(key)
 	return bucket.documentRevision, nil
+}
+
+// addDocumentRevision sets the field configuration_revision of response, if it has one. response may be nil.
+func (r *bucketRecord) addDocumentRevision(response *cellindexv1.Response) {
+	if r.documentRevision == 0 || response == nil {
+		return
+	}
+	envelope := response.ProtoReflect()
+	body := envelope.Mutable(envelope.WhichOneof(envelope.Descriptor().Oneofs().Get(0))).Message()
+	if field := body.Descriptor().Fields().ByName("configuration_revision"); field != nil {
+		body.Set(field, protoreflect.ValueOfUint64(r.documentRevision))
+	}
 }
 
 // checkRevision evaluates the condition in field, unless expected is nil.
@@ -57,7 +71,10 @@ func answerGetBucketConfiguration(
 	b bucketReader, scope Scope, request *cellindexv1.GetBucketConfigurationRequest,
 ) (*cellindexv1.Response, error) {
 	stored, err := b.readConfiguration()
-	if err := cmp.Or(err, b.checkIsPublished(scope.HistoryID)); err != nil {
+	if err == nil && request.Key == "" {
+		err = b.checkIsPublished(scope.HistoryID)
+	}
+	if err != nil {
 		return nil, err
 	}
 	response := &cellindexv1.GetBucketConfigurationResponse{Revision: b.documentRevision}

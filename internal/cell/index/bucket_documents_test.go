@@ -104,6 +104,28 @@ func TestEveryReplyHasTheRevisionInEveryPartition(t *testing.T) {
 			require.Equal(t, expected, f.executeRequest(get).GetGetObject().ConfigurationRevision)
 			require.Equal(t, expected,
 				f.executeRequest(&pb.GetBucketRequest{Key: key}).GetGetBucket().ConfigurationRevision)
+			document := &pb.GetBucketConfigurationRequest{Name: "policy", Key: key}
+			require.Equal(t, expected, f.executeRequest(document).GetGetBucketConfiguration().Revision)
+			uploadID := f.createUpload(key)
+			part := newPart(uploadID, 1, uploadID)
+			part.Key = key
+			completion := newCompletion(uploadID, map[int32]string{1: uploadID})
+			completion.Key = key
+			for _, request := range []pb.RequestBody{
+				&pb.DeleteObjectRequest{Key: key},
+				&pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{{Key: key}}},
+				&pb.PutObjectRequest{Key: key}, &pb.PutObjectTaggingRequest{Key: key},
+				&pb.PutFrontEndAttributesRequest{Key: key}, part, &pb.ListPartsRequest{Key: key, UploadId: uploadID},
+				&pb.ListMultipartUploadsRequest{Prefix: key}, completion, completion,
+				&pb.AbortMultipartUploadRequest{Key: key, UploadId: f.createUpload(key)},
+				&pb.ListObjectsRequest{Prefix: key, IncludeConfigurationRevision: true},
+				&pb.ListObjectVersionsRequest{Prefix: key},
+			} {
+				envelope := f.executeRequest(request).ProtoReflect()
+				body := envelope.Get(envelope.WhichOneof(envelope.Descriptor().Oneofs().Get(0))).Message().Interface()
+				actual := body.(interface{ GetConfigurationRevision() uint64 }).GetConfigurationRevision()
+				require.Equal(t, expected, actual, "%T", request)
+			}
 		}
 	}
 	revision := f.putDocument("policy", "A")

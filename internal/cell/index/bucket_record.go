@@ -40,6 +40,8 @@ type bucketRecord struct {
 	// firstKeyedIDChunk is the first garbage chunk whose record IDs have the object key, or 0. It is set once,
 	// so the ID of a record never changes.
 	firstKeyedIDChunk sequence
+	// classCursor is the storage key at which the count per storage class continues, or empty after it.
+	classCursor string
 	partitionFields
 }
 
@@ -63,6 +65,8 @@ func (d *decoder) readTotals() totals { return totals{d.readInteger(), d.readInt
 type usage struct {
 	current, noncurrent, parts, garbage             totals
 	deleteMarkerCount, uploadCount, completionCount int64
+	// classes is stored apart from the other fields, and only if it is not zero.
+	classes classBreakdown
 }
 
 func (u *usage) add(other *usage) { u.addMultiple(other, +1) }
@@ -75,8 +79,7 @@ func (u *usage) subtract(other *usage) usage {
 }
 
 func (u *usage) addMultiple(other *usage, sign int64) {
-	u.current.add(other.current.multiply(sign))
-	u.noncurrent.add(other.noncurrent.multiply(sign))
+	u.addVersions(other, sign)
 	u.parts.add(other.parts.multiply(sign))
 	u.garbage.add(other.garbage.multiply(sign))
 	u.deleteMarkerCount += sign * other.deleteMarkerCount
@@ -114,8 +117,36 @@ func (r *bucketRecord) encode(buffer []byte) []byte {
 	}
 }
 
+// These flags share a byte with the rowEncoding.
+const (
+	classesFlag     = 1 << 6
+	classCursorFlag = 1 << 7
+)
+
 func (r *bucketRecord) encodeProtocolV5Fields(buffer []byte) []byte {
-	return appendInteger(append(r.encodeProtocolV4Fields(buffer), byte(r.rows)), r.firstKeyedIDChunk)
+	flags := selectFlag(!r.usage.classes.isZero(), classesFlag) | selectFlag(r.classCursor != "", classCursorFlag)
+	buffer = appendInteger(append(r.encodeProtocolV4Fields(buffer), byte(r.rows)|flags), r.firstKeyedIDChunk)
+	if flags&classesFlag != 0 {
+		buffer = r.usage.classes.encode(buffer)
+	}
+	if flags&classCursorFlag != 0 {
+		buffer = appendField(buffer, r.classCursor)
+	}
+	return buffer
+}
+
+func (r *bucketRecord) readProtocolV5Fields(d *decoder) {
+	flags := d.readByte()
+	r.rows, r.firstKeyedIDChunk = rowEncoding(flags&^(classesFlag|classCursorFlag)), d.readSequence()
+	if flags&classesFlag != 0 {
+		r.usage.classes = d.readClassBreakdown()
+	}
+	if flags&classCursorFlag != 0 {
+		r.classCursor = d.readString()
+	}
+	if r.rows > orderedRows || (r.rows == legacyRows && !d.hasMore()) {
+		d.fail()
+	}
 }
 
 func (r *bucketRecord) encodeProtocolV4Fields(buffer []byte) []byte {
@@ -155,11 +186,8 @@ func (r *bucketRecord) decode(encoded []byte) error {
 	if d.hasMore() {
 		r.collectedTimeMs, r.identifierOffset = d.readInteger(), d.readUnsigned()
 	}
-	if r.rows, r.firstKeyedIDChunk = legacyRows, 0; d.hasMore() {
-		r.rows, r.firstKeyedIDChunk = rowEncoding(d.readByte()), d.readSequence()
-		if r.rows > orderedRows || (r.rows == legacyRows && !d.hasMore()) {
-			d.fail()
-		}
+	if r.rows, r.firstKeyedIDChunk, r.classCursor = legacyRows, 0, ""; d.hasMore() {
+		r.readProtocolV5Fields(&d)
 	}
 	if r.partitionFields = (partitionFields{}); d.hasMore() {
 		r.partitionFields = d.readPartitionFields()

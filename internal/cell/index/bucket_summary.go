@@ -32,7 +32,7 @@ func ScanBuckets(view kv.Reader, span routing.Span, visit func(BucketSummary)) e
 		}
 		summary := BucketSummary{
 			Key: bucket.routingKey, Account: bucket.account, Name: bucket.name, Exists: bucket.exists,
-			ObjectCount: bucket.usage.current.count, NeedsMigration: bucket.rows != orderedRows,
+			ObjectCount: bucket.usage.current.count, NeedsMigration: !bucket.isMigrated(),
 			Partition:        bucket.getPartition(),
 			NeedsMaintenance: bucket.transfer != nil || !bucket.hasBounds(span.ClipToBucket(bucket.routingKey)),
 		}

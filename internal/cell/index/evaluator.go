@@ -207,7 +207,9 @@ func (b *bucketWriter) evaluateRequest(request *cellindexv1.Request) (*cellindex
 	if err := b.preparePromotions(request); err != nil {
 		return nil, err
 	}
-	return findMethod(request).evaluate(b, request)
+	response, err := findMethod(request).evaluate(b, request)
+	b.addDocumentRevision(response)
+	return response, err
 }
 
 func evaluateDeleteBucket(b *bucketWriter, _ *cellindexv1.DeleteBucketRequest) (*cellindexv1.Response, error) {

@@ -185,7 +185,14 @@ func (f *fixture) deleteObject(key, versionID string) *pb.DeleteObjectResponse {
 func (f *fixture) enableVersioning()  { f.executeRequest(&pb.PutBucketVersioningRequest{Enabled: true}) }
 func (f *fixture) suspendVersioning() { f.executeRequest(&pb.PutBucketVersioningRequest{}) }
 
+// getUsage omits the storage classes, which class_usage_test.go covers.
 func (f *fixture) getUsage() *pb.GetBucketUsageResponse {
+	usage := f.getUsageWithClasses()
+	usage.StorageClasses = nil
+	return usage
+}
+
+func (f *fixture) getUsageWithClasses() *pb.GetBucketUsageResponse {
 	return f.executeRequest(&pb.GetBucketUsageRequest{}).GetGetBucketUsage()
 }
 

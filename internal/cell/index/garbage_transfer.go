@@ -49,7 +49,7 @@ type transferProgress struct {
 
 func (t *garbageTransfer) encode(buffer []byte) []byte {
 	buffer = appendField(append(appendInteger(buffer, t.id), byte(t.mode)), t.boundary)
-	return t.upperChange.encode(appendInteger(buffer, t.nextChunk))
+	return t.upperChange.classes.encodeSuffix(t.upperChange.encode(appendInteger(buffer, t.nextChunk)))
 }
 
 func (d *decoder) readGarbageTransfer() *garbageTransfer {
@@ -57,7 +57,9 @@ func (d *decoder) readGarbageTransfer() *garbageTransfer {
 	if progress.mode < dividingStream || progress.mode > joiningStreams {
 		d.fail()
 	}
-	return &garbageTransfer{progress, d.readUsage()}
+	transfer := &garbageTransfer{progress, d.readUsage()}
+	transfer.upperChange.classes = d.readClassBreakdown()
+	return transfer
 }
 
 // visitStreams calls visit for each stream that can hold garbage of the partition.
@@ -89,6 +91,9 @@ func (b *bucketReader) leavesSourceStream(item *garbageItem) bool {
 // addUsage is the only function that changes the counters for one object key.
 func (b *bucketWriter) addUsage(key string, change *usage) {
 	b.usage.add(change)
+	if b.usage.classes.isOverflowed && b.usage.current.count+b.usage.noncurrent.count == 0 {
+		b.usage.classes = classBreakdown{}
+	}
 	b.modified = true
 	if t := b.transfer; t != nil && t.mode == dividingStream && key >= t.boundary {
 		t.upperChange.add(change)

@@ -120,18 +120,6 @@ func (b *bucketReader) encodeEntryKey(key string, target *entry) []byte {
 
 func (e *entry) needsNullPointer() bool { return e.isNull && !e.isLatest && e.sequence != nullSlot }
 
-// countEntry adds sign times target to u.
-func (u *usage) countEntry(target *entry, sign int64) {
-	switch {
-	case target.isDeleteMarker:
-		u.deleteMarkerCount += sign
-	case target.isLatest:
-		u.current.add(totals{sign, sign * target.size})
-	default:
-		u.noncurrent.add(totals{sign, sign * target.size})
-	}
-}
-
 // addVersion makes next the latest entry of key in place of latest, and sets its ID and modification time.
 func (b *bucketWriter) addVersion(cause changeCause, key string, latest, next *entry) error {
 	next.found, next.isLatest, next.isNull = true, true, b.versioning != cellindexv1.Bucket_ENABLED

@@ -333,7 +333,9 @@ func (b *bucketWriter) completeImport(i *BucketImport) error {
 }
 
 func (b *bucketWriter) countImportedVersions(finished *importRecord) error {
-	return b.applyVersionChanges("", versionChange{cause: causeImport, importedUsage: &finished.usage})
+	err := b.applyVersionChanges("", versionChange{cause: causeImport, importedUsage: &finished.usage})
+	b.restartUnfinishedClassCount()
+	return err
 }
 
 func (b *bucketWriter) createImportedBucket(i *BucketImport) error {

@@ -72,7 +72,11 @@ func (e *importEncoder) addVersion(imported *cellindexv1.ObjectVersion) error {
 	if next.needsNullPointer() {
 		e.nullPointer = version{isNullPointer: true, sequence: next.sequence}
 	}
-	e.usage.countEntry(&next, +1)
+	if e.rows == legacyRows {
+		e.usage.countEntryInClass(&next, "", +1)
+	} else {
+		e.usage.countEntry(&next, +1)
+	}
 	bucket := bucketReader{routingKey: e.routingKey}
 	e.writeRow(bucket.encodeEntryKey(imported.Key, &next), next.encode(e.valueBuffer))
 	return nil

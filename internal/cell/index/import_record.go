@@ -37,7 +37,7 @@ func (r *importRecord) encode(buffer []byte) []byte {
 	buffer = append(buffer, selectFlag(r.hidesBucket, 1), byte(r.versioning))
 	buffer = appendInteger(r.usage.noncurrent.encode(r.usage.current.encode(buffer)), r.usage.deleteMarkerCount)
 	buffer = appendInteger(appendInteger(buffer, r.baseSequence), r.lastSequence)
-	return appendInteger(appendField(buffer, r.cursorKey), r.cursorSequence)
+	return r.usage.classes.encodeSuffix(appendInteger(appendField(buffer, r.cursorKey), r.cursorSequence))
 }
 
 // readImport returns the zero importRecord if none is stored.
@@ -60,6 +60,7 @@ func (b *bucketReader) readImport() (importRecord, error) {
 		cursorKey:      d.readString(),
 		cursorSequence: d.readSequence(),
 	}
+	record.usage.classes = d.readClassBreakdown()
 	return record, d.finish("import record", encoded)
 }
 
@@ -76,7 +77,9 @@ func (u *usage) countVersions() int64 {
 
 // selectVersions returns the counters of versions and delete markers.
 func (u *usage) selectVersions() usage {
-	return usage{current: u.current, noncurrent: u.noncurrent, deleteMarkerCount: u.deleteMarkerCount}
+	return usage{
+		current: u.current, noncurrent: u.noncurrent, deleteMarkerCount: u.deleteMarkerCount, classes: u.classes,
+	}
 }
 
 // checkNoIncompleteImport guards the creation of a bucket.

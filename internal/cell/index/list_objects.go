@@ -25,6 +25,11 @@ func (r *Reader) listObjects(
 		}
 		r.names.add(names)
 	}
+	if request.IncludeConfigurationRevision {
+		if response.ConfigurationRevision, err = readDocumentRevision(view, partition, request.Prefix); err != nil {
+			return nil, err
+		}
+	}
 	return response.Envelope(), nil
 }
 

@@ -54,7 +54,7 @@ func (e *Evaluator) MergePartitions(transaction kv.Transaction, scope Scope, bou
 
 func (b *bucketReader) checkIsMergeable() error {
 	record, err := b.readImport()
-	if record.isIncomplete() || b.rows != orderedRows {
+	if record.isIncomplete() || !b.isMigrated() {
 		return newUnavailable("bucket %q has an incomplete import, or is deleting the parts of a canceled one", b.name)
 	}
 	return cmp.Or(err, b.checkNoTransfer())

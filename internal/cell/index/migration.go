@@ -84,10 +84,13 @@ type bucketMigration struct {
 
 	renamedRows                        []rowKeys
 	expiredCompletions, abandonedParts [][]byte
+	// countedRowCount limits the rows by which the step advances classCursor. That needs no condition.
+	countedRowCount int
 }
 
 func (m *bucketMigration) changesRows() bool {
-	return len(m.renamedRows)+len(m.expiredCompletions)+len(m.abandonedParts) > 0 || m.nextRows != m.storedRows
+	return len(m.renamedRows)+len(m.expiredCompletions)+len(m.abandonedParts)+m.countedRowCount > 0 ||
+		m.nextRows != m.storedRows
 }
 
 // ApplyMigration performs a step that was planned from an earlier state of the same history. Like those of
@@ -100,6 +103,9 @@ func (e *Evaluator) ApplyMigration(transaction kv.Transaction, protocolVersion u
 		bucket, err := e.loadRecord(transaction, step.buckets[i].start)
 		if err == nil {
 			err = bucket.applyMigration(&step.buckets[i])
+		}
+		if err == nil {
+			err = bucket.applyClassCount(step.buckets[i].countedRowCount)
 		}
 		if err != nil {
 			return fmt.Errorf("migrate routing key %v: %w", step.buckets[i].start, err)
@@ -140,6 +146,9 @@ func (b *bucketWriter) applyMigration(m *bucketMigration) error {
 		b.writer.Set(recordKey, m.nextRecord)
 	} else if stored != nil {
 		b.writer.Delete(recordKey)
+	}
+	if b.rows == legacyRows {
+		b.classCursor = initialClassCursor
 	}
 	b.rows, b.modified = m.nextRows, true
 	return nil

@@ -50,11 +50,14 @@ func PlanMigration(
 			continueAtBucket()
 			return kv.ErrStopScan
 		}
-		if p.bucket.rows == orderedRows {
+		if p.bucket.isMigrated() {
 			p.remaining.ScanCount--
 			return nil
 		}
 		hasCursor, err := p.planBucket()
+		if err == nil {
+			err = p.planClassCount()
+		}
 		if p.planned.changesRows() || !bytes.Equal(p.planned.storedRecord, p.planned.nextRecord) {
 			step.buckets = append(step.buckets, p.planned)
 			p.countWrite(len(value) + len(p.planned.nextRecord))
@@ -80,8 +83,11 @@ func (p *migrationPlanner) planBucket() (hasCursor bool, _ error) {
 	p.planned = bucketMigration{
 		start: b.getStart(), storedRows: b.rows, nextRows: mixedRows, storedRecord: record.encode(),
 	}
-	if err != nil || b.rows == legacyRows {
-		return false, err // Writes can add legacy rows until this step is applied.
+	if b.rows == orderedRows {
+		p.planned.nextRows = orderedRows
+	}
+	if err != nil || b.rows != mixedRows {
+		return false, err // With legacyRows, writes can add such rows until this step is applied.
 	}
 	hasOwnedRows, err := b.hasOwnedLegacyRows()
 	switch {

@@ -6,7 +6,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/reflect/protoreflect"
 
 	pb "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
@@ -123,7 +122,7 @@ func (f *splitFixture) publishState() (deletionRefusal string) {
 }
 
 func (f *splitFixture) sumUsage(request *pb.GetBucketUsageRequest) (*pb.Response, error) {
-	total := (&pb.GetBucketUsageResponse{}).ProtoReflect()
+	total := &pb.GetBucketUsageResponse{}
 	for {
 		response, err := f.callPartition(request.Envelope())
 		if err != nil {
@@ -131,12 +130,9 @@ func (f *splitFixture) sumUsage(request *pb.GetBucketUsageRequest) (*pb.Response
 		}
 		usage := response.GetGetBucketUsage()
 		require.Equal(f.t, request.PartitionKey, usage.Partition.GetStart())
-		request.PartitionKey, usage.Partition = usage.Partition.GetEnd(), nil
-		for field, count := range usage.ProtoReflect().Range {
-			total.Set(field, protoreflect.ValueOfInt64(total.Get(field).Int()+count.Int()))
-		}
-		if request.PartitionKey == "" {
-			return total.Interface().(*pb.GetBucketUsageResponse).Envelope(), nil
+		total.AddPartition(usage)
+		if request.PartitionKey = usage.Partition.GetEnd(); request.PartitionKey == "" {
+			return total.Envelope(), nil
 		}
 	}
 }

@@ -56,7 +56,9 @@ func fromBucket[M bucketRequest](answer func(bucketReader, Scope, M) (*cellindex
 		if err := bucket.open(view, scope.getPartition(), request.GetAccount(), request.GetBucket()); err != nil {
 			return nil, err
 		}
-		return answer(bucket, scope, request)
+		response, err := answer(bucket, scope, request)
+		bucket.addDocumentRevision(response)
+		return response, err
 	}
 }
 

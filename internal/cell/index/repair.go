@@ -48,6 +48,7 @@ func (e *Evaluator) ApplyRepair(transaction kv.Transaction, scope Scope, repair 
 		pruning.boundary = bucket.transfer.boundary
 	}
 	bucket.hasBeenSplit, bucket.end, bucket.usage = true, partition.EndKey, repair.counted
+	bucket.restartUnfinishedClassCount()
 	bucket.transfer, bucket.firstKeyedIDChunk = &garbageTransfer{transferProgress: pruning}, 1
 	bucket.isUnpublished = bucket.start == "" && bucket.end != ""
 	bucket.deleteInnerRecords()

@@ -60,7 +60,7 @@ func answerScanBuckets(
 		}
 		if bucket.exists {
 			isSplit := bucket.end != "" || scope.Span.ClipToBucket(bucket.routingKey).IsPartial()
-			response.Buckets = append(response.Buckets, bucket.describeScanned(isSplit))
+			response.Buckets = append(response.Buckets, bucket.describeScanned(request, isSplit))
 		}
 		return nil
 	})
@@ -70,12 +70,18 @@ func answerScanBuckets(
 	return response.Envelope(), nil
 }
 
-func (b *bucketReader) describeScanned(isSplit bool) *cellindexv1.ScannedBucket {
+func (b *bucketReader) describeScanned(
+	request *cellindexv1.ScanBucketsRequest, isSplit bool,
+) *cellindexv1.ScannedBucket {
 	scanned := &cellindexv1.ScannedBucket{
 		Account: string(b.account), Name: string(b.name), BucketId: b.id().String(), Versioning: b.versioning,
 		CreationTimeMs: b.creationTimeMs, ConfigurationRevision: b.documentRevision,
 	}
-	if !isSplit {
+	switch {
+	case request.OmitUsage:
+	case isSplit:
+		scanned.NeedsUsageSum = true
+	default:
 		scanned.Usage = b.describeUsage()
 	}
 	return scanned

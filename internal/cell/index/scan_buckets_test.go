@@ -40,8 +40,8 @@ func TestScanReturnsEachBucketOnce(t *testing.T) {
 		for _, bucket := range buckets {
 			actual = append(actual, bucket.Account+"/"+bucket.Name)
 			if bucket.Name == testBucket {
-				require.Equal(t, []any{f.bucketID, revision, len(f.spans) > 1},
-					[]any{bucket.BucketId, bucket.ConfigurationRevision, bucket.Usage == nil})
+				require.Equal(t, []any{f.bucketID, revision, len(f.spans) > 1, len(f.spans) > 1},
+					[]any{bucket.BucketId, bucket.ConfigurationRevision, bucket.Usage == nil, bucket.NeedsUsageSum})
 			} else {
 				require.EqualValues(t, len(bucket.Name), bucket.Usage.ObjectBytes)
 			}
@@ -118,6 +118,10 @@ func BenchmarkScans(b *testing.B) {
 		account, name := fmt.Sprint("account-", i/30), fmt.Sprint("bucket-", i)
 		f.scope.Key = testHasher.Key(account, name)
 		require.NoError(b, f.executeBatch((&pb.CreateBucketRequest{Account: account, Bucket: name}).Envelope()))
+		require.NoError(b, f.executeBatch((&pb.PutObjectRequest{
+			Account: account, Bucket: name, Key: "k", Size: 1,
+			SystemMetadata: &pb.SystemMetadata{StorageClass: "STANDARD"},
+		}).Envelope()))
 	}
 	f.scope.Key = bucketKey
 	for name, body := range map[string]pb.RequestBody{

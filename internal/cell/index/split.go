@@ -71,7 +71,7 @@ func (b *bucketReader) checkIsDivisible(scope Scope) error {
 		return newUnavailable("the cell has not yet learned that all nodes have protocol version %d",
 			orderedRowsProtocolVersion)
 	}
-	if b.rows != orderedRows {
+	if !b.isMigrated() {
 		return newUnavailable("bucket %q has not finished the migration of its records", b.name)
 	}
 	hasKeylessGarbage, keylessErr := b.hasKeylessGarbage()

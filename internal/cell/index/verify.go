@@ -30,7 +30,11 @@ func (b *bucketReader) verifyBucket() error {
 			return err
 		}
 	}
-	if expected := b.usage.selectVersions(); actual != expected {
+	expected := b.usage.selectVersions()
+	if !b.hasClassCounters() {
+		actual.classes = expected.classes
+	}
+	if actual != expected {
 		return fmt.Errorf("%w: the versions of bucket %q of account %q amount to %+v, expected %+v",
 			kv.ErrCorruption, b.name, b.account, actual, expected)
 	}

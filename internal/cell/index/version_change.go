@@ -82,7 +82,7 @@ func (c *versionChange) overwritesWithSameLocation() bool {
 		bytes.Equal(c.before.location, c.after.location)
 }
 
-// isInPlace reports whether after has the storage key and the usage of before.
+// isInPlace reports whether after has the storage key and the size of before.
 func (c *versionChange) isInPlace() bool {
 	return c.cause == causeTagging || c.cause == causeLockChange || c.cause == causeRelocation
 }
@@ -187,15 +187,15 @@ func (b *bucketWriter) writeRows(key string, change *versionChange) error {
 }
 
 func (b *bucketWriter) updateUsage(key string, change *versionChange) {
-	if change.isInPlace() {
+	if change.isInPlace() && change.before.getStorageClass() == change.after.getStorageClass() {
 		return
 	}
 	var changedUsage usage
 	if change.before != nil {
-		changedUsage.countEntry(change.before, -1)
+		changedUsage.countEntryInClass(change.before, b.getCountedClass(key, change.before), -1)
 	}
 	if change.after != nil {
-		changedUsage.countEntry(change.after, +1)
+		changedUsage.countEntryInClass(change.after, b.getCountedClass(key, change.after), +1)
 	}
 	if imported := change.importedUsage; imported != nil {
 		changedUsage = *imported

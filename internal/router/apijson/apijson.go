@@ -32,9 +32,11 @@ func (w *writer) writeFields(message proto.Message) bool {
 		w.writeString("versionId", message.VersionId)
 		w.writeInt64("lastModifiedMs", message.LastModifiedMs)
 		w.writeInt64("writeId", message.WriteId)
+		w.writeUint64("configurationRevision", message.ConfigurationRevision)
 	case *cellindexv1.DeleteObjectResponse:
 		w.writeString("versionId", message.VersionId)
 		w.writeBool("deleteMarker", message.DeleteMarker)
+		w.writeUint64("configurationRevision", message.ConfigurationRevision)
 	case *cellindexv1.ObjectSummary:
 		w.writeSummary(message)
 	case *cellindexv1.ListObjectsResponse:
@@ -115,6 +117,7 @@ func (w *writer) writeObjectPage(page *cellindexv1.ListObjectsResponse) {
 	w.writeString("nextContinuationToken", page.NextContinuationToken)
 	w.writeString("nextMarker", page.NextMarker)
 	w.writeString("nextPartitionKey", page.NextPartitionKey)
+	w.writeUint64("configurationRevision", page.ConfigurationRevision)
 }
 
 func (w *writer) writeVersionPage(page *cellindexv1.ListObjectVersionsResponse) {
@@ -124,6 +127,7 @@ func (w *writer) writeVersionPage(page *cellindexv1.ListObjectVersionsResponse) 
 	w.writeString("nextKeyMarker", page.NextKeyMarker)
 	w.writeString("nextVersionIdMarker", page.NextVersionIdMarker)
 	w.writeString("nextPartitionKey", page.NextPartitionKey)
+	w.writeUint64("configurationRevision", page.ConfigurationRevision)
 }
 
 func (w *writer) writeSummary(summary *cellindexv1.ObjectSummary) {
@@ -147,6 +151,7 @@ func (w *writer) writeUploadPage(page *cellindexv1.ListMultipartUploadsResponse)
 	w.writeString("nextKeyMarker", page.NextKeyMarker)
 	w.writeString("nextUploadIdMarker", page.NextUploadIdMarker)
 	w.writeString("nextPartitionKey", page.NextPartitionKey)
+	w.writeUint64("configurationRevision", page.ConfigurationRevision)
 }
 
 func (w *writer) writeUpload(upload *cellindexv1.MultipartUpload) {
@@ -161,6 +166,7 @@ func (w *writer) writePartPage(page *cellindexv1.ListPartsResponse) {
 	writeMessages(w, "parts", page.Parts, w.writePart)
 	w.writeBool("isTruncated", page.IsTruncated)
 	w.writeInt32("nextPartNumberMarker", page.NextPartNumberMarker)
+	w.writeUint64("configurationRevision", page.ConfigurationRevision)
 }
 
 func (w *writer) writePart(part *cellindexv1.Part) {

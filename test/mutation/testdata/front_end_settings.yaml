@@ -27,3 +27,33 @@ ScanRepeatsASplitBucket:
   original: 'err != nil || bucket.start != "" { return err } if recordCount++'
   replacement: 'err != nil { return err }; if recordCount++'
   tests: TestScanReturnsEachBucketOnce
+
+UncountedVersionIsChangedInItsOwnClass:
+  package: internal/cell/index
+  original: '(b.classCursor != "" && string(b.encodeEntryKey(key, target)) >= b.classCursor)'
+  replacement: '(b.classCursor != "" && string(b.encodeEntryKey(key, target)) > b.classCursor)'
+  tests: TestClassesOfAnUpgradedBucketAreCountedDuringWrites
+
+RelocationKeepsTheCountedClass:
+  package: internal/cell/index
+  original: 'change.isInPlace() && change.before.getStorageClass() == change.after.getStorageClass()'
+  replacement: 'change.isInPlace()'
+  tests: TestClassesAreExactAcrossSplitsAndMerges
+
+ClassCountEndsDuringAnImport:
+  package: internal/cell/index
+  original: 'return 0, true, err'
+  replacement: '_ = err'
+  tests: TestImportedClassesAreCountedAtEachStageOfAnUpgrade
+
+SplitPrecedesTheClassCount:
+  package: internal/cell/index
+  original: 'if !b.isMigrated() {'
+  replacement: 'if b.rows != orderedRows {'
+  tests: TestSplitWaitsForTheCountOfClasses
+
+ScanOmitsTheUsageOfASplitBucket:
+  package: client
+  original: '!slices.ContainsFunc(response.GetScanBuckets().GetBuckets(), needsUsageSum)'
+  replacement: '!slices.ContainsFunc(response.GetScanBuckets().GetBuckets()[:0], needsUsageSum)'
+  tests: TestPartitions_ScanAddsUpTheUsage

@@ -1,7 +1,7 @@
 MigrationEndsInItsFirstStep:
   package: internal/cell/index
-  original: "err != nil || b.rows == legacyRows {"
-  replacement: "err != nil {"
+  original: "err != nil || b.rows != mixedRows {"
+  replacement: "err != nil || b.rows == orderedRows {"
   tests: TestWriteBeforeTheFirstStepIsMigrated
 
 MigrationIgnoresTheProtocolVersion:

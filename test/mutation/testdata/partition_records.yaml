@@ -36,7 +36,7 @@ SplitIgnoresDeliveredIDsWithoutAKey:
 
 SplitPrecedesTheMigration:
   package: internal/cell/index
-  original: 'if b.rows != orderedRows { return newUnavailable('
+  original: 'if !b.isMigrated() { return newUnavailable('
   replacement: 'if false { return newUnavailable('
   tests: TestSplitWaitsForTheUpgradeAndTheMigration
 
@@ -255,8 +255,8 @@ ForgottenImportIsCanceled:
 
 PartitionsMergeDuringAnImport:
   package: internal/cell/index
-  original: 'if record.isIncomplete() || b.rows != orderedRows {'
-  replacement: 'if _ = record; b.rows != orderedRows {'
+  original: 'if record.isIncomplete() || !b.isMigrated() {'
+  replacement: 'if _ = record; !b.isMigrated() {'
   tests: TestSplitBucketAppearsOnlyOnceEveryPartitionIsImported
 
 CachedNameCoversOtherPartitions:
