@@ -148,6 +148,24 @@ func (c *Client) PutObjectLegalHold(ctx context.Context, request *cellindexv1.Pu
 	return response.GetPutObjectLegalHold(), err
 }
 
+// PutVersion writes a version or delete marker with the caller's IDs, time and parts. Repeating the call changes nothing.
+func (c *Client) PutVersion(ctx context.Context, request *cellindexv1.PutVersionRequest) (*cellindexv1.PutVersionResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetPutVersion(), err
+}
+
+// PutBucketStandby makes a bucket a standby, which has one writer and frees no location, or promotes it.
+func (c *Client) PutBucketStandby(ctx context.Context, request *cellindexv1.PutBucketStandbyRequest) (*cellindexv1.PutBucketStandbyResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetPutBucketStandby(), err
+}
+
+// GetBucketStandby reports whether a bucket is a standby, with its settings.
+func (c *Client) GetBucketStandby(ctx context.Context, request *cellindexv1.GetBucketStandbyRequest) (*cellindexv1.GetBucketStandbyResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetGetBucketStandby(), err
+}
+
 // CreateMultipartUpload opens an upload, which GetObject and the object listings do not see.
 func (c *Client) CreateMultipartUpload(ctx context.Context, request *cellindexv1.CreateMultipartUploadRequest) (*cellindexv1.CreateMultipartUploadResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())

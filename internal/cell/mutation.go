@@ -13,7 +13,8 @@ import (
 	"github.com/vokara/cellindex/internal/replica"
 )
 
-// A deletion of minBulkObjectCount objects has about the effects of a full batch of single mutations.
+// A deletion of minBulkObjectCount objects, or a version with that many parts, has about the effects of
+// a full batch of single mutations.
 const minBulkObjectCount = 256
 
 // errFenced marks a mutation that must be evaluated again after the fence.
@@ -33,7 +34,8 @@ var errExpiredInQueue = cellindexv1.NewError(cellindexv1.Error_OVERLOADED,
 type mutation Call
 
 func newCommand(call *Call) replica.Command {
-	if len(call.Request.GetDeleteObjects().GetObjects()) >= minBulkObjectCount {
+	partCount := len(call.Request.GetPutVersion().GetVersion().GetParts())
+	if len(call.Request.GetDeleteObjects().GetObjects())+partCount >= minBulkObjectCount {
 		return replica.BulkCommand{Command: (*mutation)(call)}
 	}
 	return (*mutation)(call)

@@ -151,7 +151,9 @@ type BucketConfiguration struct {
 	// No restore or import disables it.
 	ObjectLock *ObjectLockConfiguration `protobuf:"bytes,3,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
 	// Sorted by name.
-	Documents     []*BucketDocument `protobuf:"bytes,4,rep,name=documents,proto3" json:"documents,omitempty"`
+	Documents []*BucketDocument `protobuf:"bytes,4,rep,name=documents,proto3" json:"documents,omitempty"`
+	// No export, import or restore copies it.
+	Standby       *BucketStandby `protobuf:"bytes,8,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -214,6 +216,78 @@ func (x *BucketConfiguration) GetDocuments() []*BucketDocument {
 	return nil
 }
 
+func (x *BucketConfiguration) GetStandby() *BucketStandby {
+	if x != nil {
+		return x.Standby
+	}
+	return nil
+}
+
+// BucketStandby marks a bucket whose locations a bucket of another region or system owns.
+type BucketStandby struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Not 0. Only mutations with this standby_writer_id change the bucket's versions. A writer takes a
+	// new random one when it starts, so that the delayed calls of earlier writers fail.
+	WriterId uint64 `protobuf:"fixed64,1,opt,name=writer_id,json=writerId,proto3" json:"writer_id,omitempty"`
+	// Names the owner, in up to 256 bytes.
+	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
+	// Up to 1 MiB in which the writer records its progress.
+	Checkpoint    []byte `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *BucketStandby) Reset() {
+	*x = BucketStandby{}
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *BucketStandby) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*BucketStandby) ProtoMessage() {}
+
+func (x *BucketStandby) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use BucketStandby.ProtoReflect.Descriptor instead.
+func (*BucketStandby) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *BucketStandby) GetWriterId() uint64 {
+	if x != nil {
+		return x.WriterId
+	}
+	return 0
+}
+
+func (x *BucketStandby) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
+func (x *BucketStandby) GetCheckpoint() []byte {
+	if x != nil {
+		return x.Checkpoint
+	}
+	return nil
+}
+
 // BucketDocument is a setting that only the front end interprets.
 type BucketDocument struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -226,7 +300,7 @@ type BucketDocument struct {
 
 func (x *BucketDocument) Reset() {
 	*x = BucketDocument{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -238,7 +312,7 @@ func (x *BucketDocument) String() string {
 func (*BucketDocument) ProtoMessage() {}
 
 func (x *BucketDocument) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -251,7 +325,7 @@ func (x *BucketDocument) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketDocument.ProtoReflect.Descriptor instead.
 func (*BucketDocument) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *BucketDocument) GetName() string {
@@ -280,7 +354,7 @@ type KeyRange struct {
 
 func (x *KeyRange) Reset() {
 	*x = KeyRange{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -292,7 +366,7 @@ func (x *KeyRange) String() string {
 func (*KeyRange) ProtoMessage() {}
 
 func (x *KeyRange) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -305,7 +379,7 @@ func (x *KeyRange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyRange.ProtoReflect.Descriptor instead.
 func (*KeyRange) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *KeyRange) GetStart() string {
@@ -339,7 +413,7 @@ type CreateBucketRequest struct {
 
 func (x *CreateBucketRequest) Reset() {
 	*x = CreateBucketRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -351,7 +425,7 @@ func (x *CreateBucketRequest) String() string {
 func (*CreateBucketRequest) ProtoMessage() {}
 
 func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -364,7 +438,7 @@ func (x *CreateBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketRequest.ProtoReflect.Descriptor instead.
 func (*CreateBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *CreateBucketRequest) GetAccount() string {
@@ -425,7 +499,7 @@ type CreateBucketResponse struct {
 
 func (x *CreateBucketResponse) Reset() {
 	*x = CreateBucketResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -437,7 +511,7 @@ func (x *CreateBucketResponse) String() string {
 func (*CreateBucketResponse) ProtoMessage() {}
 
 func (x *CreateBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -450,7 +524,7 @@ func (x *CreateBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateBucketResponse.ProtoReflect.Descriptor instead.
 func (*CreateBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *CreateBucketResponse) GetBucketId() string {
@@ -474,7 +548,7 @@ type DeleteBucketRequest struct {
 
 func (x *DeleteBucketRequest) Reset() {
 	*x = DeleteBucketRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -486,7 +560,7 @@ func (x *DeleteBucketRequest) String() string {
 func (*DeleteBucketRequest) ProtoMessage() {}
 
 func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -499,7 +573,7 @@ func (x *DeleteBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketRequest.ProtoReflect.Descriptor instead.
 func (*DeleteBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *DeleteBucketRequest) GetAccount() string {
@@ -552,7 +626,7 @@ type DeleteBucketResponse struct {
 
 func (x *DeleteBucketResponse) Reset() {
 	*x = DeleteBucketResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -564,7 +638,7 @@ func (x *DeleteBucketResponse) String() string {
 func (*DeleteBucketResponse) ProtoMessage() {}
 
 func (x *DeleteBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -577,7 +651,7 @@ func (x *DeleteBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteBucketResponse.ProtoReflect.Descriptor instead.
 func (*DeleteBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{8}
 }
 
 type GetBucketRequest struct {
@@ -594,7 +668,7 @@ type GetBucketRequest struct {
 
 func (x *GetBucketRequest) Reset() {
 	*x = GetBucketRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -606,7 +680,7 @@ func (x *GetBucketRequest) String() string {
 func (*GetBucketRequest) ProtoMessage() {}
 
 func (x *GetBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -619,7 +693,7 @@ func (x *GetBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketRequest.ProtoReflect.Descriptor instead.
 func (*GetBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *GetBucketRequest) GetAccount() string {
@@ -666,7 +740,7 @@ type GetBucketResponse struct {
 
 func (x *GetBucketResponse) Reset() {
 	*x = GetBucketResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -678,7 +752,7 @@ func (x *GetBucketResponse) String() string {
 func (*GetBucketResponse) ProtoMessage() {}
 
 func (x *GetBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -691,7 +765,7 @@ func (x *GetBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketResponse.ProtoReflect.Descriptor instead.
 func (*GetBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *GetBucketResponse) GetBucket() *Bucket {
@@ -738,7 +812,7 @@ type PutBucketVersioningRequest struct {
 
 func (x *PutBucketVersioningRequest) Reset() {
 	*x = PutBucketVersioningRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -750,7 +824,7 @@ func (x *PutBucketVersioningRequest) String() string {
 func (*PutBucketVersioningRequest) ProtoMessage() {}
 
 func (x *PutBucketVersioningRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -763,7 +837,7 @@ func (x *PutBucketVersioningRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucketVersioningRequest.ProtoReflect.Descriptor instead.
 func (*PutBucketVersioningRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *PutBucketVersioningRequest) GetAccount() string {
@@ -825,7 +899,7 @@ type PutBucketVersioningResponse struct {
 
 func (x *PutBucketVersioningResponse) Reset() {
 	*x = PutBucketVersioningResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -837,7 +911,7 @@ func (x *PutBucketVersioningResponse) String() string {
 func (*PutBucketVersioningResponse) ProtoMessage() {}
 
 func (x *PutBucketVersioningResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -850,7 +924,7 @@ func (x *PutBucketVersioningResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucketVersioningResponse.ProtoReflect.Descriptor instead.
 func (*PutBucketVersioningResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *PutBucketVersioningResponse) GetConfigurationRevision() uint64 {
@@ -880,7 +954,7 @@ type PutBucketConfigurationRequest struct {
 
 func (x *PutBucketConfigurationRequest) Reset() {
 	*x = PutBucketConfigurationRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -892,7 +966,7 @@ func (x *PutBucketConfigurationRequest) String() string {
 func (*PutBucketConfigurationRequest) ProtoMessage() {}
 
 func (x *PutBucketConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -905,7 +979,7 @@ func (x *PutBucketConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucketConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*PutBucketConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *PutBucketConfigurationRequest) GetAccount() string {
@@ -980,7 +1054,7 @@ type PutBucketConfigurationResponse struct {
 
 func (x *PutBucketConfigurationResponse) Reset() {
 	*x = PutBucketConfigurationResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -992,7 +1066,7 @@ func (x *PutBucketConfigurationResponse) String() string {
 func (*PutBucketConfigurationResponse) ProtoMessage() {}
 
 func (x *PutBucketConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1005,7 +1079,7 @@ func (x *PutBucketConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PutBucketConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*PutBucketConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *PutBucketConfigurationResponse) GetRevision() uint64 {
@@ -1028,7 +1102,7 @@ type GetBucketConfigurationRequest struct {
 
 func (x *GetBucketConfigurationRequest) Reset() {
 	*x = GetBucketConfigurationRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1040,7 +1114,7 @@ func (x *GetBucketConfigurationRequest) String() string {
 func (*GetBucketConfigurationRequest) ProtoMessage() {}
 
 func (x *GetBucketConfigurationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1053,7 +1127,7 @@ func (x *GetBucketConfigurationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketConfigurationRequest.ProtoReflect.Descriptor instead.
 func (*GetBucketConfigurationRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{14}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetBucketConfigurationRequest) GetAccount() string {
@@ -1097,7 +1171,7 @@ type GetBucketConfigurationResponse struct {
 
 func (x *GetBucketConfigurationResponse) Reset() {
 	*x = GetBucketConfigurationResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1109,7 +1183,7 @@ func (x *GetBucketConfigurationResponse) String() string {
 func (*GetBucketConfigurationResponse) ProtoMessage() {}
 
 func (x *GetBucketConfigurationResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1122,7 +1196,7 @@ func (x *GetBucketConfigurationResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketConfigurationResponse.ProtoReflect.Descriptor instead.
 func (*GetBucketConfigurationResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{15}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetBucketConfigurationResponse) GetRevision() uint64 {
@@ -1151,7 +1225,7 @@ type GetBucketUsageRequest struct {
 
 func (x *GetBucketUsageRequest) Reset() {
 	*x = GetBucketUsageRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1163,7 +1237,7 @@ func (x *GetBucketUsageRequest) String() string {
 func (*GetBucketUsageRequest) ProtoMessage() {}
 
 func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1176,7 +1250,7 @@ func (x *GetBucketUsageRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageRequest.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{16}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *GetBucketUsageRequest) GetAccount() string {
@@ -1229,7 +1303,7 @@ type GetBucketUsageResponse struct {
 
 func (x *GetBucketUsageResponse) Reset() {
 	*x = GetBucketUsageResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[17]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1241,7 +1315,7 @@ func (x *GetBucketUsageResponse) String() string {
 func (*GetBucketUsageResponse) ProtoMessage() {}
 
 func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[17]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1254,7 +1328,7 @@ func (x *GetBucketUsageResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBucketUsageResponse.ProtoReflect.Descriptor instead.
 func (*GetBucketUsageResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{17}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *GetBucketUsageResponse) GetObjectCount() int64 {
@@ -1356,7 +1430,7 @@ type StorageClassUsage struct {
 
 func (x *StorageClassUsage) Reset() {
 	*x = StorageClassUsage{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[18]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1368,7 +1442,7 @@ func (x *StorageClassUsage) String() string {
 func (*StorageClassUsage) ProtoMessage() {}
 
 func (x *StorageClassUsage) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[18]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1381,7 +1455,7 @@ func (x *StorageClassUsage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StorageClassUsage.ProtoReflect.Descriptor instead.
 func (*StorageClassUsage) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{18}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *StorageClassUsage) GetStorageClass() string {
@@ -1439,7 +1513,7 @@ type ListBucketsRequest struct {
 
 func (x *ListBucketsRequest) Reset() {
 	*x = ListBucketsRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[19]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1451,7 +1525,7 @@ func (x *ListBucketsRequest) String() string {
 func (*ListBucketsRequest) ProtoMessage() {}
 
 func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[19]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1464,7 +1538,7 @@ func (x *ListBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ListBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{19}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ListBucketsRequest) GetAccount() string {
@@ -1533,7 +1607,7 @@ type ListBucketsResponse struct {
 
 func (x *ListBucketsResponse) Reset() {
 	*x = ListBucketsResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[20]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1545,7 +1619,7 @@ func (x *ListBucketsResponse) String() string {
 func (*ListBucketsResponse) ProtoMessage() {}
 
 func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[20]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1558,7 +1632,7 @@ func (x *ListBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ListBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{20}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ListBucketsResponse) GetBuckets() []*Bucket {
@@ -1606,7 +1680,7 @@ type ScanBucketsRequest struct {
 
 func (x *ScanBucketsRequest) Reset() {
 	*x = ScanBucketsRequest{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[21]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1618,7 +1692,7 @@ func (x *ScanBucketsRequest) String() string {
 func (*ScanBucketsRequest) ProtoMessage() {}
 
 func (x *ScanBucketsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[21]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1631,7 +1705,7 @@ func (x *ScanBucketsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanBucketsRequest.ProtoReflect.Descriptor instead.
 func (*ScanBucketsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{21}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *ScanBucketsRequest) GetSpan() *Span {
@@ -1674,7 +1748,7 @@ type ScanBucketsResponse struct {
 
 func (x *ScanBucketsResponse) Reset() {
 	*x = ScanBucketsResponse{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[22]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1686,7 +1760,7 @@ func (x *ScanBucketsResponse) String() string {
 func (*ScanBucketsResponse) ProtoMessage() {}
 
 func (x *ScanBucketsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[22]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1699,7 +1773,7 @@ func (x *ScanBucketsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScanBucketsResponse.ProtoReflect.Descriptor instead.
 func (*ScanBucketsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{22}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ScanBucketsResponse) GetBuckets() []*ScannedBucket {
@@ -1735,7 +1809,7 @@ type ScannedBucket struct {
 
 func (x *ScannedBucket) Reset() {
 	*x = ScannedBucket{}
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[23]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1747,7 +1821,7 @@ func (x *ScannedBucket) String() string {
 func (*ScannedBucket) ProtoMessage() {}
 
 func (x *ScannedBucket) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[23]
+	mi := &file_api_cellindex_v1_bucket_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1760,7 +1834,7 @@ func (x *ScannedBucket) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ScannedBucket.ProtoReflect.Descriptor instead.
 func (*ScannedBucket) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{23}
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ScannedBucket) GetAccount() string {
@@ -1835,7 +1909,7 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"Versioning\x12\x0f\n" +
 	"\vUNVERSIONED\x10\x00\x12\v\n" +
 	"\aENABLED\x10\x01\x12\r\n" +
-	"\tSUSPENDED\x10\x02\"\xf6\x01\n" +
+	"\tSUSPENDED\x10\x02\"\xad\x02\n" +
 	"\x13BucketConfiguration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12?\n" +
 	"\n" +
@@ -1843,7 +1917,14 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"versioning\x12F\n" +
 	"\vobject_lock\x18\x03 \x01(\v2%.cellindex.v1.ObjectLockConfigurationR\n" +
 	"objectLock\x12:\n" +
-	"\tdocuments\x18\x04 \x03(\v2\x1c.cellindex.v1.BucketDocumentR\tdocuments\":\n" +
+	"\tdocuments\x18\x04 \x03(\v2\x1c.cellindex.v1.BucketDocumentR\tdocuments\x125\n" +
+	"\astandby\x18\b \x01(\v2\x1b.cellindex.v1.BucketStandbyR\astandby\"d\n" +
+	"\rBucketStandby\x12\x1b\n" +
+	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x16\n" +
+	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1e\n" +
+	"\n" +
+	"checkpoint\x18\x03 \x01(\fR\n" +
+	"checkpoint\":\n" +
 	"\x0eBucketDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"2\n" +
@@ -1995,56 +2076,58 @@ func file_api_cellindex_v1_bucket_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_api_cellindex_v1_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 24)
+var file_api_cellindex_v1_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_cellindex_v1_bucket_proto_goTypes = []any{
 	(Bucket_Versioning)(0),                 // 0: cellindex.v1.Bucket.Versioning
 	(*Bucket)(nil),                         // 1: cellindex.v1.Bucket
 	(*BucketConfiguration)(nil),            // 2: cellindex.v1.BucketConfiguration
-	(*BucketDocument)(nil),                 // 3: cellindex.v1.BucketDocument
-	(*KeyRange)(nil),                       // 4: cellindex.v1.KeyRange
-	(*CreateBucketRequest)(nil),            // 5: cellindex.v1.CreateBucketRequest
-	(*CreateBucketResponse)(nil),           // 6: cellindex.v1.CreateBucketResponse
-	(*DeleteBucketRequest)(nil),            // 7: cellindex.v1.DeleteBucketRequest
-	(*DeleteBucketResponse)(nil),           // 8: cellindex.v1.DeleteBucketResponse
-	(*GetBucketRequest)(nil),               // 9: cellindex.v1.GetBucketRequest
-	(*GetBucketResponse)(nil),              // 10: cellindex.v1.GetBucketResponse
-	(*PutBucketVersioningRequest)(nil),     // 11: cellindex.v1.PutBucketVersioningRequest
-	(*PutBucketVersioningResponse)(nil),    // 12: cellindex.v1.PutBucketVersioningResponse
-	(*PutBucketConfigurationRequest)(nil),  // 13: cellindex.v1.PutBucketConfigurationRequest
-	(*PutBucketConfigurationResponse)(nil), // 14: cellindex.v1.PutBucketConfigurationResponse
-	(*GetBucketConfigurationRequest)(nil),  // 15: cellindex.v1.GetBucketConfigurationRequest
-	(*GetBucketConfigurationResponse)(nil), // 16: cellindex.v1.GetBucketConfigurationResponse
-	(*GetBucketUsageRequest)(nil),          // 17: cellindex.v1.GetBucketUsageRequest
-	(*GetBucketUsageResponse)(nil),         // 18: cellindex.v1.GetBucketUsageResponse
-	(*StorageClassUsage)(nil),              // 19: cellindex.v1.StorageClassUsage
-	(*ListBucketsRequest)(nil),             // 20: cellindex.v1.ListBucketsRequest
-	(*ListBucketsResponse)(nil),            // 21: cellindex.v1.ListBucketsResponse
-	(*ScanBucketsRequest)(nil),             // 22: cellindex.v1.ScanBucketsRequest
-	(*ScanBucketsResponse)(nil),            // 23: cellindex.v1.ScanBucketsResponse
-	(*ScannedBucket)(nil),                  // 24: cellindex.v1.ScannedBucket
-	(*ObjectLockConfiguration)(nil),        // 25: cellindex.v1.ObjectLockConfiguration
-	(*Span)(nil),                           // 26: cellindex.v1.Span
+	(*BucketStandby)(nil),                  // 3: cellindex.v1.BucketStandby
+	(*BucketDocument)(nil),                 // 4: cellindex.v1.BucketDocument
+	(*KeyRange)(nil),                       // 5: cellindex.v1.KeyRange
+	(*CreateBucketRequest)(nil),            // 6: cellindex.v1.CreateBucketRequest
+	(*CreateBucketResponse)(nil),           // 7: cellindex.v1.CreateBucketResponse
+	(*DeleteBucketRequest)(nil),            // 8: cellindex.v1.DeleteBucketRequest
+	(*DeleteBucketResponse)(nil),           // 9: cellindex.v1.DeleteBucketResponse
+	(*GetBucketRequest)(nil),               // 10: cellindex.v1.GetBucketRequest
+	(*GetBucketResponse)(nil),              // 11: cellindex.v1.GetBucketResponse
+	(*PutBucketVersioningRequest)(nil),     // 12: cellindex.v1.PutBucketVersioningRequest
+	(*PutBucketVersioningResponse)(nil),    // 13: cellindex.v1.PutBucketVersioningResponse
+	(*PutBucketConfigurationRequest)(nil),  // 14: cellindex.v1.PutBucketConfigurationRequest
+	(*PutBucketConfigurationResponse)(nil), // 15: cellindex.v1.PutBucketConfigurationResponse
+	(*GetBucketConfigurationRequest)(nil),  // 16: cellindex.v1.GetBucketConfigurationRequest
+	(*GetBucketConfigurationResponse)(nil), // 17: cellindex.v1.GetBucketConfigurationResponse
+	(*GetBucketUsageRequest)(nil),          // 18: cellindex.v1.GetBucketUsageRequest
+	(*GetBucketUsageResponse)(nil),         // 19: cellindex.v1.GetBucketUsageResponse
+	(*StorageClassUsage)(nil),              // 20: cellindex.v1.StorageClassUsage
+	(*ListBucketsRequest)(nil),             // 21: cellindex.v1.ListBucketsRequest
+	(*ListBucketsResponse)(nil),            // 22: cellindex.v1.ListBucketsResponse
+	(*ScanBucketsRequest)(nil),             // 23: cellindex.v1.ScanBucketsRequest
+	(*ScanBucketsResponse)(nil),            // 24: cellindex.v1.ScanBucketsResponse
+	(*ScannedBucket)(nil),                  // 25: cellindex.v1.ScannedBucket
+	(*ObjectLockConfiguration)(nil),        // 26: cellindex.v1.ObjectLockConfiguration
+	(*Span)(nil),                           // 27: cellindex.v1.Span
 }
 var file_api_cellindex_v1_bucket_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Bucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
 	0,  // 1: cellindex.v1.BucketConfiguration.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	25, // 2: cellindex.v1.BucketConfiguration.object_lock:type_name -> cellindex.v1.ObjectLockConfiguration
-	3,  // 3: cellindex.v1.BucketConfiguration.documents:type_name -> cellindex.v1.BucketDocument
-	1,  // 4: cellindex.v1.GetBucketResponse.bucket:type_name -> cellindex.v1.Bucket
-	4,  // 5: cellindex.v1.GetBucketUsageResponse.partition:type_name -> cellindex.v1.KeyRange
-	19, // 6: cellindex.v1.GetBucketUsageResponse.storage_classes:type_name -> cellindex.v1.StorageClassUsage
-	26, // 7: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
-	1,  // 8: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
-	26, // 9: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
-	26, // 10: cellindex.v1.ScanBucketsRequest.span:type_name -> cellindex.v1.Span
-	24, // 11: cellindex.v1.ScanBucketsResponse.buckets:type_name -> cellindex.v1.ScannedBucket
-	0,  // 12: cellindex.v1.ScannedBucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	18, // 13: cellindex.v1.ScannedBucket.usage:type_name -> cellindex.v1.GetBucketUsageResponse
-	14, // [14:14] is the sub-list for method output_type
-	14, // [14:14] is the sub-list for method input_type
-	14, // [14:14] is the sub-list for extension type_name
-	14, // [14:14] is the sub-list for extension extendee
-	0,  // [0:14] is the sub-list for field type_name
+	26, // 2: cellindex.v1.BucketConfiguration.object_lock:type_name -> cellindex.v1.ObjectLockConfiguration
+	4,  // 3: cellindex.v1.BucketConfiguration.documents:type_name -> cellindex.v1.BucketDocument
+	3,  // 4: cellindex.v1.BucketConfiguration.standby:type_name -> cellindex.v1.BucketStandby
+	1,  // 5: cellindex.v1.GetBucketResponse.bucket:type_name -> cellindex.v1.Bucket
+	5,  // 6: cellindex.v1.GetBucketUsageResponse.partition:type_name -> cellindex.v1.KeyRange
+	20, // 7: cellindex.v1.GetBucketUsageResponse.storage_classes:type_name -> cellindex.v1.StorageClassUsage
+	27, // 8: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
+	1,  // 9: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
+	27, // 10: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
+	27, // 11: cellindex.v1.ScanBucketsRequest.span:type_name -> cellindex.v1.Span
+	25, // 12: cellindex.v1.ScanBucketsResponse.buckets:type_name -> cellindex.v1.ScannedBucket
+	0,  // 13: cellindex.v1.ScannedBucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	19, // 14: cellindex.v1.ScannedBucket.usage:type_name -> cellindex.v1.GetBucketUsageResponse
+	15, // [15:15] is the sub-list for method output_type
+	15, // [15:15] is the sub-list for method input_type
+	15, // [15:15] is the sub-list for extension type_name
+	15, // [15:15] is the sub-list for extension extendee
+	0,  // [0:15] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bucket_proto_init() }
@@ -2054,14 +2137,14 @@ func file_api_cellindex_v1_bucket_proto_init() {
 	}
 	file_api_cellindex_v1_object_lock_proto_init()
 	file_api_cellindex_v1_routing_proto_init()
-	file_api_cellindex_v1_bucket_proto_msgTypes[12].OneofWrappers = []any{}
+	file_api_cellindex_v1_bucket_proto_msgTypes[13].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bucket_proto_rawDesc), len(file_api_cellindex_v1_bucket_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   24,
+			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

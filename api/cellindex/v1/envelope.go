@@ -3,7 +3,7 @@
 package cellindexv1
 
 // MethodCount is the number of methods of the IndexService.
-const MethodCount = 32
+const MethodCount = 35
 
 // MethodIndex returns the index of r's method in IndexService_ServiceDesc.Methods, or -1 if r has no body.
 func (r *Request) MethodIndex() int {
@@ -54,24 +54,30 @@ func (r *Request) MethodIndex() int {
 		return 21
 	case *Request_PutObjectLegalHold:
 		return 22
-	case *Request_CreateMultipartUpload:
+	case *Request_PutVersion:
 		return 23
-	case *Request_UploadPart:
+	case *Request_PutBucketStandby:
 		return 24
-	case *Request_CompleteMultipartUpload:
+	case *Request_GetBucketStandby:
 		return 25
-	case *Request_AbortMultipartUpload:
+	case *Request_CreateMultipartUpload:
 		return 26
-	case *Request_ListParts:
+	case *Request_UploadPart:
 		return 27
-	case *Request_ListMultipartUploads:
+	case *Request_CompleteMultipartUpload:
 		return 28
-	case *Request_FetchGarbage:
+	case *Request_AbortMultipartUpload:
 		return 29
-	case *Request_AcknowledgeGarbage:
+	case *Request_ListParts:
 		return 30
-	case *Request_ResolveLocation:
+	case *Request_ListMultipartUploads:
 		return 31
+	case *Request_FetchGarbage:
+		return 32
+	case *Request_AcknowledgeGarbage:
+		return 33
+	case *Request_ResolveLocation:
+		return 34
 	}
 	return -1
 }
@@ -125,6 +131,12 @@ func (r *Request) Message() RequestBody {
 		return body.PutObjectRetention
 	case *Request_PutObjectLegalHold:
 		return body.PutObjectLegalHold
+	case *Request_PutVersion:
+		return body.PutVersion
+	case *Request_PutBucketStandby:
+		return body.PutBucketStandby
+	case *Request_GetBucketStandby:
+		return body.GetBucketStandby
 	case *Request_CreateMultipartUpload:
 		return body.CreateMultipartUpload
 	case *Request_UploadPart:
@@ -194,6 +206,12 @@ func (r *Request) Account() string {
 		return body.PutObjectRetention.GetAccount()
 	case *Request_PutObjectLegalHold:
 		return body.PutObjectLegalHold.GetAccount()
+	case *Request_PutVersion:
+		return body.PutVersion.GetAccount()
+	case *Request_PutBucketStandby:
+		return body.PutBucketStandby.GetAccount()
+	case *Request_GetBucketStandby:
+		return body.GetBucketStandby.GetAccount()
 	case *Request_CreateMultipartUpload:
 		return body.CreateMultipartUpload.GetAccount()
 	case *Request_UploadPart:
@@ -257,6 +275,12 @@ func (r *Request) Bucket() string {
 		return body.PutObjectRetention.GetBucket()
 	case *Request_PutObjectLegalHold:
 		return body.PutObjectLegalHold.GetBucket()
+	case *Request_PutVersion:
+		return body.PutVersion.GetBucket()
+	case *Request_PutBucketStandby:
+		return body.PutBucketStandby.GetBucket()
+	case *Request_GetBucketStandby:
+		return body.GetBucketStandby.GetBucket()
 	case *Request_CreateMultipartUpload:
 		return body.CreateMultipartUpload.GetBucket()
 	case *Request_UploadPart:
@@ -320,6 +344,10 @@ func (r *Request) IsMutation() bool {
 		return true
 	case *Request_PutObjectLegalHold:
 		return true
+	case *Request_PutVersion:
+		return true
+	case *Request_PutBucketStandby:
+		return true
 	case *Request_CreateMultipartUpload:
 		return true
 	case *Request_UploadPart:
@@ -363,6 +391,10 @@ func (r *Request) BucketID() string {
 		return body.PutObjectRetention.GetBucketId()
 	case *Request_PutObjectLegalHold:
 		return body.PutObjectLegalHold.GetBucketId()
+	case *Request_PutVersion:
+		return body.PutVersion.GetBucketId()
+	case *Request_PutBucketStandby:
+		return body.PutBucketStandby.GetBucketId()
 	case *Request_CreateMultipartUpload:
 		return body.CreateMultipartUpload.GetBucketId()
 	case *Request_UploadPart:
@@ -415,6 +447,12 @@ func (r *Request) getMutationFields() mutationFields {
 		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
 	case *Request_PutObjectLegalHold:
 		m := body.PutObjectLegalHold
+		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
+	case *Request_PutVersion:
+		m := body.PutVersion
+		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
+	case *Request_PutBucketStandby:
+		m := body.PutBucketStandby
 		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
 	case *Request_CreateMultipartUpload:
 		m := body.CreateMultipartUpload
@@ -631,6 +669,32 @@ func (m *PutObjectLegalHoldRequest) Envelope() *Request {
 // Envelope returns a Response that refers to m.
 func (m *PutObjectLegalHoldResponse) Envelope() *Response {
 	return &Response{Body: &Response_PutObjectLegalHold{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *PutVersionRequest) Envelope() *Request { return &Request{Body: &Request_PutVersion{m}} }
+
+// Envelope returns a Response that refers to m.
+func (m *PutVersionResponse) Envelope() *Response { return &Response{Body: &Response_PutVersion{m}} }
+
+// Envelope implements RequestBody.
+func (m *PutBucketStandbyRequest) Envelope() *Request {
+	return &Request{Body: &Request_PutBucketStandby{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *PutBucketStandbyResponse) Envelope() *Response {
+	return &Response{Body: &Response_PutBucketStandby{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *GetBucketStandbyRequest) Envelope() *Request {
+	return &Request{Body: &Request_GetBucketStandby{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *GetBucketStandbyResponse) Envelope() *Response {
+	return &Response{Body: &Response_GetBucketStandby{m}}
 }
 
 // Envelope implements RequestBody.

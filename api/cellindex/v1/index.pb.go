@@ -58,6 +58,9 @@ type Request struct {
 	//	*Request_GetBucketConfiguration
 	//	*Request_PutFrontEndAttributes
 	//	*Request_ScanBuckets
+	//	*Request_PutVersion
+	//	*Request_PutBucketStandby
+	//	*Request_GetBucketStandby
 	Body          isRequest_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -388,6 +391,33 @@ func (x *Request) GetScanBuckets() *ScanBucketsRequest {
 	return nil
 }
 
+func (x *Request) GetPutVersion() *PutVersionRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_PutVersion); ok {
+			return x.PutVersion
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetPutBucketStandby() *PutBucketStandbyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_PutBucketStandby); ok {
+			return x.PutBucketStandby
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetGetBucketStandby() *GetBucketStandbyRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_GetBucketStandby); ok {
+			return x.GetBucketStandby
+		}
+	}
+	return nil
+}
+
 type isRequest_Body interface {
 	isRequest_Body()
 }
@@ -520,6 +550,18 @@ type Request_ScanBuckets struct {
 	ScanBuckets *ScanBucketsRequest `protobuf:"bytes,32,opt,name=scan_buckets,json=scanBuckets,proto3,oneof"`
 }
 
+type Request_PutVersion struct {
+	PutVersion *PutVersionRequest `protobuf:"bytes,35,opt,name=put_version,json=putVersion,proto3,oneof"`
+}
+
+type Request_PutBucketStandby struct {
+	PutBucketStandby *PutBucketStandbyRequest `protobuf:"bytes,36,opt,name=put_bucket_standby,json=putBucketStandby,proto3,oneof"`
+}
+
+type Request_GetBucketStandby struct {
+	GetBucketStandby *GetBucketStandbyRequest `protobuf:"bytes,37,opt,name=get_bucket_standby,json=getBucketStandby,proto3,oneof"`
+}
+
 func (*Request_GetObject) isRequest_Body() {}
 
 func (*Request_PutObject) isRequest_Body() {}
@@ -584,6 +626,12 @@ func (*Request_PutFrontEndAttributes) isRequest_Body() {}
 
 func (*Request_ScanBuckets) isRequest_Body() {}
 
+func (*Request_PutVersion) isRequest_Body() {}
+
+func (*Request_PutBucketStandby) isRequest_Body() {}
+
+func (*Request_GetBucketStandby) isRequest_Body() {}
+
 // Response holds the response of any IndexService method.
 type Response struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -621,6 +669,9 @@ type Response struct {
 	//	*Response_GetBucketConfiguration
 	//	*Response_PutFrontEndAttributes
 	//	*Response_ScanBuckets
+	//	*Response_PutVersion
+	//	*Response_PutBucketStandby
+	//	*Response_GetBucketStandby
 	Body          isResponse_Body `protobuf_oneof:"body"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -951,6 +1002,33 @@ func (x *Response) GetScanBuckets() *ScanBucketsResponse {
 	return nil
 }
 
+func (x *Response) GetPutVersion() *PutVersionResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_PutVersion); ok {
+			return x.PutVersion
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetPutBucketStandby() *PutBucketStandbyResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_PutBucketStandby); ok {
+			return x.PutBucketStandby
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetGetBucketStandby() *GetBucketStandbyResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_GetBucketStandby); ok {
+			return x.GetBucketStandby
+		}
+	}
+	return nil
+}
+
 type isResponse_Body interface {
 	isResponse_Body()
 }
@@ -1083,6 +1161,18 @@ type Response_ScanBuckets struct {
 	ScanBuckets *ScanBucketsResponse `protobuf:"bytes,32,opt,name=scan_buckets,json=scanBuckets,proto3,oneof"`
 }
 
+type Response_PutVersion struct {
+	PutVersion *PutVersionResponse `protobuf:"bytes,35,opt,name=put_version,json=putVersion,proto3,oneof"`
+}
+
+type Response_PutBucketStandby struct {
+	PutBucketStandby *PutBucketStandbyResponse `protobuf:"bytes,36,opt,name=put_bucket_standby,json=putBucketStandby,proto3,oneof"`
+}
+
+type Response_GetBucketStandby struct {
+	GetBucketStandby *GetBucketStandbyResponse `protobuf:"bytes,37,opt,name=get_bucket_standby,json=getBucketStandby,proto3,oneof"`
+}
+
 func (*Response_GetObject) isResponse_Body() {}
 
 func (*Response_PutObject) isResponse_Body() {}
@@ -1147,11 +1237,17 @@ func (*Response_PutFrontEndAttributes) isResponse_Body() {}
 
 func (*Response_ScanBuckets) isResponse_Body() {}
 
+func (*Response_PutVersion) isResponse_Body() {}
+
+func (*Response_PutBucketStandby) isResponse_Body() {}
+
+func (*Response_GetBucketStandby) isResponse_Body() {}
+
 var File_api_cellindex_v1_index_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/index.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/garbage.proto\x1a api/cellindex/v1/multipart.proto\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\"\xe9\x15\n" +
+	"\x1capi/cellindex/v1/index.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/garbage.proto\x1a api/cellindex/v1/multipart.proto\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\x1a\"api/cellindex/v1/replication.proto\"\xdb\x17\n" +
 	"\aRequest\x12?\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x1e.cellindex.v1.GetObjectRequestH\x00R\tgetObject\x12?\n" +
@@ -1190,8 +1286,12 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\x18put_bucket_configuration\x18\x1d \x01(\v2+.cellindex.v1.PutBucketConfigurationRequestH\x00R\x16putBucketConfiguration\x12g\n" +
 	"\x18get_bucket_configuration\x18\x1e \x01(\v2+.cellindex.v1.GetBucketConfigurationRequestH\x00R\x16getBucketConfiguration\x12e\n" +
 	"\x18put_front_end_attributes\x18\x1f \x01(\v2*.cellindex.v1.PutFrontEndAttributesRequestH\x00R\x15putFrontEndAttributes\x12E\n" +
-	"\fscan_buckets\x18  \x01(\v2 .cellindex.v1.ScanBucketsRequestH\x00R\vscanBucketsB\x06\n" +
-	"\x04body\"\x8a\x16\n" +
+	"\fscan_buckets\x18  \x01(\v2 .cellindex.v1.ScanBucketsRequestH\x00R\vscanBuckets\x12B\n" +
+	"\vput_version\x18# \x01(\v2\x1f.cellindex.v1.PutVersionRequestH\x00R\n" +
+	"putVersion\x12U\n" +
+	"\x12put_bucket_standby\x18$ \x01(\v2%.cellindex.v1.PutBucketStandbyRequestH\x00R\x10putBucketStandby\x12U\n" +
+	"\x12get_bucket_standby\x18% \x01(\v2%.cellindex.v1.GetBucketStandbyRequestH\x00R\x10getBucketStandbyB\x06\n" +
+	"\x04body\"\xff\x17\n" +
 	"\bResponse\x12@\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x1f.cellindex.v1.GetObjectResponseH\x00R\tgetObject\x12@\n" +
@@ -1230,8 +1330,12 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\x18put_bucket_configuration\x18\x1d \x01(\v2,.cellindex.v1.PutBucketConfigurationResponseH\x00R\x16putBucketConfiguration\x12h\n" +
 	"\x18get_bucket_configuration\x18\x1e \x01(\v2,.cellindex.v1.GetBucketConfigurationResponseH\x00R\x16getBucketConfiguration\x12f\n" +
 	"\x18put_front_end_attributes\x18\x1f \x01(\v2+.cellindex.v1.PutFrontEndAttributesResponseH\x00R\x15putFrontEndAttributes\x12F\n" +
-	"\fscan_buckets\x18  \x01(\v2!.cellindex.v1.ScanBucketsResponseH\x00R\vscanBucketsB\x06\n" +
-	"\x04body2\xf1\x18\n" +
+	"\fscan_buckets\x18  \x01(\v2!.cellindex.v1.ScanBucketsResponseH\x00R\vscanBuckets\x12C\n" +
+	"\vput_version\x18# \x01(\v2 .cellindex.v1.PutVersionResponseH\x00R\n" +
+	"putVersion\x12V\n" +
+	"\x12put_bucket_standby\x18$ \x01(\v2&.cellindex.v1.PutBucketStandbyResponseH\x00R\x10putBucketStandby\x12V\n" +
+	"\x12get_bucket_standby\x18% \x01(\v2&.cellindex.v1.GetBucketStandbyResponseH\x00R\x10getBucketStandbyB\x06\n" +
+	"\x04body2\x88\x1b\n" +
 	"\fIndexService\x12L\n" +
 	"\tGetObject\x12\x1e.cellindex.v1.GetObjectRequest\x1a\x1f.cellindex.v1.GetObjectResponse\x12L\n" +
 	"\tPutObject\x12\x1e.cellindex.v1.PutObjectRequest\x1a\x1f.cellindex.v1.PutObjectResponse\x12U\n" +
@@ -1255,7 +1359,11 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\x1aPutObjectLockConfiguration\x12/.cellindex.v1.PutObjectLockConfigurationRequest\x1a0.cellindex.v1.PutObjectLockConfigurationResponse\x12\x7f\n" +
 	"\x1aGetObjectLockConfiguration\x12/.cellindex.v1.GetObjectLockConfigurationRequest\x1a0.cellindex.v1.GetObjectLockConfigurationResponse\x12g\n" +
 	"\x12PutObjectRetention\x12'.cellindex.v1.PutObjectRetentionRequest\x1a(.cellindex.v1.PutObjectRetentionResponse\x12g\n" +
-	"\x12PutObjectLegalHold\x12'.cellindex.v1.PutObjectLegalHoldRequest\x1a(.cellindex.v1.PutObjectLegalHoldResponse\x12p\n" +
+	"\x12PutObjectLegalHold\x12'.cellindex.v1.PutObjectLegalHoldRequest\x1a(.cellindex.v1.PutObjectLegalHoldResponse\x12O\n" +
+	"\n" +
+	"PutVersion\x12\x1f.cellindex.v1.PutVersionRequest\x1a .cellindex.v1.PutVersionResponse\x12a\n" +
+	"\x10PutBucketStandby\x12%.cellindex.v1.PutBucketStandbyRequest\x1a&.cellindex.v1.PutBucketStandbyResponse\x12a\n" +
+	"\x10GetBucketStandby\x12%.cellindex.v1.GetBucketStandbyRequest\x1a&.cellindex.v1.GetBucketStandbyResponse\x12p\n" +
 	"\x15CreateMultipartUpload\x12*.cellindex.v1.CreateMultipartUploadRequest\x1a+.cellindex.v1.CreateMultipartUploadResponse\x12O\n" +
 	"\n" +
 	"UploadPart\x12\x1f.cellindex.v1.UploadPartRequest\x1a .cellindex.v1.UploadPartResponse\x12v\n" +
@@ -1315,173 +1423,191 @@ var file_api_cellindex_v1_index_proto_goTypes = []any{
 	(*GetBucketConfigurationRequest)(nil),      // 31: cellindex.v1.GetBucketConfigurationRequest
 	(*PutFrontEndAttributesRequest)(nil),       // 32: cellindex.v1.PutFrontEndAttributesRequest
 	(*ScanBucketsRequest)(nil),                 // 33: cellindex.v1.ScanBucketsRequest
-	(*GetObjectResponse)(nil),                  // 34: cellindex.v1.GetObjectResponse
-	(*PutObjectResponse)(nil),                  // 35: cellindex.v1.PutObjectResponse
-	(*DeleteObjectResponse)(nil),               // 36: cellindex.v1.DeleteObjectResponse
-	(*ListObjectsResponse)(nil),                // 37: cellindex.v1.ListObjectsResponse
-	(*DeleteObjectsResponse)(nil),              // 38: cellindex.v1.DeleteObjectsResponse
-	(*ListObjectVersionsResponse)(nil),         // 39: cellindex.v1.ListObjectVersionsResponse
-	(*PutObjectTaggingResponse)(nil),           // 40: cellindex.v1.PutObjectTaggingResponse
-	(*GetObjectTaggingResponse)(nil),           // 41: cellindex.v1.GetObjectTaggingResponse
-	(*CreateBucketResponse)(nil),               // 42: cellindex.v1.CreateBucketResponse
-	(*DeleteBucketResponse)(nil),               // 43: cellindex.v1.DeleteBucketResponse
-	(*GetBucketResponse)(nil),                  // 44: cellindex.v1.GetBucketResponse
-	(*PutBucketVersioningResponse)(nil),        // 45: cellindex.v1.PutBucketVersioningResponse
-	(*GetBucketUsageResponse)(nil),             // 46: cellindex.v1.GetBucketUsageResponse
-	(*ListBucketsResponse)(nil),                // 47: cellindex.v1.ListBucketsResponse
-	(*CreateMultipartUploadResponse)(nil),      // 48: cellindex.v1.CreateMultipartUploadResponse
-	(*UploadPartResponse)(nil),                 // 49: cellindex.v1.UploadPartResponse
-	(*CompleteMultipartUploadResponse)(nil),    // 50: cellindex.v1.CompleteMultipartUploadResponse
-	(*AbortMultipartUploadResponse)(nil),       // 51: cellindex.v1.AbortMultipartUploadResponse
-	(*ListPartsResponse)(nil),                  // 52: cellindex.v1.ListPartsResponse
-	(*ListMultipartUploadsResponse)(nil),       // 53: cellindex.v1.ListMultipartUploadsResponse
-	(*FetchGarbageResponse)(nil),               // 54: cellindex.v1.FetchGarbageResponse
-	(*AcknowledgeGarbageResponse)(nil),         // 55: cellindex.v1.AcknowledgeGarbageResponse
-	(*ResolveLocationResponse)(nil),            // 56: cellindex.v1.ResolveLocationResponse
-	(*UpdateObjectLocationResponse)(nil),       // 57: cellindex.v1.UpdateObjectLocationResponse
-	(*PutObjectLockConfigurationResponse)(nil), // 58: cellindex.v1.PutObjectLockConfigurationResponse
-	(*GetObjectLockConfigurationResponse)(nil), // 59: cellindex.v1.GetObjectLockConfigurationResponse
-	(*PutObjectRetentionResponse)(nil),         // 60: cellindex.v1.PutObjectRetentionResponse
-	(*PutObjectLegalHoldResponse)(nil),         // 61: cellindex.v1.PutObjectLegalHoldResponse
-	(*PutBucketConfigurationResponse)(nil),     // 62: cellindex.v1.PutBucketConfigurationResponse
-	(*GetBucketConfigurationResponse)(nil),     // 63: cellindex.v1.GetBucketConfigurationResponse
-	(*PutFrontEndAttributesResponse)(nil),      // 64: cellindex.v1.PutFrontEndAttributesResponse
-	(*ScanBucketsResponse)(nil),                // 65: cellindex.v1.ScanBucketsResponse
+	(*PutVersionRequest)(nil),                  // 34: cellindex.v1.PutVersionRequest
+	(*PutBucketStandbyRequest)(nil),            // 35: cellindex.v1.PutBucketStandbyRequest
+	(*GetBucketStandbyRequest)(nil),            // 36: cellindex.v1.GetBucketStandbyRequest
+	(*GetObjectResponse)(nil),                  // 37: cellindex.v1.GetObjectResponse
+	(*PutObjectResponse)(nil),                  // 38: cellindex.v1.PutObjectResponse
+	(*DeleteObjectResponse)(nil),               // 39: cellindex.v1.DeleteObjectResponse
+	(*ListObjectsResponse)(nil),                // 40: cellindex.v1.ListObjectsResponse
+	(*DeleteObjectsResponse)(nil),              // 41: cellindex.v1.DeleteObjectsResponse
+	(*ListObjectVersionsResponse)(nil),         // 42: cellindex.v1.ListObjectVersionsResponse
+	(*PutObjectTaggingResponse)(nil),           // 43: cellindex.v1.PutObjectTaggingResponse
+	(*GetObjectTaggingResponse)(nil),           // 44: cellindex.v1.GetObjectTaggingResponse
+	(*CreateBucketResponse)(nil),               // 45: cellindex.v1.CreateBucketResponse
+	(*DeleteBucketResponse)(nil),               // 46: cellindex.v1.DeleteBucketResponse
+	(*GetBucketResponse)(nil),                  // 47: cellindex.v1.GetBucketResponse
+	(*PutBucketVersioningResponse)(nil),        // 48: cellindex.v1.PutBucketVersioningResponse
+	(*GetBucketUsageResponse)(nil),             // 49: cellindex.v1.GetBucketUsageResponse
+	(*ListBucketsResponse)(nil),                // 50: cellindex.v1.ListBucketsResponse
+	(*CreateMultipartUploadResponse)(nil),      // 51: cellindex.v1.CreateMultipartUploadResponse
+	(*UploadPartResponse)(nil),                 // 52: cellindex.v1.UploadPartResponse
+	(*CompleteMultipartUploadResponse)(nil),    // 53: cellindex.v1.CompleteMultipartUploadResponse
+	(*AbortMultipartUploadResponse)(nil),       // 54: cellindex.v1.AbortMultipartUploadResponse
+	(*ListPartsResponse)(nil),                  // 55: cellindex.v1.ListPartsResponse
+	(*ListMultipartUploadsResponse)(nil),       // 56: cellindex.v1.ListMultipartUploadsResponse
+	(*FetchGarbageResponse)(nil),               // 57: cellindex.v1.FetchGarbageResponse
+	(*AcknowledgeGarbageResponse)(nil),         // 58: cellindex.v1.AcknowledgeGarbageResponse
+	(*ResolveLocationResponse)(nil),            // 59: cellindex.v1.ResolveLocationResponse
+	(*UpdateObjectLocationResponse)(nil),       // 60: cellindex.v1.UpdateObjectLocationResponse
+	(*PutObjectLockConfigurationResponse)(nil), // 61: cellindex.v1.PutObjectLockConfigurationResponse
+	(*GetObjectLockConfigurationResponse)(nil), // 62: cellindex.v1.GetObjectLockConfigurationResponse
+	(*PutObjectRetentionResponse)(nil),         // 63: cellindex.v1.PutObjectRetentionResponse
+	(*PutObjectLegalHoldResponse)(nil),         // 64: cellindex.v1.PutObjectLegalHoldResponse
+	(*PutBucketConfigurationResponse)(nil),     // 65: cellindex.v1.PutBucketConfigurationResponse
+	(*GetBucketConfigurationResponse)(nil),     // 66: cellindex.v1.GetBucketConfigurationResponse
+	(*PutFrontEndAttributesResponse)(nil),      // 67: cellindex.v1.PutFrontEndAttributesResponse
+	(*ScanBucketsResponse)(nil),                // 68: cellindex.v1.ScanBucketsResponse
+	(*PutVersionResponse)(nil),                 // 69: cellindex.v1.PutVersionResponse
+	(*PutBucketStandbyResponse)(nil),           // 70: cellindex.v1.PutBucketStandbyResponse
+	(*GetBucketStandbyResponse)(nil),           // 71: cellindex.v1.GetBucketStandbyResponse
 }
 var file_api_cellindex_v1_index_proto_depIdxs = []int32{
-	2,  // 0: cellindex.v1.Request.get_object:type_name -> cellindex.v1.GetObjectRequest
-	3,  // 1: cellindex.v1.Request.put_object:type_name -> cellindex.v1.PutObjectRequest
-	4,  // 2: cellindex.v1.Request.delete_object:type_name -> cellindex.v1.DeleteObjectRequest
-	5,  // 3: cellindex.v1.Request.list_objects:type_name -> cellindex.v1.ListObjectsRequest
-	6,  // 4: cellindex.v1.Request.delete_objects:type_name -> cellindex.v1.DeleteObjectsRequest
-	7,  // 5: cellindex.v1.Request.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsRequest
-	8,  // 6: cellindex.v1.Request.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingRequest
-	9,  // 7: cellindex.v1.Request.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingRequest
-	10, // 8: cellindex.v1.Request.create_bucket:type_name -> cellindex.v1.CreateBucketRequest
-	11, // 9: cellindex.v1.Request.delete_bucket:type_name -> cellindex.v1.DeleteBucketRequest
-	12, // 10: cellindex.v1.Request.get_bucket:type_name -> cellindex.v1.GetBucketRequest
-	13, // 11: cellindex.v1.Request.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningRequest
-	14, // 12: cellindex.v1.Request.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageRequest
-	15, // 13: cellindex.v1.Request.list_buckets:type_name -> cellindex.v1.ListBucketsRequest
-	16, // 14: cellindex.v1.Request.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadRequest
-	17, // 15: cellindex.v1.Request.upload_part:type_name -> cellindex.v1.UploadPartRequest
-	18, // 16: cellindex.v1.Request.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadRequest
-	19, // 17: cellindex.v1.Request.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadRequest
-	20, // 18: cellindex.v1.Request.list_parts:type_name -> cellindex.v1.ListPartsRequest
-	21, // 19: cellindex.v1.Request.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsRequest
-	22, // 20: cellindex.v1.Request.fetch_garbage:type_name -> cellindex.v1.FetchGarbageRequest
-	23, // 21: cellindex.v1.Request.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageRequest
-	24, // 22: cellindex.v1.Request.resolve_location:type_name -> cellindex.v1.ResolveLocationRequest
-	25, // 23: cellindex.v1.Request.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationRequest
-	26, // 24: cellindex.v1.Request.put_object_lock_configuration:type_name -> cellindex.v1.PutObjectLockConfigurationRequest
-	27, // 25: cellindex.v1.Request.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationRequest
-	28, // 26: cellindex.v1.Request.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionRequest
-	29, // 27: cellindex.v1.Request.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldRequest
-	30, // 28: cellindex.v1.Request.put_bucket_configuration:type_name -> cellindex.v1.PutBucketConfigurationRequest
-	31, // 29: cellindex.v1.Request.get_bucket_configuration:type_name -> cellindex.v1.GetBucketConfigurationRequest
-	32, // 30: cellindex.v1.Request.put_front_end_attributes:type_name -> cellindex.v1.PutFrontEndAttributesRequest
-	33, // 31: cellindex.v1.Request.scan_buckets:type_name -> cellindex.v1.ScanBucketsRequest
-	34, // 32: cellindex.v1.Response.get_object:type_name -> cellindex.v1.GetObjectResponse
-	35, // 33: cellindex.v1.Response.put_object:type_name -> cellindex.v1.PutObjectResponse
-	36, // 34: cellindex.v1.Response.delete_object:type_name -> cellindex.v1.DeleteObjectResponse
-	37, // 35: cellindex.v1.Response.list_objects:type_name -> cellindex.v1.ListObjectsResponse
-	38, // 36: cellindex.v1.Response.delete_objects:type_name -> cellindex.v1.DeleteObjectsResponse
-	39, // 37: cellindex.v1.Response.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsResponse
-	40, // 38: cellindex.v1.Response.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingResponse
-	41, // 39: cellindex.v1.Response.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingResponse
-	42, // 40: cellindex.v1.Response.create_bucket:type_name -> cellindex.v1.CreateBucketResponse
-	43, // 41: cellindex.v1.Response.delete_bucket:type_name -> cellindex.v1.DeleteBucketResponse
-	44, // 42: cellindex.v1.Response.get_bucket:type_name -> cellindex.v1.GetBucketResponse
-	45, // 43: cellindex.v1.Response.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningResponse
-	46, // 44: cellindex.v1.Response.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageResponse
-	47, // 45: cellindex.v1.Response.list_buckets:type_name -> cellindex.v1.ListBucketsResponse
-	48, // 46: cellindex.v1.Response.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadResponse
-	49, // 47: cellindex.v1.Response.upload_part:type_name -> cellindex.v1.UploadPartResponse
-	50, // 48: cellindex.v1.Response.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadResponse
-	51, // 49: cellindex.v1.Response.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadResponse
-	52, // 50: cellindex.v1.Response.list_parts:type_name -> cellindex.v1.ListPartsResponse
-	53, // 51: cellindex.v1.Response.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsResponse
-	54, // 52: cellindex.v1.Response.fetch_garbage:type_name -> cellindex.v1.FetchGarbageResponse
-	55, // 53: cellindex.v1.Response.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageResponse
-	56, // 54: cellindex.v1.Response.resolve_location:type_name -> cellindex.v1.ResolveLocationResponse
-	57, // 55: cellindex.v1.Response.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationResponse
-	58, // 56: cellindex.v1.Response.put_object_lock_configuration:type_name -> cellindex.v1.PutObjectLockConfigurationResponse
-	59, // 57: cellindex.v1.Response.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationResponse
-	60, // 58: cellindex.v1.Response.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionResponse
-	61, // 59: cellindex.v1.Response.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldResponse
-	62, // 60: cellindex.v1.Response.put_bucket_configuration:type_name -> cellindex.v1.PutBucketConfigurationResponse
-	63, // 61: cellindex.v1.Response.get_bucket_configuration:type_name -> cellindex.v1.GetBucketConfigurationResponse
-	64, // 62: cellindex.v1.Response.put_front_end_attributes:type_name -> cellindex.v1.PutFrontEndAttributesResponse
-	65, // 63: cellindex.v1.Response.scan_buckets:type_name -> cellindex.v1.ScanBucketsResponse
-	2,  // 64: cellindex.v1.IndexService.GetObject:input_type -> cellindex.v1.GetObjectRequest
-	3,  // 65: cellindex.v1.IndexService.PutObject:input_type -> cellindex.v1.PutObjectRequest
-	4,  // 66: cellindex.v1.IndexService.DeleteObject:input_type -> cellindex.v1.DeleteObjectRequest
-	5,  // 67: cellindex.v1.IndexService.ListObjects:input_type -> cellindex.v1.ListObjectsRequest
-	6,  // 68: cellindex.v1.IndexService.DeleteObjects:input_type -> cellindex.v1.DeleteObjectsRequest
-	7,  // 69: cellindex.v1.IndexService.ListObjectVersions:input_type -> cellindex.v1.ListObjectVersionsRequest
-	8,  // 70: cellindex.v1.IndexService.PutObjectTagging:input_type -> cellindex.v1.PutObjectTaggingRequest
-	9,  // 71: cellindex.v1.IndexService.GetObjectTagging:input_type -> cellindex.v1.GetObjectTaggingRequest
-	25, // 72: cellindex.v1.IndexService.UpdateObjectLocation:input_type -> cellindex.v1.UpdateObjectLocationRequest
-	10, // 73: cellindex.v1.IndexService.CreateBucket:input_type -> cellindex.v1.CreateBucketRequest
-	11, // 74: cellindex.v1.IndexService.DeleteBucket:input_type -> cellindex.v1.DeleteBucketRequest
-	12, // 75: cellindex.v1.IndexService.GetBucket:input_type -> cellindex.v1.GetBucketRequest
-	13, // 76: cellindex.v1.IndexService.PutBucketVersioning:input_type -> cellindex.v1.PutBucketVersioningRequest
-	14, // 77: cellindex.v1.IndexService.GetBucketUsage:input_type -> cellindex.v1.GetBucketUsageRequest
-	15, // 78: cellindex.v1.IndexService.ListBuckets:input_type -> cellindex.v1.ListBucketsRequest
-	30, // 79: cellindex.v1.IndexService.PutBucketConfiguration:input_type -> cellindex.v1.PutBucketConfigurationRequest
-	31, // 80: cellindex.v1.IndexService.GetBucketConfiguration:input_type -> cellindex.v1.GetBucketConfigurationRequest
-	32, // 81: cellindex.v1.IndexService.PutFrontEndAttributes:input_type -> cellindex.v1.PutFrontEndAttributesRequest
-	33, // 82: cellindex.v1.IndexService.ScanBuckets:input_type -> cellindex.v1.ScanBucketsRequest
-	26, // 83: cellindex.v1.IndexService.PutObjectLockConfiguration:input_type -> cellindex.v1.PutObjectLockConfigurationRequest
-	27, // 84: cellindex.v1.IndexService.GetObjectLockConfiguration:input_type -> cellindex.v1.GetObjectLockConfigurationRequest
-	28, // 85: cellindex.v1.IndexService.PutObjectRetention:input_type -> cellindex.v1.PutObjectRetentionRequest
-	29, // 86: cellindex.v1.IndexService.PutObjectLegalHold:input_type -> cellindex.v1.PutObjectLegalHoldRequest
-	16, // 87: cellindex.v1.IndexService.CreateMultipartUpload:input_type -> cellindex.v1.CreateMultipartUploadRequest
-	17, // 88: cellindex.v1.IndexService.UploadPart:input_type -> cellindex.v1.UploadPartRequest
-	18, // 89: cellindex.v1.IndexService.CompleteMultipartUpload:input_type -> cellindex.v1.CompleteMultipartUploadRequest
-	19, // 90: cellindex.v1.IndexService.AbortMultipartUpload:input_type -> cellindex.v1.AbortMultipartUploadRequest
-	20, // 91: cellindex.v1.IndexService.ListParts:input_type -> cellindex.v1.ListPartsRequest
-	21, // 92: cellindex.v1.IndexService.ListMultipartUploads:input_type -> cellindex.v1.ListMultipartUploadsRequest
-	22, // 93: cellindex.v1.IndexService.FetchGarbage:input_type -> cellindex.v1.FetchGarbageRequest
-	23, // 94: cellindex.v1.IndexService.AcknowledgeGarbage:input_type -> cellindex.v1.AcknowledgeGarbageRequest
-	24, // 95: cellindex.v1.IndexService.ResolveLocation:input_type -> cellindex.v1.ResolveLocationRequest
-	34, // 96: cellindex.v1.IndexService.GetObject:output_type -> cellindex.v1.GetObjectResponse
-	35, // 97: cellindex.v1.IndexService.PutObject:output_type -> cellindex.v1.PutObjectResponse
-	36, // 98: cellindex.v1.IndexService.DeleteObject:output_type -> cellindex.v1.DeleteObjectResponse
-	37, // 99: cellindex.v1.IndexService.ListObjects:output_type -> cellindex.v1.ListObjectsResponse
-	38, // 100: cellindex.v1.IndexService.DeleteObjects:output_type -> cellindex.v1.DeleteObjectsResponse
-	39, // 101: cellindex.v1.IndexService.ListObjectVersions:output_type -> cellindex.v1.ListObjectVersionsResponse
-	40, // 102: cellindex.v1.IndexService.PutObjectTagging:output_type -> cellindex.v1.PutObjectTaggingResponse
-	41, // 103: cellindex.v1.IndexService.GetObjectTagging:output_type -> cellindex.v1.GetObjectTaggingResponse
-	57, // 104: cellindex.v1.IndexService.UpdateObjectLocation:output_type -> cellindex.v1.UpdateObjectLocationResponse
-	42, // 105: cellindex.v1.IndexService.CreateBucket:output_type -> cellindex.v1.CreateBucketResponse
-	43, // 106: cellindex.v1.IndexService.DeleteBucket:output_type -> cellindex.v1.DeleteBucketResponse
-	44, // 107: cellindex.v1.IndexService.GetBucket:output_type -> cellindex.v1.GetBucketResponse
-	45, // 108: cellindex.v1.IndexService.PutBucketVersioning:output_type -> cellindex.v1.PutBucketVersioningResponse
-	46, // 109: cellindex.v1.IndexService.GetBucketUsage:output_type -> cellindex.v1.GetBucketUsageResponse
-	47, // 110: cellindex.v1.IndexService.ListBuckets:output_type -> cellindex.v1.ListBucketsResponse
-	62, // 111: cellindex.v1.IndexService.PutBucketConfiguration:output_type -> cellindex.v1.PutBucketConfigurationResponse
-	63, // 112: cellindex.v1.IndexService.GetBucketConfiguration:output_type -> cellindex.v1.GetBucketConfigurationResponse
-	64, // 113: cellindex.v1.IndexService.PutFrontEndAttributes:output_type -> cellindex.v1.PutFrontEndAttributesResponse
-	65, // 114: cellindex.v1.IndexService.ScanBuckets:output_type -> cellindex.v1.ScanBucketsResponse
-	58, // 115: cellindex.v1.IndexService.PutObjectLockConfiguration:output_type -> cellindex.v1.PutObjectLockConfigurationResponse
-	59, // 116: cellindex.v1.IndexService.GetObjectLockConfiguration:output_type -> cellindex.v1.GetObjectLockConfigurationResponse
-	60, // 117: cellindex.v1.IndexService.PutObjectRetention:output_type -> cellindex.v1.PutObjectRetentionResponse
-	61, // 118: cellindex.v1.IndexService.PutObjectLegalHold:output_type -> cellindex.v1.PutObjectLegalHoldResponse
-	48, // 119: cellindex.v1.IndexService.CreateMultipartUpload:output_type -> cellindex.v1.CreateMultipartUploadResponse
-	49, // 120: cellindex.v1.IndexService.UploadPart:output_type -> cellindex.v1.UploadPartResponse
-	50, // 121: cellindex.v1.IndexService.CompleteMultipartUpload:output_type -> cellindex.v1.CompleteMultipartUploadResponse
-	51, // 122: cellindex.v1.IndexService.AbortMultipartUpload:output_type -> cellindex.v1.AbortMultipartUploadResponse
-	52, // 123: cellindex.v1.IndexService.ListParts:output_type -> cellindex.v1.ListPartsResponse
-	53, // 124: cellindex.v1.IndexService.ListMultipartUploads:output_type -> cellindex.v1.ListMultipartUploadsResponse
-	54, // 125: cellindex.v1.IndexService.FetchGarbage:output_type -> cellindex.v1.FetchGarbageResponse
-	55, // 126: cellindex.v1.IndexService.AcknowledgeGarbage:output_type -> cellindex.v1.AcknowledgeGarbageResponse
-	56, // 127: cellindex.v1.IndexService.ResolveLocation:output_type -> cellindex.v1.ResolveLocationResponse
-	96, // [96:128] is the sub-list for method output_type
-	64, // [64:96] is the sub-list for method input_type
-	64, // [64:64] is the sub-list for extension type_name
-	64, // [64:64] is the sub-list for extension extendee
-	0,  // [0:64] is the sub-list for field type_name
+	2,   // 0: cellindex.v1.Request.get_object:type_name -> cellindex.v1.GetObjectRequest
+	3,   // 1: cellindex.v1.Request.put_object:type_name -> cellindex.v1.PutObjectRequest
+	4,   // 2: cellindex.v1.Request.delete_object:type_name -> cellindex.v1.DeleteObjectRequest
+	5,   // 3: cellindex.v1.Request.list_objects:type_name -> cellindex.v1.ListObjectsRequest
+	6,   // 4: cellindex.v1.Request.delete_objects:type_name -> cellindex.v1.DeleteObjectsRequest
+	7,   // 5: cellindex.v1.Request.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsRequest
+	8,   // 6: cellindex.v1.Request.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingRequest
+	9,   // 7: cellindex.v1.Request.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingRequest
+	10,  // 8: cellindex.v1.Request.create_bucket:type_name -> cellindex.v1.CreateBucketRequest
+	11,  // 9: cellindex.v1.Request.delete_bucket:type_name -> cellindex.v1.DeleteBucketRequest
+	12,  // 10: cellindex.v1.Request.get_bucket:type_name -> cellindex.v1.GetBucketRequest
+	13,  // 11: cellindex.v1.Request.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningRequest
+	14,  // 12: cellindex.v1.Request.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageRequest
+	15,  // 13: cellindex.v1.Request.list_buckets:type_name -> cellindex.v1.ListBucketsRequest
+	16,  // 14: cellindex.v1.Request.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadRequest
+	17,  // 15: cellindex.v1.Request.upload_part:type_name -> cellindex.v1.UploadPartRequest
+	18,  // 16: cellindex.v1.Request.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadRequest
+	19,  // 17: cellindex.v1.Request.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadRequest
+	20,  // 18: cellindex.v1.Request.list_parts:type_name -> cellindex.v1.ListPartsRequest
+	21,  // 19: cellindex.v1.Request.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsRequest
+	22,  // 20: cellindex.v1.Request.fetch_garbage:type_name -> cellindex.v1.FetchGarbageRequest
+	23,  // 21: cellindex.v1.Request.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageRequest
+	24,  // 22: cellindex.v1.Request.resolve_location:type_name -> cellindex.v1.ResolveLocationRequest
+	25,  // 23: cellindex.v1.Request.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationRequest
+	26,  // 24: cellindex.v1.Request.put_object_lock_configuration:type_name -> cellindex.v1.PutObjectLockConfigurationRequest
+	27,  // 25: cellindex.v1.Request.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationRequest
+	28,  // 26: cellindex.v1.Request.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionRequest
+	29,  // 27: cellindex.v1.Request.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldRequest
+	30,  // 28: cellindex.v1.Request.put_bucket_configuration:type_name -> cellindex.v1.PutBucketConfigurationRequest
+	31,  // 29: cellindex.v1.Request.get_bucket_configuration:type_name -> cellindex.v1.GetBucketConfigurationRequest
+	32,  // 30: cellindex.v1.Request.put_front_end_attributes:type_name -> cellindex.v1.PutFrontEndAttributesRequest
+	33,  // 31: cellindex.v1.Request.scan_buckets:type_name -> cellindex.v1.ScanBucketsRequest
+	34,  // 32: cellindex.v1.Request.put_version:type_name -> cellindex.v1.PutVersionRequest
+	35,  // 33: cellindex.v1.Request.put_bucket_standby:type_name -> cellindex.v1.PutBucketStandbyRequest
+	36,  // 34: cellindex.v1.Request.get_bucket_standby:type_name -> cellindex.v1.GetBucketStandbyRequest
+	37,  // 35: cellindex.v1.Response.get_object:type_name -> cellindex.v1.GetObjectResponse
+	38,  // 36: cellindex.v1.Response.put_object:type_name -> cellindex.v1.PutObjectResponse
+	39,  // 37: cellindex.v1.Response.delete_object:type_name -> cellindex.v1.DeleteObjectResponse
+	40,  // 38: cellindex.v1.Response.list_objects:type_name -> cellindex.v1.ListObjectsResponse
+	41,  // 39: cellindex.v1.Response.delete_objects:type_name -> cellindex.v1.DeleteObjectsResponse
+	42,  // 40: cellindex.v1.Response.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsResponse
+	43,  // 41: cellindex.v1.Response.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingResponse
+	44,  // 42: cellindex.v1.Response.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingResponse
+	45,  // 43: cellindex.v1.Response.create_bucket:type_name -> cellindex.v1.CreateBucketResponse
+	46,  // 44: cellindex.v1.Response.delete_bucket:type_name -> cellindex.v1.DeleteBucketResponse
+	47,  // 45: cellindex.v1.Response.get_bucket:type_name -> cellindex.v1.GetBucketResponse
+	48,  // 46: cellindex.v1.Response.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningResponse
+	49,  // 47: cellindex.v1.Response.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageResponse
+	50,  // 48: cellindex.v1.Response.list_buckets:type_name -> cellindex.v1.ListBucketsResponse
+	51,  // 49: cellindex.v1.Response.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadResponse
+	52,  // 50: cellindex.v1.Response.upload_part:type_name -> cellindex.v1.UploadPartResponse
+	53,  // 51: cellindex.v1.Response.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadResponse
+	54,  // 52: cellindex.v1.Response.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadResponse
+	55,  // 53: cellindex.v1.Response.list_parts:type_name -> cellindex.v1.ListPartsResponse
+	56,  // 54: cellindex.v1.Response.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsResponse
+	57,  // 55: cellindex.v1.Response.fetch_garbage:type_name -> cellindex.v1.FetchGarbageResponse
+	58,  // 56: cellindex.v1.Response.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageResponse
+	59,  // 57: cellindex.v1.Response.resolve_location:type_name -> cellindex.v1.ResolveLocationResponse
+	60,  // 58: cellindex.v1.Response.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationResponse
+	61,  // 59: cellindex.v1.Response.put_object_lock_configuration:type_name -> cellindex.v1.PutObjectLockConfigurationResponse
+	62,  // 60: cellindex.v1.Response.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationResponse
+	63,  // 61: cellindex.v1.Response.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionResponse
+	64,  // 62: cellindex.v1.Response.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldResponse
+	65,  // 63: cellindex.v1.Response.put_bucket_configuration:type_name -> cellindex.v1.PutBucketConfigurationResponse
+	66,  // 64: cellindex.v1.Response.get_bucket_configuration:type_name -> cellindex.v1.GetBucketConfigurationResponse
+	67,  // 65: cellindex.v1.Response.put_front_end_attributes:type_name -> cellindex.v1.PutFrontEndAttributesResponse
+	68,  // 66: cellindex.v1.Response.scan_buckets:type_name -> cellindex.v1.ScanBucketsResponse
+	69,  // 67: cellindex.v1.Response.put_version:type_name -> cellindex.v1.PutVersionResponse
+	70,  // 68: cellindex.v1.Response.put_bucket_standby:type_name -> cellindex.v1.PutBucketStandbyResponse
+	71,  // 69: cellindex.v1.Response.get_bucket_standby:type_name -> cellindex.v1.GetBucketStandbyResponse
+	2,   // 70: cellindex.v1.IndexService.GetObject:input_type -> cellindex.v1.GetObjectRequest
+	3,   // 71: cellindex.v1.IndexService.PutObject:input_type -> cellindex.v1.PutObjectRequest
+	4,   // 72: cellindex.v1.IndexService.DeleteObject:input_type -> cellindex.v1.DeleteObjectRequest
+	5,   // 73: cellindex.v1.IndexService.ListObjects:input_type -> cellindex.v1.ListObjectsRequest
+	6,   // 74: cellindex.v1.IndexService.DeleteObjects:input_type -> cellindex.v1.DeleteObjectsRequest
+	7,   // 75: cellindex.v1.IndexService.ListObjectVersions:input_type -> cellindex.v1.ListObjectVersionsRequest
+	8,   // 76: cellindex.v1.IndexService.PutObjectTagging:input_type -> cellindex.v1.PutObjectTaggingRequest
+	9,   // 77: cellindex.v1.IndexService.GetObjectTagging:input_type -> cellindex.v1.GetObjectTaggingRequest
+	25,  // 78: cellindex.v1.IndexService.UpdateObjectLocation:input_type -> cellindex.v1.UpdateObjectLocationRequest
+	10,  // 79: cellindex.v1.IndexService.CreateBucket:input_type -> cellindex.v1.CreateBucketRequest
+	11,  // 80: cellindex.v1.IndexService.DeleteBucket:input_type -> cellindex.v1.DeleteBucketRequest
+	12,  // 81: cellindex.v1.IndexService.GetBucket:input_type -> cellindex.v1.GetBucketRequest
+	13,  // 82: cellindex.v1.IndexService.PutBucketVersioning:input_type -> cellindex.v1.PutBucketVersioningRequest
+	14,  // 83: cellindex.v1.IndexService.GetBucketUsage:input_type -> cellindex.v1.GetBucketUsageRequest
+	15,  // 84: cellindex.v1.IndexService.ListBuckets:input_type -> cellindex.v1.ListBucketsRequest
+	30,  // 85: cellindex.v1.IndexService.PutBucketConfiguration:input_type -> cellindex.v1.PutBucketConfigurationRequest
+	31,  // 86: cellindex.v1.IndexService.GetBucketConfiguration:input_type -> cellindex.v1.GetBucketConfigurationRequest
+	32,  // 87: cellindex.v1.IndexService.PutFrontEndAttributes:input_type -> cellindex.v1.PutFrontEndAttributesRequest
+	33,  // 88: cellindex.v1.IndexService.ScanBuckets:input_type -> cellindex.v1.ScanBucketsRequest
+	26,  // 89: cellindex.v1.IndexService.PutObjectLockConfiguration:input_type -> cellindex.v1.PutObjectLockConfigurationRequest
+	27,  // 90: cellindex.v1.IndexService.GetObjectLockConfiguration:input_type -> cellindex.v1.GetObjectLockConfigurationRequest
+	28,  // 91: cellindex.v1.IndexService.PutObjectRetention:input_type -> cellindex.v1.PutObjectRetentionRequest
+	29,  // 92: cellindex.v1.IndexService.PutObjectLegalHold:input_type -> cellindex.v1.PutObjectLegalHoldRequest
+	34,  // 93: cellindex.v1.IndexService.PutVersion:input_type -> cellindex.v1.PutVersionRequest
+	35,  // 94: cellindex.v1.IndexService.PutBucketStandby:input_type -> cellindex.v1.PutBucketStandbyRequest
+	36,  // 95: cellindex.v1.IndexService.GetBucketStandby:input_type -> cellindex.v1.GetBucketStandbyRequest
+	16,  // 96: cellindex.v1.IndexService.CreateMultipartUpload:input_type -> cellindex.v1.CreateMultipartUploadRequest
+	17,  // 97: cellindex.v1.IndexService.UploadPart:input_type -> cellindex.v1.UploadPartRequest
+	18,  // 98: cellindex.v1.IndexService.CompleteMultipartUpload:input_type -> cellindex.v1.CompleteMultipartUploadRequest
+	19,  // 99: cellindex.v1.IndexService.AbortMultipartUpload:input_type -> cellindex.v1.AbortMultipartUploadRequest
+	20,  // 100: cellindex.v1.IndexService.ListParts:input_type -> cellindex.v1.ListPartsRequest
+	21,  // 101: cellindex.v1.IndexService.ListMultipartUploads:input_type -> cellindex.v1.ListMultipartUploadsRequest
+	22,  // 102: cellindex.v1.IndexService.FetchGarbage:input_type -> cellindex.v1.FetchGarbageRequest
+	23,  // 103: cellindex.v1.IndexService.AcknowledgeGarbage:input_type -> cellindex.v1.AcknowledgeGarbageRequest
+	24,  // 104: cellindex.v1.IndexService.ResolveLocation:input_type -> cellindex.v1.ResolveLocationRequest
+	37,  // 105: cellindex.v1.IndexService.GetObject:output_type -> cellindex.v1.GetObjectResponse
+	38,  // 106: cellindex.v1.IndexService.PutObject:output_type -> cellindex.v1.PutObjectResponse
+	39,  // 107: cellindex.v1.IndexService.DeleteObject:output_type -> cellindex.v1.DeleteObjectResponse
+	40,  // 108: cellindex.v1.IndexService.ListObjects:output_type -> cellindex.v1.ListObjectsResponse
+	41,  // 109: cellindex.v1.IndexService.DeleteObjects:output_type -> cellindex.v1.DeleteObjectsResponse
+	42,  // 110: cellindex.v1.IndexService.ListObjectVersions:output_type -> cellindex.v1.ListObjectVersionsResponse
+	43,  // 111: cellindex.v1.IndexService.PutObjectTagging:output_type -> cellindex.v1.PutObjectTaggingResponse
+	44,  // 112: cellindex.v1.IndexService.GetObjectTagging:output_type -> cellindex.v1.GetObjectTaggingResponse
+	60,  // 113: cellindex.v1.IndexService.UpdateObjectLocation:output_type -> cellindex.v1.UpdateObjectLocationResponse
+	45,  // 114: cellindex.v1.IndexService.CreateBucket:output_type -> cellindex.v1.CreateBucketResponse
+	46,  // 115: cellindex.v1.IndexService.DeleteBucket:output_type -> cellindex.v1.DeleteBucketResponse
+	47,  // 116: cellindex.v1.IndexService.GetBucket:output_type -> cellindex.v1.GetBucketResponse
+	48,  // 117: cellindex.v1.IndexService.PutBucketVersioning:output_type -> cellindex.v1.PutBucketVersioningResponse
+	49,  // 118: cellindex.v1.IndexService.GetBucketUsage:output_type -> cellindex.v1.GetBucketUsageResponse
+	50,  // 119: cellindex.v1.IndexService.ListBuckets:output_type -> cellindex.v1.ListBucketsResponse
+	65,  // 120: cellindex.v1.IndexService.PutBucketConfiguration:output_type -> cellindex.v1.PutBucketConfigurationResponse
+	66,  // 121: cellindex.v1.IndexService.GetBucketConfiguration:output_type -> cellindex.v1.GetBucketConfigurationResponse
+	67,  // 122: cellindex.v1.IndexService.PutFrontEndAttributes:output_type -> cellindex.v1.PutFrontEndAttributesResponse
+	68,  // 123: cellindex.v1.IndexService.ScanBuckets:output_type -> cellindex.v1.ScanBucketsResponse
+	61,  // 124: cellindex.v1.IndexService.PutObjectLockConfiguration:output_type -> cellindex.v1.PutObjectLockConfigurationResponse
+	62,  // 125: cellindex.v1.IndexService.GetObjectLockConfiguration:output_type -> cellindex.v1.GetObjectLockConfigurationResponse
+	63,  // 126: cellindex.v1.IndexService.PutObjectRetention:output_type -> cellindex.v1.PutObjectRetentionResponse
+	64,  // 127: cellindex.v1.IndexService.PutObjectLegalHold:output_type -> cellindex.v1.PutObjectLegalHoldResponse
+	69,  // 128: cellindex.v1.IndexService.PutVersion:output_type -> cellindex.v1.PutVersionResponse
+	70,  // 129: cellindex.v1.IndexService.PutBucketStandby:output_type -> cellindex.v1.PutBucketStandbyResponse
+	71,  // 130: cellindex.v1.IndexService.GetBucketStandby:output_type -> cellindex.v1.GetBucketStandbyResponse
+	51,  // 131: cellindex.v1.IndexService.CreateMultipartUpload:output_type -> cellindex.v1.CreateMultipartUploadResponse
+	52,  // 132: cellindex.v1.IndexService.UploadPart:output_type -> cellindex.v1.UploadPartResponse
+	53,  // 133: cellindex.v1.IndexService.CompleteMultipartUpload:output_type -> cellindex.v1.CompleteMultipartUploadResponse
+	54,  // 134: cellindex.v1.IndexService.AbortMultipartUpload:output_type -> cellindex.v1.AbortMultipartUploadResponse
+	55,  // 135: cellindex.v1.IndexService.ListParts:output_type -> cellindex.v1.ListPartsResponse
+	56,  // 136: cellindex.v1.IndexService.ListMultipartUploads:output_type -> cellindex.v1.ListMultipartUploadsResponse
+	57,  // 137: cellindex.v1.IndexService.FetchGarbage:output_type -> cellindex.v1.FetchGarbageResponse
+	58,  // 138: cellindex.v1.IndexService.AcknowledgeGarbage:output_type -> cellindex.v1.AcknowledgeGarbageResponse
+	59,  // 139: cellindex.v1.IndexService.ResolveLocation:output_type -> cellindex.v1.ResolveLocationResponse
+	105, // [105:140] is the sub-list for method output_type
+	70,  // [70:105] is the sub-list for method input_type
+	70,  // [70:70] is the sub-list for extension type_name
+	70,  // [70:70] is the sub-list for extension extendee
+	0,   // [0:70] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_index_proto_init() }
@@ -1494,6 +1620,7 @@ func file_api_cellindex_v1_index_proto_init() {
 	file_api_cellindex_v1_multipart_proto_init()
 	file_api_cellindex_v1_object_proto_init()
 	file_api_cellindex_v1_object_lock_proto_init()
+	file_api_cellindex_v1_replication_proto_init()
 	file_api_cellindex_v1_index_proto_msgTypes[0].OneofWrappers = []any{
 		(*Request_GetObject)(nil),
 		(*Request_PutObject)(nil),
@@ -1527,6 +1654,9 @@ func file_api_cellindex_v1_index_proto_init() {
 		(*Request_GetBucketConfiguration)(nil),
 		(*Request_PutFrontEndAttributes)(nil),
 		(*Request_ScanBuckets)(nil),
+		(*Request_PutVersion)(nil),
+		(*Request_PutBucketStandby)(nil),
+		(*Request_GetBucketStandby)(nil),
 	}
 	file_api_cellindex_v1_index_proto_msgTypes[1].OneofWrappers = []any{
 		(*Response_GetObject)(nil),
@@ -1561,6 +1691,9 @@ func file_api_cellindex_v1_index_proto_init() {
 		(*Response_GetBucketConfiguration)(nil),
 		(*Response_PutFrontEndAttributes)(nil),
 		(*Response_ScanBuckets)(nil),
+		(*Response_PutVersion)(nil),
+		(*Response_PutBucketStandby)(nil),
+		(*Response_GetBucketStandby)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

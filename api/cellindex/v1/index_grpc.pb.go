@@ -42,6 +42,9 @@ const (
 	IndexService_GetObjectLockConfiguration_FullMethodName = "/cellindex.v1.IndexService/GetObjectLockConfiguration"
 	IndexService_PutObjectRetention_FullMethodName         = "/cellindex.v1.IndexService/PutObjectRetention"
 	IndexService_PutObjectLegalHold_FullMethodName         = "/cellindex.v1.IndexService/PutObjectLegalHold"
+	IndexService_PutVersion_FullMethodName                 = "/cellindex.v1.IndexService/PutVersion"
+	IndexService_PutBucketStandby_FullMethodName           = "/cellindex.v1.IndexService/PutBucketStandby"
+	IndexService_GetBucketStandby_FullMethodName           = "/cellindex.v1.IndexService/GetBucketStandby"
 	IndexService_CreateMultipartUpload_FullMethodName      = "/cellindex.v1.IndexService/CreateMultipartUpload"
 	IndexService_UploadPart_FullMethodName                 = "/cellindex.v1.IndexService/UploadPart"
 	IndexService_CompleteMultipartUpload_FullMethodName    = "/cellindex.v1.IndexService/CompleteMultipartUpload"
@@ -124,6 +127,12 @@ type IndexServiceClient interface {
 	PutObjectRetention(ctx context.Context, in *PutObjectRetentionRequest, opts ...grpc.CallOption) (*PutObjectRetentionResponse, error)
 	// Sets or releases the legal hold of one version. GetObject returns it.
 	PutObjectLegalHold(ctx context.Context, in *PutObjectLegalHoldRequest, opts ...grpc.CallOption) (*PutObjectLegalHoldResponse, error)
+	// Writes a version or delete marker with the caller's IDs, time and parts. Repeating the call changes nothing.
+	PutVersion(ctx context.Context, in *PutVersionRequest, opts ...grpc.CallOption) (*PutVersionResponse, error)
+	// Makes a bucket a standby, which has one writer and frees no location, or promotes it.
+	PutBucketStandby(ctx context.Context, in *PutBucketStandbyRequest, opts ...grpc.CallOption) (*PutBucketStandbyResponse, error)
+	// Reports whether a bucket is a standby, with its settings.
+	GetBucketStandby(ctx context.Context, in *GetBucketStandbyRequest, opts ...grpc.CallOption) (*GetBucketStandbyResponse, error)
 	// Opens an upload, which GetObject and the object listings do not see.
 	CreateMultipartUpload(ctx context.Context, in *CreateMultipartUploadRequest, opts ...grpc.CallOption) (*CreateMultipartUploadResponse, error)
 	// Adds or replaces one part of an open upload.
@@ -383,6 +392,36 @@ func (c *indexServiceClient) PutObjectLegalHold(ctx context.Context, in *PutObje
 	return out, nil
 }
 
+func (c *indexServiceClient) PutVersion(ctx context.Context, in *PutVersionRequest, opts ...grpc.CallOption) (*PutVersionResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PutVersionResponse)
+	err := c.cc.Invoke(ctx, IndexService_PutVersion_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *indexServiceClient) PutBucketStandby(ctx context.Context, in *PutBucketStandbyRequest, opts ...grpc.CallOption) (*PutBucketStandbyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PutBucketStandbyResponse)
+	err := c.cc.Invoke(ctx, IndexService_PutBucketStandby_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *indexServiceClient) GetBucketStandby(ctx context.Context, in *GetBucketStandbyRequest, opts ...grpc.CallOption) (*GetBucketStandbyResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(GetBucketStandbyResponse)
+	err := c.cc.Invoke(ctx, IndexService_GetBucketStandby_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *indexServiceClient) CreateMultipartUpload(ctx context.Context, in *CreateMultipartUploadRequest, opts ...grpc.CallOption) (*CreateMultipartUploadResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(CreateMultipartUploadResponse)
@@ -544,6 +583,12 @@ type IndexServiceServer interface {
 	PutObjectRetention(context.Context, *PutObjectRetentionRequest) (*PutObjectRetentionResponse, error)
 	// Sets or releases the legal hold of one version. GetObject returns it.
 	PutObjectLegalHold(context.Context, *PutObjectLegalHoldRequest) (*PutObjectLegalHoldResponse, error)
+	// Writes a version or delete marker with the caller's IDs, time and parts. Repeating the call changes nothing.
+	PutVersion(context.Context, *PutVersionRequest) (*PutVersionResponse, error)
+	// Makes a bucket a standby, which has one writer and frees no location, or promotes it.
+	PutBucketStandby(context.Context, *PutBucketStandbyRequest) (*PutBucketStandbyResponse, error)
+	// Reports whether a bucket is a standby, with its settings.
+	GetBucketStandby(context.Context, *GetBucketStandbyRequest) (*GetBucketStandbyResponse, error)
 	// Opens an upload, which GetObject and the object listings do not see.
 	CreateMultipartUpload(context.Context, *CreateMultipartUploadRequest) (*CreateMultipartUploadResponse, error)
 	// Adds or replaces one part of an open upload.
@@ -641,6 +686,15 @@ func (UnimplementedIndexServiceServer) PutObjectRetention(context.Context, *PutO
 }
 func (UnimplementedIndexServiceServer) PutObjectLegalHold(context.Context, *PutObjectLegalHoldRequest) (*PutObjectLegalHoldResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PutObjectLegalHold not implemented")
+}
+func (UnimplementedIndexServiceServer) PutVersion(context.Context, *PutVersionRequest) (*PutVersionResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutVersion not implemented")
+}
+func (UnimplementedIndexServiceServer) PutBucketStandby(context.Context, *PutBucketStandbyRequest) (*PutBucketStandbyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutBucketStandby not implemented")
+}
+func (UnimplementedIndexServiceServer) GetBucketStandby(context.Context, *GetBucketStandbyRequest) (*GetBucketStandbyResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method GetBucketStandby not implemented")
 }
 func (UnimplementedIndexServiceServer) CreateMultipartUpload(context.Context, *CreateMultipartUploadRequest) (*CreateMultipartUploadResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method CreateMultipartUpload not implemented")
@@ -1104,6 +1158,60 @@ func _IndexService_PutObjectLegalHold_Handler(srv interface{}, ctx context.Conte
 	return interceptor(ctx, in, info, handler)
 }
 
+func _IndexService_PutVersion_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutVersionRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).PutVersion(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_PutVersion_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).PutVersion(ctx, req.(*PutVersionRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _IndexService_PutBucketStandby_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutBucketStandbyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).PutBucketStandby(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_PutBucketStandby_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).PutBucketStandby(ctx, req.(*PutBucketStandbyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _IndexService_GetBucketStandby_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(GetBucketStandbyRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).GetBucketStandby(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_GetBucketStandby_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).GetBucketStandby(ctx, req.(*GetBucketStandbyRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _IndexService_CreateMultipartUpload_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(CreateMultipartUploadRequest)
 	if err := dec(in); err != nil {
@@ -1364,6 +1472,18 @@ var IndexService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "PutObjectLegalHold",
 			Handler:    _IndexService_PutObjectLegalHold_Handler,
+		},
+		{
+			MethodName: "PutVersion",
+			Handler:    _IndexService_PutVersion_Handler,
+		},
+		{
+			MethodName: "PutBucketStandby",
+			Handler:    _IndexService_PutBucketStandby_Handler,
+		},
+		{
+			MethodName: "GetBucketStandby",
+			Handler:    _IndexService_GetBucketStandby_Handler,
 		},
 		{
 			MethodName: "CreateMultipartUpload",

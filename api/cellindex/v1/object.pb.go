@@ -1286,8 +1286,10 @@ type DeleteObjectRequest struct {
 	IfNoncurrent bool `protobuf:"varint,14,opt,name=if_noncurrent,json=ifNoncurrent,proto3" json:"if_noncurrent,omitempty"`
 	// If set, the call fails with PRECONDITION_FAILED unless GetBucketConfiguration would return this revision.
 	IfConfigurationRevision *uint64 `protobuf:"varint,15,opt,name=if_configuration_revision,json=ifConfigurationRevision,proto3,oneof" json:"if_configuration_revision,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// As in PutVersionRequest.
+	StandbyWriterId uint64 `protobuf:"fixed64,29,opt,name=standby_writer_id,json=standbyWriterId,proto3" json:"standby_writer_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeleteObjectRequest) Reset() {
@@ -1432,6 +1434,13 @@ func (x *DeleteObjectRequest) GetIfConfigurationRevision() uint64 {
 	return 0
 }
 
+func (x *DeleteObjectRequest) GetStandbyWriterId() uint64 {
+	if x != nil {
+		return x.StandbyWriterId
+	}
+	return 0
+}
+
 type DeleteObjectResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The delete marker that was added, or the version_id of the request.
@@ -1513,8 +1522,10 @@ type DeleteObjectsRequest struct {
 	// These are as in DeleteObjectRequest, for each entry.
 	BypassGovernance        bool    `protobuf:"varint,8,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"`
 	IfConfigurationRevision *uint64 `protobuf:"varint,9,opt,name=if_configuration_revision,json=ifConfigurationRevision,proto3,oneof" json:"if_configuration_revision,omitempty"`
-	unknownFields           protoimpl.UnknownFields
-	sizeCache               protoimpl.SizeCache
+	// As in PutVersionRequest.
+	StandbyWriterId uint64 `protobuf:"fixed64,29,opt,name=standby_writer_id,json=standbyWriterId,proto3" json:"standby_writer_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *DeleteObjectsRequest) Reset() {
@@ -1620,6 +1631,13 @@ func (x *DeleteObjectsRequest) GetBypassGovernance() bool {
 func (x *DeleteObjectsRequest) GetIfConfigurationRevision() uint64 {
 	if x != nil && x.IfConfigurationRevision != nil {
 		return *x.IfConfigurationRevision
+	}
+	return 0
+}
+
+func (x *DeleteObjectsRequest) GetStandbyWriterId() uint64 {
+	if x != nil {
+		return x.StandbyWriterId
 	}
 	return 0
 }
@@ -3077,7 +3095,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x11GetObjectResponse\x12,\n" +
 	"\x06object\x18\x01 \x01(\v2\x14.cellindex.v1.ObjectR\x06object\x12(\n" +
 	"\x05parts\x18\x02 \x03(\v2\x12.cellindex.v1.PartR\x05parts\x125\n" +
-	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"\xe1\x05\n" +
+	"\x16configuration_revision\x18\x03 \x01(\x04R\x15configurationRevision\"\x8d\x06\n" +
 	"\x13DeleteObjectRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -3098,7 +3116,8 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x11bypass_governance\x18\f \x01(\bR\x10bypassGovernance\x129\n" +
 	"\rif_match_tags\x18\r \x01(\v2\x15.cellindex.v1.TagListR\vifMatchTags\x12#\n" +
 	"\rif_noncurrent\x18\x0e \x01(\bR\fifNoncurrent\x12?\n" +
-	"\x19if_configuration_revision\x18\x0f \x01(\x04H\x03R\x17ifConfigurationRevision\x88\x01\x01B\x10\n" +
+	"\x19if_configuration_revision\x18\x0f \x01(\x04H\x03R\x17ifConfigurationRevision\x88\x01\x01\x12*\n" +
+	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterIdB\x10\n" +
 	"\x0e_if_match_sizeB\x1c\n" +
 	"\x1a_if_match_last_modified_msB\x14\n" +
 	"\x12_if_match_write_idB\x1c\n" +
@@ -3107,7 +3126,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12#\n" +
 	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\x125\n" +
-	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xcd\x03\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xf9\x03\n" +
 	"\x14DeleteObjectsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -3121,7 +3140,8 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x05quiet\x18\a \x01(\bR\x05quiet\x12#\n" +
 	"\rpartition_key\x18\x14 \x01(\tR\fpartitionKey\x12+\n" +
 	"\x11bypass_governance\x18\b \x01(\bR\x10bypassGovernance\x12?\n" +
-	"\x19if_configuration_revision\x18\t \x01(\x04H\x00R\x17ifConfigurationRevision\x88\x01\x01B\x1c\n" +
+	"\x19if_configuration_revision\x18\t \x01(\x04H\x00R\x17ifConfigurationRevision\x88\x01\x01\x12*\n" +
+	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterIdB\x1c\n" +
 	"\x1a_if_configuration_revision\"\x9c\x03\n" +
 	"\x10ObjectIdentifier\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +

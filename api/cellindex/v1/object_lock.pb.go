@@ -509,8 +509,10 @@ type PutObjectRetentionRequest struct {
 	RetainUntilMs int64                `protobuf:"varint,9,opt,name=retain_until_ms,json=retainUntilMs,proto3" json:"retain_until_ms,omitempty"`
 	// Permits an earlier time or another mode in place of a GOVERNANCE retention.
 	BypassGovernance bool `protobuf:"varint,10,opt,name=bypass_governance,json=bypassGovernance,proto3" json:"bypass_governance,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// As in PutVersionRequest.
+	StandbyWriterId uint64 `protobuf:"fixed64,29,opt,name=standby_writer_id,json=standbyWriterId,proto3" json:"standby_writer_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PutObjectRetentionRequest) Reset() {
@@ -620,6 +622,13 @@ func (x *PutObjectRetentionRequest) GetBypassGovernance() bool {
 	return false
 }
 
+func (x *PutObjectRetentionRequest) GetStandbyWriterId() uint64 {
+	if x != nil {
+		return x.StandbyWriterId
+	}
+	return 0
+}
+
 type PutObjectRetentionResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
@@ -683,10 +692,12 @@ type PutObjectLegalHoldRequest struct {
 	BucketId       string                 `protobuf:"bytes,5,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
 	Key            string                 `protobuf:"bytes,6,opt,name=key,proto3" json:"key,omitempty"`
 	// Empty selects the current version.
-	VersionId     string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
-	Enabled       bool   `protobuf:"varint,8,opt,name=enabled,proto3" json:"enabled,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	VersionId string `protobuf:"bytes,7,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	Enabled   bool   `protobuf:"varint,8,opt,name=enabled,proto3" json:"enabled,omitempty"`
+	// As in PutVersionRequest.
+	StandbyWriterId uint64 `protobuf:"fixed64,29,opt,name=standby_writer_id,json=standbyWriterId,proto3" json:"standby_writer_id,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PutObjectLegalHoldRequest) Reset() {
@@ -782,6 +793,13 @@ func (x *PutObjectLegalHoldRequest) GetEnabled() bool {
 	return false
 }
 
+func (x *PutObjectLegalHoldRequest) GetStandbyWriterId() uint64 {
+	if x != nil {
+		return x.StandbyWriterId
+	}
+	return 0
+}
+
 type PutObjectLegalHoldResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
@@ -874,7 +892,7 @@ const file_api_cellindex_v1_object_lock_proto_rawDesc = "" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\"\x8b\x01\n" +
 	"\"GetObjectLockConfigurationResponse\x12\x18\n" +
 	"\aenabled\x18\x01 \x01(\bR\aenabled\x12K\n" +
-	"\x11default_retention\x18\x02 \x01(\v2\x1e.cellindex.v1.DefaultRetentionR\x10defaultRetention\"\x8f\x03\n" +
+	"\x11default_retention\x18\x02 \x01(\v2\x1e.cellindex.v1.DefaultRetentionR\x10defaultRetention\"\xbb\x03\n" +
 	"\x19PutObjectRetentionRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -890,11 +908,12 @@ const file_api_cellindex_v1_object_lock_proto_rawDesc = "" +
 	"\x04mode\x18\b \x01(\x0e2\".cellindex.v1.ObjectRetention.ModeR\x04mode\x12&\n" +
 	"\x0fretain_until_ms\x18\t \x01(\x03R\rretainUntilMs\x12+\n" +
 	"\x11bypass_governance\x18\n" +
-	" \x01(\bR\x10bypassGovernance\"r\n" +
+	" \x01(\bR\x10bypassGovernance\x12*\n" +
+	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"r\n" +
 	"\x1aPutObjectRetentionResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x125\n" +
-	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\x9c\x02\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xc8\x02\n" +
 	"\x19PutObjectLegalHoldRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -907,7 +926,8 @@ const file_api_cellindex_v1_object_lock_proto_rawDesc = "" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\a \x01(\tR\tversionId\x12\x18\n" +
-	"\aenabled\x18\b \x01(\bR\aenabled\"r\n" +
+	"\aenabled\x18\b \x01(\bR\aenabled\x12*\n" +
+	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"r\n" +
 	"\x1aPutObjectLegalHoldResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x125\n" +

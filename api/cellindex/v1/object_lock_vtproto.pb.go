@@ -168,6 +168,7 @@ func (m *PutObjectRetentionRequest) CloneVT() *PutObjectRetentionRequest {
 	r.Mode = m.Mode
 	r.RetainUntilMs = m.RetainUntilMs
 	r.BypassGovernance = m.BypassGovernance
+	r.StandbyWriterId = m.StandbyWriterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -211,6 +212,7 @@ func (m *PutObjectLegalHoldRequest) CloneVT() *PutObjectLegalHoldRequest {
 	r.Key = m.Key
 	r.VersionId = m.VersionId
 	r.Enabled = m.Enabled
+	r.StandbyWriterId = m.StandbyWriterId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -448,6 +450,9 @@ func (this *PutObjectRetentionRequest) EqualVT(that *PutObjectRetentionRequest) 
 	if this.BypassGovernance != that.BypassGovernance {
 		return false
 	}
+	if this.StandbyWriterId != that.StandbyWriterId {
+		return false
+	}
 	if this.HistoryId != that.HistoryId {
 		return false
 	}
@@ -511,6 +516,9 @@ func (this *PutObjectLegalHoldRequest) EqualVT(that *PutObjectLegalHoldRequest) 
 		return false
 	}
 	if this.Enabled != that.Enabled {
+		return false
+	}
+	if this.StandbyWriterId != that.StandbyWriterId {
 		return false
 	}
 	if this.HistoryId != that.HistoryId {
@@ -962,6 +970,14 @@ func (m *PutObjectRetentionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		i--
 		dAtA[i] = 0xf1
 	}
+	if m.StandbyWriterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StandbyWriterId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe9
+	}
 	if m.BypassGovernance {
 		i--
 		if m.BypassGovernance {
@@ -1114,6 +1130,14 @@ func (m *PutObjectLegalHoldRequest) MarshalToSizedBufferVT(dAtA []byte) (int, er
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf1
+	}
+	if m.StandbyWriterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StandbyWriterId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe9
 	}
 	if m.Enabled {
 		i--
@@ -1401,6 +1425,9 @@ func (m *PutObjectRetentionRequest) SizeVT() (n int) {
 	if m.BypassGovernance {
 		n += 2
 	}
+	if m.StandbyWriterId != 0 {
+		n += 10
+	}
 	if m.HistoryId != 0 {
 		n += 10
 	}
@@ -1460,6 +1487,9 @@ func (m *PutObjectLegalHoldRequest) SizeVT() (n int) {
 	}
 	if m.Enabled {
 		n += 2
+	}
+	if m.StandbyWriterId != 0 {
+		n += 10
 	}
 	if m.HistoryId != 0 {
 		n += 10
@@ -2643,6 +2673,16 @@ func (m *PutObjectRetentionRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.BypassGovernance = bool(v != 0)
+		case 29:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyWriterId", wireType)
+			}
+			m.StandbyWriterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StandbyWriterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
@@ -3037,6 +3077,16 @@ func (m *PutObjectLegalHoldRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.Enabled = bool(v != 0)
+		case 29:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyWriterId", wireType)
+			}
+			m.StandbyWriterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StandbyWriterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)

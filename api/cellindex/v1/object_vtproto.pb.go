@@ -409,6 +409,7 @@ func (m *DeleteObjectRequest) CloneVT() *DeleteObjectRequest {
 	r.BypassGovernance = m.BypassGovernance
 	r.IfMatchTags = m.IfMatchTags.CloneVT()
 	r.IfNoncurrent = m.IfNoncurrent
+	r.StandbyWriterId = m.StandbyWriterId
 	if rhs := m.IfMatchSize; rhs != nil {
 		tmpVal := *rhs
 		r.IfMatchSize = &tmpVal
@@ -469,6 +470,7 @@ func (m *DeleteObjectsRequest) CloneVT() *DeleteObjectsRequest {
 	r.Quiet = m.Quiet
 	r.PartitionKey = m.PartitionKey
 	r.BypassGovernance = m.BypassGovernance
+	r.StandbyWriterId = m.StandbyWriterId
 	if rhs := m.Objects; rhs != nil {
 		tmpContainer := make([]*ObjectIdentifier, len(rhs))
 		for k, v := range rhs {
@@ -1516,6 +1518,9 @@ func (this *DeleteObjectRequest) EqualVT(that *DeleteObjectRequest) bool {
 	if p, q := this.IfConfigurationRevision, that.IfConfigurationRevision; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
 		return false
 	}
+	if this.StandbyWriterId != that.StandbyWriterId {
+		return false
+	}
 	if this.HistoryId != that.HistoryId {
 		return false
 	}
@@ -1602,6 +1607,9 @@ func (this *DeleteObjectsRequest) EqualVT(that *DeleteObjectsRequest) bool {
 		return false
 	}
 	if this.PartitionKey != that.PartitionKey {
+		return false
+	}
+	if this.StandbyWriterId != that.StandbyWriterId {
 		return false
 	}
 	if this.HistoryId != that.HistoryId {
@@ -3388,6 +3396,14 @@ func (m *DeleteObjectRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xf1
 	}
+	if m.StandbyWriterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StandbyWriterId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe9
+	}
 	if m.IfConfigurationRevision != nil {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.IfConfigurationRevision))
 		i--
@@ -3587,6 +3603,14 @@ func (m *DeleteObjectsRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		dAtA[i] = 0x1
 		i--
 		dAtA[i] = 0xf1
+	}
+	if m.StandbyWriterId != 0 {
+		i -= 8
+		binary.LittleEndian.PutUint64(dAtA[i:], uint64(m.StandbyWriterId))
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xe9
 	}
 	if len(m.PartitionKey) > 0 {
 		i -= len(m.PartitionKey)
@@ -5388,6 +5412,9 @@ func (m *DeleteObjectRequest) SizeVT() (n int) {
 	if m.IfConfigurationRevision != nil {
 		n += 1 + protohelpers.SizeOfVarint(uint64(*m.IfConfigurationRevision))
 	}
+	if m.StandbyWriterId != 0 {
+		n += 10
+	}
 	if m.HistoryId != 0 {
 		n += 10
 	}
@@ -5458,6 +5485,9 @@ func (m *DeleteObjectsRequest) SizeVT() (n int) {
 	l = len(m.PartitionKey)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.StandbyWriterId != 0 {
+		n += 10
 	}
 	if m.HistoryId != 0 {
 		n += 10
@@ -9854,6 +9884,16 @@ func (m *DeleteObjectRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IfConfigurationRevision = &v
+		case 29:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyWriterId", wireType)
+			}
+			m.StandbyWriterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StandbyWriterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)
@@ -10310,6 +10350,16 @@ func (m *DeleteObjectsRequest) UnmarshalVT(dAtA []byte) error {
 			}
 			m.PartitionKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 29:
+			if wireType != 1 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StandbyWriterId", wireType)
+			}
+			m.StandbyWriterId = 0
+			if (iNdEx + 8) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.StandbyWriterId = uint64(binary.LittleEndian.Uint64(dAtA[iNdEx:]))
+			iNdEx += 8
 		case 30:
 			if wireType != 1 {
 				return fmt.Errorf("proto: wrong wireType = %d for field HistoryId", wireType)

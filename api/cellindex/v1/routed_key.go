@@ -46,6 +46,8 @@ func (m *ListMultipartUploadsRequest) getRoutedKey() string {
 	return cmp.Or(m.GetPartitionKey(), max(m.GetPrefix(), m.GetKeyMarker()))
 }
 
+func (m *PutVersionRequest) getRoutedKey() string { return m.GetVersion().GetKey() }
+
 func (m *GetBucketUsageRequest) getRoutedKey() string { return m.GetPartitionKey() }
 
 func (m *DeleteObjectsRequest) getRoutedKey() string {

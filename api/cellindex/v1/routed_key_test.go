@@ -16,6 +16,7 @@ func TestRoutedKeySelectsTheFirstKeyThatARequestNeeds(t *testing.T) {
 	}{
 		{"k", &PutObjectRequest{Key: "k"}},
 		{"k", &GetBucketRequest{Key: "k"}},
+		{"k", &PutVersionRequest{Version: &ObjectVersion{Key: "k"}}},
 		{"", &DeleteBucketRequest{}},
 		{"p", &ListObjectsRequest{Prefix: "p", StartAfter: "a"}},
 		{"p/s", &ListObjectsRequest{Prefix: "p", StartAfter: "p/s"}},

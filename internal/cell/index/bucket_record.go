@@ -24,10 +24,11 @@ type bucketRecord struct {
 	defaultRetention retentionRule
 	// documentRevision is the result of getDocumentRevision. It is stored only if it is not 0.
 	documentRevision uint64
-	generation       uint64
-	creationTimeMs   int64
-	lastSequence     sequence
-	usage            usage
+	standbyFields
+	generation     uint64
+	creationTimeMs int64
+	lastSequence   sequence
+	usage          usage
 	// delivered is stored only once a record has been delivered.
 	delivered deliveredRange
 	// The remaining fields are 0 before protocol version 4, and are stored only if one is not.
@@ -158,13 +159,18 @@ const (
 	existsFlag     = 1 << 0
 	objectLockFlag = 1 << 1
 	documentsFlag  = 1 << 2
+	standbyFlag    = 1 << 7
 )
 
 // encodeHeader appends the fields that no mutation of an object changes.
 func (r *bucketRecord) encodeHeader(buffer []byte) []byte {
 	buffer = appendField(appendField(buffer, r.account), r.name)
 	flags := selectFlag(r.exists, existsFlag) | selectFlag(r.hasObjectLock, objectLockFlag)
+	flags |= selectFlag(r.roleChangeCount != 0, standbyFlag)
 	buffer = append(buffer, flags|selectFlag(r.documentRevision != 0, documentsFlag), byte(r.versioning))
+	if r.roleChangeCount != 0 {
+		buffer = r.standbyFields.encode(buffer)
+	}
 	if r.hasObjectLock {
 		buffer = r.defaultRetention.encode(buffer)
 	}
@@ -208,6 +214,9 @@ func (r *bucketRecord) readHeader(d *decoder) {
 	flags := d.readByte()
 	r.exists, r.hasObjectLock = flags&existsFlag != 0, flags&objectLockFlag != 0
 	r.versioning, r.documentRevision = cellindexv1.Bucket_Versioning(d.readByte()), 0
+	if r.standbyFields = (standbyFields{}); flags&standbyFlag != 0 {
+		r.standbyFields = d.readStandbyFields()
+	}
 	if r.defaultRetention = (retentionRule{}); r.hasObjectLock {
 		r.defaultRetention = d.readRetentionRule()
 	}

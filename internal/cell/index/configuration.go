@@ -71,6 +71,7 @@ func (r *bucketRecord) copySettings(source *cellindexv1.BucketConfiguration) {
 	r.versioning, r.hasObjectLock = source.GetVersioning(), source.GetObjectLock().GetEnabled()
 	r.defaultRetention = newRetentionRule(source.GetObjectLock().GetDefaultRetention())
 	r.documentRevision = getDocumentRevision(source)
+	r.setStandbyWriter(source.GetStandby().GetWriterId())
 }
 
 func (b *bucketWriter) putBucketVersioning(
@@ -111,7 +112,9 @@ func prepareConfigurationCopy(earlier *bucketReader) (recordCopy, error) {
 
 func (b *bucketReader) exportConfiguration(firstPage *cellindexv1.ExportBucketResponse) (err error) {
 	firstPage.Versioning = b.versioning
-	firstPage.Configuration, err = b.readConfiguration()
+	if firstPage.Configuration, err = b.readConfiguration(); err == nil {
+		firstPage.Configuration.Standby = nil
+	}
 	return err
 }
 
@@ -119,6 +122,7 @@ func (b *bucketReader) exportConfiguration(firstPage *cellindexv1.ExportBucketRe
 func (b *bucketWriter) importConfiguration(i *BucketImport) error {
 	return b.updateConfiguration(func(current *cellindexv1.BucketConfiguration) *cellindexv1.BucketConfiguration {
 		next := cmp.Or(i.configuration.CloneVT(), current)
+		next.Standby = current.Standby
 		next.Versioning = cmp.Or(i.encoder.versioning, current.Versioning) // A bucket never returns to UNVERSIONED.
 		return next
 	})
@@ -139,6 +143,9 @@ func ValidateConfiguration(imported *cellindexv1.BucketConfiguration, versioning
 	if stated := imported.GetVersioning(); stated != cellindexv1.Bucket_UNVERSIONED && stated != versioning {
 		return newInvalidArgument("configuration.versioning is %v, expected the versioning %v", stated, versioning)
 	}
+	if imported.GetStandby() != nil {
+		return newInvalidArgument("configuration.standby is set, expected none: PutBucketStandby sets it")
+	}
 	return cmp.Or(
 		checkNestedFields("configuration", imported),
 		checkImportedObjectLock(imported, versioning),
@@ -148,8 +155,9 @@ func ValidateConfiguration(imported *cellindexv1.BucketConfiguration, versioning
 func (b *bucketReader) verifyConfiguration(*usage) error {
 	stored, err := b.readConfiguration()
 	formatCopies := func(r *bucketRecord) string {
-		return fmt.Sprintf("versioning %v, Object Lock %t, default retention %+v and document revision %d",
-			r.versioning, r.hasObjectLock, r.defaultRetention, r.documentRevision)
+		return fmt.Sprintf(
+			"versioning %v, Object Lock %t, default retention %+v, standby writer %d and document revision %d",
+			r.versioning, r.hasObjectLock, r.defaultRetention, r.standbyWriterID, r.documentRevision)
 	}
 	var copied bucketRecord
 	copied.copySettings(stored)

@@ -23,9 +23,10 @@ type Evaluator struct {
 	writers []*bucketWriter
 	// pendingGarbageSize is the total size of the writers' pendingGarbage.
 	pendingGarbageSize int
-	// deliveries and rewrites outlast the batch.
+	// These outlast the batch.
 	deliveries deliveryCache
 	rewrites   rewriteCounts
+	insertions insertionCounts
 }
 
 // Evaluate writes the effects of a valid mutation to transaction. The effects
@@ -83,6 +84,9 @@ func (e *Evaluator) Evaluate(
 	scope.Offers.addOffer(scope.Key, offered.location, scope.Revision)
 	if isRejection(err) && !scope.KeepsOffer {
 		bucket.discardOffer(offered, request.BucketID())
+	}
+	if put := request.GetPutVersion(); put != nil && err == nil {
+		e.insertions.addKey(put.Version.Key)
 	}
 	bucket.flushReleases()
 	e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
@@ -202,6 +206,9 @@ func (b *bucketWriter) set(storageKey, value []byte) {
 
 func (b *bucketWriter) evaluateRequest(request *cellindexv1.Request) (*cellindexv1.Response, error) {
 	if err := b.checkBucket(request); err != nil {
+		return nil, err
+	}
+	if err := b.checkStandbyWriter(request); err != nil {
 		return nil, err
 	}
 	if err := b.preparePromotions(request); err != nil {

@@ -51,7 +51,7 @@ func newEmptyFixture(t require.TestingT) *fixture {
 		scope: Scope{
 			Span:     routing.FullSpan,
 			Time:     time.Minute,
-			WallTime: time.UnixMilli(1_800_000_000_000),
+			WallTime: time.UnixMilli(fixtureTimeMs),
 			Offers:   new(OfferLog),
 
 			ProtocolVersion: peerpb.CurrentProtocol, IsRegionUpgraded: true,

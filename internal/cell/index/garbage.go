@@ -216,7 +216,7 @@ func FindOfferedLocation(request *cellindexv1.Request) []byte { return findOffer
 
 // discardOffer records the location of a rejected request, whose bucket_id is requestedID.
 func (b *bucketWriter) discardOffer(rejected offer, requestedID string) {
-	if len(rejected.location) == 0 {
+	if len(rejected.location) == 0 || b.isStandby() { // The caller can offer it to the standby's owner.
 		return
 	}
 	item := garbageItem{generation: b.generation, records: totals{1, rejected.size}, location: rejected.location}
@@ -233,12 +233,14 @@ func (b *bucketWriter) discardVersion(key string, removed *version) {
 		return
 	}
 	b.openParts(key, removed.upload).encodeKeys(manifestPartNumber).deleteRow(b.writer)
-	b.discardParts(key, removed.upload, totals{removed.partCount, removed.size})
+	parts := totals{removed.partCount, removed.size}
+	b.addGarbage(key, garbageItem{generation: b.getReleaseGeneration(), records: parts, upload: removed.upload})
 }
 
 func (b *bucketWriter) discardLocation(key string, location []byte, size int64) {
 	if len(location) > 0 {
-		b.addGarbage(key, garbageItem{generation: b.generation, records: totals{1, size}, location: location})
+		generation := b.getReleaseGeneration()
+		b.addGarbage(key, garbageItem{generation: generation, records: totals{1, size}, location: location})
 	}
 }
 

@@ -75,7 +75,8 @@ func (c *garbageCheck) markKey(key string, scope Scope, isOverdue func() bool) (
 		err = cmp.Or(err, c.bucket.findReleases(key, garbage.states))
 	}
 	for _, record := range garbage.records {
-		record.isObsolete = garbage.states[string(record.message.Location)].supersedes(record.id.position())
+		record.isObsolete = record.isObsolete ||
+			garbage.states[string(record.message.Location)].supersedes(record.id.position())
 	}
 	return true, err
 }

@@ -43,7 +43,7 @@ type dueRecord struct {
 	// cursorKey is key if the bucket has been split, and otherwise empty.
 	cursorKey string
 	message   *cellindexv1.GarbageRecord
-	// isObsolete means that the location is referenced again or has a newer record. It
+	// isObsolete means that the location is referenced again, has a newer record, or has another owner. It
 	// stays true, since the removal of that reference writes a new record.
 	isObsolete bool
 	// isOffered means that a write has offered the location since it was checked.
@@ -232,7 +232,13 @@ func (f *garbageFetch) addChunk(first garbageCursor, chunk *garbageChunk) error 
 				Size:           size,
 				CreationTimeMs: chunk.wallTimeMs,
 			}
-			f.records = append(f.records, &dueRecord{id: id, key: key, cursorKey: cursorKey, message: message})
+			f.records = append(f.records, &dueRecord{
+				id:         id,
+				key:        key,
+				cursorKey:  cursorKey,
+				message:    message,
+				isObsolete: item.generation == unownedGeneration,
+			})
 		}
 		if item.upload == 0 {
 			addRecord(0, item.location, item.records.bytes)

@@ -28,11 +28,20 @@ func (c *ImportChecker) AddVersion(
 	}
 	c.AddStatedCount(imported)
 	c.hasLockedVersion = c.hasLockedVersion || hasLock(imported.ExtendedAttributes)
-	if imported.Size > 0 && !hasLocation(imported) && !options.GetAllowMissingLocations() {
-		return newInvalidArgument("size is %d, but key %s has no location and no parts. "+
-			"Pass --allow-missing-locations only if the data plane needs none", imported.Size, quoteValue(imported.Key))
+	if !options.GetAllowMissingLocations() {
+		if err := checkHasLocation(imported, "Pass --allow-missing-locations"); err != nil {
+			return err
+		}
 	}
 	return c.checkHistory(imported, options)
+}
+
+func checkHasLocation(imported *cellindexv1.ObjectVersion, remedy string) error {
+	if imported.Size == 0 || hasLocation(imported) {
+		return nil
+	}
+	return newInvalidArgument("size is %d, but key %s has no location and no parts. "+
+		"%s only if the data plane needs none", imported.Size, quoteValue(imported.Key), remedy)
 }
 
 // AddStatedCount is the part of AddVersion that also applies to the line of an empty bucket.

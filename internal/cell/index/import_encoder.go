@@ -64,11 +64,7 @@ func (e *importEncoder) addVersion(imported *cellindexv1.ObjectVersion) error {
 		return err
 	}
 	next.lastModifiedMs = cmp.Or(imported.LastModifiedMs, e.wallTimeMs)
-	if !next.isDeleteMarker {
-		e.encodeContent(&next.version, imported)
-	} else if imported.ExtendedAttributes.SizeVT() > 0 {
-		next.attributes = (&attributes{extended: imported.ExtendedAttributes}).encode(nil)
-	}
+	e.encodeContent(&next.version, imported)
 	if next.needsNullPointer() {
 		e.nullPointer = version{isNullPointer: true, sequence: next.sequence}
 	}
@@ -129,30 +125,47 @@ func (e *importEncoder) chooseSequence(imported *cellindexv1.ObjectVersion, pars
 
 // encodeContent also writes the rows of the parts.
 func (e *importEncoder) encodeContent(next *version, imported *cellindexv1.ObjectVersion) {
-	requested := getAttributes(imported)
-	e.attributeBuffer = requested.encode(e.attributeBuffer[:0])
-	next.size, next.etag = imported.Size, parseETag(imported.Etag)
-	next.location, next.attributes = imported.Location, e.attributeBuffer
-	if len(imported.Parts) == 0 {
+	e.attributeBuffer = next.importContent(imported, e.attributeBuffer[:0])
+	if next.partCount == 0 {
 		return
 	}
 	e.lastSequence++
-	next.upload, next.partCount = e.lastSequence, int64(len(imported.Parts))
+	next.upload = e.lastSequence
+	prefix := partSet{nil, e.routingKey, imported.Key, next.upload, e.rows}.encodePrefixes().getWrittenKey()
+	writePartRows(e.output, prefix, imported.Parts, next.lastModifiedMs)
+}
+
+// importContent is the inverse of exportContent. It appends the attributes to the empty buffer, and returns that.
+func (v *version) importContent(imported *cellindexv1.ObjectVersion, buffer []byte) []byte {
+	if imported.DeleteMarker && imported.ExtendedAttributes.SizeVT() == 0 {
+		return buffer
+	}
+	requested := getAttributes(imported)
+	v.size, v.location, v.partCount = imported.Size, imported.Location, int64(len(imported.Parts))
+	if v.attributes = requested.encode(buffer); !imported.DeleteMarker {
+		v.etag = parseETag(imported.Etag)
+	}
+	return v.attributes
+}
+
+// writePartRows writes a manifest and its parts, whose keys are prefix and a part number.
+func writePartRows(output RowWriter, prefix []byte, parts []*cellindexv1.Part, defaultTimeMs int64) {
 	var listed manifest
-	for _, part := range imported.Parts {
+	for _, part := range parts {
 		listed = listed.appendPart(&partRecord{number: part.PartNumber, size: part.Size})
 	}
-	prefix := partSet{nil, e.routingKey, imported.Key, next.upload, e.rows}.encodePrefixes().getWrittenKey()
-	e.output.Set(appendPartNumber(prefix, manifestPartNumber), listed)
-	for _, part := range imported.Parts {
+	output.Set(appendPartNumber(prefix, manifestPartNumber), listed)
+	value := []byte(listed)
+	for _, part := range parts {
 		record := partRecord{
 			size:           part.Size,
-			lastModifiedMs: cmp.Or(part.LastModifiedMs, next.lastModifiedMs),
+			lastModifiedMs: cmp.Or(part.LastModifiedMs, defaultTimeMs),
 			etag:           parseETag(part.Etag),
 			location:       part.Location,
 			checksum:       []byte(part.Checksum),
 		}
-		e.writeRow(appendPartNumber(prefix, part.PartNumber), record.encode(e.valueBuffer))
+		value = record.encode(value[:0])
+		output.Set(appendPartNumber(prefix, part.PartNumber), value)
 	}
 }
 

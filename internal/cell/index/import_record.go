@@ -96,7 +96,11 @@ func (b *bucketReader) checkNoIncompleteImport() error {
 // clearImportKeyspace deletes the import record and the aliases.
 func (d *bucketDeletion) clearImportKeyspace() error {
 	record, err := d.readImport()
-	if record.id != "" || d.start != "" {
+	hasAliases := record.id != "" || d.start != ""
+	if err == nil && !hasAliases { // PutVersion and a restore write aliases without an import.
+		hasAliases, err = hasRows(d.reader, d.encodeRows(importKeyspace))
+	}
+	if hasAliases {
 		d.writer.DeleteRange(d.encodeRows(importKeyspace))
 		d.deletePartitionImport()
 	}

@@ -24,6 +24,8 @@ type Lookahead struct {
 	// evaluator had rewriteCount for the bucket when it returned the Lookahead.
 	evaluator    *Evaluator
 	rewriteCount uint64
+	// insertionCount is the result of insertionCounts.sumForRequest at that time.
+	insertionCount uint32
 	// checksOffer means that the search for the offered location is long. filter may be nil.
 	checksOffer, isOfferCached bool
 	filter                     *deliveryFilter
@@ -36,6 +38,8 @@ type Lookahead struct {
 	offeredState *locationState
 	expectedPart *partSearch
 	uploads      *uploadCheck
+	// versionStates has the locations of a PutVersion.
+	versionStates locationStates
 }
 
 // LongScanError is the result of a mutation that has written nothing, because it needs its Lookahead.
@@ -64,6 +68,7 @@ func (e *Evaluator) newLongScanError(bucket *bucketWriter, request *cellindexv1.
 		rewriteCount: *e.rewrites.getCounter(bucket.routingKey),
 		checksOffer:  checksOffer || bucket.lookahead.checksOffer,
 	}
+	next.insertionCount = e.insertions.sumForRequest(request)
 	if records := e.deliveries.buckets[next.start]; records != nil {
 		next.isOfferCached = records.hasLocation(findOffer(request).location)
 	} else if next.checksOffer {
@@ -79,6 +84,7 @@ var emptyLookahead Lookahead
 func (e *Evaluator) selectLookahead(bucket *bucketWriter, candidate *Lookahead) *Lookahead {
 	if candidate == nil || candidate.evaluator != e ||
 		candidate.rewriteCount != *e.rewrites.getCounter(bucket.routingKey) ||
+		candidate.insertionCount != e.insertions.sumForRequest(candidate.request) ||
 		candidate.bucket.generation != bucket.generation {
 		return &emptyLookahead
 	}
@@ -100,6 +106,8 @@ func (a *Lookahead) Read(view kv.Reader, revision Revision) error {
 		a.expectedPart, err = bucket.searchExpectedPart(update)
 	case a.request.GetDeleteBucket() != nil:
 		a.uploads, err = bucket.checkAbortedUploads()
+	case a.request.GetPutVersion() != nil:
+		a.versionStates, err = bucket.searchVersionLocations(a.request.GetPutVersion().Version)
 	case mayPromote(a.request):
 		a.histories, err = bucket.scanHistories(a.request, isWithinMargin)
 	}

@@ -22,6 +22,7 @@ func init() {
 	defineRead(checkListMultipartUploads, estimateFullPageCost, CurrentTime, fromBucket(answerListMultipartUploads))
 	defineRead(checkFetchGarbage, estimateFullPageCost, DeliveryTime, fromView(refuseFetchGarbage))
 	defineRead(checkResolveLocation, estimateFullPageCost, OrphanTime, fromView(resolveLocation))
+	defineRead(checkNamesOnly, estimateFullPageCost, CurrentTime, fromBucket(answerGetBucketStandby))
 
 	defineMutation(checkPutObject, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
 		findPutOffer, prefetchPutObject, (*bucketWriter).putObject)
@@ -57,6 +58,10 @@ func init() {
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketConfiguration)
 	defineMutation(checkPutFrontEndAttributes, estimateLookupCost, refusedOnFullDisk, keepsBucketList,
 		findNoOffer, prefetchAddressedVersion, (*bucketWriter).putFrontEndAttributes)
+	defineMutation(checkPutVersion, estimatePutVersionCost, refusedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchPutVersion, (*bucketWriter).putVersion) // It offers its locations itself.
+	defineMutation(checkPutBucketStandby, estimateFullPageCost, admittedOnFullDisk, changesBucketList,
+		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketStandby)
 
 	defineSpanMutation(checkAcknowledgeGarbage, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		prefetchChunks, (*Evaluator).acknowledgeGarbage)

@@ -33,9 +33,12 @@ func (c *deliveryCache) checkOffer(bucket *bucketReader, offered offer, lookahea
 	if err != nil || !isCollected {
 		return err
 	}
+	return newLocationCollected(offered.location)
+}
+
+func newLocationCollected(location []byte) error {
 	return cellindexv1.Errorf(cellindexv1.Error_LOCATION_COLLECTED,
-		"location %s has been delivered as garbage; write the bytes to a new location",
-		quoteValue(string(offered.location)))
+		"location %s has been delivered as garbage; write the bytes to a new location", quoteValue(string(location)))
 }
 
 // isCollected considers isReferenced because delivered also contains the records that a

@@ -23,8 +23,8 @@ const (
 
 // historyListing lists the newest entries of some keys of one bucket.
 //
-// A write gets a sequence above lastSequence. So a listing stays valid until an
-// import or restore inserts old entries: no entry lies between two listed ones.
+// A write gets a sequence above lastSequence. So a listing stays valid until an import,
+// a restore or a PutVersion inserts old entries: no entry lies between two listed ones.
 type historyListing map[string]newestEntries
 
 type newestEntries struct {

@@ -22,6 +22,7 @@ func TestIndexMatchesModel(t *testing.T) {
 		c := &comparison{fixture: drawFixture(t), model: newModel()}
 		c.keys = rapid.SliceOfN(generateText(1, 4), 1, 6).Draw(t, "keys")
 		c.usesLocks = rapid.IntRange(0, 2).Draw(t, "kind of bucket") == 2
+		c.usesVersionPuts = rapid.Bool().Draw(t, "uses PutVersion")
 		t.Repeat(map[string]func(*rapid.T){
 			"mutate":        c.compareMutations,
 			"get":           c.compareGet,
@@ -46,6 +47,8 @@ type comparison struct {
 	*model
 	keys          []string
 	locationCount int
+	// usesVersionPuts selects the runs that draw compareVersionPut.
+	usesVersionPuts bool
 	// reusedLocationCount, unless it is 0, is the number of locations that each key uses.
 	reusedLocationCount int
 	// plannedSteps can be applied after any number of writes, and more than once.
@@ -102,6 +105,7 @@ func (c *comparison) compareMutations(t *rapid.T) {
 		request := addressRequest(&pb.DeleteObjectRequest{Key: c.drawKey(t), VersionId: "null"})
 		c.scope.Lookahead = &Lookahead{start: testBucketKey.Start(), request: request, evaluator: &c.evaluator}
 		c.scope.Lookahead.rewriteCount = *c.evaluator.rewrites.getCounter(c.scope.Lookahead.start.Key)
+		c.scope.Lookahead.insertionCount = c.evaluator.insertions.sumForRequest(request)
 		require.NoError(t, c.scope.Lookahead.Read(c.store, c.scope.Revision))
 		if rapid.Bool().Draw(t, "stop at the first survivor") {
 			var bucket bucketReader
@@ -120,6 +124,9 @@ func (c *comparison) compareMutations(t *rapid.T) {
 	}
 	if c.usesLocks {
 		mutations = append(mutations, c.listLockMutations()...)
+	}
+	if c.usesVersionPuts {
+		mutations = append(mutations, slices.Repeat([]func(*rapid.T){c.compareVersionPut}, 4)...)
 	}
 	for range rapid.IntRange(1, 8).Draw(t, "batch size") {
 		mutations[rapid.IntRange(0, len(mutations)-1).Draw(t, "mutation")](t)
@@ -177,7 +184,9 @@ func (c *comparison) requireOutcome(expected pb.Error_Reason, request pb.Request
 func (c *comparison) recordEntry(added *modelEntry) {
 	require.Equal(c.t, c.versioning != pb.Bucket_ENABLED, added.id == "null")
 	require.True(c.t, added.id == "null" || c.ordinals[added.id] == 0, "ID %q is reused", added.id)
-	c.addEntry(added)
+	if c.addEntry(added); c.usesVersionPuts {
+		c.adoptWriteID(added)
+	}
 }
 
 func (c *comparison) changeVersioning(t *rapid.T) {

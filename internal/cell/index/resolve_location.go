@@ -49,6 +49,9 @@ func resolveLocation(
 				"bucket %q has lost a partition, whose locations a restore or an import can reference again: "+
 					"history_id is %d, expected %d", request.Bucket, request.HistoryId, scope.HistoryID)
 		}
+		if err := bucket.checkOwnsLocations(id); err != nil {
+			return nil, err
+		}
 		response.State = cellindexv1.ResolveLocationResponse_UNREFERENCED
 	}
 	return response.Envelope(), nil

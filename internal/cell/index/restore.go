@@ -130,7 +130,8 @@ func (r *BucketRestore) GetBucketName() (account, bucket string) {
 func (r *BucketRestore) checkBucket(current *bucketReader) error {
 	err := cmp.Or(current.checkBounds(r.GetPartition()), current.checkNoIncompleteImport())
 	for _, earlier := range r.earlier {
-		err = cmp.Or(err, current.checkNothingDeliveredSince(&earlier.bucketRecord))
+		err = cmp.Or(err, current.checkNothingDeliveredSince(&earlier.bucketRecord),
+			current.checkOwnerSince(&earlier.bucketRecord))
 	}
 	return err
 }

@@ -20,6 +20,8 @@ const (
 	// causeLockChange replaces the retention or the legal hold.
 	causeLockChange
 	causeRestore
+	// causeVersionPut adds or replaces an entry that already has its IDs and time.
+	causeVersionPut
 	// causeSupersession makes the latest entry noncurrent, and causePromotion makes a noncurrent one the latest.
 	// Each accompanies a change with another cause.
 	causeSupersession
@@ -38,7 +40,7 @@ type versionChange struct {
 
 	// With causeRelocation of a multipart version: the part before and after.
 	partBefore, partAfter *partRecord
-	// With causeRestore: the result of readPartRows for after.
+	// With causeRestore and causeVersionPut: the result of readPartRows for after.
 	restoredParts kv.Batch
 	// With causeImport: the usage of the imported versions.
 	importedUsage *usage
@@ -171,7 +173,7 @@ func (b *bucketWriter) writeRows(key string, change *versionChange) error {
 	if part := change.partAfter; part != nil {
 		b.setRow(b.openParts(key, after.upload).encodeKeys(part.number), part.encode(b.valueBuffer))
 	}
-	if change.cause == causeRestore && after.partCount > 0 {
+	if len(change.restoredParts) > 0 {
 		after.upload = b.allocateSequence() // A garbage record owns the parts of the original upload.
 		// Without the clone, the entries of every caller would escape to the heap.
 		if err := b.copyParts(bytes.Clone(change.restoredParts), b.openParts(key, after.upload)); err != nil {

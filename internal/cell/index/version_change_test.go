@@ -45,6 +45,9 @@ func TestVersionChangesPrecedeEveryOtherWrite(t *testing.T) {
 		"tagging": func(h *history) func() {
 			return func() { h.executeRequest(&pb.PutObjectTaggingRequest{Key: "k", Tags: buildTags(1)}) }
 		},
+		"PutVersion": func(h *history) func() {
+			return func() { h.putVersion(&pb.PutVersionRequest{Version: newMultipartVersion("k", "null")}) }
+		},
 		"completion": func(h *history) func() {
 			completion := newCompletion(h.uploadParts(parts), parts)
 			return func() { h.executeRequest(completion) }

@@ -123,6 +123,21 @@ func (s *server) PutObjectLegalHold(ctx context.Context, request *cellindexv1.Pu
 	return response.GetPutObjectLegalHold(), err
 }
 
+func (s *server) PutVersion(ctx context.Context, request *cellindexv1.PutVersionRequest) (*cellindexv1.PutVersionResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetPutVersion(), err
+}
+
+func (s *server) PutBucketStandby(ctx context.Context, request *cellindexv1.PutBucketStandbyRequest) (*cellindexv1.PutBucketStandbyResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetPutBucketStandby(), err
+}
+
+func (s *server) GetBucketStandby(ctx context.Context, request *cellindexv1.GetBucketStandbyRequest) (*cellindexv1.GetBucketStandbyResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetGetBucketStandby(), err
+}
+
 func (s *server) CreateMultipartUpload(ctx context.Context, request *cellindexv1.CreateMultipartUploadRequest) (*cellindexv1.CreateMultipartUploadResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetCreateMultipartUpload(), err

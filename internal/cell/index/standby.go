@@ -1,0 +1,156 @@
+package index
+
+import (
+	"cmp"
+	"math"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/peerpb"
+)
+
+// A standby has the references of a bucket in another region or system, which owns their locations.
+//
+// Invariant: no location that a standby has referenced is delivered as garbage because of a change that it made
+// as a standby, or is resolved as UNREFERENCED while it is one. Its removals write garbage items with
+// unownedGeneration, which FetchGarbage drops. Such an item supersedes the earlier records of its location.
+
+const (
+	replicationProtocolVersion = peerpb.ProtocolV5
+
+	maxStandbySourceSize = 256
+	maxCheckpointSize    = 1 << 20
+
+	// unownedGeneration is above that of every bucket.
+	unownedGeneration = math.MaxUint64
+)
+
+// standbyFields are part of the bucketRecord. A deleted bucket keeps them.
+type standbyFields struct {
+	// standbyWriterID is a copy from the configuration.
+	standbyWriterID uint64
+	// roleChangeCount counts how often the bucket name has become, or has ceased to be, a standby.
+	roleChangeCount uint64
+}
+
+func (f *standbyFields) encode(buffer []byte) []byte {
+	return appendInteger(appendInteger(buffer, f.standbyWriterID), f.roleChangeCount)
+}
+
+func (d *decoder) readStandbyFields() standbyFields {
+	return standbyFields{d.readUnsigned(), d.readUnsigned()}
+}
+
+func (f *standbyFields) isStandby() bool { return f.standbyWriterID != 0 }
+
+func (f *standbyFields) setStandbyWriter(writerID uint64) {
+	if f.isStandby() != (writerID != 0) {
+		f.roleChangeCount++
+	}
+	f.standbyWriterID = writerID
+}
+
+// getReleaseGeneration returns the generation for the garbage item of a version.
+func (r *bucketRecord) getReleaseGeneration() uint64 {
+	if r.isStandby() {
+		return unownedGeneration
+	}
+	return r.generation
+}
+
+// checkStandbyWriter rejects a mutation unless its standby_writer_id is that of the bucket.
+func (r *bucketRecord) checkStandbyWriter(request *cellindexv1.Request) error {
+	var writerID uint64
+	switch m := request.Message().(type) {
+	case *cellindexv1.PutObjectRequest: // The most frequent case needs no lookup of an interface.
+	case *cellindexv1.PutBucketStandbyRequest, *cellindexv1.CreateBucketRequest, *cellindexv1.DeleteBucketRequest,
+		*cellindexv1.AbortMultipartUploadRequest:
+		return nil
+	case interface{ GetStandbyWriterId() uint64 }:
+		writerID = m.GetStandbyWriterId()
+	}
+	switch writerID {
+	case r.standbyWriterID:
+		return nil
+	case 0:
+		return newInvalidBucketState("bucket %q is a standby, which accepts only the writes of its replicator", r.name)
+	default:
+		return newInvalidBucketState("standby_writer_id is %d, but bucket %q has been promoted or has another writer",
+			writerID, r.name)
+	}
+}
+
+// checkOwnsLocations refuses to declare a location with a label of id unreferenced, if a standby's owner can have it.
+func (r *bucketRecord) checkOwnsLocations(id bucketID) error {
+	if r.isStandby() || (r.roleChangeCount > 0 && id.generation < r.generation) {
+		return newInvalidBucketState(
+			"bucket %q is or was a standby, so another region can reference the location",
+			r.name,
+		)
+	}
+	return nil
+}
+
+// checkOwnerSince rejects the restore of a state whose locations another region can have freed.
+func (r *bucketRecord) checkOwnerSince(earlier *bucketRecord) error {
+	if r.isStandby() || r.roleChangeCount != earlier.roleChangeCount {
+		return cellindexv1.Errorf(
+			cellindexv1.Error_PRECONDITION_FAILED,
+			"bucket %q has been a standby at or since that time, so another region can have freed its locations",
+			r.name,
+		)
+	}
+	return nil
+}
+
+func checkPutBucketStandby(m *cellindexv1.PutBucketStandbyRequest) error {
+	switch {
+	case m.Standby == nil && m.Configuration != nil:
+		return newInvalidArgument("configuration is set, expected none in a promotion")
+	case m.Standby != nil && m.Standby.WriterId == 0:
+		return newInvalidArgument("standby.writer_id is 0, expected a random number")
+	}
+	return cmp.Or(
+		checkNestedFields("standby", m.Standby),
+		checkText("standby.source", m.Standby.GetSource(), maxStandbySourceSize),
+		checkSize("standby.checkpoint", len(m.Standby.GetCheckpoint()), 0, maxCheckpointSize),
+		checkRange("configuration.versioning",
+			int64(m.Configuration.GetVersioning()), 0, int64(cellindexv1.Bucket_SUSPENDED)),
+		ValidateConfiguration(m.Configuration, m.Configuration.GetVersioning()))
+}
+
+func (b *bucketWriter) putBucketStandby(request *cellindexv1.PutBucketStandbyRequest) (*cellindexv1.Response, error) {
+	if b.protocolVersion < replicationProtocolVersion {
+		return nil, newProtocolVersionError("PutBucketStandby", replicationProtocolVersion)
+	}
+	if request.IfWriterId != b.standbyWriterID {
+		return nil, cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+			"bucket %q has writer_id %d, but if_writer_id is %d", b.name, b.standbyWriterID, request.IfWriterId)
+	}
+	err := b.updateConfiguration(func(next *cellindexv1.BucketConfiguration) *cellindexv1.BucketConfiguration {
+		if copied := request.Configuration; copied != nil {
+			next.Versioning = cmp.Or(copied.Versioning, next.Versioning)
+			next.ObjectLock, next.Documents = copied.ObjectLock, copied.Documents
+		}
+		next.Standby = request.Standby
+		return next
+	})
+	if err != nil {
+		return nil, err
+	}
+	return (&cellindexv1.PutBucketStandbyResponse{}).Envelope(), nil
+}
+
+func answerGetBucketStandby(
+	b bucketReader, scope Scope, _ *cellindexv1.GetBucketStandbyRequest,
+) (*cellindexv1.Response, error) {
+	stored, err := b.readConfiguration()
+	if err := cmp.Or(err, b.checkIsPublished(scope.HistoryID)); err != nil {
+		return nil, err
+	}
+	return (&cellindexv1.GetBucketStandbyResponse{
+		Standby: stored.Standby, BucketId: b.id().String(),
+		Configuration: &cellindexv1.BucketConfiguration{
+			Versioning: stored.Versioning, ObjectLock: stored.ObjectLock, Documents: stored.Documents,
+		},
+	}).Envelope(), nil
+}

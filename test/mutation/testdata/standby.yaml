@@ -1,0 +1,83 @@
+LateVersionReplacesANewerWrite:
+  package: internal/cell/index
+  original: 'return sequence(requested.WriteId) < p.stored.writeID()'
+  replacement: 'return false'
+  tests: TestIndexMatchesModel
+
+TwoVersionsShareAWriteID:
+  package: internal/cell/index
+  original: 'return p.checkWriteIDIsFree()'
+  replacement: 'return nil'
+  tests: TestPutVersionNeitherReplacesAProtectedVersionNorWeakensItsLock
+
+RepeatedVersionReleasesAHold:
+  package: internal/cell/index
+  original: 'if before.extended.GetLegalHold() && !after.extended.GetLegalHold() {'
+  replacement: 'if false {'
+  tests: TestPutVersionNeitherReplacesAProtectedVersionNorWeakensItsLock
+
+RepeatedVersionShortensARetention:
+  package: internal/cell/index
+  original: 'change.cause = causeLockChange'
+  replacement: 'change.cause = causeTagging'
+  tests: TestPutVersionNeitherReplacesAProtectedVersionNorWeakensItsLock
+
+RepeatedVersionRewritesProtectedMetadata:
+  package: internal/cell/index
+  original: '|| !bytes.Equal(before.encodeFixed(), after.encodeFixed()) {'
+  replacement: '{'
+  tests: TestPutVersionNeitherReplacesAProtectedVersionNorWeakensItsLock
+
+PutVersionTakesFreedLocations:
+  package: internal/cell/index
+  original: 'case needsRecords && !state.isReferenced && !state.isReleased():'
+  replacement: 'case false:'
+  tests: TestPutVersionRefusesFreedLocations
+
+PutVersionOffersNothing:
+  package: internal/cell/index
+  original: 'p.offers.addOffer(p.routingKey, location, p.revision)'
+  replacement: '_ = location'
+  tests: TestFetchWithholdsThePartsOfAConcurrentPutVersion
+
+PutVersionTrustsAnOutdatedLookahead:
+  package: internal/cell/index
+  original: 'states.hasDeliveryAfter(delivered, b.delivered) {'
+  replacement: 'false {'
+  tests: TestDeliveryAfterALookaheadRejectsAPutVersion
+
+PromotionSkipsALateVersion:
+  package: internal/cell/index
+  original: 'e.insertions.addKey(put.Version.Key)'
+  replacement: 'e.insertions.addKey("")'
+  tests: TestLateVersionOutdatesOnlyTheLookaheadsOfItsKey
+
+LaterWriteTakesALowerID:
+  package: internal/cell/index
+  original: 'if reserved > p.lastSequence {'
+  replacement: 'if false {'
+  tests: TestLaterWriteFollowsAVersionFromTheFuture
+
+StandbyFreesLocations:
+  package: internal/cell/index
+  original: 'return unownedGeneration'
+  replacement: 'return r.generation'
+  tests: TestStandbyFreesOnlyWhatItHasReleasedAsTheOwner
+
+EarlierWriterContinues:
+  package: internal/cell/index
+  original: 'case r.standbyWriterID:'
+  replacement: 'case r.standbyWriterID, r.standbyWriterID - 1:'
+  tests: TestNewWriterOrAPromotionEndsTheWritesOfTheEarlierWriter
+
+RecreatedBucketResolvesTheLabelsOfAStandby:
+  package: internal/cell/index
+  original: '|| (r.roleChangeCount > 0 && id.generation < r.generation) {'
+  replacement: '{'
+  tests: TestFormerOwnerNeverResolvesALocationAsUnreferenced
+
+RestoreCrossesACutover:
+  package: internal/cell/index
+  original: 'if r.isStandby() || r.roleChangeCount != earlier.roleChangeCount {'
+  replacement: 'if r.isStandby() {'
+  tests: TestRestoreReachesNoTimeAtOrBeforeAStandby
