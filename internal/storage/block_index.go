@@ -61,12 +61,32 @@ func decodeIndexEntry(entries []byte) (sharedSize int, rest []byte, handle block
 	return int(fields[0]), entries[:fields[1]], block.Handle{Offset: fields[2], Length: fields[3]}, entries[fields[1]:]
 }
 
-// findBlock returns the first block whose separator is at least key, or a Handle of length 0.
-func (x blockIndex) findBlock(key []byte) (_ block.Handle, isSeparator bool) {
-	const typicalKeySize = 256
+// indexedBlock is an entry of a blockIndex. Its length is 0 if there is none.
+type indexedBlock struct {
+	block.Handle
+	// followingSize is the size of the entries after it.
+	followingSize int
+}
+
+func (x blockIndex) splitSections() (entries, restarts []byte, restartCount int) {
 	end := len(x) - restartOffsetSize
-	restartCount := int(binary.LittleEndian.Uint32(x[end:]))
-	entries, restarts := x[:end-restartCount*restartOffsetSize], x[end-restartCount*restartOffsetSize:]
+	restartCount = int(binary.LittleEndian.Uint32(x[end:]))
+	return x[:end-restartCount*restartOffsetSize], x[end-restartCount*restartOffsetSize:], restartCount
+}
+
+func (x blockIndex) findNextBlock(previous indexedBlock) indexedBlock {
+	if previous.followingSize == 0 {
+		return indexedBlock{}
+	}
+	entries, _, _ := x.splitSections()
+	_, _, handle, following := decodeIndexEntry(entries[len(entries)-previous.followingSize:])
+	return indexedBlock{handle, len(following)}
+}
+
+// findBlock returns the first block whose separator is at least key.
+func (x blockIndex) findBlock(key []byte) (_ indexedBlock, isSeparator bool) {
+	const typicalKeySize = 256
+	entries, restarts, restartCount := x.splitSections()
 	getEntriesFrom := func(restart int) []byte {
 		return entries[binary.LittleEndian.Uint32(restarts[restart*restartOffsetSize:]):]
 	}
@@ -79,8 +99,8 @@ func (x blockIndex) findBlock(key []byte) (_ block.Handle, isSeparator bool) {
 		sharedSize, rest, handle, following := decodeIndexEntry(remaining)
 		separator, remaining = append(separator[:sharedSize], rest...), following
 		if order := bytes.Compare(separator, key); order >= 0 {
-			return handle, order == 0
+			return indexedBlock{handle, len(following)}, order == 0
 		}
 	}
-	return block.Handle{}, false
+	return indexedBlock{}, false
 }

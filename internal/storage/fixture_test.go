@@ -64,10 +64,13 @@ func applyNext(t testingT, store *Store, write func(*kv.Batch)) {
 	require.NoError(t, store.Apply(index+1, 1, effects))
 }
 
-// cachedReader scans as a listing does.
+// cachedReader scans as a listing does after a costly one.
 type cachedReader struct{ kv.Reader }
 
 func (r cachedReader) NewIterator(bounds kv.Range) (kv.Iterator, error) {
+	if view, isView := r.Reader.(*View); isView {
+		view.state.caches.ranges.RecordCostlyScan(bounds, bounds.Start)
+	}
 	return kv.NewCachedIterator(r.Reader, bounds)
 }
 

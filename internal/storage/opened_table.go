@@ -60,10 +60,24 @@ func (t *openedTable) readDeletedRanges() error {
 	return err
 }
 
-func (t *openedTable) isInDeletedRange(key []byte) bool {
+// findDeletedRange returns the first range that ends after key, or nil.
+func (t *openedTable) findDeletedRange(key []byte) *kv.Range {
 	ranges := t.deletedRanges
 	index := sort.Search(len(ranges), func(i int) bool { return bytes.Compare(ranges[i].End, key) > 0 })
-	return index < len(ranges) && ranges[index].Contains(key)
+	if index == len(ranges) {
+		return nil
+	}
+	return &ranges[index]
+}
+
+func (t *openedTable) isInDeletedRange(key []byte) bool {
+	deleted := t.findDeletedRange(key)
+	return deleted != nil && deleted.Contains(key)
+}
+
+func (t *openedTable) overlapsDeletedRange(bounds kv.Range) bool {
+	deleted := t.findDeletedRange(bounds.Start)
+	return deleted != nil && bytes.Compare(deleted.Start, bounds.End) < 0
 }
 
 // readUncachedBlock passes a verified block to use, and does not add it to the block cache.
@@ -110,13 +124,13 @@ func (t *openedTable) addIndexBlock(builder *blockIndexBuilder, handle block.Han
 
 // searchKey uses the blockIndex if that is loaded, and otherwise the table's index blocks.
 func (t *openedTable) searchKey(key []byte) (_ []byte, _ lookupResult, isIndexLoaded bool) {
-	var handle block.Handle
+	var found indexedBlock
 	var isSeparator bool
-	isIndexLoaded = t.index.useIfLoaded(func(index []byte) { handle, isSeparator = blockIndex(index).findBlock(key) })
+	isIndexLoaded = t.index.useIfLoaded(func(index []byte) { found, isSeparator = blockIndex(index).findBlock(key) })
 	search := t.searchWithIterator
 	// Pebble does not promise that a separator precedes the first key of the next block.
-	if handle.Length > 0 && !isSeparator {
-		search = func(key []byte) ([]byte, lookupResult) { return t.searchBlock(handle, key) }
+	if found.Length > 0 && !isSeparator {
+		search = func(key []byte) ([]byte, lookupResult) { return t.searchBlock(found.Handle, key) }
 	}
 	value, result := search(key)
 	return value, result, isIndexLoaded
@@ -124,20 +138,25 @@ func (t *openedTable) searchKey(key []byte) (_ []byte, _ lookupResult, isIndexLo
 
 var blockIteratorPool = sync.Pool{New: func() any { return new(colblk.DataBlockIter) }}
 
-func (t *openedTable) searchBlock(handle block.Handle, key []byte) ([]byte, lookupResult) {
+// openBlock positions iterator, which the caller must close, before the first record of a data block.
+func (t *openedTable) openBlock(iterator *colblk.DataBlockIter, handle block.Handle) error {
 	// The block enters the cache of Pebble's iterators, so it needs their metadata.
 	buffer, err := t.BlockReader().Read(context.Background(), block.NoReadEnv, nil, handle, blockkind.SSTableData,
 		func(metadata *block.Metadata, data []byte) error {
 			return colblk.InitDataBlockMetadata(t.keySchema, metadata, data)
 		})
 	if err != nil {
-		return nil, keyUndecided
+		return err
 	}
+	iterator.InitOnce(t.keySchema, t.Comparer, nil)
+	return iterator.InitHandle(t.Comparer, buffer, sstable.NoTransforms)
+}
+
+func (t *openedTable) searchBlock(handle block.Handle, key []byte) ([]byte, lookupResult) {
 	iterator := blockIteratorPool.Get().(*colblk.DataBlockIter)
 	defer blockIteratorPool.Put(iterator)
 	defer iterator.Close()
-	iterator.InitOnce(t.keySchema, t.Comparer, nil)
-	if iterator.InitHandle(t.Comparer, buffer, sstable.NoTransforms) != nil {
+	if t.openBlock(iterator, handle) != nil {
 		return nil, keyUndecided
 	}
 	if found := iterator.SeekGE(key, 0); found != nil {
@@ -171,13 +190,22 @@ func interpretRecord(
 	if !bytes.Equal(found.UserKey, key) {
 		return nil, keyUnwritten
 	}
-	switch found.Kind() {
-	case pebble.InternalKeyKindDelete:
-		return nil, keyDeleted
-	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
-		if value, _, err := readValue(nil); err == nil {
-			return bytes.Clone(value), keyPresent
-		}
+	if result := interpretKind(found.Kind()); result != keyPresent {
+		return nil, result
+	}
+	if value, _, err := readValue(nil); err == nil {
+		return bytes.Clone(value), keyPresent
 	}
 	return nil, keyUndecided
+}
+
+func interpretKind(kind pebble.InternalKeyKind) lookupResult {
+	switch kind {
+	case pebble.InternalKeyKindSet, pebble.InternalKeyKindSetWithDelete:
+		return keyPresent
+	case pebble.InternalKeyKindDelete:
+		return keyDeleted
+	default:
+		return keyUndecided
+	}
 }

@@ -34,7 +34,12 @@ func TestBlockIndexFindsTheFirstSeparatorAtOrAfterAKey(t *testing.T) {
 				expected = block.Handle{Offset: uint64(1000 * position), Length: 1}
 			}
 			actual, isSeparator := index.findBlock(key)
-			require.True(t, expected == actual && isExpectedSeparator == isSeparator, "key %x: %v", key, actual)
+			require.True(t, expected == actual.Handle && isExpectedSeparator == isSeparator, "key %x: %v", key, actual)
+			expected = block.Handle{}
+			if position+1 < len(separators) {
+				expected = block.Handle{Offset: uint64(1000 * (position + 1)), Length: 1}
+			}
+			require.Equal(t, expected, index.findNextBlock(actual).Handle, "block after key %x", key)
 		}
 	})
 }

@@ -124,13 +124,16 @@ func (r *readSources) takeIterator(bounds kv.Range, budget *scanBudget) (taken *
 	countKey := func([]byte) (isSkipped bool) { return opened.budget.countKey() }
 	opened.Iterator, err = r.openIterator(
 		&pebble.IterOptions{LowerBound: bounds.Start, UpperBound: bounds.End, SkipPoint: countKey})
-	return opened, err
+	if err != nil {
+		return nil, err
+	}
+	return opened, nil
 }
 
 // returnIterator returns the read error of finished.
 func (r *readSources) returnIterator(finished *tableIterator) error {
 	r.mutex.Lock()
-	isKept := finished.Error() == nil && len(r.idleIterators) < maxIdleIteratorCount
+	isKept := finished.Error() == nil && !finished.budget.isExceeded() && len(r.idleIterators) < maxIdleIteratorCount
 	if isKept {
 		finished.budget, r.idleIterators = nil, append(r.idleIterators, finished)
 	}

@@ -2,12 +2,21 @@ package storage
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/storage/memtable"
+	"github.com/vokara/cellindex/internal/storage/rangecache"
+)
+
+const (
+	// A scan is costly if it takes maxUncachedStepCount steps more than two per row. The range cache would save
+	// any other less than it spends on the writes to its bucket. See journal/direct-scans.md.
+	maxUncachedStepCount = 256
+	stepsPerSeek         = 64
 )
 
 // scanIterator is the kv.Iterator of a View. It merges the memtables with the tables, and reports
@@ -18,7 +27,7 @@ type scanIterator struct {
 	sources        *readSources
 	bounds         kv.Range
 	active, frozen memtable.Cursor
-	tables         *tableIterator
+	tables         *tableScan
 	// tableState is pebble.IterAtLimit if tables must step before its next use.
 	tableState pebble.IterValidityState
 
@@ -31,8 +40,12 @@ type scanIterator struct {
 	isValid    bool
 
 	// start is the argument of the first SeekGE.
-	start                 []byte
-	callCount, writeCount int
+	start                            []byte
+	callCount, seekCount, writeCount int
+	// ranges, unless it is nil, is told if the scan was costly.
+	ranges *rangecache.Partition
+	// isStopped means that the scan has exceeded the view's budget.
+	isStopped bool
 }
 
 func (v *View) newScanIterator(bounds kv.Range) (*scanIterator, error) {
@@ -40,14 +53,12 @@ func (v *View) newScanIterator(bounds kv.Range) (*scanIterator, error) {
 	if !sources.tryAcquire() {
 		return nil, errViewClosed // v is a paced reader.
 	}
-	tables, err := sources.takeIterator(bounds, &v.budget)
-	if err != nil {
-		v.store.releaseSources(sources)
-		return nil, err
-	}
 	keys := slices.Concat(bounds.Start, bounds.End) // The caller may reuse their memory.
 	bounds = kv.Range{Start: keys[:len(bounds.Start)], End: keys[len(bounds.Start):]}
-	i := &scanIterator{view: v, sources: sources, bounds: bounds, tables: tables}
+	i := &scanIterator{view: v, sources: sources, bounds: bounds, tables: newTableScan(sources, bounds, &v.budget)}
+	if sources.tables == nil || v.pacer != nil {
+		i.tables.switchToIterator()
+	}
 	prepareToBlock := v.store.engine.config.Loop.PrepareToBlock
 	i.active.Open(&v.state.memtables[0], i.bounds, prepareToBlock)
 	i.frozen.Open(&v.state.memtables[1], i.bounds, prepareToBlock)
@@ -57,21 +68,18 @@ func (v *View) newScanIterator(bounds kv.Range) (*scanIterator, error) {
 func (i *scanIterator) Key() []byte   { return i.key }
 func (i *scanIterator) Value() []byte { return i.value }
 
-// SeekGE keeps an earlier read error for Close, where Pebble's would clear it.
 func (i *scanIterator) SeekGE(key []byte) bool {
 	if i.start == nil {
 		i.start = bytes.Clone(key)
 	}
-	if i.tables.Error() != nil {
-		return false
-	}
+	i.seekCount++
 	if bytes.Compare(key, i.bounds.Start) < 0 {
 		key = i.bounds.Start
 	}
 	i.active.SeekGE(key)
 	i.frozen.SeekGE(key)
 	i.selectWrite()
-	i.tableState = i.tables.SeekGEWithLimit(key, i.limit)
+	i.tableState = i.tables.seekGE(key, i.limit)
 	return i.Next()
 }
 
@@ -84,15 +92,15 @@ func (i *scanIterator) Next() bool {
 		case i.tableState == pebble.IterValid && i.written == nil:
 			order = -1
 		case i.tableState == pebble.IterValid:
-			order = bytes.Compare(i.tables.Key(), i.written.Key)
-		case i.written == nil || i.tables.Error() != nil:
+			order = bytes.Compare(i.tables.key, i.written.Key)
+		case i.written == nil || i.tables.getError() != nil:
 			return false
 		}
 		if order <= 0 {
 			i.tableState = pebble.IterAtLimit
 		}
 		if order < 0 {
-			i.key, i.value, i.isValid = i.tables.Key(), i.tables.Value(), true
+			i.key, i.value, i.isValid = i.tables.key, i.tables.value, true
 		} else {
 			i.takeWrite()
 		}
@@ -103,17 +111,17 @@ func (i *scanIterator) Next() bool {
 // positionTables moves tables to its next key that no range deletion of a memtable hides, or to limit.
 func (i *scanIterator) positionTables() {
 	if i.tableState == pebble.IterAtLimit {
-		i.tableState = i.tables.NextWithLimit(i.limit)
+		i.tableState = i.tables.next(i.limit)
 	}
 	for i.tableState == pebble.IterValid {
-		end := i.active.FindDeletionEnd(i.tables.Key())
+		end := i.active.FindDeletionEnd(i.tables.key)
 		if end == nil {
-			end = i.frozen.FindDeletionEnd(i.tables.Key())
+			end = i.frozen.FindDeletionEnd(i.tables.key)
 		}
 		if end == nil {
 			return
 		}
-		i.tableState = i.tables.SeekGEWithLimit(end, i.limit)
+		i.tableState = i.tables.seekGE(end, i.limit)
 	}
 }
 
@@ -148,26 +156,29 @@ func (i *scanIterator) selectWrite() {
 }
 
 // countSteps includes the deleted and overwritten keys that the scan has passed.
-func (i *scanIterator) countSteps() int {
-	return i.tables.Stats().ForwardStepCount[pebble.InternalIterCall] + i.writeCount
-}
-
-func (i *scanIterator) releaseSources() {
-	i.view.store.releaseSources(i.sources)
-	i.sources, i.tables = nil, nil
-}
+func (i *scanIterator) countSteps() int { return i.tables.countSteps() + i.writeCount }
 
 func (i *scanIterator) Close() error {
 	if i.sources == nil {
 		return nil
 	}
-	defer i.releaseSources()
-	if i.countSteps() > i.callCount*maxStepsPerKey+minTombstoneRunLength {
+	stepCount := i.countSteps()
+	if i.ranges != nil && (i.isStopped || stepCount+i.seekCount*stepsPerSeek > 2*i.callCount+maxUncachedStepCount) {
+		i.ranges.RecordCostlyScan(i.bounds, i.start)
+	}
+	// The end of the tombstones is unknown after a stop.
+	if !i.isStopped && stepCount > i.callCount*maxStepsPerKey+minTombstoneRunLength {
 		end := i.bounds.End
 		if i.isValid {
 			end = kv.Successor(i.key)
 		}
 		i.view.store.sweeper.requestSweep(kv.Range{Start: i.start, End: end})
 	}
-	return i.sources.returnIterator(i.tables)
+	err := i.tables.close()
+	i.view.store.releaseSources(i.sources)
+	i.sources, i.tables = nil, nil
+	if i.isStopped {
+		return cmp.Or(err, kv.ErrScanLimit)
+	}
+	return err
 }

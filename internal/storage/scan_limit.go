@@ -1,11 +1,5 @@
 package storage
 
-import (
-	"cmp"
-
-	"github.com/vokara/cellindex/internal/base/kv"
-)
-
 // scanBudget counts the keys that the iterators of a View step over.
 type scanBudget struct {
 	// limit is 0 if scans are unbounded.
@@ -26,29 +20,28 @@ type scanLimitPanic struct{}
 // its internal iterators, so these can still be closed after the panic.
 func (b *scanBudget) countKey() bool {
 	b.keyCount++
-	if b.limit > 0 && b.keyCount > b.limit {
+	if b.isExceeded() {
 		panic(scanLimitPanic{})
 	}
 	return false
 }
 
-// limitedIterator converts a scanLimitPanic to kv.ErrScanLimit.
-type limitedIterator struct {
-	*scanIterator
-	isStopped bool
-}
+func (b *scanBudget) isExceeded() bool { return b.limit > 0 && b.keyCount > b.limit }
 
-func (i *limitedIterator) SeekGE(key []byte) bool {
+// limitedIterator converts a scanLimitPanic to kv.ErrScanLimit.
+type limitedIterator struct{ *scanIterator }
+
+func (i limitedIterator) SeekGE(key []byte) bool {
 	defer i.recoverScanLimit()
 	return !i.isStopped && i.scanIterator.SeekGE(key)
 }
 
-func (i *limitedIterator) Next() bool {
+func (i limitedIterator) Next() bool {
 	defer i.recoverScanLimit()
 	return !i.isStopped && i.scanIterator.Next()
 }
 
-func (i *limitedIterator) recoverScanLimit() {
+func (i limitedIterator) recoverScanLimit() {
 	switch recovered := recover(); recovered.(type) {
 	case nil:
 	case scanLimitPanic:
@@ -56,13 +49,4 @@ func (i *limitedIterator) recoverScanLimit() {
 	default:
 		panic(recovered)
 	}
-}
-
-// Close requests no sweep after a stop, because the end of the tombstones is unknown.
-func (i *limitedIterator) Close() error {
-	if i.isStopped && i.sources != nil {
-		defer i.releaseSources()
-		return cmp.Or(classifyError(i.tables.Close()), kv.ErrScanLimit)
-	}
-	return i.scanIterator.Close()
 }

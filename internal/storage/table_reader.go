@@ -113,12 +113,16 @@ func (r *tableReader) lookUpKey(key []byte, filterPriority metadataPriority) ([]
 	}
 	value, result, isIndexLoaded := table.searchKey(key)
 	if !isIndexLoaded {
-		cache.recordMiss(&table.index, highPriority)
+		r.recordIndexMiss(table)
 	}
 	if !isFilterLoaded && result == keyUnwritten {
 		cache.recordMiss(&table.filter, filterPriority)
 	}
 	return value, result
+}
+
+func (r *tableReader) recordIndexMiss(table *openedTable) {
+	r.readers.store.engine.metadata.recordMiss(&table.index, highPriority)
 }
 
 // warmUp opens the table, and loads its metadata as far as the cache has free space.

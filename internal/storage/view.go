@@ -9,6 +9,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage/memtable"
+	"github.com/vokara/cellindex/internal/storage/rangecache"
 	"github.com/vokara/cellindex/internal/storage/rowcache"
 )
 
@@ -104,7 +105,10 @@ func (v *View) getWithIterator(key []byte) (value []byte, found bool, _ error) {
 }
 
 // NewIterator implements kv.Reader.
-func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) {
+func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) { return v.openScan(bounds, nil) }
+
+// openScan reports a costly scan to ranges, unless that is nil.
+func (v *View) openScan(bounds kv.Range, ranges *rangecache.Partition) (kv.Iterator, error) {
 	if v.err != nil {
 		return nil, v.err
 	}
@@ -116,8 +120,9 @@ func (v *View) NewIterator(bounds kv.Range) (kv.Iterator, error) {
 	if err != nil {
 		return nil, err
 	}
+	iterator.ranges = ranges
 	if v.budget.limit > 0 {
-		return &limitedIterator{scanIterator: iterator}, nil
+		return limitedIterator{iterator}, nil
 	}
 	if v.pacer != nil {
 		return &pacedIterator{Iterator: iterator, pacer: v.pacer}, nil
@@ -130,7 +135,11 @@ func (v *View) NewCachedIterator(bounds kv.Range) (kv.Iterator, error) {
 	if v.err != nil || v.state.caches.ranges == nil {
 		return v.NewIterator(bounds)
 	}
-	return v.state.caches.ranges.NewIterator(v, v.state.applied.index, bounds)
+	ranges := v.state.caches.ranges
+	if ranges.WasScanCostly(bounds) {
+		return ranges.NewIterator(v, v.state.applied.index, bounds)
+	}
+	return v.openScan(bounds, ranges)
 }
 
 // Close releases the view. Reads have already reported any error.

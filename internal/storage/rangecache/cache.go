@@ -1,4 +1,4 @@
-// Package rangecache caches the complete contents of key ranges that are scanned repeatedly.
+// Package rangecache caches the complete contents of key ranges whose scans are costly and repeated.
 //
 // A scan of the LSM tree seeks in a memtable and in every level, merges them, and
 // steps over overwritten values and tombstones. A cached range is one contiguous
@@ -11,6 +11,8 @@ import (
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
+
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 const (
@@ -25,7 +27,9 @@ type Cache struct {
 	size    atomic.Int64
 
 	seed       maphash.Seed
-	missHashes []atomic.Uint64
+	missHashes hashSet
+	// costlyBounds holds the bounds of scans that took many seeks, or crossed many tombstones.
+	costlyBounds hashSet
 
 	// mutex is never held while locking a Partition or a group.
 	mutex sync.Mutex
@@ -47,18 +51,29 @@ type queuedEntry struct {
 
 // New returns a cache that holds about maxSize bytes of the Go heap.
 func New(maxSize int64) *Cache {
+	slotCount := max(minMissSlotCount, maxSize/typicalRangeSize)
 	return &Cache{
-		maxSize:    maxSize,
-		seed:       maphash.MakeSeed(),
-		missHashes: make([]atomic.Uint64, max(minMissSlotCount, maxSize/typicalRangeSize)),
+		maxSize:      maxSize,
+		seed:         maphash.MakeSeed(),
+		missHashes:   make(hashSet, slotCount),
+		costlyBounds: make(hashSet, slotCount),
 	}
+}
+
+// hashSet is direct-mapped, so an addition may displace another element.
+type hashSet []atomic.Uint64
+
+func (s hashSet) locateSlot(hash uint64) *atomic.Uint64 { return &s[hash%uint64(len(s))] }
+
+func (c *Cache) hashBounds(bounds kv.Range) uint64 {
+	return maphash.Bytes(c.seed, bounds.Start) + 3*maphash.Bytes(c.seed, bounds.End)
 }
 
 // recordMiss reports whether a recent scan has missed at key too. Only then is a scan
 // cached, so one pass over a large range neither pays for copies nor evicts other ranges.
 func (c *Cache) recordMiss(key []byte) (isRepeated bool) {
 	hash := maphash.Bytes(c.seed, key)
-	return c.missHashes[hash%uint64(len(c.missHashes))].Swap(hash) == hash
+	return c.missHashes.locateSlot(hash).Swap(hash) == hash
 }
 
 func (c *Cache) addEntry(added entry, fixedSize int) {
