@@ -35,6 +35,7 @@ var events = map[string]event{
 	"drain":     measureOperation((*experiment).drainRack),
 	"overload":  (*experiment).measureOverload,
 	"split":     (*experiment).measureSplit,
+	"ramp":      (*experiment).measureRamp,
 	"flood":     (*experiment).measureFlood,
 }
 

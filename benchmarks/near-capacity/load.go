@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -116,6 +117,9 @@ type load struct {
 	dataset      *workload.Dataset
 	rate         float64
 	watchedCells []routing.CellID
+	// The rate changes linearly to finalRate within duration, unless both are 0.
+	finalRate float64
+	duration  time.Duration
 }
 
 func (e *experiment) newLoad(fractionOfSaturation float64) load {
@@ -136,10 +140,11 @@ func (l load) measureDuring(
 			Dataset:      l.dataset,
 			Seed:         rand.Uint64(),
 			Rate:         l.rate / generatorCount,
+			FinalRate:    l.finalRate / generatorCount,
 			Concurrency:  saturationConcurrency / generatorCount,
 			StartTime:    startTime,
 			Warmup:       warmup,
-			Duration:     maxLoadDuration,
+			Duration:     cmp.Or(l.duration, maxLoadDuration),
 			Timeout:      bench.DefaultCallTimeout,
 			WatchedCells: l.watchedCells,
 		}

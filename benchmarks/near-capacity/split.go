@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -12,41 +13,61 @@ import (
 )
 
 const (
-	splitObjectCount = 500_000
 	// splitLoadFactor multiplies the saturation rate of the bucket's one cell.
 	splitLoadFactor  = 1.2
 	maxSplitDuration = time.Minute
 	// backlogDuration lets the calls that queued during the overload end.
 	backlogDuration = bench.DefaultCallTimeout
+	// idleDuration lets the control cell forget the measurement of the saturation rate.
+	idleDuration = 10 * time.Second
+	rampDuration = 30 * time.Second
 )
 
-// measureSplit overloads one bucket, and reports its calls until it has split by itself, and afterwards.
-func (e *experiment) measureSplit(ctx context.Context, name string) error {
-	dataset, err := e.preloadDataset(ctx, splitObjectCount, func(spec *workload.Spec) {
-		spec.Name, spec.ObjectsPerBucket = name, splitObjectCount
+// prepareHotBucket returns a load of one new bucket, at splitLoadFactor times its measured saturation rate.
+func (e *experiment) prepareHotBucket(ctx context.Context, name string) (hot load, err error) {
+	hot.targets = e.targets
+	hot.dataset, err = e.preloadDataset(ctx, e.splitObjectCount, func(spec *workload.Spec) {
+		spec.Name, spec.ObjectsPerBucket = name, float64(e.splitObjectCount)
 		// With more reads, the generators of one machine saturate soon after the cell.
 		spec.Mix = workload.Mix{Get: 1, Put: 1}
 	})
 	if err != nil {
-		return err
+		return hot, err
 	}
-	hot := load{targets: e.targets, dataset: dataset}
 	if err := e.runCommand(ctx, "automation", "pause"); err != nil {
-		return err
+		return hot, err
 	}
 	saturated, err := hot.measureDuring(ctx, saturationDuration/2, waitFor(saturationDuration))
 	if err != nil {
-		return err
+		return hot, err
 	}
 	e.report.addRow("saturation before "+name, saturated)
-	if err := e.runCommand(ctx, "automation", "resume"); err != nil {
+	hot.rate = splitLoadFactor * saturated.Summarize(0).AchievedRate
+	return hot, cmp.Or(waitFor(idleDuration)(ctx), e.runCommand(ctx, "automation", "resume"))
+}
+
+// measureRamp raises the load of one bucket from nothing to more than its cell carries, and then keeps it.
+func (e *experiment) measureRamp(ctx context.Context, name string) error {
+	hot, err := e.prepareHotBucket(ctx, name)
+	if err != nil {
+		return err
+	}
+	rising := hot
+	rising.rate, rising.finalRate, rising.duration = generatorCount, hot.rate, rampDuration
+	return cmp.Or(e.measureLoad(ctx, name, rising, 0, rampDuration),
+		e.measureLoad(ctx, "after "+name, hot, 0, recoveryDuration))
+}
+
+// measureSplit overloads one bucket, and reports its calls until it has split by itself, and afterwards.
+func (e *experiment) measureSplit(ctx context.Context, name string) error {
+	hot, err := e.prepareHotBucket(ctx, name)
+	if err != nil {
 		return err
 	}
 	var overloadSecondCount int
-	hot.rate = splitLoadFactor * saturated.Summarize(0).AchievedRate
 	result, err := hot.measureDuring(ctx, 0, func(ctx context.Context) error {
 		startTime := time.Now()
-		if err := e.waitUntilSpread(ctx, dataset.Buckets[0].Account, dataset.Buckets[0].Name); err != nil {
+		if err := e.waitUntilSpread(ctx, hot.dataset.Buckets[0].Account, hot.dataset.Buckets[0].Name); err != nil {
 			return err
 		}
 		overloadSecondCount = int((time.Since(startTime) + backlogDuration).Seconds())
@@ -71,7 +92,7 @@ func (e *experiment) waitUntilSpread(ctx context.Context, account, bucket string
 		_ = e.clients[0].RefreshMap(ctx) // The next iteration repeats it.
 		routingMap := routing.MustParseMap(e.clients[0].Map())
 		partitions := routingMap.ListPartitions(routingMap.Hasher().Key(account, bucket))
-		if partitions[0].Cell != partitions[len(partitions)-1].Cell {
+		if slices.ContainsFunc(partitions, func(route routing.Route) bool { return route.Cell != partitions[0].Cell }) {
 			return nil
 		}
 	}

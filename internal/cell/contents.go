@@ -115,16 +115,24 @@ func describeBucket(bucket index.BucketSummary, partition routing.Span) *peerpb.
 	}
 }
 
-// MeasureSpan returns the size of span, from its bucket records and the store's tables.
-func (s *ContentScanner) MeasureSpan(span routing.Span) (*peerpb.SpanSize, error) {
-	size := &peerpb.SpanSize{}
+func (s *ContentScanner) estimateSize(span routing.Span) (totalBytes uint64, _ error) {
 	for _, bounds := range index.SpanRanges(span) {
 		diskBytes, err := s.store.EstimateSize(bounds)
 		if err != nil {
-			return nil, err
+			return 0, err
 		}
-		size.DiskBytes += diskBytes
+		totalBytes += diskBytes
 	}
+	return totalBytes, nil
+}
+
+// MeasureSpan returns the size of span, from its bucket records and the store's tables.
+func (s *ContentScanner) MeasureSpan(span routing.Span) (*peerpb.SpanSize, error) {
+	diskBytes, err := s.estimateSize(span)
+	if err != nil {
+		return nil, err
+	}
+	size := &peerpb.SpanSize{DiskBytes: diskBytes}
 	view := s.store.NewView()
 	defer view.Close()
 	return size, index.ScanBuckets(view, span, func(bucket index.BucketSummary) {

@@ -7,7 +7,6 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -52,7 +51,7 @@ func (v MoveView) ComputeDigest(scope DigestScope) (*Digest, error) {
 	digest.keyCount = scope.KeyCount
 	err := v.addRangeToDigest(
 		digest,
-		v.view.NewPacedReader(scheduling.MoveWork),
+		v.view.NewPacedReader(v.WorkClass),
 		getCursorRange(scope.StartCursor, scope.EndCursor),
 	)
 	if err != nil {

@@ -1,6 +1,7 @@
 package cell
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strings"
@@ -9,6 +10,8 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 const (
@@ -16,8 +19,10 @@ const (
 	keySamplePeriod   = 250 * time.Millisecond
 	maxPeriodKeyCount = 1024
 	minPeriodKeyCount = 16
-	// minSideFraction is the part of the later period's calls that each side of a boundary must have.
-	minSideFraction = 0.2
+	// minShareFraction is the part of its planned share that each cell must have of the later period's calls.
+	minShareFraction = 0.4
+	// minSavedSize is what a choice of parts must save to justify a further boundary and its count.
+	minSavedSize = 8 << 20
 )
 
 // keySample collects the object keys of the calls on one partition.
@@ -47,39 +52,113 @@ func (s *keySample) takeKeys() (keys []string) {
 	return keys
 }
 
-// FindLoadBoundary samples the calls on partition, and returns a boundary that divides them, or "".
-func (l *Leader) FindLoadBoundary(ctx context.Context, partition routing.Span) (string, error) {
+// DivideLoad samples the calls on partition, and returns the parts whose moves would divide them between at most
+// cellCount cells. It returns none for one hot key, or for keys that ascend or descend.
+func (l *Leader) DivideLoad(ctx context.Context, partition routing.Span, cellCount int) ([]routing.Span, error) {
 	sample := &keySample{partition: partition}
 	l.load.keySample.Store(sample)
 	defer l.load.keySample.CompareAndSwap(sample, nil)
 	var periods [2][]string
 	for i := range periods {
 		if !concurrent.Sleep(ctx, keySamplePeriod) {
-			return "", ctx.Err()
+			return nil, ctx.Err()
 		}
 		periods[i] = sample.takeKeys()
+		slices.Sort(periods[i])
 	}
-	return chooseLoadBoundary(periods[0], periods[1]), nil
+	estimateSize := func(span routing.Span) (size uint64, err error) {
+		err = l.Partitions.readView(ctx, scheduling.ReliefWork, func(*storage.View) (err error) {
+			size, err = l.Contents.estimateSize(span)
+			return err
+		})
+		return size, err
+	}
+	return loadSample{partition, periods[0], periods[1]}.chooseParts(cellCount, estimateSize)
 }
 
-// chooseLoadBoundary returns the boundary that divides earlierKeys most evenly, if it also divides laterKeys.
-// It therefore finds none for one hot key, or for keys that ascend or descend.
-func chooseLoadBoundary(earlierKeys, laterKeys []string) (boundary string) {
-	if min(len(earlierKeys), len(laterKeys)) < minPeriodKeyCount {
-		return ""
+// loadSample has the sorted keys of two periods. The earlier ones choose the boundaries, and the later ones test them.
+type loadSample struct {
+	partition              routing.Span
+	earlierKeys, laterKeys []string
+}
+
+// chooseParts returns as many parts as divide the calls, and prefers those with the least data.
+func (s loadSample) chooseParts(
+	cellCount int, estimateSize func(routing.Span) (uint64, error),
+) (best []routing.Span, _ error) {
+	if min(len(s.earlierKeys), len(s.laterKeys)) < minPeriodKeyCount {
+		return nil, nil
 	}
-	slices.Sort(earlierKeys)
-	smallerSideCount := 0
-	for i := 1; i < len(earlierKeys); i++ {
-		if count := min(i, len(earlierKeys)-i); count > smallerSideCount && earlierKeys[i-1] != earlierKeys[i] {
-			boundary, smallerSideCount = routing.ShortenBoundary(earlierKeys[i-1], earlierKeys[i]), count
+	for ; best == nil && cellCount > 1; cellCount-- {
+		var bestCost uint64
+		// The source keeps the calls of the lowest keys, those of the highest, or half as many of each.
+		for _, keptBelow := range [...]float64{1, 0, 0.5} {
+			parts := s.cutParts(cellCount, keptBelow)
+			if parts == nil {
+				continue
+			}
+			cost, err := estimateSize(routing.NewSpan(parts[0].Start(), parts[len(parts)-1].End()))
+			if err != nil {
+				return nil, err
+			}
+			if keptBelow == 0.5 {
+				cost = 2*cost + minSavedSize
+			}
+			if best == nil || cost < bestCost {
+				best, bestCost = parts, cost
+			}
 		}
 	}
-	slices.Sort(laterKeys)
-	lowerCount, _ := slices.BinarySearch(laterKeys, boundary)
-	isBalanced := float64(min(lowerCount, len(laterKeys)-lowerCount)) >= minSideFraction*float64(len(laterKeys))
-	if !isBalanced || routing.CheckBoundary(boundary) != nil {
-		return ""
+	return best, nil
+}
+
+// cutParts returns cellCount-1 parts with one share of the calls each, above keptBelow of a share.
+// It returns nil unless each of them, and the rest, also has calls in the later period.
+func (s loadSample) cutParts(cellCount int, keptBelow float64) (parts []routing.Span) {
+	minCallCount := minShareFraction * float64(len(s.laterKeys)) / float64(cellCount)
+	keptCallCount := len(s.laterKeys)
+	for i := range cellCount - 1 {
+		part := s.partition
+		part.StartKey = s.findQuantile((keptBelow + float64(i)) / float64(cellCount))
+		part.EndKey = s.findQuantile((keptBelow + float64(i+1)) / float64(cellCount))
+		first, _ := slices.BinarySearch(s.laterKeys, part.StartKey)
+		end, _ := slices.BinarySearch(s.laterKeys, part.EndKey)
+		if part.EndKey == "" {
+			end = len(s.laterKeys)
+		}
+		if float64(end-first) < minCallCount ||
+			cmp.Or(routing.CheckBoundary(part.StartKey), routing.CheckBoundary(part.EndKey)) != nil {
+			return nil
+		}
+		parts, keptCallCount = append(parts, part), keptCallCount-(end-first)
 	}
-	return boundary
+	if float64(keptCallCount) < minCallCount {
+		return nil
+	}
+	return parts
+}
+
+// findQuantile returns the boundary below which the earlier calls are closest to fraction of all.
+// That can be a bound of the partition.
+func (s loadSample) findQuantile(fraction float64) string {
+	keys := s.earlierKeys
+	target := int(fraction * float64(len(keys)))
+	index, end := target, target
+	for index > 0 && index < len(keys) && keys[index-1] == keys[index] {
+		index--
+	}
+	for end > 0 && end < len(keys) && keys[end-1] == keys[end] {
+		end++
+	}
+	if end-target < target-index {
+		index = end
+	}
+	switch index {
+	case 0:
+		return s.partition.StartKey
+	case len(keys):
+		return s.partition.EndKey
+	default:
+		return routing.ShortenBoundary(keys[index-1], keys[index])
+	}
 }

@@ -5,7 +5,6 @@ import (
 	"errors"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
@@ -146,7 +145,7 @@ func (v MoveView) scanKeys(bounds kv.Range, size int, visit func(key, value []by
 	if bounds.IsEmpty() {
 		return cursor, nil
 	}
-	err = kv.Scan(v.view.NewPacedReader(scheduling.MoveWork), bounds, func(key, value []byte) error {
+	err = kv.Scan(v.view.NewPacedReader(v.WorkClass), bounds, func(key, value []byte) error {
 		err := kv.ErrStopScan
 		if size > 0 {
 			size -= len(key) + len(value)

@@ -7,7 +7,6 @@ import (
 	"sync"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/storage"
 )
 
@@ -43,7 +42,7 @@ func (e *copier) copyTable(bounds kv.Range) error {
 	defer cancel()
 	e.reader.startTask(&tasks, func() { e.runScan(ctx, scan, bounds) })
 
-	table := e.reader.store.NewTableEncoder(scheduling.MoveWork)
+	table := e.reader.store.NewTableEncoder(e.WorkClass)
 	if err := errors.Join(e.encodeScan(scan, table), table.Close()); err != nil {
 		return err
 	}

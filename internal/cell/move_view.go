@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell/dedup"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -62,7 +63,7 @@ type MoveReader struct {
 
 // OpenView returns a view of the applied state. The caller must close it.
 func (r *MoveReader) OpenView(move ownership.Move) MoveView {
-	return MoveView{move, r, r.store.NewView()}
+	return MoveView{scheduling.MoveWork, move, r, r.store.NewView()}
 }
 
 // Checkpoint proposes, on a source, that the digests of the destination's copy at
@@ -89,6 +90,9 @@ func (r *MoveReader) Checkpoint(move ownership.Move, progress ownership.Progress
 // MoveView is a consistent view of the span of a move, on either of its cells. It
 // is not safe for concurrent use.
 type MoveView struct {
+	// WorkClass paces the scans.
+	WorkClass scheduling.WorkClass
+
 	move   ownership.Move
 	reader *MoveReader
 	view   *storage.View

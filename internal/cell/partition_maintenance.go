@@ -128,7 +128,7 @@ func (p *Partitions) finishTransfer(start routing.Position) error {
 	select {
 	case p.transferSlot <- struct{}{}:
 		defer p.releaseTransferSlot()
-		return p.transferGarbage(p.term, start, nil)
+		return p.transferGarbage(p.term, scheduling.MoveWork, start, nil)
 	default:
 		return errPartitionWorkStopped // The exchanges of the partition must not wait for a split.
 	}

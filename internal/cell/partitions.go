@@ -108,13 +108,13 @@ func (p *Partitions) FindSplitKey(ctx context.Context, position routing.Position
 }
 
 // Split makes boundary the start of a partition, unless it is one. It takes the time of a scan of the smaller side.
-func (p *Partitions) Split(ctx context.Context, boundary routing.Position) error {
+func (p *Partitions) Split(ctx context.Context, boundary routing.Position, class scheduling.WorkClass) error {
 	defer p.requestMaintenance(boundary)
 	if err := p.acquireTransferSlot(ctx); err != nil {
 		return err
 	}
 	defer p.releaseTransferSlot()
-	if err := p.transferGarbage(ctx, boundary, nil); err != nil {
+	if err := p.transferGarbage(ctx, class, boundary, nil); err != nil {
 		return err
 	}
 	var split *index.Split
@@ -128,13 +128,13 @@ func (p *Partitions) Split(ctx context.Context, boundary routing.Position) error
 	if err != nil || split == nil {
 		return err
 	}
-	err = p.readView(ctx, scheduling.MoveWork, func(view *storage.View) error {
+	err = p.readView(ctx, class, func(view *storage.View) error {
 		return split.CountRecords(view, p.cell.config.Store.EstimateSize, p.newPause(ctx))
 	})
 	if err != nil {
 		return err
 	}
-	if err := p.transferGarbage(ctx, boundary, split); err != nil {
+	if err := p.transferGarbage(ctx, class, boundary, split); err != nil {
 		return err
 	}
 	return p.execute(ctx, boundary, func(transaction kv.Transaction, e *entry, scope index.Scope) error {
@@ -181,7 +181,9 @@ func (p *Partitions) releaseTransferSlot() { <-p.transferSlot }
 
 // transferGarbage ends the transfer of the partition with position. If that is the one of prepared, which may be
 // nil, it returns once the transfer has reached the newest chunk. The caller holds transferSlot.
-func (p *Partitions) transferGarbage(ctx context.Context, position routing.Position, prepared *index.Split) error {
+func (p *Partitions) transferGarbage(
+	ctx context.Context, class scheduling.WorkClass, position routing.Position, prepared *index.Split,
+) error {
 	for {
 		state, _ := p.getOwnership()
 		partition, isOwned := state.FindPartition(position)
@@ -190,7 +192,7 @@ func (p *Partitions) transferGarbage(ctx context.Context, position routing.Posit
 		}
 		start := partition.Span.Start()
 		var step *index.TransferStep
-		err := p.readView(ctx, scheduling.MoveWork, func(view *storage.View) (err error) {
+		err := p.readView(ctx, class, func(view *storage.View) (err error) {
 			step, err = index.PlanGarbageTransfer(view, start, prepared, index.TransferLimits)
 			return err
 		})

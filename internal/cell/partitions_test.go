@@ -15,6 +15,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -23,7 +24,7 @@ import (
 func toPosition(key string) routing.Position { return routing.Position{Key: bucketKey, ObjectKey: key} }
 
 func (f *fixture) splitAt(boundary string) {
-	require.NoError(f.t, f.leader.Load().Partitions.Split(f.t.Context(), toPosition(boundary)))
+	require.NoError(f.t, f.leader.Load().Partitions.Split(f.t.Context(), toPosition(boundary), scheduling.MoveWork))
 }
 
 func (f *fixture) mergeAt(boundary string) {
@@ -75,7 +76,9 @@ func TestSplitUnderWritesLeavesExactUsageAndAllGarbage(t *testing.T) {
 				expectedKeys = append(expectedKeys, key)
 			}
 			if i == putCount-20 {
-				go func() { split <- f.leader.Load().Partitions.Split(t.Context(), toPosition("m")) }()
+				go func() {
+					split <- f.leader.Load().Partitions.Split(t.Context(), toPosition("m"), scheduling.MoveWork)
+				}()
 			}
 		}
 		require.NoError(t, <-split)

@@ -61,12 +61,12 @@ func (b *bucketBalancer) balanceBuckets(ctx context.Context) (err error) {
 	return err
 }
 
+// canStartMove counts a split or a merge as one move, however many it has.
 func (b *bucketBalancer) canStartMove() bool {
 	runningCount := b.mover.countRunningMoves() + len(b.state.PendingCells)
 	for _, operation := range b.state.Operations {
-		hasMove := func(move *cellindexv1.Move) bool { return isMoveRunning(move) && move.Reason == operation.Id }
-		if changesPartitions(operation) && !slices.ContainsFunc(b.state.Moves, hasMove) {
-			runningCount++
+		if changesPartitions(operation) {
+			runningCount += 1 - len(b.listRunningMoves(operation))
 		}
 	}
 	return runningCount < max(minMoveLimit, len(b.reports)/nodesPerMove) && b.mover.countFreeMoveSlots() > 0
@@ -90,7 +90,7 @@ func (b *bucketBalancer) listOverloadedCells() (overloaded []routing.CellID) {
 // its nodes. A move takes far more CPU than the copy of a replica, too much to rest on an estimate alone.
 func (b *bucketBalancer) omitUnconfirmedWork(cell balancer.CellLoad) balancer.CellLoad {
 	isRelocating := slices.Contains(b.replacer.relocatingCells, cell.ID)
-	if isRelocating || !b.costs.IsSaturated(b.findCell(cell.ID).Status.Leader) {
+	if isRelocating || !b.hasSaturatedLeader(cell.ID) {
 		cell.Usage[balancer.Cores] = 0
 	}
 	return cell
@@ -131,7 +131,13 @@ func (b *bucketBalancer) reduceUsage(ctx context.Context, observed *status.CellV
 		Destination:    move.Destination.String(),
 		BytesPerSecond: balancerBytesPerSecond,
 		Reason:         "balancer: " + move.Reason,
+		RelievesLoad:   b.hasSaturatedLeader(source.ID),
 	})
+}
+
+func (r *region) hasSaturatedLeader(id routing.CellID) bool {
+	cell := r.findCell(id)
+	return cell != nil && r.costs.IsSaturated(cell.Status.Leader)
 }
 
 func describeUsage(r *region, cell *status.CellView) balancer.CellLoad {

@@ -106,6 +106,7 @@ func (r *resizer) fillDedicatedCell(ctx context.Context, operation *cellindexv1.
 			Destination:    id.String(),
 			BytesPerSecond: balancerBytesPerSecond,
 			Reason:         operation.Id,
+			RelievesLoad:   r.hasSaturatedLeader(partition.Cell),
 		})
 		if err == nil || errors.Is(err, errNotLeading) {
 			return err

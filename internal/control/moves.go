@@ -102,9 +102,9 @@ func (m *mover) reconcileMove(ctx context.Context, move *cellindexv1.Move) ([]ro
 		return nil, err
 	}
 	sendRequest := func(ctx context.Context, source peerpb.TransferServiceClient) (*peerpb.TransferStatus, error) {
-		return source.ReconcileMove(
-			ctx, &peerpb.ReconcileMoveRequest{Move: order.Proto(), CancelReason: move.CancelReason},
-		)
+		return source.ReconcileMove(ctx, &peerpb.ReconcileMoveRequest{
+			Move: order.Proto(), CancelReason: move.CancelReason, RelievesLoad: move.RelievesLoad,
+		})
 	}
 	transfer, err := callDataCell(ctx, m.region, order.Source, sendRequest)
 	if err != nil {

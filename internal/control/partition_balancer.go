@@ -15,6 +15,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/balancer"
+	"github.com/vokara/cellindex/internal/control/capacity"
 	"github.com/vokara/cellindex/internal/control/status"
 )
 
@@ -22,6 +23,8 @@ const (
 	// excessPeriod spans two reports of a cell's load. It is below overloadPeriod, because
 	// moving a bucket that must be split anyway would copy twice as much.
 	excessPeriod = 2500 * time.Millisecond
+	// minSplitDelay is short, because an attempt can fail through the overload that it should end.
+	minSplitDelay = 2 * time.Second
 	// mergePeriod is far longer than a stall, during which every partition seems cold.
 	mergePeriod = 30 * time.Minute
 	// maxOversizedBucketCount bounds a list that the routing map carries.
@@ -32,7 +35,7 @@ var (
 	errSplitsOff = errors.New(
 		"automatic splits are off; upgrade every client, and run 'cellindex automation splits on'")
 	errNoBoundary = errors.New("no boundary divides it, as with one hot key or with ascending keys")
-	errNoRoom     = errors.New("no other cell has room for half of it; add nodes or cells")
+	errNoRoom     = errors.New("no other cell has room for a part of it; add nodes or cells")
 )
 
 // partitionBalancer splits what alone exceeds the limits of a cell, and merges small, cold partitions.
@@ -51,7 +54,7 @@ func newPartitionBalancer(buckets *bucketBalancer, partitioner *partitioner) *pa
 	return &partitionBalancer{
 		bucketBalancer: buckets,
 		partitioner:    partitioner,
-		splitAttempts:  newBackoff[routing.Span](minSourceDelay, maxSourceDelay),
+		splitAttempts:  newBackoff[routing.Span](minSplitDelay, maxSourceDelay),
 		mergeAttempts:  newBackoff[routing.Position](mergePeriod, bucketCooldown),
 	}
 }
@@ -74,25 +77,60 @@ func (b *partitionBalancer) describeSettledCells() map[routing.CellID]balancer.C
 	return cells
 }
 
+// findExcess returns the partition of cell that no move could bring within its limits, unless one is changing it.
+func (b *partitionBalancer) findExcess(cell balancer.CellLoad) (_ routing.Span, _ balancer.Excess, found bool) {
+	cell.Buckets = slices.DeleteFunc(slices.Clone(cell.Buckets), func(bucket balancer.Bucket) bool {
+		partition := b.routingMap.FindPartition(bucket.Start)
+		return partition.Cell != cell.ID || b.partitioner.findConflict(partition.Span) != nil
+	})
+	demand := b.costs.GetDemand(cell.ID)
+	if demand.Level >= 1 && len(cell.Buckets) > 0 {
+		// The busiest bucket is the first.
+		if busiest := cell.Buckets[0].Start; b.routingMap.FindPartition(busiest).Span.IsPartial() {
+			cell.Limits[balancer.Cores] = b.costs.ScaleWorkLimit(
+				cell.Limits[balancer.Cores], b.findCell(cell.ID).Status.Leader, b.listDataCells(),
+				func(other *status.CellView) float64 { return sumBucketWork(other, busiest.Key) })
+		}
+		cell.Limits[balancer.Cores] /= demand.HiddenFactor
+	}
+	excess, found := cell.FindExcess(demand.Level)
+	if !found {
+		return routing.Span{}, excess, false
+	}
+	return b.routingMap.FindPartition(excess.Bucket.Start).Span, excess, true
+}
+
+func sumBucketWork(cell *status.CellView, key routing.Key) (work float64) {
+	for _, load := range cell.Leader.GetCell().GetLoad().GetBusiestBuckets() {
+		if start, isValid := parseStart(load.Bucket); isValid && start.Key == key {
+			work += capacity.EstimateBucketWork(load).Total()
+		}
+	}
+	return work
+}
+
 func (b *partitionBalancer) splitOversizedBuckets(ctx context.Context) error {
 	cells, excesses := b.describeSettledCells(), map[routing.Span]balancer.Excess{}
 	for _, cell := range cells {
-		if excess, found := b.omitUnconfirmedWork(cell).FindExcess(); found {
-			if partition := b.routingMap.FindPartition(excess.Bucket.Start); partition.Cell == cell.ID {
-				excesses[partition.Span] = excess
-			}
+		if span, excess, found := b.findExcess(cell); found {
+			excesses[span] = excess
 		}
 	}
-	spans, failures := slices.SortedFunc(maps.Keys(excesses), routing.CompareStarts), map[routing.Span]error{}
+	spans := slices.SortedFunc(maps.Keys(excesses), routing.CompareStarts)
+	spans = b.oversizedSpans.filterSustained(spans, excessPeriod)
+	// The busiest partition gets the best destinations.
+	slices.SortStableFunc(spans, func(x, y routing.Span) int {
+		return cmp.Compare(excesses[y].Bucket.Usage[balancer.Cores], excesses[x].Bucket.Usage[balancer.Cores])
+	})
+	failures := map[routing.Span]error{}
 	var oversized []*peerpb.OversizedBucket
-	for _, span := range b.oversizedSpans.filterSustained(spans, excessPeriod) {
+	for _, span := range spans {
 		excess, failure := excesses[span], b.splitFailures[span]
 		source := cells[b.routingMap.Lookup(span.Start()).Cell]
-		isSource := func(cell balancer.CellLoad) bool { return cell.ID == source.ID }
 		if !b.state.Automation.GetSplitsBuckets() {
 			failure = errSplitsOff
-		} else if !b.splitAttempts.isDelayed(span) && b.canStartMove() &&
-			slices.ContainsFunc(b.describeIdleCells(), isSource) {
+		} else if !b.splitAttempts.isDelayed(span) && b.canStartMove() && !b.disputingCells[source.ID] &&
+			findRunningMove(b.state.Moves, span) == nil {
 			b.splitAttempts.recordAction(span)
 			if failure = b.startSplit(ctx, source, excess); errors.Is(failure, errNotLeading) {
 				return failure
@@ -112,51 +150,109 @@ func (b *partitionBalancer) splitOversizedBuckets(ctx context.Context) error {
 }
 
 func (b *partitionBalancer) startSplit(ctx context.Context, source balancer.CellLoad, excess balancer.Excess) error {
-	destination, found := b.chooseSplitDestination(source, excess)
-	if !found {
+	destinations := b.chooseSplitDestinations(source, excess)
+	if len(destinations) == 0 {
 		return errNoRoom
 	}
 	partition := b.routingMap.FindPartition(excess.Bucket.Start)
-	boundary, err := b.findBoundary(ctx, partition, excess.Resource != balancer.Records)
-	if err != nil || boundary == "" {
-		return cmp.Or(err, errNoBoundary)
-	}
 	operation := newBalancerOperation(cellindexv1.Operation_SPLIT_BUCKET, excess.Bucket, excess.Describe())
-	operation.Boundary, operation.Destination = boundary, destination.String()
+	var err error
+	if excess.Resource == balancer.Records {
+		operation.Destination = destinations[0].String()
+		operation.Boundary, err = b.findBoundary(ctx, partition)
+	} else {
+		err = b.chooseParts(ctx, operation, partition, destinations)
+	}
+	if err != nil {
+		return err
+	}
 	return b.partitioner.startOperation(ctx, operation)
 }
 
-// chooseSplitDestination prefers, for load, the cells that share the fewest nodes with the bucket's partitions.
-func (b *partitionBalancer) chooseSplitDestination(
-	source balancer.CellLoad, excess balancer.Excess,
+// chooseParts gives operation at most one part for each of destinations.
+func (b *partitionBalancer) chooseParts(
+	ctx context.Context, operation *cellindexv1.Operation, partition routing.Route, destinations []routing.CellID,
+) error {
+	response, err := callDataCell(ctx, b.region, partition.Cell,
+		func(ctx context.Context, owner peerpb.TransferServiceClient) (*peerpb.DivideLoadResponse, error) {
+			return owner.DivideLoad(ctx, &peerpb.DivideLoadRequest{
+				Cell: uint32(partition.Cell), Partition: partition.Span.Proto(),
+				CellCount: uint32(len(destinations) + 1),
+			})
+		},
+	)
+	if err != nil || len(response.Parts) == 0 {
+		return cmp.Or(err, errNoBoundary)
+	}
+	for i, part := range response.Parts {
+		operation.Parts = append(operation.Parts, &cellindexv1.SplitPart{
+			StartKey: part.StartKey, EndKey: part.EndKey, Destination: destinations[i%len(destinations)].String(),
+		})
+	}
+	operation.Source, operation.Boundary = partition.Cell.String(), operation.Parts[0].StartKey
+	if operation.Boundary == partition.Span.StartKey {
+		operation.Boundary = operation.Parts[0].EndKey
+	}
+	return nil
+}
+
+// chooseSplitDestinations returns fewer cells than excess asks for if no more have room for their shares.
+func (b *partitionBalancer) chooseSplitDestinations(source balancer.CellLoad, excess balancer.Excess) []routing.CellID {
+	candidates := slices.DeleteFunc(b.describeIdleCells(), func(cell balancer.CellLoad) bool {
+		return cell.ID == source.ID || !b.canReceiveShare(b.findCell(cell.ID), excess)
+	})
+	for cellCount := min(excess.CellCount, 1+b.mover.countFreeMoveSlots()); cellCount > 1; cellCount-- {
+		var chosen []routing.CellID
+		for len(chosen) < cellCount-1 {
+			destination, found := b.chooseNextDestination(source, excess, cellCount, candidates, chosen)
+			if !found {
+				break
+			}
+			chosen = append(chosen, destination)
+		}
+		if len(chosen) == cellCount-1 {
+			return chosen
+		}
+	}
+	return nil
+}
+
+// chooseNextDestination prefers, for load, the cells that share the fewest nodes with the bucket's partitions.
+func (b *partitionBalancer) chooseNextDestination(
+	source balancer.CellLoad, excess balancer.Excess, cellCount int,
+	candidates []balancer.CellLoad, chosen []routing.CellID,
 ) (_ routing.CellID, found bool) {
 	partitionCounts := map[string]int{}
 	if excess.Resource != balancer.Records {
+		owners := slices.Clone(chosen)
 		for _, partition := range b.routingMap.ListPartitions(excess.Bucket.Start.Key) {
-			for _, node := range b.findCell(partition.Cell).Status.Voters {
-				partitionCounts[node]++
+			owners = append(owners, partition.Cell)
+		}
+		for _, owner := range owners {
+			for _, node := range b.routingMap.CellNodes(owner) {
+				partitionCounts[node.Name]++
 			}
 		}
 	}
 	candidatesByOverlap := map[int][]balancer.CellLoad{}
-	for _, cell := range b.describeIdleCells() {
-		observed, overlap := b.findCell(cell.ID), 0
-		for _, node := range observed.Status.Voters {
+	for _, cell := range candidates {
+		overlap := 0
+		for _, node := range b.findCell(cell.ID).Status.Voters {
 			overlap += partitionCounts[node]
 		}
-		if cell.ID != source.ID && b.canReceiveHalf(observed, excess) {
+		if !slices.Contains(chosen, cell.ID) {
 			candidatesByOverlap[overlap] = append(candidatesByOverlap[overlap], cell)
 		}
 	}
 	for _, overlap := range slices.Sorted(maps.Keys(candidatesByOverlap)) {
-		if destination, found := balancer.PlanSplit(source, excess, candidatesByOverlap[overlap]); found {
+		if destination, found := balancer.PlanSplit(source, excess, cellCount, candidatesByOverlap[overlap]); found {
 			return destination, true
 		}
 	}
 	return 0, false
 }
 
-func (b *partitionBalancer) canReceiveHalf(cell *status.CellView, excess balancer.Excess) bool {
+func (b *partitionBalancer) canReceiveShare(cell *status.CellView, excess balancer.Excess) bool {
 	hasHeadroom := func(node string) bool { return !b.costs.IsSaturated(node) }
 	return cell.CountLackingVoters() == 0 && b.findRemoval(cell.ID) == nil &&
 		(excess.Resource != balancer.Cores || slices.ContainsFunc(cell.Status.Voters, hasHeadroom))

@@ -65,23 +65,26 @@ func (p *partitioner) checkSplit(ctx context.Context, operation *cellindexv1.Ope
 	}
 	partition := candidates[slices.Index(sizes, size)]
 	if operation.Boundary == "" {
-		if operation.Boundary, err = p.findBoundary(ctx, partition, false); err != nil {
+		if operation.Boundary, err = p.findBoundary(ctx, partition); err != nil {
 			return err
 		}
 	}
 	if next, _ := p.findNextStep(operation); next == noStep {
 		return nil
 	}
+	if len(operation.Parts) > 0 {
+		return nil // The balancer has chosen their destinations, and each move checks the space for its own size.
+	}
 	_, err = p.mover.chooseDestination(operation.Destination, partition.Cell, size.DiskBytes/2)
 	return err
 }
 
-// findBoundary divides the data of partition, or its load. It returns "" if no boundary divides the load.
-func (r *region) findBoundary(ctx context.Context, partition routing.Route, dividesLoad bool) (string, error) {
+// findBoundary divides the data of partition.
+func (r *region) findBoundary(ctx context.Context, partition routing.Route) (string, error) {
 	response, err := callDataCell(ctx, r, partition.Cell,
 		func(ctx context.Context, owner peerpb.TransferServiceClient) (*peerpb.FindBoundaryResponse, error) {
 			return owner.FindBoundary(ctx, &peerpb.FindBoundaryRequest{
-				Cell: uint32(partition.Cell), Partition: partition.Span.Proto(), DividesLoad: dividesLoad,
+				Cell: uint32(partition.Cell), Partition: partition.Span.Proto(),
 			})
 		},
 	)
@@ -110,24 +113,35 @@ func (p *partitioner) checkMerge(ctx context.Context, operation *cellindexv1.Ope
 
 // checkNoConflict refuses an operation that could undo a running one.
 func (p *partitioner) checkNoConflict(operation *cellindexv1.Operation) error {
-	span, runningCount := p.getChangedSpan(operation), 0
-	for _, other := range p.state.Operations {
-		if !changesPartitions(other) {
-			continue
-		}
-		if p.getChangedSpan(other).Overlaps(span) {
-			return newRefusal(other.Id+" must finish first", nil)
-		}
-		runningCount++
+	if other := p.findConflict(p.getChangedSpan(operation)); other != nil {
+		return newRefusal(other.Id+" must finish first", nil)
 	}
-	if runningCount >= maxPartitionOperationCount {
+	if runningCount := len(p.listRunningOperations()); runningCount >= maxPartitionOperationCount {
 		return newRefusal(fmt.Sprintf("the region runs its limit of %d splits and merges", runningCount), nil)
 	}
 	return nil
 }
 
+// findConflict returns a running operation that changes a part of span, or nil.
+func (p *partitioner) findConflict(span routing.Span) *cellindexv1.Operation {
+	for _, operation := range p.state.Operations {
+		if changesPartitions(operation) && p.getChangedSpan(operation).Overlaps(span) {
+			return operation
+		}
+	}
+	return nil
+}
+
+func (p *partitioner) listRunningOperations() []*cellindexv1.Operation {
+	return slices.DeleteFunc(slices.Clone(p.state.Operations), func(operation *cellindexv1.Operation) bool {
+		return !changesPartitions(operation)
+	})
+}
+
 // getChangedSpan returns the partitions that a split or a merge changes.
 func (r *region) getChangedSpan(operation *cellindexv1.Operation) routing.Span {
-	lower, upper := r.findSides(r.getBoundary(operation))
+	boundaries := r.listBoundaries(operation)
+	lower, _ := r.findSides(boundaries[0])
+	_, upper := r.findSides(boundaries[len(boundaries)-1])
 	return routing.NewSpan(lower.Span.Start(), upper.Span.End())
 }

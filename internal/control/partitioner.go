@@ -17,9 +17,9 @@ import (
 
 // partitioner splits and merges the partitions of buckets.
 //
-// An operation stores only its boundary. Each round derives the next step from the routing map, which follows the
-// cells' own records, so the operation continues after any crash or recovery. A split is one entry and one
-// move, and a merge is the same in reverse order.
+// An operation stores only its boundaries. Each round derives the next step from the routing map, which follows the
+// cells' own records, so the operation continues after any crash or recovery. A split is an entry for each
+// boundary and then a move for each part, and a merge is the same in reverse order.
 type partitioner struct {
 	*region
 	mover *mover
@@ -27,7 +27,7 @@ type partitioner struct {
 	blockReasons blockReasons
 }
 
-// partitionStepCount counts the entry and the move.
+// partitionStepCount counts the entries as one step, and the moves as another.
 const partitionStepCount = 2
 
 func isSplitOrMerge(operation *cellindexv1.Operation) bool {
@@ -59,7 +59,10 @@ func (r *region) findRepartitionedCells() map[string]bool {
 		if changesPartitions(operation) {
 			lower, upper := r.findSides(r.getBoundary(operation))
 			isInvolved[lower.Cell.String()], isInvolved[upper.Cell.String()] = true, true
-			isInvolved[operation.Destination] = true
+			isInvolved[operation.Destination], isInvolved[operation.Source] = true, true
+			for _, part := range operation.Parts {
+				isInvolved[part.Destination] = true
+			}
 		}
 	}
 	return isInvolved
@@ -68,9 +71,7 @@ func (r *region) findRepartitionedCells() map[string]bool {
 // advanceOperations takes the next step of each split and merge.
 func (p *partitioner) advanceOperations(ctx context.Context) error {
 	p.blockReasons = blockReasons{}
-	running := slices.DeleteFunc(slices.Clone(p.state.Operations), func(operation *cellindexv1.Operation) bool {
-		return !changesPartitions(operation)
-	})
+	running := p.listRunningOperations()
 	if len(running) == 0 || p.isPaused() {
 		return nil
 	}
@@ -108,6 +109,9 @@ const (
 )
 
 func (p *partitioner) findNextStep(operation *cellindexv1.Operation) (next partitionStep, doneCount uint32) {
+	if len(operation.Parts) > 0 {
+		return p.findNextPartStep(operation)
+	}
 	lower, upper := p.findSides(p.getBoundary(operation))
 	isSplit := operation.Kind == cellindexv1.Operation_SPLIT_BUCKET
 	switch hasBoundary, isSpread := lower != upper, lower.Cell != upper.Cell; {
@@ -134,8 +138,21 @@ func (p *partitioner) orderEntry(ctx context.Context, operation *cellindexv1.Ope
 	if next, _ := p.findNextStep(operation); next != entryStep {
 		return nil
 	}
-	boundary := p.getBoundary(operation)
-	lower, upper := p.findSides(boundary)
+	isMerge, boundaries := operation.Kind == cellindexv1.Operation_MERGE_BUCKET, p.listMissingBoundaries(operation)
+	if isMerge {
+		boundaries = p.listBoundaries(operation)
+	}
+	lower, upper := p.findSides(boundaries[0])
+	request := &peerpb.ChangeBoundaryRequest{
+		Cell: uint32(upper.Cell), RoutingKey: boundaries[0].Key[:],
+		IsMerge: isMerge, RelievesLoad: len(operation.Parts) > 0,
+	}
+	// In descending order, each record is counted, and each garbage record transferred, at most once.
+	for _, boundary := range slices.Backward(boundaries) {
+		if upper.Span.Contains(boundary) {
+			request.Boundaries = append(request.Boundaries, boundary.ObjectKey)
+		}
+	}
 	if err := p.checkNotMoving(lower, upper); err != nil {
 		return err
 	}
@@ -144,10 +161,7 @@ func (p *partitioner) orderEntry(ctx context.Context, operation *cellindexv1.Ope
 	}
 	response, err := callDataCell(ctx, p.region, upper.Cell,
 		func(ctx context.Context, owner peerpb.TransferServiceClient) (*peerpb.ChangeBoundaryResponse, error) {
-			return owner.ChangeBoundary(ctx, &peerpb.ChangeBoundaryRequest{
-				Cell: uint32(upper.Cell), RoutingKey: boundary.Key[:], Boundary: boundary.ObjectKey,
-				IsMerge: operation.Kind == cellindexv1.Operation_MERGE_BUCKET,
-			})
+			return owner.ChangeBoundary(ctx, request)
 		},
 	)
 	switch {
@@ -176,18 +190,26 @@ func describeWait(move *cellindexv1.Move) string {
 	return ", and waits: " + move.WaitReason
 }
 
-// orderMove moves the side that has fewer records.
+// orderMove moves the parts of operation, or else the side that has fewer records.
 func (p *partitioner) orderMove(ctx context.Context, operation *cellindexv1.Operation) error {
 	if next, _ := p.findNextStep(operation); next != moveStep {
 		return nil
 	}
 	for _, move := range p.state.Moves {
-		if move.Reason == operation.Id && move.State == cellindexv1.Move_CANCELED {
-			return permanentError{fmt.Sprintf("%s was canceled: %s", move.Id, move.CancelReason)}
+		if move.Reason != operation.Id || move.State != cellindexv1.Move_CANCELED {
+			continue
 		}
+		failure := fmt.Sprintf("%s was canceled: %s", move.Id, move.CancelReason)
+		if len(p.listRunningMoves(operation)) > 0 {
+			return errors.New(failure) // The other parts still relieve their source.
+		}
+		return permanentError{failure}
 	}
 	if len(p.routingMap.DataCells()) == 1 {
 		return permanentError{"the region has no other data cell any more"}
+	}
+	if len(operation.Parts) > 0 {
+		return p.orderPartMoves(ctx, operation)
 	}
 	kept, moved := p.findSides(p.getBoundary(operation))
 	if err := cmp.Or(p.checkNotMoving(kept, moved), p.mover.checkRunningMoveLimit()); err != nil {
@@ -206,13 +228,26 @@ func (p *partitioner) orderMove(ctx context.Context, operation *cellindexv1.Oper
 			kept, moved = moved, kept
 		}
 		destination = kept.Cell.String()
-	} else if _, err := p.mover.chooseDestination(destination, moved.Cell, sizes[0].DiskBytes); err != nil {
-		// The requested cell has been lost, removed or filled since the start.
-		destination = ""
+	}
+	return p.startMove(ctx, operation, moved, destination, min(sizes[0].DiskBytes, sizes[1].DiskBytes))
+}
+
+func (p *partitioner) startMove(
+	ctx context.Context, operation *cellindexv1.Operation, moved routing.Route, destination string, diskBytes uint64,
+) error {
+	_, err := p.mover.chooseDestination(destination, moved.Cell, diskBytes)
+	if err != nil && operation.Kind == cellindexv1.Operation_SPLIT_BUCKET {
+		destination = "" // The requested cell has been lost, removed or filled since the start.
 	}
 	return p.mover.startMove(ctx, &cellindexv1.Move{
 		Span: moved.Span.Proto(), Account: operation.Account, Bucket: operation.Bucket,
-		Destination: destination, Reason: operation.Id,
+		Destination: destination, Reason: operation.Id, RelievesLoad: len(operation.Parts) > 0,
+	})
+}
+
+func (r *region) listRunningMoves(operation *cellindexv1.Operation) []*cellindexv1.Move {
+	return slices.DeleteFunc(slices.Clone(r.state.Moves), func(move *cellindexv1.Move) bool {
+		return move.Reason != operation.Id || !isMoveRunning(move)
 	})
 }
 

@@ -42,14 +42,16 @@ func (n *Node) registerServices() error {
 	movePool := transport.NewPool(n.dialer)
 	n.runOnExit(movePool.Close)
 	n.moves = move.NewService(move.Config{
-		GetMap:           n.maps.Current,
-		Fences:           n.fences,
-		CollectEvidence:  n.collectDisputeEvidence,
-		Pool:             movePool,
-		Caller:           peer.NewCaller(movePool),
-		MinTableSize:     cell.MinTableSize,
-		WaitForBandwidth: func(ctx context.Context, size int) error { return n.shipping.WaitToSend(ctx, size) },
-		Logger:           n.config.Logger,
+		GetMap:          n.maps.Current,
+		Fences:          n.fences,
+		CollectEvidence: n.collectDisputeEvidence,
+		Pool:            movePool,
+		Caller:          peer.NewCaller(movePool),
+		MinTableSize:    cell.MinTableSize,
+		WaitForBandwidth: func(ctx context.Context, class scheduling.WorkClass, size int) error {
+			return n.shipping.WaitToSend(ctx, class, size)
+		},
+		Logger: n.config.Logger,
 	})
 
 	n.server.HandleCalls(callpb.Protocol, callpb.MaxCallSize, n.calls.Accept)

@@ -240,6 +240,9 @@ type Operation struct {
 	Boundary string `protobuf:"bytes,15,opt,name=boundary,proto3" json:"boundary,omitempty"`
 	// The cell to which a split moves a partition. Empty selects the least used one.
 	Destination string `protobuf:"bytes,16,opt,name=destination,proto3" json:"destination,omitempty"`
+	// A split for load moves these key ranges out of the cell source, and boundary is the first of their bounds.
+	Parts  []*SplitPart `protobuf:"bytes,20,rep,name=parts,proto3" json:"parts,omitempty"`
+	Source string       `protobuf:"bytes,21,opt,name=source,proto3" json:"source,omitempty"`
 	// Why the balancer has started the operation.
 	Reason string `protobuf:"bytes,17,opt,name=reason,proto3" json:"reason,omitempty"`
 	// Why the operation was canceled, unless an operator did that.
@@ -397,6 +400,20 @@ func (x *Operation) GetDestination() string {
 	return ""
 }
 
+func (x *Operation) GetParts() []*SplitPart {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
+}
+
+func (x *Operation) GetSource() string {
+	if x != nil {
+		return x.Source
+	}
+	return ""
+}
+
 func (x *Operation) GetReason() string {
 	if x != nil {
 		return x.Reason
@@ -407,6 +424,68 @@ func (x *Operation) GetReason() string {
 func (x *Operation) GetFailure() string {
 	if x != nil {
 		return x.Failure
+	}
+	return ""
+}
+
+// SplitPart is the keys of a bucket from start_key up to end_key. An empty end_key is the end of the bucket.
+type SplitPart struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	StartKey string                 `protobuf:"bytes,1,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	EndKey   string                 `protobuf:"bytes,2,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
+	// The preferred cell.
+	Destination   string `protobuf:"bytes,3,opt,name=destination,proto3" json:"destination,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *SplitPart) Reset() {
+	*x = SplitPart{}
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *SplitPart) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*SplitPart) ProtoMessage() {}
+
+func (x *SplitPart) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use SplitPart.ProtoReflect.Descriptor instead.
+func (*SplitPart) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *SplitPart) GetStartKey() string {
+	if x != nil {
+		return x.StartKey
+	}
+	return ""
+}
+
+func (x *SplitPart) GetEndKey() string {
+	if x != nil {
+		return x.EndKey
+	}
+	return ""
+}
+
+func (x *SplitPart) GetDestination() string {
+	if x != nil {
+		return x.Destination
 	}
 	return ""
 }
@@ -426,7 +505,7 @@ type Exposure struct {
 
 func (x *Exposure) Reset() {
 	*x = Exposure{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -438,7 +517,7 @@ func (x *Exposure) String() string {
 func (*Exposure) ProtoMessage() {}
 
 func (x *Exposure) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -451,7 +530,7 @@ func (x *Exposure) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Exposure.ProtoReflect.Descriptor instead.
 func (*Exposure) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Exposure) GetNodeCount() uint32 {
@@ -493,7 +572,7 @@ type ReplicaMove struct {
 
 func (x *ReplicaMove) Reset() {
 	*x = ReplicaMove{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -505,7 +584,7 @@ func (x *ReplicaMove) String() string {
 func (*ReplicaMove) ProtoMessage() {}
 
 func (x *ReplicaMove) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -518,7 +597,7 @@ func (x *ReplicaMove) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaMove.ProtoReflect.Descriptor instead.
 func (*ReplicaMove) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ReplicaMove) GetCell() string {
@@ -566,7 +645,7 @@ type StartOperationRequest struct {
 
 func (x *StartOperationRequest) Reset() {
 	*x = StartOperationRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -578,7 +657,7 @@ func (x *StartOperationRequest) String() string {
 func (*StartOperationRequest) ProtoMessage() {}
 
 func (x *StartOperationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -591,7 +670,7 @@ func (x *StartOperationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartOperationRequest.ProtoReflect.Descriptor instead.
 func (*StartOperationRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *StartOperationRequest) GetId() string {
@@ -686,7 +765,7 @@ type ReleaseNodesRequest struct {
 
 func (x *ReleaseNodesRequest) Reset() {
 	*x = ReleaseNodesRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -698,7 +777,7 @@ func (x *ReleaseNodesRequest) String() string {
 func (*ReleaseNodesRequest) ProtoMessage() {}
 
 func (x *ReleaseNodesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -711,7 +790,7 @@ func (x *ReleaseNodesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseNodesRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseNodesRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ReleaseNodesRequest) GetKind() Operation_Kind {
@@ -751,7 +830,7 @@ type CancelOperationRequest struct {
 
 func (x *CancelOperationRequest) Reset() {
 	*x = CancelOperationRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -763,7 +842,7 @@ func (x *CancelOperationRequest) String() string {
 func (*CancelOperationRequest) ProtoMessage() {}
 
 func (x *CancelOperationRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -776,7 +855,7 @@ func (x *CancelOperationRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelOperationRequest.ProtoReflect.Descriptor instead.
 func (*CancelOperationRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *CancelOperationRequest) GetId() string {
@@ -804,7 +883,7 @@ type Refusal struct {
 
 func (x *Refusal) Reset() {
 	*x = Refusal{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +895,7 @@ func (x *Refusal) String() string {
 func (*Refusal) ProtoMessage() {}
 
 func (x *Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +908,7 @@ func (x *Refusal) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal.ProtoReflect.Descriptor instead.
 func (*Refusal) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Refusal) GetCells() []*Refusal_Cell {
@@ -875,7 +954,7 @@ type ListOperationsRequest struct {
 
 func (x *ListOperationsRequest) Reset() {
 	*x = ListOperationsRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -887,7 +966,7 @@ func (x *ListOperationsRequest) String() string {
 func (*ListOperationsRequest) ProtoMessage() {}
 
 func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -900,7 +979,7 @@ func (x *ListOperationsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsRequest.ProtoReflect.Descriptor instead.
 func (*ListOperationsRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{9}
 }
 
 type ListOperationsResponse struct {
@@ -920,7 +999,7 @@ type ListOperationsResponse struct {
 
 func (x *ListOperationsResponse) Reset() {
 	*x = ListOperationsResponse{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1011,7 @@ func (x *ListOperationsResponse) String() string {
 func (*ListOperationsResponse) ProtoMessage() {}
 
 func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1024,7 @@ func (x *ListOperationsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListOperationsResponse.ProtoReflect.Descriptor instead.
 func (*ListOperationsResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListOperationsResponse) GetOperations() []*Operation {
@@ -1001,7 +1080,7 @@ type Repair struct {
 
 func (x *Repair) Reset() {
 	*x = Repair{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1013,7 +1092,7 @@ func (x *Repair) String() string {
 func (*Repair) ProtoMessage() {}
 
 func (x *Repair) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1026,7 +1105,7 @@ func (x *Repair) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Repair.ProtoReflect.Descriptor instead.
 func (*Repair) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Repair) GetCell() string {
@@ -1079,7 +1158,7 @@ type PlanMaintenanceRequest struct {
 
 func (x *PlanMaintenanceRequest) Reset() {
 	*x = PlanMaintenanceRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1091,7 +1170,7 @@ func (x *PlanMaintenanceRequest) String() string {
 func (*PlanMaintenanceRequest) ProtoMessage() {}
 
 func (x *PlanMaintenanceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1104,7 +1183,7 @@ func (x *PlanMaintenanceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PlanMaintenanceRequest.ProtoReflect.Descriptor instead.
 func (*PlanMaintenanceRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{12}
 }
 
 type MaintenancePlan struct {
@@ -1119,7 +1198,7 @@ type MaintenancePlan struct {
 
 func (x *MaintenancePlan) Reset() {
 	*x = MaintenancePlan{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1131,7 +1210,7 @@ func (x *MaintenancePlan) String() string {
 func (*MaintenancePlan) ProtoMessage() {}
 
 func (x *MaintenancePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1144,7 +1223,7 @@ func (x *MaintenancePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use MaintenancePlan.ProtoReflect.Descriptor instead.
 func (*MaintenancePlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *MaintenancePlan) GetWaves() []*NodeSelector {
@@ -1181,7 +1260,7 @@ type Automation struct {
 
 func (x *Automation) Reset() {
 	*x = Automation{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1193,7 +1272,7 @@ func (x *Automation) String() string {
 func (*Automation) ProtoMessage() {}
 
 func (x *Automation) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1206,7 +1285,7 @@ func (x *Automation) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Automation.ProtoReflect.Descriptor instead.
 func (*Automation) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Automation) GetPaused() bool {
@@ -1266,7 +1345,7 @@ type RateLimit struct {
 
 func (x *RateLimit) Reset() {
 	*x = RateLimit{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1278,7 +1357,7 @@ func (x *RateLimit) String() string {
 func (*RateLimit) ProtoMessage() {}
 
 func (x *RateLimit) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1291,7 +1370,7 @@ func (x *RateLimit) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateLimit.ProtoReflect.Descriptor instead.
 func (*RateLimit) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{14}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RateLimit) GetAccount() string {
@@ -1325,7 +1404,7 @@ type RateLimits struct {
 
 func (x *RateLimits) Reset() {
 	*x = RateLimits{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1337,7 +1416,7 @@ func (x *RateLimits) String() string {
 func (*RateLimits) ProtoMessage() {}
 
 func (x *RateLimits) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1350,7 +1429,7 @@ func (x *RateLimits) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RateLimits.ProtoReflect.Descriptor instead.
 func (*RateLimits) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{15}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *RateLimits) GetLimits() []*RateLimit {
@@ -1379,7 +1458,7 @@ type RecreateCellRequest struct {
 
 func (x *RecreateCellRequest) Reset() {
 	*x = RecreateCellRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1391,7 +1470,7 @@ func (x *RecreateCellRequest) String() string {
 func (*RecreateCellRequest) ProtoMessage() {}
 
 func (x *RecreateCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[16]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1404,7 +1483,7 @@ func (x *RecreateCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecreateCellRequest.ProtoReflect.Descriptor instead.
 func (*RecreateCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{16}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *RecreateCellRequest) GetCell() string {
@@ -1461,7 +1540,7 @@ type RepairSpansRequest struct {
 
 func (x *RepairSpansRequest) Reset() {
 	*x = RepairSpansRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1473,7 +1552,7 @@ func (x *RepairSpansRequest) String() string {
 func (*RepairSpansRequest) ProtoMessage() {}
 
 func (x *RepairSpansRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[17]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1486,7 +1565,7 @@ func (x *RepairSpansRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RepairSpansRequest.ProtoReflect.Descriptor instead.
 func (*RepairSpansRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{17}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RepairSpansRequest) GetDryRun() bool {
@@ -1514,7 +1593,7 @@ type RecoverControlRequest struct {
 
 func (x *RecoverControlRequest) Reset() {
 	*x = RecoverControlRequest{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[18]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1526,7 +1605,7 @@ func (x *RecoverControlRequest) String() string {
 func (*RecoverControlRequest) ProtoMessage() {}
 
 func (x *RecoverControlRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[18]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1539,7 +1618,7 @@ func (x *RecoverControlRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RecoverControlRequest.ProtoReflect.Descriptor instead.
 func (*RecoverControlRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{18}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RecoverControlRequest) GetDryRun() bool {
@@ -1576,7 +1655,7 @@ type ControlRecovery struct {
 
 func (x *ControlRecovery) Reset() {
 	*x = ControlRecovery{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[19]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1588,7 +1667,7 @@ func (x *ControlRecovery) String() string {
 func (*ControlRecovery) ProtoMessage() {}
 
 func (x *ControlRecovery) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[19]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1601,7 +1680,7 @@ func (x *ControlRecovery) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ControlRecovery.ProtoReflect.Descriptor instead.
 func (*ControlRecovery) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{19}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ControlRecovery) GetControlEpoch() uint64 {
@@ -1676,7 +1755,7 @@ type Refusal_Cell struct {
 
 func (x *Refusal_Cell) Reset() {
 	*x = Refusal_Cell{}
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[20]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1688,7 +1767,7 @@ func (x *Refusal_Cell) String() string {
 func (*Refusal_Cell) ProtoMessage() {}
 
 func (x *Refusal_Cell) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_admin_proto_msgTypes[20]
+	mi := &file_api_cellindex_v1_admin_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1701,7 +1780,7 @@ func (x *Refusal_Cell) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Refusal_Cell.ProtoReflect.Descriptor instead.
 func (*Refusal_Cell) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{7, 0}
+	return file_api_cellindex_v1_admin_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Refusal_Cell) GetCell() string {
@@ -1754,7 +1833,7 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\fNodeSelector\x12\x14\n" +
 	"\x05nodes\x18\x01 \x03(\tR\x05nodes\x12\x14\n" +
 	"\x05racks\x18\x02 \x03(\tR\x05racks\x12\x14\n" +
-	"\x05zones\x18\x03 \x03(\tR\x05zones\"\xb7\a\n" +
+	"\x05zones\x18\x03 \x03(\tR\x05zones\"\xfe\a\n" +
 	"\tOperation\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x120\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x1c.cellindex.v1.Operation.KindR\x04kind\x123\n" +
@@ -1776,7 +1855,9 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\aaccount\x18\r \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x0e \x01(\tR\x06bucket\x12\x1a\n" +
 	"\bboundary\x18\x0f \x01(\tR\bboundary\x12 \n" +
-	"\vdestination\x18\x10 \x01(\tR\vdestination\x12\x16\n" +
+	"\vdestination\x18\x10 \x01(\tR\vdestination\x12-\n" +
+	"\x05parts\x18\x14 \x03(\v2\x17.cellindex.v1.SplitPartR\x05parts\x12\x16\n" +
+	"\x06source\x18\x15 \x01(\tR\x06source\x12\x16\n" +
 	"\x06reason\x18\x11 \x01(\tR\x06reason\x12\x18\n" +
 	"\afailure\x18\x12 \x01(\tR\afailure\"\x89\x01\n" +
 	"\x04Kind\x12\x14\n" +
@@ -1794,7 +1875,11 @@ const file_api_cellindex_v1_admin_proto_rawDesc = "" +
 	"\aPLANNED\x10\x01\x12\v\n" +
 	"\aRUNNING\x10\x02\x12\r\n" +
 	"\tSUCCEEDED\x10\x03\x12\f\n" +
-	"\bCANCELED\x10\x04\"\x98\x01\n" +
+	"\bCANCELED\x10\x04\"c\n" +
+	"\tSplitPart\x12\x1b\n" +
+	"\tstart_key\x18\x01 \x01(\tR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\x02 \x01(\tR\x06endKey\x12 \n" +
+	"\vdestination\x18\x03 \x01(\tR\vdestination\"\x98\x01\n" +
 	"\bExposure\x12\x1d\n" +
 	"\n" +
 	"node_count\x18\x01 \x01(\rR\tnodeCount\x12\x1d\n" +
@@ -1935,88 +2020,90 @@ func file_api_cellindex_v1_admin_proto_rawDescGZIP() []byte {
 }
 
 var file_api_cellindex_v1_admin_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_api_cellindex_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 21)
+var file_api_cellindex_v1_admin_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_api_cellindex_v1_admin_proto_goTypes = []any{
 	(Operation_Kind)(0),            // 0: cellindex.v1.Operation.Kind
 	(Operation_State)(0),           // 1: cellindex.v1.Operation.State
 	(*NodeSelector)(nil),           // 2: cellindex.v1.NodeSelector
 	(*Operation)(nil),              // 3: cellindex.v1.Operation
-	(*Exposure)(nil),               // 4: cellindex.v1.Exposure
-	(*ReplicaMove)(nil),            // 5: cellindex.v1.ReplicaMove
-	(*StartOperationRequest)(nil),  // 6: cellindex.v1.StartOperationRequest
-	(*ReleaseNodesRequest)(nil),    // 7: cellindex.v1.ReleaseNodesRequest
-	(*CancelOperationRequest)(nil), // 8: cellindex.v1.CancelOperationRequest
-	(*Refusal)(nil),                // 9: cellindex.v1.Refusal
-	(*ListOperationsRequest)(nil),  // 10: cellindex.v1.ListOperationsRequest
-	(*ListOperationsResponse)(nil), // 11: cellindex.v1.ListOperationsResponse
-	(*Repair)(nil),                 // 12: cellindex.v1.Repair
-	(*PlanMaintenanceRequest)(nil), // 13: cellindex.v1.PlanMaintenanceRequest
-	(*MaintenancePlan)(nil),        // 14: cellindex.v1.MaintenancePlan
-	(*Automation)(nil),             // 15: cellindex.v1.Automation
-	(*RateLimit)(nil),              // 16: cellindex.v1.RateLimit
-	(*RateLimits)(nil),             // 17: cellindex.v1.RateLimits
-	(*RecreateCellRequest)(nil),    // 18: cellindex.v1.RecreateCellRequest
-	(*RepairSpansRequest)(nil),     // 19: cellindex.v1.RepairSpansRequest
-	(*RecoverControlRequest)(nil),  // 20: cellindex.v1.RecoverControlRequest
-	(*ControlRecovery)(nil),        // 21: cellindex.v1.ControlRecovery
-	(*Refusal_Cell)(nil),           // 22: cellindex.v1.Refusal.Cell
-	(*timestamppb.Timestamp)(nil),  // 23: google.protobuf.Timestamp
-	(*Move)(nil),                   // 24: cellindex.v1.Move
-	(*durationpb.Duration)(nil),    // 25: google.protobuf.Duration
-	(*CellRecoveryPlan)(nil),       // 26: cellindex.v1.CellRecoveryPlan
-	(*SpanRepairPlan)(nil),         // 27: cellindex.v1.SpanRepairPlan
+	(*SplitPart)(nil),              // 4: cellindex.v1.SplitPart
+	(*Exposure)(nil),               // 5: cellindex.v1.Exposure
+	(*ReplicaMove)(nil),            // 6: cellindex.v1.ReplicaMove
+	(*StartOperationRequest)(nil),  // 7: cellindex.v1.StartOperationRequest
+	(*ReleaseNodesRequest)(nil),    // 8: cellindex.v1.ReleaseNodesRequest
+	(*CancelOperationRequest)(nil), // 9: cellindex.v1.CancelOperationRequest
+	(*Refusal)(nil),                // 10: cellindex.v1.Refusal
+	(*ListOperationsRequest)(nil),  // 11: cellindex.v1.ListOperationsRequest
+	(*ListOperationsResponse)(nil), // 12: cellindex.v1.ListOperationsResponse
+	(*Repair)(nil),                 // 13: cellindex.v1.Repair
+	(*PlanMaintenanceRequest)(nil), // 14: cellindex.v1.PlanMaintenanceRequest
+	(*MaintenancePlan)(nil),        // 15: cellindex.v1.MaintenancePlan
+	(*Automation)(nil),             // 16: cellindex.v1.Automation
+	(*RateLimit)(nil),              // 17: cellindex.v1.RateLimit
+	(*RateLimits)(nil),             // 18: cellindex.v1.RateLimits
+	(*RecreateCellRequest)(nil),    // 19: cellindex.v1.RecreateCellRequest
+	(*RepairSpansRequest)(nil),     // 20: cellindex.v1.RepairSpansRequest
+	(*RecoverControlRequest)(nil),  // 21: cellindex.v1.RecoverControlRequest
+	(*ControlRecovery)(nil),        // 22: cellindex.v1.ControlRecovery
+	(*Refusal_Cell)(nil),           // 23: cellindex.v1.Refusal.Cell
+	(*timestamppb.Timestamp)(nil),  // 24: google.protobuf.Timestamp
+	(*Move)(nil),                   // 25: cellindex.v1.Move
+	(*durationpb.Duration)(nil),    // 26: google.protobuf.Duration
+	(*CellRecoveryPlan)(nil),       // 27: cellindex.v1.CellRecoveryPlan
+	(*SpanRepairPlan)(nil),         // 28: cellindex.v1.SpanRepairPlan
 }
 var file_api_cellindex_v1_admin_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Operation.kind:type_name -> cellindex.v1.Operation.Kind
 	1,  // 1: cellindex.v1.Operation.state:type_name -> cellindex.v1.Operation.State
-	23, // 2: cellindex.v1.Operation.start_time:type_name -> google.protobuf.Timestamp
-	5,  // 3: cellindex.v1.Operation.planned_moves:type_name -> cellindex.v1.ReplicaMove
-	4,  // 4: cellindex.v1.Operation.exposure_before:type_name -> cellindex.v1.Exposure
-	4,  // 5: cellindex.v1.Operation.exposure_after:type_name -> cellindex.v1.Exposure
-	0,  // 6: cellindex.v1.StartOperationRequest.kind:type_name -> cellindex.v1.Operation.Kind
-	2,  // 7: cellindex.v1.StartOperationRequest.selector:type_name -> cellindex.v1.NodeSelector
-	0,  // 8: cellindex.v1.ReleaseNodesRequest.kind:type_name -> cellindex.v1.Operation.Kind
-	2,  // 9: cellindex.v1.ReleaseNodesRequest.selector:type_name -> cellindex.v1.NodeSelector
-	22, // 10: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
-	4,  // 11: cellindex.v1.Refusal.exposure_before:type_name -> cellindex.v1.Exposure
-	4,  // 12: cellindex.v1.Refusal.exposure_after:type_name -> cellindex.v1.Exposure
-	3,  // 13: cellindex.v1.ListOperationsResponse.operations:type_name -> cellindex.v1.Operation
-	15, // 14: cellindex.v1.ListOperationsResponse.automation:type_name -> cellindex.v1.Automation
-	24, // 15: cellindex.v1.ListOperationsResponse.moves:type_name -> cellindex.v1.Move
-	12, // 16: cellindex.v1.ListOperationsResponse.repairs:type_name -> cellindex.v1.Repair
-	1,  // 17: cellindex.v1.Repair.state:type_name -> cellindex.v1.Operation.State
-	23, // 18: cellindex.v1.Repair.start_time:type_name -> google.protobuf.Timestamp
-	23, // 19: cellindex.v1.Repair.end_time:type_name -> google.protobuf.Timestamp
-	2,  // 20: cellindex.v1.MaintenancePlan.waves:type_name -> cellindex.v1.NodeSelector
-	25, // 21: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
-	16, // 22: cellindex.v1.RateLimits.limits:type_name -> cellindex.v1.RateLimit
-	15, // 23: cellindex.v1.ControlRecovery.automation:type_name -> cellindex.v1.Automation
-	3,  // 24: cellindex.v1.ControlRecovery.operations:type_name -> cellindex.v1.Operation
-	6,  // 25: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
-	7,  // 26: cellindex.v1.AdminService.ReleaseNodes:input_type -> cellindex.v1.ReleaseNodesRequest
-	8,  // 27: cellindex.v1.AdminService.CancelOperation:input_type -> cellindex.v1.CancelOperationRequest
-	10, // 28: cellindex.v1.AdminService.ListOperations:input_type -> cellindex.v1.ListOperationsRequest
-	13, // 29: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
-	15, // 30: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
-	16, // 31: cellindex.v1.AdminService.SetRateLimit:input_type -> cellindex.v1.RateLimit
-	18, // 32: cellindex.v1.AdminService.RecreateCell:input_type -> cellindex.v1.RecreateCellRequest
-	19, // 33: cellindex.v1.AdminService.RepairSpans:input_type -> cellindex.v1.RepairSpansRequest
-	20, // 34: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
-	3,  // 35: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
-	2,  // 36: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
-	3,  // 37: cellindex.v1.AdminService.CancelOperation:output_type -> cellindex.v1.Operation
-	11, // 38: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
-	14, // 39: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
-	15, // 40: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
-	17, // 41: cellindex.v1.AdminService.SetRateLimit:output_type -> cellindex.v1.RateLimits
-	26, // 42: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
-	27, // 43: cellindex.v1.AdminService.RepairSpans:output_type -> cellindex.v1.SpanRepairPlan
-	21, // 44: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
-	35, // [35:45] is the sub-list for method output_type
-	25, // [25:35] is the sub-list for method input_type
-	25, // [25:25] is the sub-list for extension type_name
-	25, // [25:25] is the sub-list for extension extendee
-	0,  // [0:25] is the sub-list for field type_name
+	24, // 2: cellindex.v1.Operation.start_time:type_name -> google.protobuf.Timestamp
+	6,  // 3: cellindex.v1.Operation.planned_moves:type_name -> cellindex.v1.ReplicaMove
+	5,  // 4: cellindex.v1.Operation.exposure_before:type_name -> cellindex.v1.Exposure
+	5,  // 5: cellindex.v1.Operation.exposure_after:type_name -> cellindex.v1.Exposure
+	4,  // 6: cellindex.v1.Operation.parts:type_name -> cellindex.v1.SplitPart
+	0,  // 7: cellindex.v1.StartOperationRequest.kind:type_name -> cellindex.v1.Operation.Kind
+	2,  // 8: cellindex.v1.StartOperationRequest.selector:type_name -> cellindex.v1.NodeSelector
+	0,  // 9: cellindex.v1.ReleaseNodesRequest.kind:type_name -> cellindex.v1.Operation.Kind
+	2,  // 10: cellindex.v1.ReleaseNodesRequest.selector:type_name -> cellindex.v1.NodeSelector
+	23, // 11: cellindex.v1.Refusal.cells:type_name -> cellindex.v1.Refusal.Cell
+	5,  // 12: cellindex.v1.Refusal.exposure_before:type_name -> cellindex.v1.Exposure
+	5,  // 13: cellindex.v1.Refusal.exposure_after:type_name -> cellindex.v1.Exposure
+	3,  // 14: cellindex.v1.ListOperationsResponse.operations:type_name -> cellindex.v1.Operation
+	16, // 15: cellindex.v1.ListOperationsResponse.automation:type_name -> cellindex.v1.Automation
+	25, // 16: cellindex.v1.ListOperationsResponse.moves:type_name -> cellindex.v1.Move
+	13, // 17: cellindex.v1.ListOperationsResponse.repairs:type_name -> cellindex.v1.Repair
+	1,  // 18: cellindex.v1.Repair.state:type_name -> cellindex.v1.Operation.State
+	24, // 19: cellindex.v1.Repair.start_time:type_name -> google.protobuf.Timestamp
+	24, // 20: cellindex.v1.Repair.end_time:type_name -> google.protobuf.Timestamp
+	2,  // 21: cellindex.v1.MaintenancePlan.waves:type_name -> cellindex.v1.NodeSelector
+	26, // 22: cellindex.v1.Automation.repair_delay:type_name -> google.protobuf.Duration
+	17, // 23: cellindex.v1.RateLimits.limits:type_name -> cellindex.v1.RateLimit
+	16, // 24: cellindex.v1.ControlRecovery.automation:type_name -> cellindex.v1.Automation
+	3,  // 25: cellindex.v1.ControlRecovery.operations:type_name -> cellindex.v1.Operation
+	7,  // 26: cellindex.v1.AdminService.StartOperation:input_type -> cellindex.v1.StartOperationRequest
+	8,  // 27: cellindex.v1.AdminService.ReleaseNodes:input_type -> cellindex.v1.ReleaseNodesRequest
+	9,  // 28: cellindex.v1.AdminService.CancelOperation:input_type -> cellindex.v1.CancelOperationRequest
+	11, // 29: cellindex.v1.AdminService.ListOperations:input_type -> cellindex.v1.ListOperationsRequest
+	14, // 30: cellindex.v1.AdminService.PlanMaintenance:input_type -> cellindex.v1.PlanMaintenanceRequest
+	16, // 31: cellindex.v1.AdminService.UpdateAutomation:input_type -> cellindex.v1.Automation
+	17, // 32: cellindex.v1.AdminService.SetRateLimit:input_type -> cellindex.v1.RateLimit
+	19, // 33: cellindex.v1.AdminService.RecreateCell:input_type -> cellindex.v1.RecreateCellRequest
+	20, // 34: cellindex.v1.AdminService.RepairSpans:input_type -> cellindex.v1.RepairSpansRequest
+	21, // 35: cellindex.v1.AdminService.RecoverControl:input_type -> cellindex.v1.RecoverControlRequest
+	3,  // 36: cellindex.v1.AdminService.StartOperation:output_type -> cellindex.v1.Operation
+	2,  // 37: cellindex.v1.AdminService.ReleaseNodes:output_type -> cellindex.v1.NodeSelector
+	3,  // 38: cellindex.v1.AdminService.CancelOperation:output_type -> cellindex.v1.Operation
+	12, // 39: cellindex.v1.AdminService.ListOperations:output_type -> cellindex.v1.ListOperationsResponse
+	15, // 40: cellindex.v1.AdminService.PlanMaintenance:output_type -> cellindex.v1.MaintenancePlan
+	16, // 41: cellindex.v1.AdminService.UpdateAutomation:output_type -> cellindex.v1.Automation
+	18, // 42: cellindex.v1.AdminService.SetRateLimit:output_type -> cellindex.v1.RateLimits
+	27, // 43: cellindex.v1.AdminService.RecreateCell:output_type -> cellindex.v1.CellRecoveryPlan
+	28, // 44: cellindex.v1.AdminService.RepairSpans:output_type -> cellindex.v1.SpanRepairPlan
+	22, // 45: cellindex.v1.AdminService.RecoverControl:output_type -> cellindex.v1.ControlRecovery
+	36, // [36:46] is the sub-list for method output_type
+	26, // [26:36] is the sub-list for method input_type
+	26, // [26:26] is the sub-list for extension type_name
+	26, // [26:26] is the sub-list for extension extendee
+	0,  // [0:26] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_admin_proto_init() }
@@ -2026,14 +2113,14 @@ func file_api_cellindex_v1_admin_proto_init() {
 	}
 	file_api_cellindex_v1_move_proto_init()
 	file_api_cellindex_v1_recovery_proto_init()
-	file_api_cellindex_v1_admin_proto_msgTypes[13].OneofWrappers = []any{}
+	file_api_cellindex_v1_admin_proto_msgTypes[14].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_admin_proto_rawDesc), len(file_api_cellindex_v1_admin_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   21,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -354,7 +354,9 @@ type Move struct {
 	// The estimated size on each replica.
 	DiskBytes uint64 `protobuf:"varint,16,opt,name=disk_bytes,json=diskBytes,proto3" json:"disk_bytes,omitempty"`
 	// Why a running move makes no progress, such as a replica of the destination that is down.
-	WaitReason    string `protobuf:"bytes,20,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	WaitReason string `protobuf:"bytes,20,opt,name=wait_reason,json=waitReason,proto3" json:"wait_reason,omitempty"`
+	// The move takes calls off a busy node, and so gets more of that node's time.
+	RelievesLoad  bool `protobuf:"varint,21,opt,name=relieves_load,json=relievesLoad,proto3" json:"relieves_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -508,6 +510,13 @@ func (x *Move) GetWaitReason() string {
 	return ""
 }
 
+func (x *Move) GetRelievesLoad() bool {
+	if x != nil {
+		return x.RelievesLoad
+	}
+	return false
+}
+
 var File_api_cellindex_v1_move_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_move_proto_rawDesc = "" +
@@ -526,7 +535,7 @@ const file_api_cellindex_v1_move_proto_rawDesc = "" +
 	"\x11ListMovesResponse\x12(\n" +
 	"\x05moves\x18\x01 \x03(\v2\x12.cellindex.v1.MoveR\x05moves\"#\n" +
 	"\x11CancelMoveRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\tR\x02id\"\xc8\x05\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\"\xed\x05\n" +
 	"\x04Move\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12.\n" +
 	"\x05state\x18\x02 \x01(\x0e2\x18.cellindex.v1.Move.StateR\x05state\x12&\n" +
@@ -548,7 +557,8 @@ const file_api_cellindex_v1_move_proto_rawDesc = "" +
 	"\n" +
 	"disk_bytes\x18\x10 \x01(\x04R\tdiskBytes\x12\x1f\n" +
 	"\vwait_reason\x18\x14 \x01(\tR\n" +
-	"waitReason\"j\n" +
+	"waitReason\x12#\n" +
+	"\rrelieves_load\x18\x15 \x01(\bR\frelievesLoad\"j\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x0e\n" +
 	"\n" +

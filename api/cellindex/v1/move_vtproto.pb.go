@@ -140,6 +140,7 @@ func (m *Move) CloneVT() *Move {
 	r.EndTime = (*timestamppb.Timestamp)((*timestamppb1.Timestamp)(m.EndTime).CloneVT())
 	r.DiskBytes = m.DiskBytes
 	r.WaitReason = m.WaitReason
+	r.RelievesLoad = m.RelievesLoad
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -324,6 +325,9 @@ func (this *Move) EqualVT(that *Move) bool {
 		return false
 	}
 	if this.WaitReason != that.WaitReason {
+		return false
+	}
+	if this.RelievesLoad != that.RelievesLoad {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -589,6 +593,18 @@ func (m *Move) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.RelievesLoad {
+		i--
+		if m.RelievesLoad {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xa8
 	}
 	if len(m.WaitReason) > 0 {
 		i -= len(m.WaitReason)
@@ -863,6 +879,9 @@ func (m *Move) SizeVT() (n int) {
 	l = len(m.WaitReason)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.RelievesLoad {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1876,6 +1895,26 @@ func (m *Move) UnmarshalVT(dAtA []byte) error {
 			}
 			m.WaitReason = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 21:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field RelievesLoad", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.RelievesLoad = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -148,7 +148,9 @@ type ReconcileMoveRequest struct {
 	// The source chooses the secret.
 	Move *Move `protobuf:"bytes,1,opt,name=move,proto3" json:"move,omitempty"`
 	// If set, the move is canceled unless it is handed off.
-	CancelReason  string `protobuf:"bytes,2,opt,name=cancel_reason,json=cancelReason,proto3" json:"cancel_reason,omitempty"`
+	CancelReason string `protobuf:"bytes,2,opt,name=cancel_reason,json=cancelReason,proto3" json:"cancel_reason,omitempty"`
+	// As in cellindex.v1.Move.
+	RelievesLoad  bool `protobuf:"varint,3,opt,name=relieves_load,json=relievesLoad,proto3" json:"relieves_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -195,6 +197,13 @@ func (x *ReconcileMoveRequest) GetCancelReason() string {
 		return x.CancelReason
 	}
 	return ""
+}
+
+func (x *ReconcileMoveRequest) GetRelievesLoad() bool {
+	if x != nil {
+		return x.RelievesLoad
+	}
+	return false
 }
 
 type TransferStatus struct {
@@ -486,6 +495,8 @@ type TransferDigestRequest struct {
 	StartCursor   []byte                 `protobuf:"bytes,1,opt,name=start_cursor,json=startCursor,proto3" json:"start_cursor,omitempty"`
 	Progress      *MoveProgress          `protobuf:"bytes,2,opt,name=progress,proto3" json:"progress,omitempty"`
 	JournaledKeys []byte                 `protobuf:"bytes,3,opt,name=journaled_keys,json=journaledKeys,proto3" json:"journaled_keys,omitempty"`
+	// As in cellindex.v1.Move.
+	RelievesLoad  bool `protobuf:"varint,4,opt,name=relieves_load,json=relievesLoad,proto3" json:"relieves_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -539,6 +550,13 @@ func (x *TransferDigestRequest) GetJournaledKeys() []byte {
 		return x.JournaledKeys
 	}
 	return nil
+}
+
+func (x *TransferDigestRequest) GetRelievesLoad() bool {
+	if x != nil {
+		return x.RelievesLoad
+	}
+	return false
 }
 
 // TransferResponse has no body if it only shows that the destination is staging a table.
@@ -1024,11 +1042,9 @@ func (*AssignSpanResponse) Descriptor() ([]byte, []int) {
 }
 
 type FindBoundaryRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Cell      uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Partition *v1.Span               `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
-	// Divides the current calls instead of the stored data.
-	DividesLoad   bool `protobuf:"varint,3,opt,name=divides_load,json=dividesLoad,proto3" json:"divides_load,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Partition     *v1.Span               `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1077,24 +1093,122 @@ func (x *FindBoundaryRequest) GetPartition() *v1.Span {
 	return nil
 }
 
-func (x *FindBoundaryRequest) GetDividesLoad() bool {
+type DivideLoadRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Cell      uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Partition *v1.Span               `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// The number of cells that should share the calls, including this one.
+	CellCount     uint32 `protobuf:"varint,3,opt,name=cell_count,json=cellCount,proto3" json:"cell_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DivideLoadRequest) Reset() {
+	*x = DivideLoadRequest{}
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DivideLoadRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DivideLoadRequest) ProtoMessage() {}
+
+func (x *DivideLoadRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[16]
 	if x != nil {
-		return x.DividesLoad
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
 	}
-	return false
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DivideLoadRequest.ProtoReflect.Descriptor instead.
+func (*DivideLoadRequest) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *DivideLoadRequest) GetCell() uint32 {
+	if x != nil {
+		return x.Cell
+	}
+	return 0
+}
+
+func (x *DivideLoadRequest) GetPartition() *v1.Span {
+	if x != nil {
+		return x.Partition
+	}
+	return nil
+}
+
+func (x *DivideLoadRequest) GetCellCount() uint32 {
+	if x != nil {
+		return x.CellCount
+	}
+	return 0
+}
+
+type DivideLoadResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Adjacent, ascending, and fewer than cell_count. Empty if no boundary divides the calls.
+	Parts         []*v1.Span `protobuf:"bytes,1,rep,name=parts,proto3" json:"parts,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *DivideLoadResponse) Reset() {
+	*x = DivideLoadResponse{}
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *DivideLoadResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*DivideLoadResponse) ProtoMessage() {}
+
+func (x *DivideLoadResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use DivideLoadResponse.ProtoReflect.Descriptor instead.
+func (*DivideLoadResponse) Descriptor() ([]byte, []int) {
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *DivideLoadResponse) GetParts() []*v1.Span {
+	if x != nil {
+		return x.Parts
+	}
+	return nil
 }
 
 type FindBoundaryResponse struct {
-	state protoimpl.MessageState `protogen:"open.v1"`
-	// Empty if no boundary divides the partition.
-	Boundary      string `protobuf:"bytes,1,opt,name=boundary,proto3" json:"boundary,omitempty"`
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Boundary      string                 `protobuf:"bytes,1,opt,name=boundary,proto3" json:"boundary,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *FindBoundaryResponse) Reset() {
 	*x = FindBoundaryResponse{}
-	mi := &file_internal_base_peerpb_move_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1106,7 +1220,7 @@ func (x *FindBoundaryResponse) String() string {
 func (*FindBoundaryResponse) ProtoMessage() {}
 
 func (x *FindBoundaryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_move_proto_msgTypes[16]
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1119,7 +1233,7 @@ func (x *FindBoundaryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FindBoundaryResponse.ProtoReflect.Descriptor instead.
 func (*FindBoundaryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{16}
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *FindBoundaryResponse) GetBoundary() string {
@@ -1130,18 +1244,21 @@ func (x *FindBoundaryResponse) GetBoundary() string {
 }
 
 type ChangeBoundaryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	RoutingKey    []byte                 `protobuf:"bytes,2,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
-	Boundary      string                 `protobuf:"bytes,3,opt,name=boundary,proto3" json:"boundary,omitempty"`
-	IsMerge       bool                   `protobuf:"varint,4,opt,name=is_merge,json=isMerge,proto3" json:"is_merge,omitempty"`
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Cell       uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	RoutingKey []byte                 `protobuf:"bytes,2,opt,name=routing_key,json=routingKey,proto3" json:"routing_key,omitempty"`
+	// They are changed in this order.
+	Boundaries []string `protobuf:"bytes,3,rep,name=boundaries,proto3" json:"boundaries,omitempty"`
+	IsMerge    bool     `protobuf:"varint,4,opt,name=is_merge,json=isMerge,proto3" json:"is_merge,omitempty"`
+	// As in cellindex.v1.Move.
+	RelievesLoad  bool `protobuf:"varint,5,opt,name=relieves_load,json=relievesLoad,proto3" json:"relieves_load,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChangeBoundaryRequest) Reset() {
 	*x = ChangeBoundaryRequest{}
-	mi := &file_internal_base_peerpb_move_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1270,7 @@ func (x *ChangeBoundaryRequest) String() string {
 func (*ChangeBoundaryRequest) ProtoMessage() {}
 
 func (x *ChangeBoundaryRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_move_proto_msgTypes[17]
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1283,7 @@ func (x *ChangeBoundaryRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBoundaryRequest.ProtoReflect.Descriptor instead.
 func (*ChangeBoundaryRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{17}
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *ChangeBoundaryRequest) GetCell() uint32 {
@@ -1183,16 +1300,23 @@ func (x *ChangeBoundaryRequest) GetRoutingKey() []byte {
 	return nil
 }
 
-func (x *ChangeBoundaryRequest) GetBoundary() string {
+func (x *ChangeBoundaryRequest) GetBoundaries() []string {
 	if x != nil {
-		return x.Boundary
+		return x.Boundaries
 	}
-	return ""
+	return nil
 }
 
 func (x *ChangeBoundaryRequest) GetIsMerge() bool {
 	if x != nil {
 		return x.IsMerge
+	}
+	return false
+}
+
+func (x *ChangeBoundaryRequest) GetRelievesLoad() bool {
+	if x != nil {
+		return x.RelievesLoad
 	}
 	return false
 }
@@ -1210,7 +1334,7 @@ type ChangeBoundaryResponse struct {
 
 func (x *ChangeBoundaryResponse) Reset() {
 	*x = ChangeBoundaryResponse{}
-	mi := &file_internal_base_peerpb_move_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1222,7 +1346,7 @@ func (x *ChangeBoundaryResponse) String() string {
 func (*ChangeBoundaryResponse) ProtoMessage() {}
 
 func (x *ChangeBoundaryResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_move_proto_msgTypes[18]
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1235,7 +1359,7 @@ func (x *ChangeBoundaryResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBoundaryResponse.ProtoReflect.Descriptor instead.
 func (*ChangeBoundaryResponse) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{18}
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *ChangeBoundaryResponse) GetFailure() string {
@@ -1267,7 +1391,7 @@ type ExchangeBucketStateRequest struct {
 
 func (x *ExchangeBucketStateRequest) Reset() {
 	*x = ExchangeBucketStateRequest{}
-	mi := &file_internal_base_peerpb_move_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1279,7 +1403,7 @@ func (x *ExchangeBucketStateRequest) String() string {
 func (*ExchangeBucketStateRequest) ProtoMessage() {}
 
 func (x *ExchangeBucketStateRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_base_peerpb_move_proto_msgTypes[19]
+	mi := &file_internal_base_peerpb_move_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1292,7 +1416,7 @@ func (x *ExchangeBucketStateRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExchangeBucketStateRequest.ProtoReflect.Descriptor instead.
 func (*ExchangeBucketStateRequest) Descriptor() ([]byte, []int) {
-	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{19}
+	return file_internal_base_peerpb_move_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *ExchangeBucketStateRequest) GetCell() uint32 {
@@ -1340,10 +1464,11 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\frecord_count\x18\x02 \x01(\x03R\vrecordCount\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\x03 \x01(\x04R\tdiskBytes\x126\n" +
-	"\x17unmigrated_bucket_count\x18\x04 \x01(\x03R\x15unmigratedBucketCount\"h\n" +
+	"\x17unmigrated_bucket_count\x18\x04 \x01(\x03R\x15unmigratedBucketCount\"\x8d\x01\n" +
 	"\x14ReconcileMoveRequest\x12+\n" +
 	"\x04move\x18\x01 \x01(\v2\x17.cellindex.peer.v1.MoveR\x04move\x12#\n" +
-	"\rcancel_reason\x18\x02 \x01(\tR\fcancelReason\"\xae\x02\n" +
+	"\rcancel_reason\x18\x02 \x01(\tR\fcancelReason\x12#\n" +
+	"\rrelieves_load\x18\x03 \x01(\bR\frelievesLoad\"\xae\x02\n" +
 	"\x0eTransferStatus\x12=\n" +
 	"\x05state\x18\x01 \x01(\x0e2'.cellindex.peer.v1.TransferStatus.StateR\x05state\x12;\n" +
 	"\x05phase\x18\x02 \x01(\x0e2%.cellindex.peer.v1.OutgoingMove.PhaseR\x05phase\x12(\n" +
@@ -1371,11 +1496,12 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\x12source_incarnation\x18\x06 \x01(\x04R\x11sourceIncarnation\x12D\n" +
 	"\x0esource_records\x18\a \x03(\v2\x1d.cellindex.peer.v1.SpanRecordR\rsourceRecords\x12=\n" +
 	"\tretention\x18\b \x01(\v2\x1f.cellindex.v1.RetentionSettingsR\tretention\x126\n" +
-	"\x17source_protocol_version\x18\x1e \x01(\rR\x15sourceProtocolVersion\"\x9e\x01\n" +
+	"\x17source_protocol_version\x18\x1e \x01(\rR\x15sourceProtocolVersion\"\xc3\x01\n" +
 	"\x15TransferDigestRequest\x12!\n" +
 	"\fstart_cursor\x18\x01 \x01(\fR\vstartCursor\x12;\n" +
 	"\bprogress\x18\x02 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressR\bprogress\x12%\n" +
-	"\x0ejournaled_keys\x18\x03 \x01(\fR\rjournaledKeys\"u\n" +
+	"\x0ejournaled_keys\x18\x03 \x01(\fR\rjournaledKeys\x12#\n" +
+	"\rrelieves_load\x18\x04 \x01(\bR\frelievesLoad\"u\n" +
 	"\x10TransferResponse\x12?\n" +
 	"\tcommitted\x18\x01 \x01(\v2\x1f.cellindex.peer.v1.MoveProgressH\x00R\tcommitted\x12\x18\n" +
 	"\x06digest\x18\x02 \x01(\x06H\x00R\x06digestB\x06\n" +
@@ -1401,19 +1527,28 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\trecipient\x18\x01 \x01(\rR\trecipient\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.cellindex.v1.RouteR\x05route\x12<\n" +
 	"\x0fexpected_claims\x18\x03 \x03(\v2\x13.cellindex.v1.RouteR\x0eexpectedClaims\"\x14\n" +
-	"\x12AssignSpanResponse\"~\n" +
+	"\x12AssignSpanResponse\"[\n" +
 	"\x13FindBoundaryRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x120\n" +
-	"\tpartition\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\tpartition\x12!\n" +
-	"\fdivides_load\x18\x03 \x01(\bR\vdividesLoad\"2\n" +
+	"\tpartition\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\tpartition\"x\n" +
+	"\x11DivideLoadRequest\x12\x12\n" +
+	"\x04cell\x18\x01 \x01(\rR\x04cell\x120\n" +
+	"\tpartition\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\tpartition\x12\x1d\n" +
+	"\n" +
+	"cell_count\x18\x03 \x01(\rR\tcellCount\">\n" +
+	"\x12DivideLoadResponse\x12(\n" +
+	"\x05parts\x18\x01 \x03(\v2\x12.cellindex.v1.SpanR\x05parts\"2\n" +
 	"\x14FindBoundaryResponse\x12\x1a\n" +
-	"\bboundary\x18\x01 \x01(\tR\bboundary\"\x83\x01\n" +
+	"\bboundary\x18\x01 \x01(\tR\bboundary\"\xac\x01\n" +
 	"\x15ChangeBoundaryRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x12\x1f\n" +
 	"\vrouting_key\x18\x02 \x01(\fR\n" +
-	"routingKey\x12\x1a\n" +
-	"\bboundary\x18\x03 \x01(\tR\bboundary\x12\x19\n" +
-	"\bis_merge\x18\x04 \x01(\bR\aisMerge\"U\n" +
+	"routingKey\x12\x1e\n" +
+	"\n" +
+	"boundaries\x18\x03 \x03(\tR\n" +
+	"boundaries\x12\x19\n" +
+	"\bis_merge\x18\x04 \x01(\bR\aisMerge\x12#\n" +
+	"\rrelieves_load\x18\x05 \x01(\bR\frelievesLoad\"U\n" +
 	"\x16ChangeBoundaryResponse\x12\x18\n" +
 	"\afailure\x18\x01 \x01(\tR\afailure\x12!\n" +
 	"\fis_permanent\x18\x02 \x01(\bR\visPermanent\"\xcb\x01\n" +
@@ -1424,7 +1559,7 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\n" +
 	"object_key\x18\x03 \x01(\tR\tobjectKey\x124\n" +
 	"\x05state\x18\x04 \x01(\v2\x1e.cellindex.peer.v1.BucketStateR\x05state\x12#\n" +
-	"\rhandoff_proof\x18\x05 \x01(\fR\fhandoffProof2\xbb\b\n" +
+	"\rhandoff_proof\x18\x05 \x01(\fR\fhandoffProof2\x96\t\n" +
 	"\x0fTransferService\x12C\n" +
 	"\vMeasureSpan\x12\x17.cellindex.peer.v1.Move\x1a\x1b.cellindex.peer.v1.SpanSize\x12[\n" +
 	"\rReconcileMove\x12'.cellindex.peer.v1.ReconcileMoveRequest\x1a!.cellindex.peer.v1.TransferStatus\x12F\n" +
@@ -1438,7 +1573,9 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"RevokeMove\x12$.cellindex.peer.v1.RevokeMoveRequest\x1a%.cellindex.peer.v1.RevokeMoveResponse\x12R\n" +
 	"\n" +
 	"AssignSpan\x12\x1d.cellindex.peer.v1.Assignment\x1a%.cellindex.peer.v1.AssignSpanResponse\x12_\n" +
-	"\fFindBoundary\x12&.cellindex.peer.v1.FindBoundaryRequest\x1a'.cellindex.peer.v1.FindBoundaryResponse\x12e\n" +
+	"\fFindBoundary\x12&.cellindex.peer.v1.FindBoundaryRequest\x1a'.cellindex.peer.v1.FindBoundaryResponse\x12Y\n" +
+	"\n" +
+	"DivideLoad\x12$.cellindex.peer.v1.DivideLoadRequest\x1a%.cellindex.peer.v1.DivideLoadResponse\x12e\n" +
 	"\x0eChangeBoundary\x12(.cellindex.peer.v1.ChangeBoundaryRequest\x1a).cellindex.peer.v1.ChangeBoundaryResponse\x12j\n" +
 	"\x13ExchangeBucketState\x12-.cellindex.peer.v1.ExchangeBucketStateRequest\x1a$.cellindex.peer.v1.BucketStateResultB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
@@ -1455,7 +1592,7 @@ func file_internal_base_peerpb_move_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_base_peerpb_move_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_base_peerpb_move_proto_msgTypes = make([]protoimpl.MessageInfo, 20)
+var file_internal_base_peerpb_move_proto_msgTypes = make([]protoimpl.MessageInfo, 22)
 var file_internal_base_peerpb_move_proto_goTypes = []any{
 	(TransferStatus_State)(0),          // 0: cellindex.peer.v1.TransferStatus.State
 	(*SpanSize)(nil),                   // 1: cellindex.peer.v1.SpanSize
@@ -1474,71 +1611,77 @@ var file_internal_base_peerpb_move_proto_goTypes = []any{
 	(*Assignment)(nil),                 // 14: cellindex.peer.v1.Assignment
 	(*AssignSpanResponse)(nil),         // 15: cellindex.peer.v1.AssignSpanResponse
 	(*FindBoundaryRequest)(nil),        // 16: cellindex.peer.v1.FindBoundaryRequest
-	(*FindBoundaryResponse)(nil),       // 17: cellindex.peer.v1.FindBoundaryResponse
-	(*ChangeBoundaryRequest)(nil),      // 18: cellindex.peer.v1.ChangeBoundaryRequest
-	(*ChangeBoundaryResponse)(nil),     // 19: cellindex.peer.v1.ChangeBoundaryResponse
-	(*ExchangeBucketStateRequest)(nil), // 20: cellindex.peer.v1.ExchangeBucketStateRequest
-	(*Move)(nil),                       // 21: cellindex.peer.v1.Move
-	(OutgoingMove_Phase)(0),            // 22: cellindex.peer.v1.OutgoingMove.Phase
-	(*MoveProgress)(nil),               // 23: cellindex.peer.v1.MoveProgress
-	(*SpanRecord)(nil),                 // 24: cellindex.peer.v1.SpanRecord
-	(*v1.RetentionSettings)(nil),       // 25: cellindex.v1.RetentionSettings
-	(*Dispute)(nil),                    // 26: cellindex.peer.v1.Dispute
-	(*v1.Route)(nil),                   // 27: cellindex.v1.Route
-	(*v1.Span)(nil),                    // 28: cellindex.v1.Span
-	(*BucketState)(nil),                // 29: cellindex.peer.v1.BucketState
-	(*Ownership)(nil),                  // 30: cellindex.peer.v1.Ownership
-	(*BucketStateResult)(nil),          // 31: cellindex.peer.v1.BucketStateResult
+	(*DivideLoadRequest)(nil),          // 17: cellindex.peer.v1.DivideLoadRequest
+	(*DivideLoadResponse)(nil),         // 18: cellindex.peer.v1.DivideLoadResponse
+	(*FindBoundaryResponse)(nil),       // 19: cellindex.peer.v1.FindBoundaryResponse
+	(*ChangeBoundaryRequest)(nil),      // 20: cellindex.peer.v1.ChangeBoundaryRequest
+	(*ChangeBoundaryResponse)(nil),     // 21: cellindex.peer.v1.ChangeBoundaryResponse
+	(*ExchangeBucketStateRequest)(nil), // 22: cellindex.peer.v1.ExchangeBucketStateRequest
+	(*Move)(nil),                       // 23: cellindex.peer.v1.Move
+	(OutgoingMove_Phase)(0),            // 24: cellindex.peer.v1.OutgoingMove.Phase
+	(*MoveProgress)(nil),               // 25: cellindex.peer.v1.MoveProgress
+	(*SpanRecord)(nil),                 // 26: cellindex.peer.v1.SpanRecord
+	(*v1.RetentionSettings)(nil),       // 27: cellindex.v1.RetentionSettings
+	(*Dispute)(nil),                    // 28: cellindex.peer.v1.Dispute
+	(*v1.Route)(nil),                   // 29: cellindex.v1.Route
+	(*v1.Span)(nil),                    // 30: cellindex.v1.Span
+	(*BucketState)(nil),                // 31: cellindex.peer.v1.BucketState
+	(*Ownership)(nil),                  // 32: cellindex.peer.v1.Ownership
+	(*BucketStateResult)(nil),          // 33: cellindex.peer.v1.BucketStateResult
 }
 var file_internal_base_peerpb_move_proto_depIdxs = []int32{
-	21, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	23, // 0: cellindex.peer.v1.ReconcileMoveRequest.move:type_name -> cellindex.peer.v1.Move
 	0,  // 1: cellindex.peer.v1.TransferStatus.state:type_name -> cellindex.peer.v1.TransferStatus.State
-	22, // 2: cellindex.peer.v1.TransferStatus.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
-	21, // 3: cellindex.peer.v1.TransferRequest.move:type_name -> cellindex.peer.v1.Move
+	24, // 2: cellindex.peer.v1.TransferStatus.phase:type_name -> cellindex.peer.v1.OutgoingMove.Phase
+	23, // 3: cellindex.peer.v1.TransferRequest.move:type_name -> cellindex.peer.v1.Move
 	5,  // 4: cellindex.peer.v1.TransferRequest.batch:type_name -> cellindex.peer.v1.TransferBatch
 	6,  // 5: cellindex.peer.v1.TransferRequest.digest:type_name -> cellindex.peer.v1.TransferDigestRequest
-	23, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
-	23, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
-	24, // 8: cellindex.peer.v1.TransferBatch.source_records:type_name -> cellindex.peer.v1.SpanRecord
-	25, // 9: cellindex.peer.v1.TransferBatch.retention:type_name -> cellindex.v1.RetentionSettings
-	23, // 10: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
-	23, // 11: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
-	21, // 12: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
-	21, // 13: cellindex.peer.v1.RevokeMoveRequest.move:type_name -> cellindex.peer.v1.Move
-	26, // 14: cellindex.peer.v1.RevokeMoveRequest.disputes:type_name -> cellindex.peer.v1.Dispute
-	27, // 15: cellindex.peer.v1.Assignment.route:type_name -> cellindex.v1.Route
-	27, // 16: cellindex.peer.v1.Assignment.expected_claims:type_name -> cellindex.v1.Route
-	28, // 17: cellindex.peer.v1.FindBoundaryRequest.partition:type_name -> cellindex.v1.Span
-	29, // 18: cellindex.peer.v1.ExchangeBucketStateRequest.state:type_name -> cellindex.peer.v1.BucketState
-	21, // 19: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
-	2,  // 20: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
-	21, // 21: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
-	4,  // 22: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
-	8,  // 23: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
-	21, // 24: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
-	11, // 25: cellindex.peer.v1.TransferService.GetOwnership:input_type -> cellindex.peer.v1.GetOwnershipRequest
-	12, // 26: cellindex.peer.v1.TransferService.RevokeMove:input_type -> cellindex.peer.v1.RevokeMoveRequest
-	14, // 27: cellindex.peer.v1.TransferService.AssignSpan:input_type -> cellindex.peer.v1.Assignment
-	16, // 28: cellindex.peer.v1.TransferService.FindBoundary:input_type -> cellindex.peer.v1.FindBoundaryRequest
-	18, // 29: cellindex.peer.v1.TransferService.ChangeBoundary:input_type -> cellindex.peer.v1.ChangeBoundaryRequest
-	20, // 30: cellindex.peer.v1.TransferService.ExchangeBucketState:input_type -> cellindex.peer.v1.ExchangeBucketStateRequest
-	1,  // 31: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
-	3,  // 32: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
-	23, // 33: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
-	7,  // 34: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
-	9,  // 35: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
-	10, // 36: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
-	30, // 37: cellindex.peer.v1.TransferService.GetOwnership:output_type -> cellindex.peer.v1.Ownership
-	13, // 38: cellindex.peer.v1.TransferService.RevokeMove:output_type -> cellindex.peer.v1.RevokeMoveResponse
-	15, // 39: cellindex.peer.v1.TransferService.AssignSpan:output_type -> cellindex.peer.v1.AssignSpanResponse
-	17, // 40: cellindex.peer.v1.TransferService.FindBoundary:output_type -> cellindex.peer.v1.FindBoundaryResponse
-	19, // 41: cellindex.peer.v1.TransferService.ChangeBoundary:output_type -> cellindex.peer.v1.ChangeBoundaryResponse
-	31, // 42: cellindex.peer.v1.TransferService.ExchangeBucketState:output_type -> cellindex.peer.v1.BucketStateResult
-	31, // [31:43] is the sub-list for method output_type
-	19, // [19:31] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	25, // 6: cellindex.peer.v1.TransferBatch.from:type_name -> cellindex.peer.v1.MoveProgress
+	25, // 7: cellindex.peer.v1.TransferBatch.to:type_name -> cellindex.peer.v1.MoveProgress
+	26, // 8: cellindex.peer.v1.TransferBatch.source_records:type_name -> cellindex.peer.v1.SpanRecord
+	27, // 9: cellindex.peer.v1.TransferBatch.retention:type_name -> cellindex.v1.RetentionSettings
+	25, // 10: cellindex.peer.v1.TransferDigestRequest.progress:type_name -> cellindex.peer.v1.MoveProgress
+	25, // 11: cellindex.peer.v1.TransferResponse.committed:type_name -> cellindex.peer.v1.MoveProgress
+	23, // 12: cellindex.peer.v1.ActivateMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	23, // 13: cellindex.peer.v1.RevokeMoveRequest.move:type_name -> cellindex.peer.v1.Move
+	28, // 14: cellindex.peer.v1.RevokeMoveRequest.disputes:type_name -> cellindex.peer.v1.Dispute
+	29, // 15: cellindex.peer.v1.Assignment.route:type_name -> cellindex.v1.Route
+	29, // 16: cellindex.peer.v1.Assignment.expected_claims:type_name -> cellindex.v1.Route
+	30, // 17: cellindex.peer.v1.FindBoundaryRequest.partition:type_name -> cellindex.v1.Span
+	30, // 18: cellindex.peer.v1.DivideLoadRequest.partition:type_name -> cellindex.v1.Span
+	30, // 19: cellindex.peer.v1.DivideLoadResponse.parts:type_name -> cellindex.v1.Span
+	31, // 20: cellindex.peer.v1.ExchangeBucketStateRequest.state:type_name -> cellindex.peer.v1.BucketState
+	23, // 21: cellindex.peer.v1.TransferService.MeasureSpan:input_type -> cellindex.peer.v1.Move
+	2,  // 22: cellindex.peer.v1.TransferService.ReconcileMove:input_type -> cellindex.peer.v1.ReconcileMoveRequest
+	23, // 23: cellindex.peer.v1.TransferService.AcceptMove:input_type -> cellindex.peer.v1.Move
+	4,  // 24: cellindex.peer.v1.TransferService.Transfer:input_type -> cellindex.peer.v1.TransferRequest
+	8,  // 25: cellindex.peer.v1.TransferService.ActivateMove:input_type -> cellindex.peer.v1.ActivateMoveRequest
+	23, // 26: cellindex.peer.v1.TransferService.GetMoveDecision:input_type -> cellindex.peer.v1.Move
+	11, // 27: cellindex.peer.v1.TransferService.GetOwnership:input_type -> cellindex.peer.v1.GetOwnershipRequest
+	12, // 28: cellindex.peer.v1.TransferService.RevokeMove:input_type -> cellindex.peer.v1.RevokeMoveRequest
+	14, // 29: cellindex.peer.v1.TransferService.AssignSpan:input_type -> cellindex.peer.v1.Assignment
+	16, // 30: cellindex.peer.v1.TransferService.FindBoundary:input_type -> cellindex.peer.v1.FindBoundaryRequest
+	17, // 31: cellindex.peer.v1.TransferService.DivideLoad:input_type -> cellindex.peer.v1.DivideLoadRequest
+	20, // 32: cellindex.peer.v1.TransferService.ChangeBoundary:input_type -> cellindex.peer.v1.ChangeBoundaryRequest
+	22, // 33: cellindex.peer.v1.TransferService.ExchangeBucketState:input_type -> cellindex.peer.v1.ExchangeBucketStateRequest
+	1,  // 34: cellindex.peer.v1.TransferService.MeasureSpan:output_type -> cellindex.peer.v1.SpanSize
+	3,  // 35: cellindex.peer.v1.TransferService.ReconcileMove:output_type -> cellindex.peer.v1.TransferStatus
+	25, // 36: cellindex.peer.v1.TransferService.AcceptMove:output_type -> cellindex.peer.v1.MoveProgress
+	7,  // 37: cellindex.peer.v1.TransferService.Transfer:output_type -> cellindex.peer.v1.TransferResponse
+	9,  // 38: cellindex.peer.v1.TransferService.ActivateMove:output_type -> cellindex.peer.v1.ActivateMoveResponse
+	10, // 39: cellindex.peer.v1.TransferService.GetMoveDecision:output_type -> cellindex.peer.v1.MoveDecision
+	32, // 40: cellindex.peer.v1.TransferService.GetOwnership:output_type -> cellindex.peer.v1.Ownership
+	13, // 41: cellindex.peer.v1.TransferService.RevokeMove:output_type -> cellindex.peer.v1.RevokeMoveResponse
+	15, // 42: cellindex.peer.v1.TransferService.AssignSpan:output_type -> cellindex.peer.v1.AssignSpanResponse
+	19, // 43: cellindex.peer.v1.TransferService.FindBoundary:output_type -> cellindex.peer.v1.FindBoundaryResponse
+	18, // 44: cellindex.peer.v1.TransferService.DivideLoad:output_type -> cellindex.peer.v1.DivideLoadResponse
+	21, // 45: cellindex.peer.v1.TransferService.ChangeBoundary:output_type -> cellindex.peer.v1.ChangeBoundaryResponse
+	33, // 46: cellindex.peer.v1.TransferService.ExchangeBucketState:output_type -> cellindex.peer.v1.BucketStateResult
+	34, // [34:47] is the sub-list for method output_type
+	21, // [21:34] is the sub-list for method input_type
+	21, // [21:21] is the sub-list for extension type_name
+	21, // [21:21] is the sub-list for extension extendee
+	0,  // [0:21] is the sub-list for field type_name
 }
 
 func init() { file_internal_base_peerpb_move_proto_init() }
@@ -1562,7 +1705,7 @@ func file_internal_base_peerpb_move_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_base_peerpb_move_proto_rawDesc), len(file_internal_base_peerpb_move_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   20,
+			NumMessages:   22,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

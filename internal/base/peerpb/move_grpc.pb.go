@@ -29,6 +29,7 @@ const (
 	TransferService_RevokeMove_FullMethodName          = "/cellindex.peer.v1.TransferService/RevokeMove"
 	TransferService_AssignSpan_FullMethodName          = "/cellindex.peer.v1.TransferService/AssignSpan"
 	TransferService_FindBoundary_FullMethodName        = "/cellindex.peer.v1.TransferService/FindBoundary"
+	TransferService_DivideLoad_FullMethodName          = "/cellindex.peer.v1.TransferService/DivideLoad"
 	TransferService_ChangeBoundary_FullMethodName      = "/cellindex.peer.v1.TransferService/ChangeBoundary"
 	TransferService_ExchangeBucketState_FullMethodName = "/cellindex.peer.v1.TransferService/ExchangeBucketState"
 )
@@ -60,8 +61,10 @@ type TransferServiceClient interface {
 	RevokeMove(ctx context.Context, in *RevokeMoveRequest, opts ...grpc.CallOption) (*RevokeMoveResponse, error)
 	// Control cell to a cell that claims a span under repair. A repetition is refused.
 	AssignSpan(ctx context.Context, in *Assignment, opts ...grpc.CallOption) (*AssignSpanResponse, error)
-	// Control cell to the owner of a partition: chooses a boundary that divides it.
+	// Control cell to the owner of a partition: chooses a boundary that divides its data.
 	FindBoundary(ctx context.Context, in *FindBoundaryRequest, opts ...grpc.CallOption) (*FindBoundaryResponse, error)
+	// Control cell to the owner of a partition: samples its calls, and chooses the parts that should leave the cell.
+	DivideLoad(ctx context.Context, in *DivideLoadRequest, opts ...grpc.CallOption) (*DivideLoadResponse, error)
 	// Control cell to the owner of a position: starts a split or a merge there, or returns its status. It is
 	// abandoned unless the calls continue.
 	ChangeBoundary(ctx context.Context, in *ChangeBoundaryRequest, opts ...grpc.CallOption) (*ChangeBoundaryResponse, error)
@@ -180,6 +183,16 @@ func (c *transferServiceClient) FindBoundary(ctx context.Context, in *FindBounda
 	return out, nil
 }
 
+func (c *transferServiceClient) DivideLoad(ctx context.Context, in *DivideLoadRequest, opts ...grpc.CallOption) (*DivideLoadResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(DivideLoadResponse)
+	err := c.cc.Invoke(ctx, TransferService_DivideLoad_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *transferServiceClient) ChangeBoundary(ctx context.Context, in *ChangeBoundaryRequest, opts ...grpc.CallOption) (*ChangeBoundaryResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(ChangeBoundaryResponse)
@@ -227,8 +240,10 @@ type TransferServiceServer interface {
 	RevokeMove(context.Context, *RevokeMoveRequest) (*RevokeMoveResponse, error)
 	// Control cell to a cell that claims a span under repair. A repetition is refused.
 	AssignSpan(context.Context, *Assignment) (*AssignSpanResponse, error)
-	// Control cell to the owner of a partition: chooses a boundary that divides it.
+	// Control cell to the owner of a partition: chooses a boundary that divides its data.
 	FindBoundary(context.Context, *FindBoundaryRequest) (*FindBoundaryResponse, error)
+	// Control cell to the owner of a partition: samples its calls, and chooses the parts that should leave the cell.
+	DivideLoad(context.Context, *DivideLoadRequest) (*DivideLoadResponse, error)
 	// Control cell to the owner of a position: starts a split or a merge there, or returns its status. It is
 	// abandoned unless the calls continue.
 	ChangeBoundary(context.Context, *ChangeBoundaryRequest) (*ChangeBoundaryResponse, error)
@@ -273,6 +288,9 @@ func (UnimplementedTransferServiceServer) AssignSpan(context.Context, *Assignmen
 }
 func (UnimplementedTransferServiceServer) FindBoundary(context.Context, *FindBoundaryRequest) (*FindBoundaryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method FindBoundary not implemented")
+}
+func (UnimplementedTransferServiceServer) DivideLoad(context.Context, *DivideLoadRequest) (*DivideLoadResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method DivideLoad not implemented")
 }
 func (UnimplementedTransferServiceServer) ChangeBoundary(context.Context, *ChangeBoundaryRequest) (*ChangeBoundaryResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ChangeBoundary not implemented")
@@ -470,6 +488,24 @@ func _TransferService_FindBoundary_Handler(srv interface{}, ctx context.Context,
 	return interceptor(ctx, in, info, handler)
 }
 
+func _TransferService_DivideLoad_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(DivideLoadRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(TransferServiceServer).DivideLoad(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: TransferService_DivideLoad_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(TransferServiceServer).DivideLoad(ctx, req.(*DivideLoadRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _TransferService_ChangeBoundary_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(ChangeBoundaryRequest)
 	if err := dec(in); err != nil {
@@ -548,6 +584,10 @@ var TransferService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "FindBoundary",
 			Handler:    _TransferService_FindBoundary_Handler,
+		},
+		{
+			MethodName: "DivideLoad",
+			Handler:    _TransferService_DivideLoad_Handler,
 		},
 		{
 			MethodName: "ChangeBoundary",

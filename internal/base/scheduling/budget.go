@@ -22,6 +22,8 @@ const (
 	// MoveWork has a pace to keep: a move or split must outpace the writes of its data, and a batch of an import
 	// its timeout.
 	MoveWork
+	// ReliefWork is MoveWork that takes calls off a busy node, and so may delay them more. See getReliefShareLocked.
+	ReliefWork
 	// RepairWork restores a missing replica or lost data.
 	RepairWork
 	// CompactionWork and FlushWork stall writes if they fall behind.
@@ -37,6 +39,7 @@ var guaranteedShares = [workClassCount]float64{
 	OptionalWork:    0.01,
 	MaintenanceWork: 0.03,
 	MoveWork:        0.1,
+	ReliefWork:      0.1,
 	RepairWork:      0.2,
 	CompactionWork:  0.2,
 	FlushWork:       0.2,
@@ -81,6 +84,8 @@ type Budget struct {
 	mutex       sync.Mutex
 	excessDelay time.Duration
 	updateTime  time.Time
+	// overloadStartTime is zero unless the calls are overloaded.
+	overloadStartTime time.Time
 	// paidTimes holds the time at which each class will have earned the work that it has been charged.
 	paidTimes [workClassCount]time.Time
 }
@@ -140,6 +145,9 @@ func (b *Budget) chargeWork(
 		b.updateShareLocked(now)*guaranteedShare/activeShare,
 		guaranteedShare*math.Pow(urgentShare/guaranteedShare, urgency),
 	)
+	if class == ReliefWork {
+		share = max(share, b.getReliefShareLocked(now))
+	}
 	paidTime := &b.paidTimes[class]
 	if earliest := now.Add(-creditDuration); paidTime.Before(earliest) {
 		*paidTime = earliest
@@ -154,6 +162,7 @@ func (b *Budget) updateShareLocked(now time.Time) float64 {
 		decay := math.Exp2(-float64(elapsed) / float64(2*budgetUpdateInterval))
 		b.excessDelay = max(b.measureExcessDelay(), time.Duration(float64(b.excessDelay)*decay))
 		b.updateTime = now
+		b.updateOverloadLocked(now)
 	}
 	return float64(toleratedDelay) / float64(max(b.excessDelay, toleratedDelay/maxBudgetShare))
 }

@@ -11,6 +11,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 const (
@@ -21,8 +22,9 @@ const (
 )
 
 type boundaryOrder struct {
-	position routing.Position
-	isMerge  bool
+	// lastPosition stays the same while the control cell omits the boundaries that have been changed.
+	lastPosition routing.Position
+	isMerge      bool
 }
 
 // boundaryTask is one attempt of a boundaryOrder.
@@ -41,12 +43,26 @@ func (s *Service) FindBoundary(
 	if err != nil {
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
-	handler := func(ctx context.Context, t *term) (_ *peerpb.FindBoundaryResponse, err error) {
-		response := &peerpb.FindBoundaryResponse{}
-		if request.DividesLoad {
-			response.Boundary, err = t.leader.FindLoadBoundary(ctx, partition)
-		} else {
-			response.Boundary, err = t.leader.Partitions.FindSplitKey(ctx, partition.Start())
+	handler := func(ctx context.Context, t *term) (*peerpb.FindBoundaryResponse, error) {
+		boundary, err := t.leader.Partitions.FindSplitKey(ctx, partition.Start())
+		return &peerpb.FindBoundaryResponse{Boundary: boundary}, err
+	}
+	return handleAsLeader(ctx, s, request.Cell, handler)
+}
+
+// DivideLoad implements peerpb.TransferServiceServer.
+func (s *Service) DivideLoad(
+	ctx context.Context, request *peerpb.DivideLoadRequest,
+) (*peerpb.DivideLoadResponse, error) {
+	partition, err := routing.ParseSpan(request.Partition)
+	if err != nil {
+		return nil, status.Error(codes.InvalidArgument, err.Error())
+	}
+	handler := func(ctx context.Context, t *term) (*peerpb.DivideLoadResponse, error) {
+		parts, err := t.leader.DivideLoad(ctx, partition, int(min(request.CellCount, peerpb.MaxSplitCellCount)))
+		response := &peerpb.DivideLoadResponse{}
+		for _, part := range parts {
+			response.Parts = append(response.Parts, part.Proto())
 		}
 		return response, err
 	}
@@ -57,13 +73,21 @@ func (s *Service) FindBoundary(
 func (s *Service) ChangeBoundary(
 	ctx context.Context, request *peerpb.ChangeBoundaryRequest,
 ) (*peerpb.ChangeBoundaryResponse, error) {
-	position, err := parsePosition(request.RoutingKey, request.Boundary)
-	if err != nil {
-		return nil, err
+	var positions []routing.Position
+	for _, boundary := range request.Boundaries {
+		position, err := parsePosition(request.RoutingKey, boundary)
+		if err != nil {
+			return nil, err
+		}
+		positions = append(positions, position)
 	}
-	order := boundaryOrder{position, request.IsMerge}
+	if len(positions) == 0 {
+		return nil, status.Error(codes.InvalidArgument, "boundaries is empty")
+	}
+	order := boundaryOrder{positions[len(positions)-1], request.IsMerge}
 	handler := func(_ context.Context, t *term) (*peerpb.ChangeBoundaryResponse, error) {
-		task, response := t.startBoundaryTask(order), &peerpb.ChangeBoundaryResponse{}
+		task := t.startBoundaryTask(order, positions, scheduling.GetMoveClass(request.RelievesLoad))
+		response := &peerpb.ChangeBoundaryResponse{}
 		select {
 		case <-time.After(maxBoundaryWait):
 			return response, nil
@@ -89,16 +113,14 @@ func parsePosition(routingKey []byte, objectKey string) (routing.Position, error
 }
 
 // startBoundaryTask returns the task of order, and postpones its expiry.
-func (t *term) startBoundaryTask(order boundaryOrder) *boundaryTask {
+func (t *term) startBoundaryTask(
+	order boundaryOrder, positions []routing.Position, class scheduling.WorkClass,
+) *boundaryTask {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	if task := t.boundaryTasks[order]; task != nil {
 		task.expiry.Reset(boundaryOrderTimeout)
 		return task
-	}
-	change := t.leader.Partitions.Split
-	if order.isMerge {
-		change = t.leader.Partitions.Merge
 	}
 	ctx, cancel := context.WithCancel(t.ctx)
 	task := &boundaryTask{done: make(chan struct{})}
@@ -110,7 +132,13 @@ func (t *term) startBoundaryTask(order boundaryOrder) *boundaryTask {
 	t.leader.Go(&t.tasks, func() {
 		defer cancel()
 		defer close(task.done)
-		task.err = change(ctx, order.position)
+		for i := 0; task.err == nil && i < len(positions); i++ {
+			if order.isMerge {
+				task.err = t.leader.Partitions.Merge(ctx, positions[i])
+			} else {
+				task.err = t.leader.Partitions.Split(ctx, positions[i], class)
+			}
+		}
 	})
 	return task
 }

@@ -17,6 +17,7 @@ import (
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
 	"github.com/vokara/cellindex/internal/cell/ownership"
@@ -81,7 +82,7 @@ func startRegionAt(t *testing.T, firstVersion, secondVersion uint32, configure .
 		CollectEvidence: func(context.Context) (ownership.Evidence, error) { return ownership.Evidence{}, nil },
 		Pool:            pool,
 		Caller:          peer.NewCaller(pool),
-		WaitForBandwidth: func(ctx context.Context, size int) error {
+		WaitForBandwidth: func(ctx context.Context, _ scheduling.WorkClass, size int) error {
 			if size > 0 && r.lacksBandwidth.Load() {
 				<-ctx.Done()
 			}

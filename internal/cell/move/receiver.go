@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/base/peerpb"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
@@ -142,6 +143,7 @@ type digestResult struct {
 // startDigest opens a view, and hashes it in the background.
 func (r *receiver) startDigest(request *peerpb.TransferDigestRequest) error {
 	view, expected := r.leader.Moves.OpenView(r.move), ownership.ParseProgress(request.GetProgress())
+	view.WorkClass = scheduling.GetMoveClass(request.GetRelievesLoad())
 	actual, err := view.ReadProgress()
 	if err == nil && actual != expected {
 		err = fmt.Errorf("the copy is at %v, but the digest is requested at %v", actual, expected)

@@ -32,8 +32,14 @@ func (s *Service) ReconcileMove(
 	ctx context.Context,
 	request *peerpb.ReconcileMoveRequest,
 ) (*peerpb.TransferStatus, error) {
-	handler := func(ctx context.Context, t *term, move ownership.Move) (*peerpb.TransferStatus, error) {
-		status, err := t.readStatus(ctx, move)
+	handler := func(ctx context.Context, t *term, move ownership.Move) (status *peerpb.TransferStatus, err error) {
+		t.relief.setMember(move.ID, request.RelievesLoad)
+		defer func() {
+			if status.GetState() != peerpb.TransferStatus_RUNNING {
+				t.relief.setMember(move.ID, false)
+			}
+		}()
+		status, err = t.readStatus(ctx, move)
 		if err != nil ||
 			(status != nil && (request.CancelReason == "" || status.State != peerpb.TransferStatus_RUNNING)) {
 			return status, err

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 )
@@ -58,6 +59,8 @@ func (s *source) transferSpan(ctx context.Context) error {
 	if err := cmp.Or(s.checkDestinationFormats(ctx), s.leader.CheckCanHandOff()); err != nil {
 		return err
 	}
+	releaseSlot := s.relief.acquireCopySlot(ctx, s.move.ID)
+	defer releaseSlot()
 	view := s.leader.Moves.OpenView(s.move)
 	checkpoint, err := view.ReadProgress()
 	view.Close()
@@ -90,6 +93,7 @@ func (s *source) transferSpan(ctx context.Context) error {
 	if err := attempt.copyAndVerify(); err != nil {
 		return err
 	}
+	releaseSlot()
 	if err := attempt.catchUp(); err != nil {
 		return err
 	}
@@ -129,7 +133,9 @@ func (s *sender) catchUp() error {
 			return err
 		}
 		lag := time.Since(startTime)
-		if lag <= targetLag || (roundCount >= maxCatchUpRoundCount && lag <= maxLag) {
+		// The rounds of a busy node do not get shorter.
+		acceptsMaxLag := roundCount >= maxCatchUpRoundCount || (roundCount > 1 && s.stream.relievesLoad)
+		if lag <= targetLag || (acceptsMaxLag && lag <= maxLag) {
 			return nil
 		}
 		if roundCount >= 8*maxCatchUpRoundCount {
@@ -209,6 +215,8 @@ func (s *sender) sendRound() error {
 func (s *sender) copyView() error {
 	view := s.leader.Moves.OpenView(s.move)
 	defer view.Close()
+	s.stream.relievesLoad = s.relief.hasMember(s.move.ID)
+	view.WorkClass = scheduling.GetMoveClass(s.stream.relievesLoad)
 	digest, err := s.verifier.beginDigest(view)
 	if err != nil {
 		return err
@@ -240,7 +248,7 @@ func (s *sender) paceCopy(batch cell.Batch) error {
 	s.exemptSize -= exempted
 	size := batch.CopiedResultSize + batch.CopiedSize - exempted
 	concurrent.Sleep(s.stream.ctx, s.limiter.ReserveN(time.Now(), min(size, s.limiter.Burst())).Delay())
-	return s.config.WaitForBandwidth(s.stream.ctx, size)
+	return s.config.WaitForBandwidth(s.stream.ctx, scheduling.GetMoveClass(s.stream.relievesLoad), size)
 }
 
 // checkpointIfDue does not wait for its proposal: the next one makes up for a failure.

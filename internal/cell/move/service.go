@@ -14,6 +14,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/rpc/fence"
@@ -38,7 +39,7 @@ type Config struct {
 	// MinTableSize is that of cell.CopyLimits.
 	MinTableSize int
 	// WaitForBandwidth paces the copied bytes together with the node's other copies.
-	WaitForBandwidth func(ctx context.Context, size int) error
+	WaitForBandwidth func(ctx context.Context, class scheduling.WorkClass, size int) error
 	Logger           *slog.Logger
 }
 
@@ -65,6 +66,7 @@ func (s *Service) Lead(ctx context.Context, leader *cell.Leader) {
 		leader:        leader,
 		workers:       map[ownership.Move]*worker{},
 		boundaryTasks: map[boundaryOrder]*boundaryTask{},
+		relief:        newReliefMoves(),
 		disputePeers:  map[routing.CellID]bool{},
 	}
 	s.mutex.Lock()

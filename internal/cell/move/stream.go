@@ -28,6 +28,8 @@ type stream struct {
 	client    peerpb.TransferService_TransferClient
 	responses <-chan *peerpb.TransferResponse
 	timer     responseTimer
+	// relievesLoad accompanies each request of a digest.
+	relievesLoad bool
 
 	// The destination has committed the copy at committed. The batches in flight lead from
 	// there to sent. inFlightSizes lists the sizes of their changes, and inFlightSize is the sum.
@@ -102,6 +104,7 @@ func (s *stream) drain() error {
 func (s *stream) requestDigest(scope cell.DigestScope) error {
 	return s.send(&peerpb.TransferRequest{Body: &peerpb.TransferRequest_Digest{Digest: &peerpb.TransferDigestRequest{
 		StartCursor: []byte(scope.StartCursor), Progress: s.sent.Proto(), JournaledKeys: scope.JournaledKeys,
+		RelievesLoad: s.relievesLoad,
 	}}})
 }
 

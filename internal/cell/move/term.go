@@ -24,6 +24,7 @@ type term struct {
 	// disputePeers each have a goroutine. Only superviseWorkers accesses the map.
 	disputePeers map[routing.CellID]bool
 	barrier      recoveryBarrier
+	relief       *reliefMoves
 
 	mutex         sync.Mutex
 	workers       map[ownership.Move]*worker

@@ -2,7 +2,9 @@ package balancer
 
 import (
 	"fmt"
+	"math"
 
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -18,15 +20,28 @@ const (
 type Excess struct {
 	Bucket   Bucket
 	Resource Resource
+	// CellCount is the number of cells that should share it, at least 2.
+	CellCount int
 }
 
 // FindExcess returns what no move could bring within the limits of c.
-func (c CellLoad) FindExcess() (_ Excess, found bool) {
+//
+// demand is the expected load of its leader, as a multiple of one that keeps the leader busy. Below 1, no
+// amount of work is an excess, because work is only an estimate.
+func (c CellLoad) FindExcess(demand float64) (_ Excess, found bool) {
 	for resource := range resourceCount {
 		for _, bucket := range c.Buckets {
-			if min(bucket.Usage[resource], c.Usage[resource]) > c.Limits[resource] {
-				return Excess{bucket, resource}, true
+			fraction := min(bucket.Usage[resource], c.Usage[resource]) / c.Limits[resource]
+			if fraction <= 1 || (resource == Cores && demand < 1) {
+				continue
 			}
+			// Each share keeps its leader half busy, but has at least half of the limit.
+			cellCount := [...]float64{
+				Cores:          min(math.Round(2*demand), 2*fraction*max(1, demand/2)),
+				Records:        2,
+				CallsPerSecond: math.Ceil(fraction),
+			}[resource]
+			return Excess{bucket, resource, int(min(cellCount, peerpb.MaxSplitCellCount))}, true
 		}
 	}
 	return Excess{}, false
@@ -42,14 +57,14 @@ func (e Excess) Describe() string {
 	return fmt.Sprintf("%s exceeds a cell's limit of %s", subject, limit)
 }
 
-// PlanSplit returns the cell that should receive half of excess, if that relieves source.
-func PlanSplit(source CellLoad, excess Excess, destinations []CellLoad) (_ routing.CellID, found bool) {
-	half := excess.Bucket
-	for resource := range half.Usage {
-		half.Usage[resource] /= 2
+// PlanSplit returns the cell that should receive one of cellCount equal shares of excess, if that relieves source.
+func PlanSplit(source CellLoad, excess Excess, cellCount int, destinations []CellLoad) (_ routing.CellID, found bool) {
+	share := excess.Bucket
+	for resource := range share.Usage {
+		share.Usage[resource] /= float64(cellCount)
 	}
-	destination := findDestination(destinations, half, excess.Resource)
-	if destination == nil || destination.getFraction(excess.Resource, half.Usage[excess.Resource]) >
+	destination := findDestination(destinations, share, excess.Resource)
+	if destination == nil || destination.getFraction(excess.Resource, share.Usage[excess.Resource]) >
 		maxSplitFraction*source.getFraction(excess.Resource, 0) {
 		return 0, false
 	}

@@ -44,6 +44,7 @@ const (
 type Model struct {
 	saturationDetector
 	cells        map[routing.CellID]cellWork
+	demands      map[routing.CellID]Demand
 	costs        map[string]coreCost
 	coreCounts   map[string]float64
 	machineCount int
@@ -52,7 +53,10 @@ type Model struct {
 	updatedAt                         time.Time
 }
 
-type cellWork struct{ latest, average placement.Work }
+type cellWork struct {
+	latest, average placement.Work
+	trend           workTrend
+}
 
 // coreCost.effective follows average in steps of costTolerance.
 type coreCost struct{ average, effective float64 }
@@ -107,6 +111,7 @@ func (m *Model) Update(cells []*status.CellView, reports status.Reports, now tim
 	m.updateCells(cells, elapsed)
 	m.updateMedians(cells)
 	m.updateCosts(cells, reports, elapsed)
+	m.updateDemands(cells, reports)
 }
 
 func (m *Model) updateCells(cells []*status.CellView, elapsed time.Duration) {
@@ -117,6 +122,7 @@ func (m *Model) updateCells(cells []*status.CellView, elapsed time.Duration) {
 		// A new leader reports no load at first.
 		if load := cell.Leader.GetCell().GetLoad(); load != nil {
 			work.latest = EstimateCellWork(load)
+			work.trend.addSample(work.latest.Total(), m.updatedAt)
 			work.average.Leader = addSample(work.average.Leader, work.latest.Leader, elapsed)
 			work.average.Voter = addSample(work.average.Voter, work.latest.Voter, elapsed)
 		}

@@ -24,8 +24,8 @@ func newBandwidth(config Config) *bandwidth {
 }
 
 // WaitToSend waits until the node's moves may send size further bytes.
-func (s *Service) WaitToSend(ctx context.Context, size int) error {
-	return s.outgoingBandwidth.waitForBytes(ctx, scheduling.MoveWork, size)
+func (s *Service) WaitToSend(ctx context.Context, class scheduling.WorkClass, size int) error {
+	return s.outgoingBandwidth.waitForBytes(ctx, class, size)
 }
 
 func (b *bandwidth) waitForBytes(ctx context.Context, class scheduling.WorkClass, size int) (err error) {

@@ -3,6 +3,7 @@
 package simulation
 
 import (
+	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -21,6 +22,34 @@ func TestRandomFaultsDuringSplitsAndMerges(t *testing.T) {
 
 		load.RequireProgress()
 		t.Logf("checked %+v", load.RequireValidHistory().Total)
+		region.ScrubCells()
+		region.RequireEqualReplicas()
+	})
+}
+
+func TestRandomFaultsDuringASplitIntoSeveralParts(t *testing.T) {
+	runSeeds(t, []Config{{NodeCount: 5, CellCount: 4}}, func(t *testing.T, region *Region) {
+		const keyCount = 12
+		b := newSplitBucket(region)
+		b.updateAutomation(&cellindexv1.Automation{MaxCellCallsPerSecond: 60})
+		getKey := func(index int) string { return fmt.Sprint("k-", index%keyCount) }
+		for index := range keyCount {
+			require.NoError(t, putKey(t.Context(), b.writer.client, getKey(index)))
+		}
+		stop := b.startCalls(func(index int) { _ = putKey(t.Context(), b.writer.client, getKey(index)) })
+		// The split begins after about 5 s.
+		time.Sleep(4*time.Second + time.Duration(b.Random.Int64N(int64(3*time.Second))))
+		b.injectFaults(stepCount / 4)
+		region.WaitUntil("the bucket is split", func(*cellindexv1.RegionStatus) bool {
+			return len(b.listPartitions()) > 1
+		})
+		stop()
+		b.waitForOperations()
+
+		page, err := sendWholeRequest(t.Context(), b.writer.client,
+			(&cellindexv1.ListObjectsRequest{Account: bulkName, Bucket: bulkName, Prefix: "k-"}).Envelope())
+		require.NoError(t, err)
+		require.Len(t, page.GetListObjects().Objects, keyCount)
 		region.ScrubCells()
 		region.RequireEqualReplicas()
 	})

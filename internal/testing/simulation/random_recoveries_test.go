@@ -170,7 +170,7 @@ func (r *dataPlaneRun) startBucketMove() {
 func (r *dataPlaneRun) changeBoundary() {
 	key := routing.MustParseMap(r.writer.client.Map()).Hasher().Key(bulkName, bulkName)
 	request := &peerpb.ChangeBoundaryRequest{
-		RoutingKey: key[:], Boundary: fmt.Sprint(1 + r.random.IntN(2)), IsMerge: r.random.IntN(2) == 0,
+		RoutingKey: key[:], Boundaries: []string{fmt.Sprint(1 + r.random.IntN(2))}, IsMerge: r.random.IntN(2) == 0,
 	}
 	for request.Cell = 1; request.Cell <= 2; request.Cell++ {
 		leader := r.WaitForVoters(routing.CellID(request.Cell))[0]

@@ -62,12 +62,22 @@ func putKey(ctx context.Context, writer *client.Client, key string) error {
 
 // startWrites puts 200 keys per second, and fails the test if any call fails.
 func (b splitBucket) startWrites(getKey func(index int) string) (stop func()) {
+	var mutex sync.Mutex
+	return b.startCalls(func(index int) {
+		mutex.Lock()
+		key := getKey(index)
+		mutex.Unlock()
+		assert.NoError(b.t, putKey(b.t.Context(), b.writer.client, key))
+	})
+}
+
+// startCalls runs call 200 times per second, each time on a new goroutine.
+func (b splitBucket) startCalls(call func(index int)) (stop func()) {
 	ctx, cancel := context.WithCancel(b.t.Context())
 	var writers sync.WaitGroup
 	writers.Go(func() {
 		for index := 0; concurrent.Sleep(ctx, 5*time.Millisecond); index++ {
-			key := getKey(index)
-			writers.Go(func() { assert.NoError(b.t, putKey(b.t.Context(), b.writer.client, key)) })
+			writers.Go(func() { call(index) })
 		}
 	})
 	return func() {
@@ -133,6 +143,29 @@ func TestBusyBucketIsSplitOnlyWhereItsLoadDivides(t *testing.T) {
 			return len(b.listPartitions()) > 1
 		})
 		require.Regexp(t, "^z-[3-7]$", b.listPartitions()[1].Span.StartKey)
+	})
+}
+
+func TestBusyBucketIsDividedBetweenSeveralCellsInOneOperation(t *testing.T) {
+	t.Parallel()
+	Run(t, Config{CellCount: 3}, func(t *testing.T, region *Region) {
+		b := newSplitBucket(region)
+		b.updateAutomation(&cellindexv1.Automation{MaxCellCallsPerSecond: 90})
+		stop := b.startWrites(func(index int) string { return fmt.Sprint("k-", index%9) })
+		region.WaitUntil("a split has ended", func(*cellindexv1.RegionStatus) bool {
+			return region.countSucceededOperations(cellindexv1.Operation_SPLIT_BUCKET) > 0
+		})
+		stop()
+		cells := map[routing.CellID]bool{}
+		for _, partition := range b.listPartitions() {
+			cells[partition.Cell] = true
+		}
+		require.Len(t, cells, 3)
+		require.Equal(t, 1, region.countSucceededOperations(cellindexv1.Operation_SPLIT_BUCKET))
+		usage, err := b.writer.client.GetBucketUsage(t.Context(),
+			&cellindexv1.GetBucketUsageRequest{Account: bulkName, Bucket: bulkName})
+		require.NoError(t, err)
+		require.EqualValues(t, 9, usage.ObjectCount)
 	})
 }
 
