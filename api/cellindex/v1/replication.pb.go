@@ -149,9 +149,11 @@ type PutVersionResponse struct {
 	WriteId        int64  `protobuf:"varint,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	LastModifiedMs int64  `protobuf:"varint,3,opt,name=last_modified_ms,json=lastModifiedMs,proto3" json:"last_modified_ms,omitempty"`
 	// The stored version is a later write, so the call has changed nothing.
-	IsSuperseded  bool `protobuf:"varint,4,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsSuperseded bool `protobuf:"varint,4,opt,name=is_superseded,json=isSuperseded,proto3" json:"is_superseded,omitempty"`
+	// As in PutObjectResponse.
+	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *PutVersionResponse) Reset() {
@@ -210,6 +212,13 @@ func (x *PutVersionResponse) GetIsSuperseded() bool {
 		return x.IsSuperseded
 	}
 	return false
+}
+
+func (x *PutVersionResponse) GetConfigurationRevision() uint64 {
+	if x != nil {
+		return x.ConfigurationRevision
+	}
+	return 0
 }
 
 type PutBucketStandbyRequest struct {
@@ -491,13 +500,14 @@ const file_api_cellindex_v1_replication_proto_rawDesc = "" +
 	"\aversion\x18\x06 \x01(\v2\x1b.cellindex.v1.ObjectVersionR\aversion\x126\n" +
 	"\x17allow_missing_locations\x18\a \x01(\bR\x15allowMissingLocations\x124\n" +
 	"\x16accept_freed_locations\x18\b \x01(\bR\x14acceptFreedLocations\x12*\n" +
-	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"\x9d\x01\n" +
+	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"\xd4\x01\n" +
 	"\x12PutVersionResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12\x19\n" +
 	"\bwrite_id\x18\x02 \x01(\x03R\awriteId\x12(\n" +
 	"\x10last_modified_ms\x18\x03 \x01(\x03R\x0elastModifiedMs\x12#\n" +
-	"\ris_superseded\x18\x04 \x01(\bR\fisSuperseded\"\xf1\x02\n" +
+	"\ris_superseded\x18\x04 \x01(\bR\fisSuperseded\x125\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xf1\x02\n" +
 	"\x17PutBucketStandbyRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +

@@ -55,6 +55,7 @@ func (m *PutVersionResponse) CloneVT() *PutVersionResponse {
 	r.WriteId = m.WriteId
 	r.LastModifiedMs = m.LastModifiedMs
 	r.IsSuperseded = m.IsSuperseded
+	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -206,6 +207,9 @@ func (this *PutVersionResponse) EqualVT(that *PutVersionResponse) bool {
 		return false
 	}
 	if this.IsSuperseded != that.IsSuperseded {
+		return false
+	}
+	if this.ConfigurationRevision != that.ConfigurationRevision {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -465,6 +469,11 @@ func (m *PutVersionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfigurationRevision != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
+		i--
+		dAtA[i] = 0x78
 	}
 	if m.IsSuperseded {
 		i--
@@ -799,6 +808,9 @@ func (m *PutVersionResponse) SizeVT() (n int) {
 	}
 	if m.IsSuperseded {
 		n += 2
+	}
+	if m.ConfigurationRevision != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1310,6 +1322,25 @@ func (m *PutVersionResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSuperseded = bool(v != 0)
+		case 15:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
+			}
+			m.ConfigurationRevision = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfigurationRevision |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
