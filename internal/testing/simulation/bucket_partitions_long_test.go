@@ -30,7 +30,7 @@ func TestRandomFaultsDuringSplitsAndMerges(t *testing.T) {
 func TestRandomFaultsDuringASplitIntoSeveralParts(t *testing.T) {
 	runSeeds(t, []Config{{NodeCount: 5, CellCount: 4}}, func(t *testing.T, region *Region) {
 		const keyCount = 12
-		b := newSplitBucket(region)
+		b := splitBucket{newInjector(region, []string{bulkName + "/" + bulkName})}
 		b.updateAutomation(&cellindexv1.Automation{MaxCellCallsPerSecond: 60})
 		getKey := func(index int) string { return fmt.Sprint("k-", index%keyCount) }
 		for index := range keyCount {
@@ -46,10 +46,11 @@ func TestRandomFaultsDuringASplitIntoSeveralParts(t *testing.T) {
 		stop()
 		b.waitForOperations()
 
-		page, err := sendWholeRequest(t.Context(), b.writer.client,
-			(&cellindexv1.ListObjectsRequest{Account: bulkName, Bucket: bulkName, Prefix: "k-"}).Envelope())
-		require.NoError(t, err)
-		require.Len(t, page.GetListObjects().Objects, keyCount)
+		for index := range keyCount {
+			_, err := b.writer.client.GetObject(t.Context(),
+				&cellindexv1.GetObjectRequest{Account: bulkName, Bucket: bulkName, Key: getKey(index)})
+			require.NoError(t, err)
+		}
 		region.ScrubCells()
 		region.RequireEqualReplicas()
 	})
