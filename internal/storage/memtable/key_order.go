@@ -49,30 +49,17 @@ func (a *arena) seekRun(entries run, key []byte, prefix *keyPrefix) run {
 	}):]
 }
 
-// sortKeys returns the count records of a keyspace that end with newest. It calls step for each comparison.
-func (a *arena) sortKeys(newest address, count int, step func()) run {
-	unsorted, order := make([]runEntry, count), make([]int32, count)
-	for i, record := count-1, newest; i >= 0; i, record = i-1, a.getPreviousKey(record) {
-		unsorted[i], order[i] = runEntry{newKeyPrefix(a.getKey(record)), record}, int32(i)
+func (a *arena) newRun(sorted []sortItem) run {
+	entries := make(run, len(sorted))
+	for i, item := range sorted {
+		copy(entries[i].prefix[:], a.getKey(item.getRecord()))
+		entries[i].record = item.getRecord()
 	}
-	slices.SortFunc(order, func(x, y int32) int {
-		step()
-		return a.compareEntries(&unsorted[x], &unsorted[y])
-	})
-	// Each cycle of the permutation moves in place.
-	for start := range int32(count) {
-		first, i := unsorted[start], start
-		for order[i] != start {
-			source := order[i]
-			unsorted[i], order[i], i = unsorted[source], i, source
-		}
-		unsorted[i], order[i] = first, i
-	}
-	return unsorted
+	return entries
 }
 
 // mergeRuns compares each entry of the shorter run with a logarithmic number of the other's.
-func (a *arena) mergeRuns(long, short run, step func()) run {
+func (a *arena) mergeRuns(long, short run) run {
 	if len(long) < len(short) {
 		long, short = short, long
 	}
@@ -81,7 +68,6 @@ func (a *arena) mergeRuns(long, short run, step func()) run {
 	}
 	merged, stride := make(run, 0, len(long)+len(short)), len(long)/len(short)
 	for i := range short {
-		step()
 		entry, start := &short[i], 0
 		for start+stride <= len(long) && a.compareEntries(&long[start+stride-1], entry) < 0 {
 			start += stride
@@ -91,23 +77,6 @@ func (a *arena) mergeRuns(long, short run, step func()) run {
 		merged, long = append(append(merged, long[:end]...), *entry), long[end:]
 	}
 	return append(merged, long...)
-}
-
-// prefetchRecords overlaps the cache misses of reading the keys and newest values of entries.
-// Its result only keeps the compiler from removing the loads.
-//
-//go:noinline
-func (a *arena) prefetchRecords(entries run) (sum uint32) {
-	const lineLength = 64 / wordSize
-	last := address(len(a.words) - 1)
-	for i := range entries {
-		sum += a.words[entries[i].record] + a.words[min(entries[i].record+lineLength, last)]
-	}
-	for i := range entries {
-		version := address(a.words[entries[i].record+newestVersionWord])
-		sum += a.words[version] + a.words[min(version+lineLength, last)]
-	}
-	return sum
 }
 
 // keyOrder holds the order of a table's keys, as far as scans have needed it.
@@ -125,7 +94,7 @@ type keyspaceOrder struct {
 }
 
 // longSortLength keys take about a millisecond to sort.
-const longSortLength = 2048
+const longSortLength = 4096
 
 // appendRuns sorts the new keys of keyspace, and appends its runs. It calls prepareToBlock before a long sort.
 func (t *Table) appendRuns(runs []run, keyspace int, prepareToBlock func()) []run {
@@ -140,27 +109,13 @@ func (t *Table) appendRuns(runs []run, keyspace int, prepareToBlock func()) []ru
 		if count >= longSortLength {
 			prepareToBlock()
 		}
-		added := t.arena.sortKeys(newest, count, func() {})
+		added := t.arena.newRun(t.arena.sortKeys(newest, count, func() {}))
 		last := len(order.runs) - 1
 		for ; last >= 0 && len(order.runs[last]) <= runSizeRatio*len(added); last-- {
-			added = t.arena.mergeRuns(order.runs[last], added, func() {})
+			added = t.arena.mergeRuns(order.runs[last], added)
 		}
 		order.runs = append(slices.Delete(order.runs, last+1, len(order.runs)), added)
 		order.sortedCount += count
 	}
 	return append(runs, order.runs...)
-}
-
-// sortKeyspace returns all keys of keyspace. It does not block scans, and calls step often.
-func (t *Table) sortKeyspace(keyspace int, step func()) run {
-	order := &t.order.keyspaces[keyspace]
-	t.order.mutex.Lock()
-	runs, sortedCount := slices.Clone(order.runs), order.sortedCount
-	t.order.mutex.Unlock()
-	newest := address(order.newestKey.Load())
-	all := t.arena.sortKeys(newest, t.arena.getKeyNumber(newest)-sortedCount, step)
-	for _, earlier := range slices.Backward(runs) {
-		all = t.arena.mergeRuns(earlier, all, step)
-	}
-	return all
 }

@@ -2,6 +2,7 @@ package memtable
 
 import (
 	"hash/maphash"
+	"slices"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 )
@@ -15,9 +16,6 @@ const (
 	Present
 	Deleted
 )
-
-// yieldStepCount is the number of keys and comparisons between two calls of the yield function of Export.
-const yieldStepCount = 256
 
 // Snapshot is the content of a Table at one time. Its zero value is empty. It, and the keys and values
 // that it returns, are valid while the Table has a reference. It is safe for concurrent use.
@@ -68,26 +66,26 @@ func (s *Snapshot) Export(writer kv.Writer, yield func()) {
 	for _, deleted := range s.deletions {
 		writer.DeleteRange(deleted.Range)
 	}
-	stepCount := 0
-	step := func() {
-		if stepCount++; stepCount%yieldStepCount == 0 {
+	arena := &s.table.arena
+	for keyspace := range s.table.order.keyspaces {
+		newest := address(s.table.order.keyspaces[keyspace].newestKey.Load())
+		for group := range slices.Chunk(arena.sortKeys(newest, arena.getKeyNumber(newest), yield), prefetchGroupSize) {
+			arena.prefetchKeyRecords(group)
+			arena.prefetchValues(group)
+			for _, item := range group {
+				s.exportRecord(writer, item.getRecord())
+			}
 			yield()
 		}
 	}
-	for keyspace := range len(s.table.order.keyspaces) {
-		entries := s.table.sortKeyspace(keyspace, step)
-		for i, entry := range entries {
-			step()
-			if i%prefetchGroupSize == 0 {
-				s.table.arena.prefetchRecords(entries[i:min(i+prefetchGroupSize, len(entries))])
-			}
-			key := s.table.arena.getKey(entry.record)
-			switch value, state := s.readRecord(entry.record, s.deletions.findCovering(key)); state {
-			case Present:
-				writer.Set(key, value)
-			case Deleted:
-				writer.Delete(key)
-			}
-		}
+}
+
+func (s *Snapshot) exportRecord(writer kv.Writer, record address) {
+	key := s.table.arena.getKey(record)
+	switch value, state := s.readRecord(record, s.deletions.findCovering(key)); state {
+	case Present:
+		writer.Set(key, value)
+	case Deleted:
+		writer.Delete(key)
 	}
 }
