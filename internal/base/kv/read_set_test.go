@@ -1,11 +1,13 @@
 package kv_test
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/kv/kvtest"
@@ -60,6 +62,27 @@ func TestWriteSet_AffectsANarrowedReadUnlessEveryValueKeepsThePrefix(t *testing.
 	for _, batch := range []kv.Batch{changed, deletion, rangeDeletion} {
 		require.True(t, kv.NewWriteSet(slices.Concat(unchanged, batch, unchanged)).Affects(dependencies), "%q", batch)
 	}
+}
+
+func TestWriteSet_AffectsExactlyTheRangesThatContainAWrite(t *testing.T) {
+	// The keys are shorter and longer than the prefix that a WriteSet compares, and differ in either of its words.
+	keyGenerator := rapid.Custom(func(t *rapid.T) []byte {
+		byteGenerator := rapid.SampledFrom([]byte{0, 1, 0xff})
+		prefix := bytes.Repeat([]byte{1}, rapid.SampledFrom([]int{0, 6, 14}).Draw(t, "length"))
+		return append(prefix, rapid.SliceOfN(byteGenerator, 0, 4).Draw(t, "suffix")...)
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		var batch kv.Batch
+		keys := rapid.SliceOfN(keyGenerator, 1, 3).Draw(t, "keys")
+		for _, key := range keys {
+			batch.Set(key, nil)
+		}
+		set := kv.NewWriteSet(batch)
+		for range 20 {
+			bounds := kv.Range{Start: keyGenerator.Draw(t, "start"), End: keyGenerator.Draw(t, "end")}
+			require.Equal(t, slices.ContainsFunc(keys, bounds.Contains), set.Affects([]kv.Dependency{{Range: bounds}}))
+		}
+	})
 }
 
 // BenchmarkWriteSet indexes an entry of 100 PUTs, and checks 100 GETs against it.

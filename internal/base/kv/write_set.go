@@ -2,7 +2,9 @@ package kv
 
 import (
 	"bytes"
+	"encoding/binary"
 	"hash/maphash"
+	"math/bits"
 	"slices"
 )
 
@@ -31,10 +33,33 @@ type WriteSet struct {
 
 // keyWrite locates a set, or the deletion of one key, in the batch.
 type keyWrite struct {
+	prefix keyPrefix
 	offset int
 	// hash is part of hashKey.
-	hash     uint32
-	keyspace byte
+	hash uint32
+}
+
+// keyPrefix holds the first bytes of a key, padded with zeros. They tell buckets apart, so the check of a scan decodes
+// few writes. No key has a higher prefix than a key that follows it.
+type keyPrefix struct{ high, low uint64 }
+
+func newKeyPrefix(key []byte) keyPrefix {
+	var padded [16]byte
+	if len(key) < len(padded) {
+		copy(padded[:], key)
+		key = padded[:]
+	}
+	return keyPrefix{binary.BigEndian.Uint64(key), binary.BigEndian.Uint64(key[8:])}
+}
+
+// subtract wraps around, so p is within [first, last] if p-first does not exceed last-first.
+func (p keyPrefix) subtract(other keyPrefix) keyPrefix {
+	low, borrow := bits.Sub64(p.low, other.low, 0)
+	return keyPrefix{p.high - other.high - borrow, low}
+}
+
+func (p keyPrefix) exceeds(other keyPrefix) bool {
+	return p.high > other.high || p.high == other.high && p.low > other.low
 }
 
 // NewWriteSet indexes batch, and aliases it. A table or a malformed operation can change any key.
@@ -54,7 +79,7 @@ func NewWriteSet(batch Batch) *WriteSet {
 			hash := hashKey(operation.Key)
 			word, mask := set.locateHash(hash)
 			*word |= mask
-			write := keyWrite{len(batch) - len(remaining), uint32(hash), byte(GetKeyspace(operation.Key))}
+			write := keyWrite{newKeyPrefix(operation.Key), len(batch) - len(remaining), uint32(hash)}
 			set.writes = append(set.writes, write)
 		default:
 			set.ranges = append(set.ranges, Range{Start: operation.Key, End: operation.End})
@@ -85,10 +110,10 @@ func (s *WriteSet) hasWriteAffecting(read *Dependency) bool {
 	if word, mask := s.locateHash(read.keyHash); isOneKey && *word&mask != mask {
 		return false
 	}
-	firstKeyspace, lastKeyspace := byte(GetKeyspace(read.Start)), byte(GetKeyspace(read.End))
+	first := newKeyPrefix(read.Start)
+	width := newKeyPrefix(read.End).subtract(first)
 	for _, candidate := range s.writes {
-		if isOneKey && candidate.hash != uint32(read.keyHash) ||
-			candidate.keyspace < firstKeyspace || candidate.keyspace > lastKeyspace {
+		if candidate.prefix.subtract(first).exceeds(width) || isOneKey && candidate.hash != uint32(read.keyHash) {
 			continue
 		}
 		write, _ := s.batch[candidate.offset:].DecodeFirst()
