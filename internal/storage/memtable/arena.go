@@ -15,10 +15,8 @@ const (
 
 	// A key record is these words and the key. Only its first word ever changes.
 	newestVersionWord = 0
-	previousKeyWord   = 1
-	keyNumberWord     = 2
-	keySizeWord       = 3
-	keyHeaderLength   = 4
+	keySizeWord       = 1
+	keyHeaderLength   = 2
 
 	// A version record is these words and the value.
 	previousVersionWord = 0
@@ -58,10 +56,9 @@ func (a *arena) copyBytes(data []byte) (copied []byte) {
 }
 
 // appendKey returns a record that has no version yet.
-func (a *arena) appendKey(key []byte, previousKey address) address {
+func (a *arena) appendKey(key []byte) address {
 	record := a.end
-	a.words[record+previousKeyWord], a.words[record+keySizeWord] = uint32(previousKey), uint32(len(key))
-	a.words[record+keyNumberWord] = uint32(a.getKeyNumber(previousKey) + 1)
+	a.words[record+keySizeWord] = uint32(len(key))
 	a.end += keyHeaderLength
 	a.copyBytes(key)
 	return record
@@ -82,19 +79,6 @@ func (a *arena) getKeySize(record address) int { return int(a.words[record+keySi
 
 func (a *arena) getKey(record address) []byte {
 	return a.getBytes(record+keyHeaderLength, a.getKeySize(record))
-}
-
-// getPreviousKey returns the record that precedes record among those of its keyspace, in the order of writes.
-func (a *arena) getPreviousKey(record address) address {
-	return address(a.words[record+previousKeyWord])
-}
-
-// getKeyNumber counts the records of a keyspace through record, which may be 0.
-func (a *arena) getKeyNumber(record address) int {
-	if record == 0 {
-		return 0
-	}
-	return int(a.words[record+keyNumberWord])
 }
 
 // findVersion returns the last version of keyRecord that precedes end, or 0.

@@ -5,7 +5,8 @@ import (
 	"slices"
 	"sort"
 	"sync"
-	"sync/atomic"
+
+	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 const (
@@ -79,18 +80,37 @@ func (a *arena) mergeRuns(long, short run) run {
 	return append(merged, long...)
 }
 
-// keyOrder holds the order of a table's keys, as far as scans have needed it.
+// keyOrder lists a table's keys, and holds their order as far as scans have needed it.
 type keyOrder struct {
-	mutex     sync.Mutex
-	keyspaces [256]keyspaceOrder
+	// listMutex guards each list in records, whose elements never change. The writer holds it briefly.
+	listMutex sync.Mutex
+	// records lists the key records of each keyspace in the order of writes.
+	records [256][]address
+
+	// sortMutex guards sorted.
+	sortMutex sync.Mutex
+	sorted    [256]sortedKeys
 }
 
-type keyspaceOrder struct {
-	// newestKey is the address from which arena.getPreviousKey reaches every record of the keyspace.
-	newestKey atomic.Uint32
-	// runs holds the first sortedCount records. The mutex guards both.
-	sortedCount int
-	runs        []run
+// sortedKeys holds the first count records of a keyspace.
+type sortedKeys struct {
+	count int
+	runs  []run
+}
+
+func (o *keyOrder) addRecords(a *arena, added []address) {
+	o.listMutex.Lock()
+	defer o.listMutex.Unlock()
+	for _, record := range added {
+		list := &o.records[kv.GetKeyspace(a.getKey(record))]
+		*list = append(*list, record)
+	}
+}
+
+func (o *keyOrder) listRecords(keyspace int) []address {
+	o.listMutex.Lock()
+	defer o.listMutex.Unlock()
+	return o.records[keyspace]
 }
 
 // longSortLength keys take about a millisecond to sort.
@@ -98,24 +118,24 @@ const longSortLength = 4096
 
 // appendRuns sorts the new keys of keyspace, and appends its runs. It calls prepareToBlock before a long sort.
 func (t *Table) appendRuns(runs []run, keyspace int, prepareToBlock func()) []run {
-	order := &t.order.keyspaces[keyspace]
-	if order.newestKey.Load() == 0 {
+	records := t.order.listRecords(keyspace)
+	if len(records) == 0 {
 		return runs
 	}
-	t.order.mutex.Lock()
-	defer t.order.mutex.Unlock()
-	newest := address(order.newestKey.Load())
-	if count := t.arena.getKeyNumber(newest) - order.sortedCount; count > 0 {
+	t.order.sortMutex.Lock()
+	defer t.order.sortMutex.Unlock()
+	sorted := &t.order.sorted[keyspace]
+	if count := len(records) - sorted.count; count > 0 {
 		if count >= longSortLength {
 			prepareToBlock()
 		}
-		added := t.arena.newRun(t.arena.sortKeys(newest, count, func() {}))
-		last := len(order.runs) - 1
-		for ; last >= 0 && len(order.runs[last]) <= runSizeRatio*len(added); last-- {
-			added = t.arena.mergeRuns(order.runs[last], added)
+		added := t.arena.newRun(t.arena.sortKeys(records[sorted.count:], func() {}))
+		last := len(sorted.runs) - 1
+		for ; last >= 0 && len(sorted.runs[last]) <= runSizeRatio*len(added); last-- {
+			added = t.arena.mergeRuns(sorted.runs[last], added)
 		}
-		order.runs = append(slices.Delete(order.runs, last+1, len(order.runs)), added)
-		order.sortedCount += count
+		sorted.runs = append(slices.Delete(sorted.runs, last+1, len(sorted.runs)), added)
+		sorted.count += count
 	}
-	return append(runs, order.runs...)
+	return append(runs, sorted.runs...)
 }

@@ -36,15 +36,14 @@ type keySorter struct {
 	stepCount int
 }
 
-// sortKeys returns the count records of a keyspace that end with newest. It calls yield every few microseconds.
-func (a *arena) sortKeys(newest address, count int, yield func()) []sortItem {
-	sorter, items := keySorter{arena: a, yield: yield}, make([]sortItem, count)
-	for i, record := count-1, newest; i >= 0; i, record = i-1, a.getPreviousKey(record) {
+// sortKeys returns records in key order. It calls yield every few microseconds.
+func (a *arena) sortKeys(records []address, yield func()) []sortItem {
+	sorter, items := keySorter{arena: a, yield: yield}, make([]sortItem, len(records))
+	for i, record := range records {
 		items[i] = sortItem(record)
-		sorter.countSteps(1)
 	}
-	if count >= minRadixLength {
-		sorter.scratch = make([]sortItem, count)
+	if len(items) >= minRadixLength {
+		sorter.scratch = make([]sortItem, len(items))
 	}
 	sorter.sortGroup(items, 0)
 	return items

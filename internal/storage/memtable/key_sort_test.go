@@ -30,9 +30,8 @@ func TestSortKeysEqualsAComparisonSort(t *testing.T) {
 		}
 		table := New(0, Demand{len(batch), len(keys)}, reserveNothing)
 		table.Write(batch)
-		newest := address(table.order.keyspaces[1].newestKey.Load())
 		var actual [][]byte
-		for _, item := range table.arena.sortKeys(newest, table.arena.getKeyNumber(newest), func() {}) {
+		for _, item := range table.arena.sortKeys(table.order.listRecords(1), func() {}) {
 			actual = append(actual, table.arena.getKey(item.getRecord()))
 		}
 		slices.SortFunc(keys, bytes.Compare)

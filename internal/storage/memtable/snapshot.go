@@ -67,9 +67,8 @@ func (s *Snapshot) Export(writer kv.Writer, yield func()) {
 		writer.DeleteRange(deleted.Range)
 	}
 	arena := &s.table.arena
-	for keyspace := range s.table.order.keyspaces {
-		newest := address(s.table.order.keyspaces[keyspace].newestKey.Load())
-		for group := range slices.Chunk(arena.sortKeys(newest, arena.getKeyNumber(newest), yield), prefetchGroupSize) {
+	for keyspace := range len(s.table.order.records) {
+		for group := range slices.Chunk(arena.sortKeys(s.table.order.listRecords(keyspace), yield), prefetchGroupSize) {
 			arena.prefetchKeyRecords(group)
 			arena.prefetchValues(group)
 			for _, item := range group {

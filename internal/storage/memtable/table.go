@@ -10,12 +10,10 @@ package memtable
 import (
 	"bytes"
 	"hash/maphash"
-	"os"
 	"sync/atomic"
 	"unsafe"
 
 	"github.com/vokara/cellindex/internal/base/kv"
-	"github.com/vokara/cellindex/internal/storage/offheap"
 )
 
 const (
@@ -23,15 +21,10 @@ const (
 	slotSize    = 8
 	slotsPerKey = 2
 	// A Table has slots for one key per bytesPerKey bytes of its size.
-	bytesPerKey = 96
+	bytesPerKey = 160
 	// prefetchGroupSize is about the number of cache misses that a core can overlap.
 	prefetchGroupSize = 32
-	// minReservedSize is the smallest argument of a ReserveFunc.
-	minReservedSize = 128 << 10
 )
-
-// ReserveFunc charges size bytes to a memory budget until release is called.
-type ReserveFunc func(size int) (release func())
 
 // Demand is the size of some batches, and the number of their operations.
 type Demand struct{ Size, OperationCount int }
@@ -50,12 +43,9 @@ type Table struct {
 	// Only the writer uses these.
 	keyCount int
 	// flushedSize estimates the size of a batch that has each key once.
-	flushedSize  int
-	deletions    deletionList
-	reserve      ReserveFunc
-	reservedSize int
-	// releases return the memory and its reservations.
-	releases []func()
+	flushedSize int
+	deletions   deletionList
+	memory      mapping
 }
 
 // New returns a Table of size bytes, or more if first needs them. They become resident, and are
@@ -63,13 +53,12 @@ type Table struct {
 func New(size int, first Demand, reserve ReserveFunc) *Table {
 	slotCount := slotsPerKey * max(size/bytesPerKey, first.OperationCount, 1)
 	indexSize := slotCount * slotSize
-	memory, free := offheap.Allocate(indexSize + max(size-indexSize, first.getArenaSize()) + wordSize)
+	memory := newMapping(indexSize, max(size-indexSize, first.getArenaSize())+wordSize, reserve)
 	t := &Table{
-		arena:    newArena(memory[indexSize:]),
-		slots:    unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory[0])), slotCount),
-		seed:     maphash.MakeSeed(),
-		reserve:  reserve,
-		releases: []func(){free},
+		arena:  newArena(memory.arena.bytes),
+		slots:  unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory.index.bytes[0])), slotCount),
+		seed:   maphash.MakeSeed(),
+		memory: memory,
 	}
 	t.referenceCount.Store(1)
 	return t
@@ -86,9 +75,7 @@ func (t *Table) Acquire() *Table {
 // Release drops a reference, unless t is nil. The last one frees the memory of all snapshots.
 func (t *Table) Release() {
 	if t != nil && t.referenceCount.Add(-1) == 0 {
-		for _, release := range t.releases {
-			release()
-		}
+		t.memory.release()
 	}
 }
 
@@ -106,16 +93,8 @@ func (t *Table) Snapshot() Snapshot {
 	if t == nil {
 		return Snapshot{}
 	}
-	t.reserveUsedMemory()
+	t.memory.prepareWrites(t.keyCount, t.arena.getUsedSize())
 	return Snapshot{table: t, end: t.arena.end, deletions: t.deletions.share()}
-}
-
-func (t *Table) reserveUsedMemory() {
-	usedSize := t.arena.getUsedSize() + min(len(t.slots)*slotSize, t.keyCount*os.Getpagesize())
-	if usedSize > t.reservedSize {
-		size := usedSize - t.reservedSize + max(minReservedSize, usedSize/16)
-		t.reservedSize, t.releases = t.reservedSize+size, append(t.releases, t.reserve(size))
-	}
 }
 
 // hashedWrite is a set or the deletion of one key.
@@ -148,9 +127,13 @@ func (t *Table) Write(batch kv.Batch) {
 // writeGroup returns group without its elements.
 func (t *Table) writeGroup(group []hashedWrite) []hashedWrite {
 	t.prefetchKeys(group)
+	added := make([]address, 0, prefetchGroupSize)
 	for i := range group {
-		t.writeKey(&group[i])
+		if record, isNew := t.writeKey(&group[i]); isNew {
+			added = append(added, record)
+		}
 	}
+	t.order.addRecords(&t.arena, added)
 	return group[:0]
 }
 
@@ -168,19 +151,18 @@ func (t *Table) prefetchKeys(group []hashedWrite) (sum uint64) {
 	return sum
 }
 
-func (t *Table) writeKey(write *hashedWrite) {
+func (t *Table) writeKey(write *hashedWrite) (_ address, isNew bool) {
 	record, slot := t.findKey(write.key, write.hash)
 	if record != 0 {
 		t.arena.appendVersion(record, write.value, write.isDeletion)
-		return
+		return record, false
 	}
-	newestKey := &t.order.keyspaces[kv.GetKeyspace(write.key)].newestKey
-	record = t.arena.appendKey(write.key, address(newestKey.Load()))
+	record = t.arena.appendKey(write.key)
 	t.arena.appendVersion(record, write.value, write.isDeletion)
 	slot.Store(write.hash<<32 | uint64(record))
-	newestKey.Store(uint32(record))
 	t.keyCount++
 	t.flushedSize += len(write.key) + len(write.value) + wordSize
+	return record, true
 }
 
 func (t *Table) locateSlot(hash uint64) int { return int(hash >> 32 * uint64(len(t.slots)) >> 32) }
