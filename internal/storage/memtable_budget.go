@@ -10,7 +10,7 @@ import (
 
 const (
 	minMemtableSize = 512 << 10
-	maxMemtableSize = 48 << 20
+	maxMemtableSize = 128 << 20
 	// memtablesPerStore counts the active memtable, and one that is flushed.
 	memtablesPerStore = 2
 	// The divisors give shares of EngineConfig.CacheSize. A store gets its equal part of the

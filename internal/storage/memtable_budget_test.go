@@ -19,7 +19,7 @@ func TestMemtableSizeDependsOnStoresAndWrites(t *testing.T) {
 		"memory is assigned":  {120 << 20, 25, 100, 27 << 20, 3 << 20},
 		"no memory is left":   {120 << 20, 20, 100, 31 << 20, minMemtableSize},
 		"bounded by a replay": {8 << 30, 128, 100, 0, 17 << 20 / 10},
-		"large cache":         {1 << 30, 1, 100, 0, maxMemtableSize},
+		"large cache":         {4 << 30, 1, 100, 0, maxMemtableSize},
 	} {
 		share := memtableShare{budget: &memtableBudget{cacheSize: c.cacheSize}, appliedSize: c.writePercent}
 		share.budget.appliedSize.Store(100)

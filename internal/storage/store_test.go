@@ -84,7 +84,7 @@ func TestRepeatedReadsHitTheRowCache(t *testing.T) {
 
 func TestUnflushedEffectsAreBoundedPerStoreAndNode(t *testing.T) {
 	const entrySize = 256 << 10
-	for storeCount, threshold := range map[int]int{1: 28 << 20, 64: maxNodeUnflushedSize / 64} {
+	for storeCount, threshold := range map[int]int{1: 76 << 20, 64: maxNodeUnflushedSize / 64} {
 		engine := newEngineWithCache(t, vfs.NewMem(), largeCacheSize)
 		for number := range storeCount - 1 {
 			openStoreIn(t, engine, fmt.Sprint("/idle-", number))
