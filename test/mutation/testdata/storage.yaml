@@ -60,3 +60,15 @@ EarlierViewSeesACachedIngestedRow:
   replacement: p.rangeDeletions.findLastStamp(key), p.findMinStamp(row))
   test_package: internal/storage
   tests: TestCachedRowOfAnIngestedKeyIsVisibleOnlyToLaterViews
+
+SortIgnoresTrailingZeros:
+  package: internal/storage/memtable
+  original: '!hasDigits { s.sortByComparison(group)'
+  replacement: '!hasDigits {'
+  tests: TestSortKeysEqualsAComparisonSort
+
+ScanIgnoresWritesWithThePrefixOfItsEnd:
+  package: internal/base/kv
+  original: p.low > other.low
+  replacement: p.low >= other.low
+  tests: TestWriteSet_AffectsExactlyTheRangesThatContainAWrite
