@@ -12,12 +12,16 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/testing/bench"
 	"github.com/vokara/cellindex/internal/testing/bench/generators"
+	"github.com/vokara/cellindex/internal/testing/bench/unary"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
@@ -34,7 +38,8 @@ type options struct {
 	binary, dataDirectory, profileDirectory  string
 	nodeFlags, generatorFlags                string
 	nodeCount, coresPerNode, replicasPerNode int
-	basePort                                 int
+	basePort, routerCoreCount                int
+	routerScheme                             string
 	ratePerNode                              float64
 	roundTrip, connectTime                   time.Duration
 	tls                                      bool
@@ -43,6 +48,9 @@ type options struct {
 
 func parseOptions() (o options, _ error) {
 	flag.StringVar(&o.binary, "binary", "bin/cellindex", "Path of the cellindex executable")
+	flag.StringVar(&o.load.Binary, "generator-binary", "", "Path of the generators' executable (default: -binary)")
+	flag.StringVar(&o.routerScheme, "router", "", "Send the calls through the router, as grpc or json")
+	flag.IntVar(&o.routerCoreCount, "router-cores", 2, "Cores of the router, with -router")
 	flag.IntVar(&o.nodeCount, "nodes", 6, "Data nodes")
 	flag.IntVar(&o.coresPerNode, "cores", 2, "Cores of each data node; the generators get the remaining ones")
 	flag.IntVar(&o.replicasPerNode, "replicas-per-node", 8, "Replicas of data cells on each node")
@@ -65,7 +73,7 @@ func parseOptions() (o options, _ error) {
 		"Parent of the temporary data directory")
 	flag.IntVar(&o.basePort, "base-port", 0, "First port of the region (default: free ports)")
 	flag.StringVar(&o.profileDirectory, "profile-dir", "",
-		"Save a CPU and an allocation profile of each data node in this directory, which adds to the CPU time")
+		"Save a CPU and an allocation profile of each server in this directory, which adds to the CPU time")
 	flag.StringVar(&o.nodeFlags, "node-flags", "", "More flags for \"cellindex node start\"")
 	flag.StringVar(&o.generatorFlags, "generator-flags", "", "More flags for \"cellindex bench\"")
 	flag.Parse()
@@ -75,6 +83,9 @@ func parseOptions() (o options, _ error) {
 		return o, fmt.Errorf("unexpected argument %q; -binary selects the executable", flag.Arg(0))
 	case min(o.nodeCount, o.coresPerNode, o.replicasPerNode, o.load.ClientCount, *concurrency) < 1:
 		return o, errors.New("-nodes, -cores, -replicas-per-node, -clients and -concurrency must be at least 1")
+	case !slices.Contains([]string{"", unary.GRPCScheme, unary.JSONScheme}, o.routerScheme) || o.routerCoreCount < 1:
+		return o, fmt.Errorf("-router is %q and -router-cores is %d, expected grpc or json, and at least 1",
+			o.routerScheme, o.routerCoreCount)
 	case o.ratePerNode < 0 || o.roundTrip < 0 || o.load.GeneratorCount < 0:
 		return o, errors.New("-rate-per-node, -round-trip and -generators must not be negative")
 	case o.nodeCount*o.replicasPerNode%replicasPerCell != 0:
@@ -127,6 +138,9 @@ func (o options) runBenchmark(ctx context.Context) error {
 		return err
 	}
 
+	if o.routerScheme != "" {
+		o.load.ExtraFlags = append(o.load.ExtraFlags, "--router", o.routerScheme+"://"+region.Router.Address)
+	}
 	o.load.StartTime = time.Now().Add(o.connectTime + o.load.Warmup).Truncate(time.Second)
 	run := generators.Start(region, o.load, directory)
 	defer run.Stop()
@@ -134,8 +148,15 @@ func (o options) runBenchmark(ctx context.Context) error {
 	if err := relays.startMeasurement(); err != nil {
 		return err
 	}
-	usage, err := measureNodes(ctx, region, o.load, o.profileDirectory)
-	if err != nil {
+	var usage, routerUsage processUsage
+	var measurements errgroup.Group
+	measurements.Go(func() error { return usage.measureProcesses(ctx, region, region.ListDataNodes(), o) })
+	if o.routerScheme != "" {
+		measurements.Go(func() error {
+			return routerUsage.measureProcesses(ctx, region, []*devcluster.Process{region.Router}, o)
+		})
+	}
+	if err := measurements.Wait(); err != nil {
 		return err
 	}
 	merged, err := run.MergeResults()
@@ -150,7 +171,8 @@ func (o options) runBenchmark(ctx context.Context) error {
 	if err := summary.CheckCalls(); err != nil {
 		return fmt.Errorf("%w: %q", err, summary.ErrorSamples)
 	}
-	return errors.Join(o.newReport(summary, usage, relayDelays).writeTo(os.Stdout), summary.CheckSendLag())
+	report := o.newReport(summary, usage, routerUsage, relayDelays)
+	return errors.Join(report.writeTo(os.Stdout), summary.CheckSendLag())
 }
 
 // startRegion leaves the control nodes, the generators and the relays on the cores that no data node has.
@@ -158,6 +180,10 @@ func (o options) startRegion(ctx context.Context, directory string, relays *rela
 	cores, err := devcluster.AssignCores(o.nodeCount, o.coresPerNode)
 	if err != nil {
 		return nil, err
+	}
+	var prepareRouter func(*devcluster.Process)
+	if o.routerScheme != "" {
+		prepareRouter = cores.ReserveCores(o.routerCoreCount)
 	}
 	if err := cores.PinGenerators(); err != nil {
 		return nil, err
@@ -187,6 +213,7 @@ func (o options) startRegion(ctx context.Context, directory string, relays *rela
 		TLS:           o.tls,
 		NodeArguments: strings.Fields(o.nodeFlags),
 		PrepareNode:   prepareNode,
+		PrepareRouter: prepareRouter,
 		Logger:        slog.Default(),
 	})
 }

@@ -19,6 +19,7 @@ type report struct {
 	NodeSystemMicroseconds float64 `json:"node_system_microseconds_per_call"`
 	// ClientCPUMicroseconds includes the generators' own work.
 	ClientCPUMicroseconds float64 `json:"client_cpu_microseconds_per_call"`
+	RouterCPUMicroseconds float64 `json:"router_cpu_microseconds_per_call,omitempty"`
 	DiskBytesPerWrite     float64 `json:"disk_bytes_per_write_and_replica"`
 
 	GetP50     bench.Milliseconds `json:"get_p50_ms"`
@@ -32,7 +33,9 @@ type report struct {
 	IsVoid    bool               `json:"void"`
 }
 
-func (o options) newReport(summary bench.Summary, usage nodeUsage, relayDelays bench.Latencies) report {
+func (o options) newReport(
+	summary bench.Summary, usage, routerUsage processUsage, relayDelays bench.Latencies,
+) report {
 	gets, puts := summary.FindPercentiles(workload.Get), summary.FindPercentiles(workload.Put)
 	writeCount := puts.CallCount + summary.FindPercentiles(workload.Delete).CallCount
 	callCount := summary.Total.Region.CallCount
@@ -42,6 +45,7 @@ func (o options) newReport(summary bench.Summary, usage nodeUsage, relayDelays b
 		NodeCPUMicroseconds:    divideByCount(usage.cpuSeconds*1e6, callCount),
 		NodeSystemMicroseconds: divideByCount(usage.systemSeconds*1e6, callCount),
 		ClientCPUMicroseconds:  roundToTenths(summary.GeneratorCPUMicrosecondsPerCall),
+		RouterCPUMicroseconds:  divideByCount(routerUsage.cpuSeconds*1e6, callCount),
 		DiskBytesPerWrite:      divideByCount(usage.writtenBytes, writeCount*replicasPerCell),
 		GetP50:                 gets.P50,
 		GetP99:                 gets.P99,
@@ -69,6 +73,9 @@ func (r report) writeTo(output io.Writer) error {
 	fmt.Fprintf(output, "Rate          %.0f calls/s\n", r.Rate)
 	fmt.Fprintf(output, "CPU per call  nodes %.1f µs (system %.1f), clients %.1f µs\n",
 		r.NodeCPUMicroseconds, r.NodeSystemMicroseconds, r.ClientCPUMicroseconds)
+	if r.RouterCPUMicroseconds > 0 {
+		fmt.Fprintf(output, "              router %.1f µs\n", r.RouterCPUMicroseconds)
+	}
 	fmt.Fprintf(output, "Disk          %.0f bytes per write and replica\n", r.DiskBytesPerWrite)
 	fmt.Fprintf(output, "GET           p50 %v ms, p99 %v ms\n", r.GetP50, r.GetP99)
 	fmt.Fprintf(output, "PUT           p50 %v ms, p99 %v ms\n", r.PutP50, r.PutP99)

@@ -13,19 +13,18 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/testing/bench/generators"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
-// nodeUsage is the sum over all data nodes.
-type nodeUsage struct {
+// processUsage is the sum over some processes.
+type processUsage struct {
 	cpuSeconds, systemSeconds float64
 	// writtenBytes counts direct writes and dirtied pages, but not the file system's journal.
 	writtenBytes float64
 }
 
 // addCounters adds the nodes' counters to u, multiplied by sign.
-func (u *nodeUsage) addCounters(nodes []*devcluster.Process, sign float64) error {
+func (u *processUsage) addCounters(nodes []*devcluster.Process, sign float64) error {
 	for _, node := range nodes {
 		process, err := procfs.NewProc(node.PID())
 		if err != nil {
@@ -46,13 +45,13 @@ func (u *nodeUsage) addCounters(nodes []*devcluster.Process, sign float64) error
 	return nil
 }
 
-// measureNodes returns the usage from now until the end of load. It saves profiles unless profileDirectory is empty.
-func measureNodes(
-	ctx context.Context, region *devcluster.Region, load generators.Load, profileDirectory string,
-) (usage nodeUsage, _ error) {
-	nodes := region.ListDataNodes()
-	if err := usage.addCounters(nodes, -1); err != nil {
-		return usage, err
+// measureProcesses adds the usage from now until the end of o.load. It saves profiles if o has a profileDirectory.
+func (u *processUsage) measureProcesses(
+	ctx context.Context, region *devcluster.Region, nodes []*devcluster.Process, o options,
+) error {
+	load, profileDirectory := o.load, o.profileDirectory
+	if err := u.addCounters(nodes, -1); err != nil {
+		return err
 	}
 	var downloads errgroup.Group
 	if profileDirectory != "" {
@@ -66,13 +65,13 @@ func measureNodes(
 		}
 	}
 	concurrent.SleepUntil(ctx, load.StartTime.Add(load.Duration))
-	if err := usage.addCounters(nodes, 1); err != nil {
-		return usage, err
+	if err := u.addCounters(nodes, 1); err != nil {
+		return err
 	}
 	if err := downloads.Wait(); err != nil {
-		return usage, err
+		return err
 	}
-	return usage, ctx.Err()
+	return ctx.Err()
 }
 
 func downloadFile(ctx context.Context, httpClient *http.Client, url, path string) error {

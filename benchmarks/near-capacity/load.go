@@ -9,15 +9,13 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/grpc"
-	"google.golang.org/grpc/credentials"
 
-	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/unary"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
@@ -45,7 +43,7 @@ type experiment struct {
 	dataset *workload.Dataset
 	report  report
 
-	routerConnections []*grpc.ClientConn
+	routerCallers []*unary.Target
 }
 
 func newExperiment(ctx context.Context, o options, region *devcluster.Region) (e *experiment, err error) {
@@ -62,25 +60,24 @@ func newExperiment(ctx context.Context, o options, region *devcluster.Region) (e
 
 func (e *experiment) close() {
 	e.clients.Close()
-	for _, connection := range e.routerConnections {
-		connection.Close()
+	for _, callers := range e.routerCallers {
+		callers.Close()
 	}
 }
 
-// listTargets divides clients between the generators, or gives each a connection to the router.
+// listTargets divides clients between the generators, or replaces each by a caller of the router.
 func (e *experiment) listTargets(clients bench.ClientPool) (targets []bench.Target, _ error) {
 	for _, share := range slices.Collect(slices.Chunk(clients, len(clients)/generatorCount))[:generatorCount] {
 		if !e.usesRouter {
 			targets = append(targets, share)
 			continue
 		}
-		security := grpc.WithTransportCredentials(credentials.NewTLS(e.region.Credentials.ClientConfig()))
-		connection, err := grpc.NewClient(e.region.Router.Address, security)
+		routerURL := e.routerScheme + "://" + e.region.Router.Address
+		callers, err := unary.NewTarget(routerURL, e.region.Credentials.ClientConfig(), len(share), share)
 		if err != nil {
 			return nil, err
 		}
-		e.routerConnections = append(e.routerConnections, connection)
-		targets = append(targets, routerTarget{share, cellindexv1.NewIndexServiceClient(connection)})
+		e.routerCallers, targets = append(e.routerCallers, callers), append(targets, callers)
 	}
 	return targets, nil
 }

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/unary"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
@@ -30,6 +31,8 @@ type options struct {
 	saturationRate, loadFraction        float64
 	overloadDuration                    time.Duration
 	eventNames                          []string
+	routerScheme                        string
+	routerCoreCount                     int
 	usesRouter                          bool
 }
 
@@ -48,7 +51,9 @@ func parseOptions() (o options, _ error) {
 		"Parent of the temporary data directory")
 	flag.StringVar(&o.logDirectory, "log-dir", "", "Save the log of each node in this directory")
 	flag.IntVar(&o.basePort, "base-port", 0, "First port of the region (default: free ports)")
-	flag.BoolVar(&o.usesRouter, "router", false, "Send the calls through the router, which shares the clients' cores")
+	flag.BoolVar(&o.usesRouter, "router", false, "Send the calls through the router")
+	flag.StringVar(&o.routerScheme, "router-protocol", unary.GRPCScheme, "Protocol of -router: grpc or json")
+	flag.IntVar(&o.routerCoreCount, "router-cores", 1, "Cores of the router, with -router")
 	names := flag.String("events", "move,restart,rack-loss,rebuild,drain,overload,flood", "Events, in order")
 	flag.Parse()
 
@@ -61,8 +66,9 @@ func parseOptions() (o options, _ error) {
 	switch {
 	case flag.NArg() > 0:
 		return o, fmt.Errorf("unexpected argument %q; -binary selects the executable", flag.Arg(0))
-	case o.nodeCount < 4 || min(o.coresPerNode, o.cellCount) < 1 || o.clientCount < generatorCount:
-		return o, fmt.Errorf("expected at least 4 -nodes, %d -clients, and 1 of -cores and -cells", generatorCount)
+	case o.nodeCount < 4 || min(o.coresPerNode, o.routerCoreCount, o.cellCount) < 1 || o.clientCount < generatorCount:
+		return o, fmt.Errorf("expected at least 4 -nodes, %d -clients, and 1 of -cores, -router-cores and -cells",
+			generatorCount)
 	case o.saturationRate < 0 || o.loadFraction <= 0:
 		return o, errors.New("-saturation-rate must not be negative, and -load must be positive")
 	}
@@ -106,6 +112,10 @@ func (o options) startRegion(ctx context.Context, directory string) (*devcluster
 	if err != nil {
 		return nil, err
 	}
+	var prepareRouter func(*devcluster.Process)
+	if o.usesRouter {
+		prepareRouter = cores.ReserveCores(o.routerCoreCount)
+	}
 	if err := cores.PinGenerators(); err != nil {
 		return nil, err
 	}
@@ -132,6 +142,7 @@ func (o options) startRegion(ctx context.Context, directory string) (*devcluster
 		DataDirectory: directory,
 		TLS:           true,
 		PrepareNode:   prepareNode,
+		PrepareRouter: prepareRouter,
 		Logger:        slog.New(slog.DiscardHandler),
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/unary"
 )
 
 const maxClientsPerGenerator = 10_000
@@ -27,6 +28,7 @@ type benchOptions struct {
 	collectsGarbage bool
 	watchedCells    []string
 	resultPath      string
+	routerURL       string
 }
 
 func newBenchCommand(env *environment) *cobra.Command {
@@ -63,6 +65,8 @@ result files with "bench report".`,
 		"Start measuring at this Unix time in `SECONDS` (default: after the warm-up)")
 	flags.IntVar(&options.clientCount, "clients", 0,
 		"Clients of all generators together, each with its own connections (default: one per generator)")
+	flags.StringVar(&options.routerURL, "router", "",
+		"Send the calls to the router at this `URL`: grpc://HOST:PORT or json://HOST:PORT")
 	flags.BoolVar(&options.collectsGarbage, "collect-garbage", false,
 		"Fetch and acknowledge the garbage records of the data set during the run")
 	flags.StringSliceVar(&options.watchedCells, "watch-cells", nil, "`CELLS` that the timeline shows separately")
@@ -124,11 +128,25 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 	connect := func(ctx context.Context) (*client.Client, error) {
 		return env.connectClient(ctx, o.buildClientConfig(env))
 	}
-	clients, err := bench.NewClientPool(ctx, o.share.CountItems(cmp.Or(o.clientCount, o.share.Count)), connect)
+	callerCount := o.share.CountItems(cmp.Or(o.clientCount, o.share.Count))
+	clientCount := callerCount
+	if o.routerURL != "" {
+		clientCount = 1 // It only locates buckets.
+	}
+	clients, err := bench.NewClientPool(ctx, clientCount, connect)
 	if err != nil {
 		return err
 	}
 	defer clients.Close()
+	var target bench.Target = clients
+	if o.routerURL != "" {
+		callers, err := unary.NewTarget(o.routerURL, env.credentials.ClientConfig(), callerCount, clients)
+		if err != nil {
+			return withExitCode(exitUsage, err)
+		}
+		defer callers.Close()
+		target = callers
+	}
 	if o.collectsGarbage {
 		config.GarbageCollector = bench.NewGarbageCollector(
 			routing.MustParseMap(clients[0].Map()),
@@ -137,11 +155,11 @@ func (o *benchOptions) run(ctx context.Context, env *environment) error {
 		)
 	}
 
-	result, err := bench.Run(ctx, clients, config)
+	result, err := bench.Run(ctx, target, config)
 	if err != nil {
 		return err
 	}
-	result.ClientCount, result.Routes = len(clients), clients.CountRoutes()
+	result.ClientCount, result.Routes = callerCount, clients.CountRoutes()
 	if o.resultPath != "" {
 		err = result.WriteFile(o.resultPath)
 	}

@@ -48,6 +48,18 @@ func AssignCores(serverCount, coresPerServer int) (assignment CoreAssignment, _ 
 	return assignment, nil
 }
 
+// ReserveCores takes coreCount of the generators' cores for a further server, which pinServer then confines.
+// If none would remain, the server shares them.
+func (a *CoreAssignment) ReserveCores(coreCount int) (pinServer func(*Process)) {
+	reserved := a.generatorCores
+	if coreCount < len(reserved) {
+		reserved, a.generatorCores = reserved[:coreCount], reserved[coreCount:]
+	} else {
+		slog.Warn("a server shares the generators' cores", "generator_cores", len(reserved), "server_cores", coreCount)
+	}
+	return func(server *Process) { pinProcess(server, reserved) }
+}
+
 // ShareServerCores returns an assignment in which each server has the cores of all servers.
 func (a CoreAssignment) ShareServerCores() CoreAssignment {
 	a.serverCores = slices.Repeat([][]string{slices.Concat(a.serverCores...)}, len(a.serverCores))
@@ -56,7 +68,11 @@ func (a CoreAssignment) ShareServerCores() CoreAssignment {
 
 // PinServer confines the later starts of server to the cores of serverIndex.
 func (a CoreAssignment) PinServer(serverIndex int, server *Process) {
-	prefix := []string{"taskset", "--cpu-list", strings.Join(a.serverCores[serverIndex], ",")}
+	pinProcess(server, a.serverCores[serverIndex])
+}
+
+func pinProcess(server *Process, cores []string) {
+	prefix := []string{"taskset", "--cpu-list", strings.Join(cores, ",")}
 	server.Command = append(prefix, server.Command...)
 }
 

@@ -44,7 +44,9 @@ type Config struct {
 	NodeArguments, InitArguments []string
 	// PrepareNode, if set, may change the Command of each node before its first start.
 	PrepareNode func(*Process) error
-	Logger      *slog.Logger
+	// PrepareRouter, if set, may change the Command of the router before its first start.
+	PrepareRouter func(*Process)
+	Logger        *slog.Logger
 }
 
 // Region is a running region. AddNode must not run concurrently with other uses.
@@ -231,6 +233,9 @@ func (r *Region) startProcess(process *Process, role security.Role, httpPort int
 		if err := r.config.PrepareNode(process); err != nil {
 			return err
 		}
+	}
+	if process == r.Router && r.config.PrepareRouter != nil {
+		r.config.PrepareRouter(process)
 	}
 	return process.Start()
 }

@@ -48,6 +48,8 @@ type Load struct {
 	WatchedCells                []routing.CellID
 	// StartTime, if set, is that of another Run, so that their timelines line up.
 	StartTime time.Time
+	// Binary, if set, replaces the executable of the region.
+	Binary string
 	// ExtraFlags are appended to the command of each generator.
 	ExtraFlags []string
 }
@@ -62,7 +64,7 @@ type Run struct {
 	running     errgroup.Group
 }
 
-// Start runs the generators of load from the binary of region, with their files in outputDirectory.
+// Start runs the generators of load, with their files in outputDirectory.
 // It does not wait for their warm-up. The caller calls Stop.
 func Start(region *devcluster.Region, load Load, outputDirectory string) *Run {
 	load.GeneratorCount, load.Warmup = max(load.GeneratorCount, 1), cmp.Or(load.Warmup, defaultWarmup)
@@ -74,7 +76,7 @@ func Start(region *devcluster.Region, load Load, outputDirectory string) *Run {
 		name := fmt.Sprint("generator-", i)
 		resultPath := filepath.Join(outputDirectory, name+".result")
 		command := []string{
-			region.Binary(), "bench", "--skip-preload",
+			cmp.Or(load.Binary, region.Binary()), "bench", "--skip-preload",
 			"--endpoints", strings.Join(region.Endpoints(), ","), "--certs-dir", region.CertsDirectory,
 			"--generator-index", fmt.Sprint(i), "--result-file", resultPath,
 		}
