@@ -2,19 +2,20 @@ package router
 
 import (
 	"context"
-	"errors"
+	"crypto/tls"
 	"io"
-	"math"
 	"mime"
 	"net/http"
 	"strconv"
 	"strings"
+	"sync"
+	"time"
 
 	"connectrpc.com/connect"
+	"google.golang.org/grpc"
 	"google.golang.org/grpc/credentials"
 	"google.golang.org/grpc/peer"
 	"google.golang.org/protobuf/proto"
-	"google.golang.org/protobuf/types/known/emptypb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/router/apijson"
@@ -26,86 +27,38 @@ const (
 	jsonMediaType   = "application/json"
 	binaryMediaType = "application/proto"
 	utf8Suffix      = "; charset=utf-8"
+
+	// replyCostFactor counts a reply's message and its encoding, which are both held until it is sent.
+	replyCostFactor     = 2
+	maxPooledBufferSize = 8 << 20
 )
 
-// connectMux serves Connect methods whose requests and replies count against limiter.
-type connectMux struct {
-	*http.ServeMux
+// connectMethod serves one method as Connect unary calls, whose requests and replies count against limiter.
+// Connect's own handler would decompress and buffer a body outside that budget, and drop the detail of an error.
+type connectMethod struct {
+	service cellindexv1.IndexServiceServer
+	handler grpc.MethodHandler
 	limiter *requestlimit.Limiter
 }
 
-func registerConnect(mux connectMux, service cellindexv1.IndexServiceServer) {
+func registerConnect(mux *http.ServeMux, limiter *requestlimit.Limiter, service cellindexv1.IndexServiceServer) {
 	mux.HandleFunc("/", func(writer http.ResponseWriter, request *http.Request) {
 		rejectRequest(statusOverride{writer, http.StatusNotFound}, request, cellindexv1.Errorf(
 			cellindexv1.Error_NOT_IMPLEMENTED,
 			"path is %q, expected /cellindex.v1.IndexService/METHOD with a method of that service", request.URL.Path))
 	})
-	registerMethods(mux, service)
-}
-
-// replyCostFactor counts a reply's message and its encoding, which are both held until it is sent.
-const replyCostFactor = 2
-
-// connectCall is the context value of connectCallKey.
-type connectCall struct {
-	// request is the message that decodeBody has read.
-	request proto.Message
-	replies *requestlimit.ReplyShare
-}
-
-type connectCallKey struct{}
-
-// reserveReply returns OVERLOADED instead of a large reply to a read, if too many others are unsent.
-// The reservation of a mutation's request covers its reply.
-func (c connectCall) reserveReply(response proto.Message) error {
-	size := proto.Size(response)
-	if size <= requestlimit.MaxSmallReplySize || c.request.(cellindexv1.RequestBody).Envelope().IsMutation() {
-		return nil
-	}
-	return c.replies.AddReply(replyCostFactor*int64(size), true)
-}
-
-func registerMethod[Request, Response any](
-	mux connectMux, path string, method func(context.Context, *Request) (*Response, error),
-) {
-	serve := func(ctx context.Context, _ *emptypb.Empty) (*Response, error) {
-		call := ctx.Value(connectCallKey{}).(connectCall)
-		response, err := method(ctx, any(call.request).(*Request))
-		if err == nil {
-			err = call.reserveReply(any(response).(proto.Message))
-		}
-		if err != nil {
-			return nil, newConnectError(cellindexv1.AsError(err))
-		}
-		return response, nil
-	}
-	handler := connect.NewUnaryHandlerSimple(path, serve,
-		connect.WithCodec(responseCodec{"json", apijson.Append}),
-		connect.WithCodec(responseCodec{"json" + utf8Suffix, apijson.Append}),
-		connect.WithCodec(responseCodec{"proto", proto.MarshalOptions{}.MarshalAppend}),
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(describeExpiry)),
-		// Many HTTP clients offer gzip by default, which costs more than it saves inside a region.
-		connect.WithCompressMinBytes(math.MaxInt))
-	mux.HandleFunc(path, func(writer http.ResponseWriter, request *http.Request) {
-		mux.serveCall(handler, writer, request, any(new(Request)).(proto.Message))
-	})
-}
-
-// describeExpiry adds the detail to the error that Connect returns if a context ends before its handler starts.
-func describeExpiry(next connect.UnaryFunc) connect.UnaryFunc {
-	return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
-		response, err := next(ctx, request)
-		if _, hasDetail := errors.AsType[*connect.Error](err); err != nil && !hasDetail {
-			return nil, newConnectError(cellindexv1.Errorf(cellindexv1.Error_DEADLINE_PASSED,
-				"the call ended before the router had sent it: %v", err))
-		}
-		return response, err
+	description := &cellindexv1.IndexService_ServiceDesc
+	for _, method := range description.Methods {
+		mux.Handle("/"+description.ServiceName+"/"+method.MethodName, connectMethod{service, method.Handler, limiter})
 	}
 }
 
-// normalizeContentType gives the header the exact name of one of the handler's codecs, or refuses it.
+// normalizeContentType gives the header one of the three values that the router accepts, or refuses it.
 func normalizeContentType(header http.Header) *cellindexv1.Error {
 	received := header.Get("Content-Type")
+	if received == jsonMediaType {
+		return nil
+	}
 	mediaType, parameters, err := mime.ParseMediaType(received)
 	normalized := strings.ToLower(mime.FormatMediaType(mediaType, parameters))
 	isJSON := strings.TrimSuffix(normalized, utf8Suffix) == jsonMediaType
@@ -117,26 +70,26 @@ func normalizeContentType(header http.Header) *cellindexv1.Error {
 	return nil
 }
 
-// checkConnectHeaders refuses the headers that Connect would refuse without a detail.
-func checkConnectHeaders(header http.Header) *cellindexv1.Error {
+// applyConnectHeaders returns the context of a call, which has the caller's timeout.
+func applyConnectHeaders(request *http.Request) (context.Context, context.CancelFunc, *cellindexv1.Error) {
 	const maxDigitCount = 10
-	if timeout := header.Get("Connect-Timeout-Ms"); timeout != "" {
-		if milliseconds, err := strconv.ParseInt(timeout, 10, 64); err != nil || milliseconds < 0 ||
-			len(timeout) > maxDigitCount {
-			return newInvalidArgument("Connect-Timeout-Ms is %.20q, expected up to %d digits", timeout, maxDigitCount)
-		}
+	if version := request.Header.Get("Connect-Protocol-Version"); version != "" && version != "1" {
+		return nil, nil, newInvalidArgument("Connect-Protocol-Version is %.20q, expected 1", version)
 	}
-	if version := header.Get("Connect-Protocol-Version"); version != "" && version != "1" {
-		return newInvalidArgument("Connect-Protocol-Version is %.20q, expected 1", version)
+	timeout := request.Header.Get("Connect-Timeout-Ms")
+	if timeout == "" {
+		return request.Context(), func() {}, nil
 	}
-	return nil
+	milliseconds, err := strconv.ParseInt(timeout, 10, 64)
+	if err != nil || milliseconds < 0 || len(timeout) > maxDigitCount {
+		return nil, nil, newInvalidArgument(
+			"Connect-Timeout-Ms is %.20q, expected up to %d digits", timeout, maxDigitCount)
+	}
+	ctx, cancel := context.WithTimeout(request.Context(), time.Duration(milliseconds)*time.Millisecond)
+	return ctx, cancel, nil
 }
 
-// serveCall decodes the body into message before Connect sees it, because Connect
-// would decompress and buffer it outside the budget, and drop the detail of an error.
-func (m connectMux) serveCall(
-	handler http.Handler, writer http.ResponseWriter, request *http.Request, message proto.Message,
-) {
+func (m connectMethod) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Method != http.MethodPost {
 		writer.Header().Set("Allow", http.MethodPost)
 		rejectRequest(statusOverride{writer, http.StatusMethodNotAllowed}, request,
@@ -151,25 +104,78 @@ func (m connectMux) serveCall(
 		rejectRequest(writer, request, cellindexv1.Errorf(cellindexv1.Error_PERMISSION_DENIED, "%v", err))
 		return
 	}
-	if rejection := checkConnectHeaders(request.Header); rejection != nil {
+	ctx, cancel, rejection := applyConnectHeaders(request)
+	if rejection != nil {
 		rejectRequest(writer, request, rejection)
 		return
 	}
+	defer cancel()
+	if err := m.serveCall(withCaller(ctx, request.TLS), writer, request); err != nil {
+		rejectRequest(writer, request, cellindexv1.AsError(err))
+	}
+}
+
+// serveCall has written nothing if it fails.
+func (m connectMethod) serveCall(ctx context.Context, writer http.ResponseWriter, request *http.Request) error {
 	caller, reservation := requestlimit.IdentifyCaller(request.TLS), m.limiter.Index.NewReservation()
 	defer reservation.Release()
-	reservation.AttachCaller(caller)
-	if err := decodeBody(request, &reservation, message); err != nil {
-		reservation.Release()
-		rejectRequest(writer, request, cellindexv1.AsError(err))
-		return
+	var body cellindexv1.RequestBody
+	// gRPC's handler signature requires the type any.
+	decode := func(message any) error {
+		body = message.(cellindexv1.RequestBody)
+		reservation.AttachCaller(caller)
+		defer reservation.DetachCaller()
+		if err := decodeBody(request, &reservation, body); err != nil || ctx.Err() == nil {
+			return err
+		}
+		return cellindexv1.Errorf(cellindexv1.Error_DEADLINE_PASSED,
+			"the call ended before the router had sent it: %v", ctx.Err())
 	}
-	reservation.DetachCaller()
-	call := connectCall{message, m.limiter.NewReplyShare(caller, nil)} // timedWriter ends a stalled reply.
-	defer call.replies.Close()
-	ctx := requestlimit.WithReservation(request.Context(), &reservation)
-	request = request.WithContext(context.WithValue(ctx, connectCallKey{}, call))
-	request.Body = http.NoBody
-	handler.ServeHTTP(writer, request)
+	result, err := m.handler(m.service, requestlimit.WithReservation(ctx, &reservation), decode, nil)
+	if err != nil {
+		return err
+	}
+	response := result.(sizedMessage)
+	// The reservation of a mutation's request covers its reply.
+	if size := response.SizeVT(); size > requestlimit.MaxSmallReplySize && !body.Envelope().IsMutation() {
+		replies := m.limiter.NewReplyShare(caller, nil) // timedWriter ends a stalled reply.
+		defer replies.Close()
+		if err := replies.AddReply(replyCostFactor*int64(size), true); err != nil {
+			return err
+		}
+	}
+	return writeResponse(writer, request, response)
+}
+
+// sizedMessage is a response of the IndexService.
+type sizedMessage interface {
+	proto.Message
+	SizeVT() int
+}
+
+var replyBuffers = sync.Pool{New: func() any { return new([]byte) }}
+
+// writeResponse never compresses. Many HTTP clients offer gzip by default, which costs more than it saves inside a
+// region. It ignores the errors of writer, which occur only if the caller is gone.
+func writeResponse(writer http.ResponseWriter, request *http.Request, response proto.Message) (err error) {
+	appendMessage := apijson.Append
+	if getMediaType(request) == binaryMediaType {
+		appendMessage = proto.MarshalOptions{}.MarshalAppend
+	}
+	buffer := replyBuffers.Get().(*[]byte)
+	if *buffer, err = appendMessage((*buffer)[:0], response); err != nil {
+		// A mutation has committed by now.
+		return &cellindexv1.Error{
+			Reason: cellindexv1.Error_INTERNAL, Outcome: cellindexv1.Error_UNKNOWN, Message: "encode: " + err.Error(),
+		}
+	}
+	writer.Header().Set("Content-Type", request.Header.Get("Content-Type"))
+	writer.Header().Set("Content-Length", strconv.Itoa(len(*buffer)))
+	_, _ = writer.Write(*buffer)
+	if cap(*buffer) <= maxPooledBufferSize {
+		replyBuffers.Put(buffer)
+	}
+	return nil
 }
 
 var errorWriter = connect.NewErrorWriter()
@@ -200,12 +206,11 @@ func newConnectError(apiError *cellindexv1.Error) *connect.Error {
 	return converted
 }
 
-// withCaller returns the context of request with the peer that gRPC would have
-// attached, so that both protocols share one authorization check.
-func withCaller(request *http.Request) context.Context {
+// withCaller adds the peer that gRPC would have attached, so that both protocols share one authorization check.
+func withCaller(ctx context.Context, state *tls.ConnectionState) context.Context {
 	caller := &peer.Peer{}
-	if request.TLS != nil {
-		caller.AuthInfo = credentials.TLSInfo{State: *request.TLS}
+	if state != nil {
+		caller.AuthInfo = credentials.TLSInfo{State: *state}
 	}
-	return peer.NewContext(request.Context(), caller)
+	return peer.NewContext(ctx, caller)
 }

@@ -64,7 +64,7 @@ type router struct {
 // It closes listener.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
 	r := newRouter(listener.Addr(), config)
-	listener = transport.NewConnectionLimiter().LimitListener(listener)
+	listener = transport.NewConnectionLimiter().LimitListener(transport.NewRawListener(listener))
 	if config.Credentials != nil {
 		listener = transport.NewTLSListener(listener, config.Credentials.HTTPServerConfig("h2"), headerTimeout)
 	}
@@ -96,7 +96,7 @@ func newRouter(address net.Addr, config Config) *router {
 	r.health.SetServingStatus(cellindexv1.IndexService_ServiceDesc.ServiceName, healthpb.HealthCheckResponse_SERVING)
 	reflection.Register(r.grpc)
 
-	registerConnect(connectMux{r.mux, r.grpc.Limiter}, service)
+	registerConnect(r.mux, r.grpc.Limiter, service)
 	r.mux.HandleFunc("GET /healthz", func(writer http.ResponseWriter, _ *http.Request) { fmt.Fprintln(writer, "ok") })
 	if config.CheckReadiness != nil {
 		r.mux.HandleFunc("GET /readyz", func(writer http.ResponseWriter, request *http.Request) {
@@ -127,7 +127,6 @@ func newRouter(address net.Addr, config Config) *router {
 func (r *router) ServeHTTP(writer http.ResponseWriter, request *http.Request) {
 	if request.Method != "PRI" {
 		controller := http.NewResponseController(writer)
-		request = request.WithContext(withCaller(request))
 		request.Body = &timedBody{ReadCloser: request.Body, controller: controller}
 		r.mux.ServeHTTP(timedWriter{writer, controller}, request)
 		return

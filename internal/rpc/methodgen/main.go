@@ -1,5 +1,5 @@
 // Command methodgen writes the code that repeats for each method of the IndexService: the
-// envelopes, the typed methods of the Go client, and the handlers of gRPC and Connect.
+// envelopes, the typed methods of the Go client, and the handlers of the service.
 //
 // "make generate" runs it in the root of the repository, after buf.
 package main
@@ -22,7 +22,6 @@ var templateFiles embed.FS
 var templateNamesByPath = map[string]string{
 	"api/cellindex/v1/envelope.go":         "envelope.tmpl",
 	"client/methods.go":                    "client.tmpl",
-	"internal/router/methods.go":           "router.tmpl",
 	"internal/rpc/indexservice/methods.go": "indexservice.tmpl",
 }
 
