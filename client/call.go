@@ -26,8 +26,8 @@ const (
 )
 
 // Callback receives the result of a call. Exactly one of response and err is
-// nil. It runs on a goroutine that other calls need, so it must not block. It
-// may call Start.
+// nil. It runs on a goroutine that the calls of all clients need, so it must not
+// block. It may call Start.
 type Callback func(response *cellindexv1.Response, err error)
 
 // Start begins a call and returns without blocking. It needs no goroutine,

@@ -35,6 +35,7 @@ type Client struct {
 
 	closed               atomic.Bool
 	stopBackground       context.CancelFunc
+	releaseLoop          func()
 	background, decoders sync.WaitGroup
 	// ticks is read-locked during each tick of a session, so that Close can wait for their callbacks.
 	ticks sync.RWMutex
@@ -64,6 +65,7 @@ func New(ctx context.Context, config Config) (*Client, error) {
 	}
 	c.warnOfUnknownZone()
 	c.routes, c.nodes = newRouteTable(c.maps.store), newNodeTable(c)
+	c.releaseLoop = dialer.AcquireReadLoop()
 	c.streams = transport.NewMesh(transport.MeshConfig{
 		Dialer:      dialer,
 		Protocol:    callpb.Protocol,
@@ -91,6 +93,7 @@ func (c *Client) Close() error {
 	c.ticks.Lock()
 	defer c.ticks.Unlock()
 	c.streams.Close()
+	c.releaseLoop()
 	c.decoders.Wait()
 	c.maps.close()
 	return nil

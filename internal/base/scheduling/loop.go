@@ -31,6 +31,7 @@ type Loop struct {
 	coreCount int
 	// poller is nil unless the loop can watch file descriptors.
 	poller     *poller
+	waitMode   waitMode
 	goroutines sync.WaitGroup
 	// The times of the loop and its timers count from origin.
 	origin time.Time
@@ -49,6 +50,8 @@ type Loop struct {
 	goroutineCount int
 	// busyStartTime is when the loop was last idle or last added a goroutine.
 	busyStartTime, pollTime time.Duration
+	// wasWaitLong is true if the latest wait for input outlasted a postponement of the watchdog.
+	wasWaitLong bool
 	// watchdog calls recoverFromStall, unless tasks keep postponing it. They next do at postponeTime.
 	watchdog     alarm
 	postponeTime time.Duration
@@ -214,8 +217,9 @@ func (l *Loop) runNextTaskLocked(now time.Duration) {
 // task. It releases the mutex meanwhile.
 func (l *Loop) pollLocked(now time.Duration) {
 	mayWait := !l.queue.hasTasks()
-	if mayWait && l.postponeTime != 0 && now >= l.postponeTime+stallTimeout/5 {
-		// No task has started for a while, and the watchdog would expire during the next waits.
+	isSparse := now >= l.postponeTime+stallTimeout/5 || l.waitMode == waitInRuntime && l.wasWaitLong
+	if mayWait && l.postponeTime != 0 && isSparse {
+		// Tasks are rare, and the watchdog would expire during the next waits.
 		l.postponeTime = 0
 		l.watchdog.Stop()
 	}
@@ -226,7 +230,7 @@ func (l *Loop) pollLocked(now time.Duration) {
 	l.isPolling, l.needsInterrupt, l.pollTime = false, false, l.readClock()
 	l.queue.ordinary.addItems(handlers...)
 	if mayWait {
-		l.busyStartTime = l.pollTime
+		l.busyStartTime, l.wasWaitLong = l.pollTime, l.pollTime-now >= stallTimeout/4
 	}
 }
 

@@ -17,7 +17,7 @@ const (
 
 // poller is an epoll instance. One goroutine at a time may call poll.
 //
-// That goroutine waits in a raw system call, and so keeps its Go processor, which is added for
+// With waitInKernel, that goroutine waits in a raw system call, and so keeps its Go processor, which is added for
 // the purpose. Input then wakes one thread. Through Go's own poller it would also wake a second
 // one to look for work, and the next system call would wake the runtime's monitor thread.
 type poller struct {
@@ -27,6 +27,8 @@ type poller struct {
 	// timerAlarm is watched like any descriptor. watchdog must work while nobody polls.
 	timerAlarm, watchdog kernelAlarm
 	stopWatchdog         func()
+	// runtimeWait is nil with waitInKernel, and otherwise owns descriptor.
+	runtimeWait *runtimeWait
 
 	mutex sync.Mutex
 	// watches is indexed by descriptor.
@@ -36,14 +38,18 @@ type poller struct {
 // newPoller replaces the alarms of loop.
 func newPoller(loop *Loop) (*poller, error) {
 	p := &poller{}
-	reserveProcessors(1)
-	var epollErr, eventErr, timerErr, watchdogErr error
+	var epollErr, eventErr, timerErr, watchdogErr, waitErr error
 	p.descriptor, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	if loop.waitMode == waitInRuntime {
+		p.runtimeWait, waitErr = newRuntimeWait(p)
+	} else {
+		reserveProcessors(1)
+	}
 	p.interruptDescriptor, eventErr = unix.Eventfd(0, unix.EFD_NONBLOCK|unix.EFD_CLOEXEC)
 	p.timerAlarm, timerErr = newKernelAlarm()
 	p.watchdog, watchdogErr = newKernelAlarm()
 	p.stopWatchdog = p.watchdog.startNotifying(loop.recoverFromStall)
-	err := errors.Join(epollErr, eventErr, timerErr, watchdogErr,
+	err := errors.Join(epollErr, eventErr, timerErr, watchdogErr, waitErr,
 		p.register(p.interruptDescriptor, unix.EPOLLIN),
 		p.add(loop.NewWatch(int(p.timerAlarm), loop.postDueTimers)))
 	if err != nil {
@@ -80,17 +86,27 @@ func (p *poller) remove(watch *Watch) {
 	_ = unix.EpollCtl(p.descriptor, unix.EPOLL_CTL_DEL, watch.descriptor, nil)
 }
 
-// poll returns the tasks of the watches that have become ready. They are valid until the next call.
-func (p *poller) poll(mayWait bool) []func() {
-	var timeoutMilliseconds uintptr
-	if mayWait {
-		timeoutMilliseconds = maxWaitMilliseconds
-		yieldProcessor()
-	}
+// readEvents returns the number of events. With valid arguments, the only error is EINTR.
+func (p *poller) readEvents(timeoutMilliseconds uintptr) int {
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(p.descriptor),
 		uintptr(unsafe.Pointer(&p.events)), uintptr(len(p.events)), timeoutMilliseconds, 0, 0)
 	if errno != 0 {
-		return nil // With valid arguments, the only error is EINTR.
+		return 0
+	}
+	return int(count)
+}
+
+// poll returns the tasks of the watches that have become ready. They are valid until the next call.
+func (p *poller) poll(mayWait bool) []func() {
+	var count int
+	switch {
+	case !mayWait:
+		count = p.readEvents(0)
+	case p.runtimeWait != nil:
+		count = p.runtimeWait.waitForEvents()
+	default:
+		yieldProcessor()
+		count = p.readEvents(maxWaitMilliseconds)
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -125,7 +141,12 @@ func (p *poller) interrupt() {
 
 func (p *poller) close() {
 	p.stopWatchdog()
-	_, _, _ = unix.Close(p.descriptor), unix.Close(p.interruptDescriptor), unix.Close(int(p.timerAlarm))
+	_, _ = unix.Close(p.interruptDescriptor), unix.Close(int(p.timerAlarm))
+	if p.runtimeWait != nil {
+		p.runtimeWait.file.Close()
+		return
+	}
+	_ = unix.Close(p.descriptor)
 	reserveProcessors(-1)
 }
 

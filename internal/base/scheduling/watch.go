@@ -6,10 +6,23 @@ import (
 	"sync/atomic"
 )
 
+// waitMode says how a polling loop waits for input.
+type waitMode int
+
+const (
+	// waitInKernel keeps a Go processor, which is added for the purpose.
+	waitInKernel waitMode = iota
+	// waitInRuntime parks the goroutine, and has no timeout.
+	waitInRuntime
+)
+
 // NewPollingLoop returns a loop that can watch file descriptors, if the system has epoll, and
 // otherwise the result of NewLoop. It raises GOMAXPROCS by one until Close; see GetCoreCount.
-func NewPollingLoop() (*Loop, error) {
+func NewPollingLoop() (*Loop, error) { return newPollingLoop(waitInKernel) }
+
+func newPollingLoop(mode waitMode) (*Loop, error) {
 	l := NewLoop()
+	l.waitMode = mode
 	created, err := newPoller(l)
 	if err != nil && !errors.Is(err, errors.ErrUnsupported) {
 		return nil, fmt.Errorf("create event loop: %w", err)

@@ -35,8 +35,19 @@ func watchEvents(t *testing.T, loop *Loop, handler func()) (signal func()) {
 	}
 }
 
+func acquireSharedLoop(t *testing.T) *Loop {
+	loop, release, err := AcquireSharedLoop()
+	require.NoError(t, err)
+	t.Cleanup(release)
+	return loop
+}
+
 func TestWatch_BlockedHandlerDelaysOnlyItsOwnEvents(t *testing.T) {
-	loop := startPollingLoop(t)
+	t.Run("node", func(t *testing.T) { checkBlockedHandler(t, startPollingLoop(t)) })
+	t.Run("shared", func(t *testing.T) { checkBlockedHandler(t, acquireSharedLoop(t)) })
+}
+
+func checkBlockedHandler(t *testing.T, loop *Loop) {
 	entered, resume, repeated := make(chan struct{}), make(chan struct{}), make(chan struct{})
 	var runCount atomic.Int32
 	signalBlocked := watchEvents(t, loop, func() {
@@ -66,6 +77,47 @@ func TestPollingLoop_AddsAProcessorThatIsNotACore(t *testing.T) {
 	startPollingLoop(t)
 	require.Equal(t, processorCount+1, runtime.GOMAXPROCS(0))
 	require.Equal(t, processorCount, GetCoreCount())
+}
+
+func TestSharedLoop_AddsNoProcessorAndEndsWithItsLastUser(t *testing.T) {
+	processorCount := runtime.GOMAXPROCS(0)
+	first, releaseFirst, err := AcquireSharedLoop()
+	require.NoError(t, err)
+	second, releaseSecond, err := AcquireSharedLoop()
+	require.NoError(t, err)
+	require.Same(t, first, second)
+	require.Equal(t, processorCount, runtime.GOMAXPROCS(0))
+
+	releaseFirst()
+	releaseFirst() // A client may be closed twice.
+	handled := make(chan struct{})
+	second.Post(func() { close(handled) })
+	<-handled
+	require.False(t, second.isClosed)
+
+	releaseSecond()
+	require.True(t, second.isClosed)
+	require.Equal(t, processorCount, runtime.GOMAXPROCS(0))
+	require.NotSame(t, second, acquireSharedLoop(t))
+}
+
+// A sparse client would otherwise pay a further wake-up for each reply.
+func TestSharedLoop_StopsItsWatchdogAfterARareEvent(t *testing.T) {
+	loop := acquireSharedLoop(t)
+	handled := make(chan struct{})
+	signal := watchEvents(t, loop, func() { handled <- struct{}{} })
+	<-handled // The descriptor is writable.
+	waitUntilWatchdogStops(loop)
+	time.Sleep(stallTimeout / 4)
+	signal()
+	<-handled
+	for isWaiting := false; !isWaiting; runtime.Gosched() {
+		loop.mutex.Lock()
+		if isWaiting = loop.needsInterrupt; isWaiting {
+			assert.Zero(t, loop.postponeTime)
+		}
+		loop.mutex.Unlock()
+	}
 }
 
 // waitUntilWatchdogStops returns once loop has been idle for a while.

@@ -39,6 +39,8 @@ type Dialer struct {
 	DialTimeout time.Duration
 	// Loop, unless it is nil, reads and writes the streams. It must outlast them.
 	Loop *scheduling.Loop
+	// ReadLoop is like Loop, except that it leaves each write to the goroutine that sends.
+	ReadLoop *scheduling.Loop
 	// GRPCOptions apply to the connections of a Pool.
 	GRPCOptions []grpc.DialOption
 	// ConnectionCheck, unless it is nil, applies to the connections of a Pool.
@@ -59,7 +61,7 @@ type PeerCheck func(ctx context.Context, address string) error
 
 // startStream accepts a nil checkPeer.
 func (d Dialer) startStream(stream *Stream, handshake hello, receiver Receiver, checkPeer PeerCheck) {
-	stream.queue = handshake.encode()
+	stream.queue, stream.readLoop = handshake.encode(), cmp.Or(d.Loop, d.ReadLoop)
 	stream.isDialing.Store(true)
 	go func() {
 		established, err := d.connect(stream, checkPeer)

@@ -80,3 +80,15 @@ func NewLoop(network Network) (*scheduling.Loop, error) {
 	}
 	return scheduling.NewLoop(), nil
 }
+
+// AcquireReadLoop sets d.ReadLoop to the loop that all clients of the process share, if d uses TCP and the system
+// can provide one. The caller calls release after the last stream of d is done.
+func (d *Dialer) AcquireReadLoop() (release func()) {
+	if _, isTCP := d.Network.(TCP); isTCP || d.Network == nil {
+		if loop, release, err := scheduling.AcquireSharedLoop(); err == nil {
+			d.ReadLoop = loop
+			return release
+		}
+	}
+	return func() {} // Each stream has a goroutine that reads.
+}

@@ -29,7 +29,7 @@ func (s *Stream) startReading(established *socket) <-chan struct{} {
 		s.fail(err)
 		close(done)
 	}
-	if conn, ok := established.output.wire.(watchableConn); ok && s.loop.CanWatch() {
+	if conn, ok := established.output.wire.(watchableConn); ok && s.readLoop.CanWatch() {
 		s.readOnLoop(established, conn, finish)
 		return done
 	}
@@ -46,7 +46,7 @@ func (s *Stream) startReading(established *socket) <-chan struct{} {
 func (s *Stream) readOnLoop(established *socket, conn watchableConn, finish func(error)) {
 	var watch *scheduling.Watch
 	isFinished := false
-	watched, err := conn.moveToLoop(s.loop, func() {
+	watched, err := conn.moveToLoop(s.readLoop, func() {
 		if isFinished {
 			return
 		}

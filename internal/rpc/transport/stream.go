@@ -53,6 +53,8 @@ type Stream struct {
 	// loop may be nil. flushTask is its task that writes a frame.
 	loop      *scheduling.Loop
 	flushTask func()
+	// readLoop is loop, or Dialer.ReadLoop.
+	readLoop *scheduling.Loop
 	// ctx is canceled when err is set.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -94,6 +96,7 @@ func newStream(peerAddress string, loop *scheduling.Loop) *Stream {
 	s := &Stream{
 		peerAddress: peerAddress,
 		loop:        loop,
+		readLoop:    loop,
 		ctx:         ctx,
 		cancel:      cancel,
 		writeSignal: make(chan struct{}, 1),
