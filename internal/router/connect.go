@@ -47,9 +47,8 @@ func registerConnect(mux *http.ServeMux, limiter *requestlimit.Limiter, service 
 			cellindexv1.Error_NOT_IMPLEMENTED,
 			"path is %q, expected /cellindex.v1.IndexService/METHOD with a method of that service", request.URL.Path))
 	})
-	description := &cellindexv1.IndexService_ServiceDesc
-	for _, method := range description.Methods {
-		mux.Handle("/"+description.ServiceName+"/"+method.MethodName, connectMethod{service, method.Handler, limiter})
+	for _, method := range cellindexv1.IndexService_ServiceDesc.Methods {
+		mux.Handle(indexServicePath+method.MethodName, connectMethod{service, method.Handler, limiter})
 	}
 }
 

@@ -36,6 +36,7 @@ const (
 	idleTimeout     = 5 * time.Minute
 	shutdownTimeout = 10 * time.Second
 
+	indexServicePath = "/cellindex.v1.IndexService/"
 	// http2RequestLine is the part of the HTTP/2 preface that net/http parses as a request.
 	http2RequestLine = "PRI * HTTP/2.0\r\n\r\n"
 )
@@ -63,7 +64,11 @@ type router struct {
 // Serve serves listener until ctx is done, then waits for the calls in progress.
 // It closes listener.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	r := newRouter(listener.Addr(), config)
+	return serveWithQueue(ctx, listener, config, newAdmissionQueue())
+}
+
+func serveWithQueue(ctx context.Context, listener net.Listener, config Config, admission *admissionQueue) error {
+	r := newRouter(listener.Addr(), config, admission)
 	listener = transport.NewConnectionLimiter().LimitListener(transport.NewRawListener(listener))
 	if config.Credentials != nil {
 		listener = transport.NewTLSListener(listener, config.Credentials.HTTPServerConfig("h2"), headerTimeout)
@@ -83,9 +88,9 @@ func ignoreError(err, ignored error) error {
 	return err
 }
 
-func newRouter(address net.Addr, config Config) *router {
-	service := indexservice.New(config.Execute)
-	options := append(security.ServerOptions(nil), indexservice.GRPCOptions()...)
+func newRouter(address net.Addr, config Config, admission *admissionQueue) *router {
+	service := indexservice.New(admission.limitExecution(config.Execute))
+	options := append(security.ServerOptions(nil, admission.checkHeaders), indexservice.GRPCOptions()...)
 	r := &router{
 		grpc:   transport.NewAdoptingServer(address, options...),
 		health: health.NewServer(),

@@ -1,6 +1,7 @@
 package security
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -36,8 +37,8 @@ func isAudited(caller Identity, fullMethod string) bool {
 
 // ServerOptions returns gRPC interceptors that authorize every call and record
 // administrative ones, accepted or refused, in audit. audit may be nil on a
-// server without administrative methods.
-func ServerOptions(audit *AuditLog) []grpc.ServerOption {
+// server without administrative methods. Each of checks may refuse an authorized call by its headers.
+func ServerOptions(audit *AuditLog, checks ...func(*tap.Info) error) []grpc.ServerOption {
 	intercept := func(ctx context.Context, fullMethod string, request proto.Message, handle func() error) (err error) {
 		caller := IdentifyCaller(ctx)
 		if audit != nil && isAudited(caller, fullMethod) {
@@ -72,17 +73,22 @@ func ServerOptions(audit *AuditLog) []grpc.ServerOption {
 		return intercept(stream.Context(), info.FullMethod, nil, func() error { return handler(server, stream) })
 	}
 	return []grpc.ServerOption{
-		grpc.InTapHandle(newHeaderCheck(audit)), grpc.ChainUnaryInterceptor(unary), grpc.ChainStreamInterceptor(stream),
+		grpc.InTapHandle(newHeaderCheck(audit, checks)),
+		grpc.ChainUnaryInterceptor(unary),
+		grpc.ChainStreamInterceptor(stream),
 	}
 }
 
 // newHeaderCheck authorizes a call by its headers, so that a refused one reserves no memory.
-func newHeaderCheck(audit *AuditLog) tap.ServerInHandle {
+func newHeaderCheck(audit *AuditLog, checks []func(*tap.Info) error) tap.ServerInHandle {
 	return func(ctx context.Context, info *tap.Info) (context.Context, error) {
 		caller := IdentifyCaller(ctx)
 		err := caller.AuthorizeMethod(info.FullMethodName)
 		if err == nil {
-			return ctx, nil
+			for _, check := range checks {
+				err = cmp.Or(err, check(info))
+			}
+			return ctx, err
 		}
 		denial := status.Error(codes.PermissionDenied, err.Error())
 		if audit != nil && isAudited(caller, info.FullMethodName) {
