@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/indexservice"
 	"github.com/vokara/cellindex/internal/rpc/requestlimit"
 	"github.com/vokara/cellindex/internal/rpc/security"
@@ -69,7 +70,9 @@ func Serve(ctx context.Context, listener net.Listener, config Config) error {
 
 func serveWithQueue(ctx context.Context, listener net.Listener, config Config, admission *admissionQueue) error {
 	r := newRouter(listener.Addr(), config, admission)
-	listener = transport.NewConnectionLimiter().LimitListener(transport.NewRawListener(listener))
+	connections := transport.NewConnectionLimiter()
+	connections.ReserveDescriptors(scheduling.LoopDescriptorCount)
+	listener = connections.LimitRawListener(listener)
 	if config.Credentials != nil {
 		listener = transport.NewTLSListener(listener, config.Credentials.HTTPServerConfig("h2"), headerTimeout)
 	}

@@ -2,6 +2,9 @@ package scheduling
 
 import "sync"
 
+// LoopDescriptorCount is the number of file descriptors that a polling loop holds.
+const LoopDescriptorCount = 4
+
 // sharedLoop exists while it has a user.
 var sharedLoop struct {
 	mutex     sync.Mutex

@@ -73,14 +73,14 @@ func ServerOptions(audit *AuditLog, checks ...func(*tap.Info) error) []grpc.Serv
 		return intercept(stream.Context(), info.FullMethod, nil, func() error { return handler(server, stream) })
 	}
 	return []grpc.ServerOption{
-		grpc.InTapHandle(newHeaderCheck(audit, checks)),
+		grpc.InTapHandle(newHeaderCheck(audit, checks...)),
 		grpc.ChainUnaryInterceptor(unary),
 		grpc.ChainStreamInterceptor(stream),
 	}
 }
 
 // newHeaderCheck authorizes a call by its headers, so that a refused one reserves no memory.
-func newHeaderCheck(audit *AuditLog, checks []func(*tap.Info) error) tap.ServerInHandle {
+func newHeaderCheck(audit *AuditLog, checks ...func(*tap.Info) error) tap.ServerInHandle {
 	return func(ctx context.Context, info *tap.Info) (context.Context, error) {
 		caller := IdentifyCaller(ctx)
 		err := caller.AuthorizeMethod(info.FullMethodName)

@@ -2,9 +2,13 @@ package transport
 
 import "net"
 
-// NewRawListener returns a listener whose TCP connections read and write without the scheduler, as streams do.
+// LimitRawListener is LimitListener for connections that read and write without the scheduler, as streams do.
 // That suits a server of another protocol whose calls arrive one by one.
-func NewRawListener(source net.Listener) net.Listener { return rawListener{source} }
+func (l *ConnectionLimiter) LimitRawListener(source net.Listener) net.Listener {
+	limited := l.LimitListener(source).(limitedListener)
+	limited.Listener = rawListener{source}
+	return limited
+}
 
 type rawListener struct{ net.Listener }
 
