@@ -26,7 +26,10 @@ lower, which ends retentions. A majority has not passed the upper, which starts 
 
 - A reading serves new mutations for 1 s, and is renewed in the background after 0.5 s. A waiting mutation keeps its own,
   so a long scan and an expiring reading cannot alternate for ever.
-- `DeleteObjects` asks before its first entry, because an evaluation cannot be rolled back.
+- At first a reused reading could also refuse, so a retention ended up to 1 s late. The clean-up of ceph/s3-tests sleeps
+  until exactly the end, and failed once in 39 tests. A refusal that a newer reading could reverse now waits for one.
+  Advancing the lower bound by the leader's monotonic clock would save that round trip, but let one clock end a retention early.
+- `DeleteObjects` gets its own reading before its first entry, because an evaluation cannot be rolled back.
 - If the first two answers differ by over 1 s, the third voter gets 250 ms. Otherwise a leader that is a year ahead
   would give compliance retentions an extra year, which nobody can undo. With that voter down it still does.
 - The first draft took a majority of the present voters. After `cell recover` that is one clock. It now needs two.

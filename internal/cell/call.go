@@ -49,6 +49,8 @@ type Call struct {
 	lookahead *index.Lookahead
 	// clockReading is set once a mutation has used the clocks of the voters.
 	clockReading *clockReading
+	// hasOwnClockReading means that the mutation has waited for clockReading.
+	hasOwnClockReading bool
 	// deletionRefusal is set for a DeleteBucket that is evaluated again after another partition has refused it.
 	deletionRefusal *cellindexv1.Error
 	// needsPublication means that result must wait until all partitions have the state of the bucket.

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// maxClockReadingAge is how long new mutations reuse a clockReading, and so how late a retention can end.
+	// maxClockReadingAge is how long new mutations reuse a clockReading.
 	maxClockReadingAge = time.Second
 	clockQueryTimeout  = 2 * time.Second
 	// If the bounds of a majority differ by over maxClockSpread, the other voters get clockTieBreakTimeout to answer.
@@ -187,6 +187,9 @@ func (m *mutation) GetMajorityTime() (index.MajorityTime, bool) {
 	return m.clockReading.getMajorityTime(), true
 }
 
+// IsReadingReused implements index.VoterClocks.
+func (m *mutation) IsReadingReused() bool { return !m.hasOwnClockReading }
+
 // submitWithClocks submits call again once it has a clockReading.
 func (call *Call) submitWithClocks() {
 	call.Completer.SuspendCall()
@@ -195,7 +198,7 @@ func (call *Call) submitWithClocks() {
 			call.fail(errClocksUnavailable)
 			return
 		}
-		call.clockReading = reading
+		call.clockReading, call.hasOwnClockReading = reading, true
 		call.cell.Submit(call)
 	})
 }

@@ -29,10 +29,15 @@ type MajorityTime struct {
 type VoterClocks interface {
 	// GetMajorityTime does not block. Once it has returned true, it always does.
 	GetMajorityTime() (_ MajorityTime, isKnown bool)
+	// IsReadingReused reports whether that result is from before the mutation. ErrNeedsClocks then gets it a new one.
+	IsReadingReused() bool
 }
 
 // GetMajorityTime implements VoterClocks.
 func (t MajorityTime) GetMajorityTime() (MajorityTime, bool) { return t, true }
+
+// IsReadingReused implements VoterClocks.
+func (MajorityTime) IsReadingReused() bool { return false }
 
 func hasLock(extended *cellindexv1.ExtendedAttributes) bool {
 	return extended.GetRetention() != nil || extended.GetLegalHold()
@@ -86,6 +91,8 @@ func (c *versionChange) checkLock(key string, clocks VoterClocks) error {
 		return ErrNeedsClocks
 	case now.LowerMs > retention.RetainUntilMs:
 		return nil
+	case now.UpperMs > retention.RetainUntilMs && clocks.IsReadingReused():
+		return ErrNeedsClocks
 	default:
 		return cellindexv1.Errorf(cellindexv1.Error_OBJECT_LOCKED, "version %s of key %s has a %v retention until %s",
 			c.before.formatID(), quoteValue(key), retention.Mode,
@@ -120,7 +127,7 @@ func (b *bucketWriter) addDefaultRetention(added *version) error {
 // prepareBatchLockChecks keeps an entry of request from returning ErrNeedsClocks after earlier ones have written.
 func (b *bucketWriter) prepareBatchLockChecks(request *cellindexv1.DeleteObjectsRequest) error {
 	if b.hasObjectLock && mayPromote(request.Envelope()) {
-		if _, isKnown := b.clocks.GetMajorityTime(); !isKnown {
+		if _, isKnown := b.clocks.GetMajorityTime(); !isKnown || b.clocks.IsReadingReused() {
 			return ErrNeedsClocks
 		}
 	}

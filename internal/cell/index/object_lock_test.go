@@ -220,6 +220,7 @@ func TestUploadKeepsItsLockUntilTheCompletion(t *testing.T) {
 type unknownClocks struct{}
 
 func (unknownClocks) GetMajorityTime() (MajorityTime, bool) { return MajorityTime{}, false }
+func (unknownClocks) IsReadingReused() bool                 { return false }
 
 func TestMutationThatNeedsTheClocksWritesNothingWithoutThem(t *testing.T) {
 	f := newLockFixture(t)

@@ -132,6 +132,30 @@ func TestOneWrongClockNeitherEndsNorShortensARetention(t *testing.T) {
 	})
 }
 
+func TestRetentionEndsOnTimeAfterAnEarlierReadingOfTheClocks(t *testing.T) {
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		b := newLockedBucket(region)
+		deleteInBatch := func(target *cellindexv1.Object) error {
+			response, err := b.DeleteObjects(t.Context(), &cellindexv1.DeleteObjectsRequest{
+				Account: account, Bucket: bucket,
+				Objects: []*cellindexv1.ObjectIdentifier{{Key: key, VersionId: target.VersionId}},
+			})
+			require.NoError(t, err)
+			if failure := response.Results[0].Error; failure != nil {
+				return failure
+			}
+			return nil
+		}
+		for _, deleteVersion := range []func(*cellindexv1.Object) error{b.deleteVersion, deleteInBatch} {
+			expiring := b.putVersion(3 * time.Second)
+			time.Sleep(measureRemainingRetention(expiring) - 200*time.Millisecond)
+			require.ErrorIs(t, deleteVersion(expiring), cellindexv1.Error_OBJECT_LOCKED)
+			time.Sleep(measureRemainingRetention(expiring) + 2*time.Millisecond)
+			require.NoError(t, deleteVersion(expiring))
+		}
+	})
+}
+
 func restoreBucketTo(
 	region *Region, request *cellindexv1.RestoreBucketRequest,
 ) (*cellindexv1.BucketRestorePlan, error) {

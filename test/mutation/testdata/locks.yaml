@@ -139,3 +139,10 @@ RecoveredStateClearsObjectLock:
   original: 'isRejected := losesLock ||'
   replacement: 'isRejected := (losesLock && false) ||'
   tests: TestPartitionKeepsObjectLockThatANewerStateLacks
+
+ReusedReadingRefusesAnEndedRetention:
+  package: internal/cell
+  original: 'return !m.hasOwnClockReading'
+  replacement: 'return false'
+  tests: TestRetentionEndsOnTimeAfterAnEarlierReadingOfTheClocks
+  test_package: internal/testing/simulation
