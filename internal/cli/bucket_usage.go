@@ -3,6 +3,7 @@ package cli
 import (
 	"context"
 	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -19,7 +20,7 @@ func newBucketUsageCommand(env *environment) *cobra.Command {
 		if err != nil {
 			return err
 		}
-		return printResult(env, usage, table{
+		rows := table{
 			{"KIND", "COUNT", "BYTES"},
 			{"objects", fmt.Sprint(usage.ObjectCount), fmt.Sprint(usage.ObjectBytes)},
 			{
@@ -31,7 +32,15 @@ func newBucketUsageCommand(env *environment) *cobra.Command {
 			{"open uploads", fmt.Sprint(usage.UploadCount), "-"},
 			{"parts of open uploads", fmt.Sprint(usage.PartCount), fmt.Sprint(usage.PartBytes)},
 			{"pending garbage", fmt.Sprint(usage.GarbageRecordCount), fmt.Sprint(usage.GarbageBytes)},
-		}.print)
+		}
+		for _, class := range usage.StorageClasses {
+			if name := strconv.Quote(class.StorageClass); class.StorageClass != "" {
+				rows.addRow("objects in "+name, fmt.Sprint(class.ObjectCount), fmt.Sprint(class.ObjectBytes))
+				rows.addRow("noncurrent versions in "+name,
+					fmt.Sprint(class.NoncurrentVersionCount), fmt.Sprint(class.NoncurrentVersionBytes))
+			}
+		}
+		return printResult(env, usage, rows.print)
 	}
 	return &cobra.Command{
 		Use:     "usage " + string(bucketAddress),
