@@ -188,11 +188,51 @@ func TestBucketRestoreCountsTheLockedVersionsThatItKeeps(t *testing.T) {
 	})
 }
 
+// prepareLockRestore returns a restore that undoes 2 s of the lock load. Its time is that of a clock with clockOffset.
+func prepareLockRestore(clockOffset time.Duration) *cellindexv1.RestoreBucketRequest {
+	time.Sleep(time.Second)
+	target := timestamppb.New(time.Now().Add(clockOffset))
+	time.Sleep(2 * time.Second)
+	return &cellindexv1.RestoreBucketRequest{Account: locks.Account, Bucket: locks.Bucket, Time: target}
+}
+
+func requireRestoreKeepsLocks(region *Region, request *cellindexv1.RestoreBucketRequest) {
+	plan, err := restoreBucketTo(region, request)
+	require.NoError(region.t, err)
+	require.Positive(region.t, plan.LockedVersionCount)
+}
+
+// raceRestoreWithFailover returns an error if the failover has interrupted the restore.
+func raceRestoreWithFailover(region *Region, run *backupRun, request *cellindexv1.RestoreBucketRequest) (err error) {
+	var restore sync.WaitGroup
+	restore.Go(func() { _, err = restoreBucketTo(region, request) })
+	run.sleepUpTo(500 * time.Millisecond)
+	leader := region.WaitForVoters(faultedCell)[0]
+	leader.Kill()
+	restore.Wait()
+	leader.Start()
+	region.WaitUntilHealthy()
+	return err
+}
+
+// A leader whose clock is a year behind refuses every restore, because its time precedes the restore window.
+func TestLocksSurviveRestoresByALeaderWhoseClockIsAYearAhead(t *testing.T) {
+	Run(t, Config{Seed: *firstSeed}, func(t *testing.T, region *Region) {
+		run := enableBackup(region)
+		load := startLockLoad(region)
+		restoreClock := region.WaitForVoters(faultedCell)[0].StepClock(year)
+		requireRestoreKeepsLocks(region, prepareLockRestore(year))
+		// The clock of the next leader does not show that time, so it can refuse to continue.
+		t.Log("result of the restore:", raceRestoreWithFailover(region, run, prepareLockRestore(year)))
+		restoreClock()
+		requireIntactLocks(region, load)
+	})
+}
+
 func TestLocksSurviveRacingRestoresFailoversAndTheLossOfEveryReplica(t *testing.T) {
 	Run(t, Config{CellCount: 2}, func(t *testing.T, region *Region) {
 		run := enableBackup(region)
 		load := startLockLoad(region)
-		var lockedCount int64
 		for round := range 4 {
 			if round == 2 {
 				_, err := cellindexv1.NewAdminServiceClient(region.ConnectToControl()).StartOperation(t.Context(),
@@ -203,24 +243,10 @@ func TestLocksSurviveRacingRestoresFailoversAndTheLossOfEveryReplica(t *testing.
 				require.NoError(t, err)
 				run.waitForOperations()
 			}
-			time.Sleep(time.Second)
-			request := &cellindexv1.RestoreBucketRequest{
-				Account: locks.Account, Bucket: locks.Bucket, Time: timestamppb.Now(),
-			}
-			time.Sleep(2 * time.Second)
-			var restore sync.WaitGroup
-			restore.Go(func() {
-				plan, _ := restoreBucketTo(region, request) // The failover can interrupt it.
-				lockedCount += plan.GetLockedVersionCount()
-			})
-			run.sleepUpTo(500 * time.Millisecond)
-			leader := region.WaitForVoters(faultedCell)[0]
-			leader.Kill()
-			restore.Wait()
-			leader.Start()
-			region.WaitUntilHealthy()
+			request := prepareLockRestore(0)
+			t.Log("result of the restore:", raceRestoreWithFailover(region, run, request))
+			requireRestoreKeepsLocks(region, request)
 		}
-		require.Positive(t, lockedCount)
 		load.Stop()
 		run.waitForBackup()
 		for _, machine := range region.DataMachines() {
