@@ -30,6 +30,7 @@ type Client struct {
 	counters  counters
 	latency   recentLatency
 	hedges    hedgePolicy
+	bulk      bulkConnections
 	// callCount is the sum of callTable.publishedLength over the sessions.
 	callCount atomic.Int64
 
@@ -95,6 +96,7 @@ func (c *Client) Close() error {
 	c.streams.Close()
 	c.releaseLoop()
 	c.decoders.Wait()
+	c.closeBulkConnections()
 	c.maps.close()
 	return nil
 }

@@ -13,7 +13,6 @@ import (
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/testing/bench"
 	"github.com/vokara/cellindex/internal/testing/bench/unary"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
@@ -101,10 +100,8 @@ func (e *experiment) preloadDataset(
 	if err != nil {
 		return nil, err
 	}
-	pool := transport.NewPool(transport.Dialer{TLS: e.region.Credentials.ClientConfig})
-	defer pool.Close()
 	target := bench.RegionTarget{Client: e.clients[0]}
-	return dataset, bench.PreloadByImport(ctx, target, pool, dataset, bench.Share{}, func(uint64, uint64) {})
+	return dataset, bench.PreloadByImport(ctx, target, dataset, bench.Share{}, func(uint64, uint64) {})
 }
 
 // load describes the calls of all generators together. A rate of 0 selects a closed loop.

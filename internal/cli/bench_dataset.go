@@ -92,21 +92,12 @@ func newBenchPreloadCommand(env *environment) *cobra.Command {
 		if usesPut {
 			return bench.Preload(ctx, target, dataset, share, progress)
 		}
-		return env.preloadByImport(ctx, target, dataset, share, progress)
+		return bench.PreloadByImport(ctx, target, dataset, share, progress)
 	}
 	command := newDatasetCommand(env, "preload", "Import the buckets and objects of a data set", "loaded", preload)
 	command.Flags().BoolVar(&usesPut, "put", false,
 		"Write each object by PUT instead of importing it")
 	return command
-}
-
-func (e *environment) preloadByImport(
-	ctx context.Context, target bench.RegionTarget, dataset *workload.Dataset, share bench.Share,
-	progress bench.ProgressFunc,
-) error {
-	pool := e.newPool()
-	defer pool.Close()
-	return bench.PreloadByImport(ctx, target, pool, dataset, share, progress)
 }
 
 func newBenchAuditCommand(env *environment) *cobra.Command {

@@ -2,12 +2,14 @@ package cli
 
 import (
 	"context"
+	"encoding/base64"
 	"errors"
 	"fmt"
 	"io"
 	"os"
 	"path/filepath"
 	"strconv"
+	"strings"
 
 	"github.com/google/renameio/v2"
 	"github.com/spf13/cobra"
@@ -18,40 +20,79 @@ import (
 )
 
 func newBucketExportCommand(env *environment) *cobra.Command {
-	return &cobra.Command{
+	keys := &cellindexv1.KeyRange{}
+	exportBucket := func(c *bulkCommand, ctx context.Context) error { return c.exportBucket(ctx, keys) }
+	command := &cobra.Command{
 		Use:   "export " + string(bucketAddress) + " FILE",
 		Short: "Write every version of a bucket as JSON Lines",
-		Long: `Write one consistent snapshot of a bucket while it serves: one line for each version
-and delete marker, with every field, by key and then newest first. Open multipart
-uploads are not included. A split bucket has one snapshot per partition.
+		Long: `Write a snapshot of a bucket while it serves: one line for each version and delete
+marker, with every field, by key and then newest first. Open multipart uploads are not
+included. A split bucket has one snapshot per partition. If a node fails, the export
+continues with a new snapshot. With a change feed, the summary has the cursor of the
+changes that the file lacks.
 FILE is replaced only by a complete export; - is the standard output.`,
 		Example: "  cellindex bucket export acme/photos photos.jsonl",
 		Args:    cobra.ExactArgs(2),
-		RunE:    newBulkRunner(env, (*bulkCommand).exportBucket),
+		RunE:    newBulkRunner(env, exportBucket),
 	}
+	command.Flags().StringVar(&keys.Start, "start-key", "", "Export only the keys from `KEY` on")
+	command.Flags().StringVar(&keys.End, "end-key", "", "Export only the keys below `KEY`")
+	return command
 }
 
-func (c *bulkCommand) exportBucket(ctx context.Context) error {
+func (c *bulkCommand) exportBucket(ctx context.Context, keys *cellindexv1.KeyRange) error {
+	request := &cellindexv1.ExportBucketRequest{Account: c.account, Bucket: c.bucket, Keys: keys}
 	return c.writeFile(func(visit func(*cellindexv1.ExportBucketResponse) error) error {
-		return simplifyRPCError(c.bulk.Export(ctx, c.account, c.bucket, visit))
+		return simplifyRPCError(c.region.ExportBucket(ctx, request, visit))
 	})
 }
 
+// exportSummary is the result of an export to a file.
+type exportSummary struct {
+	VersionCount  int64  `json:"versionCount"`
+	SnapshotCount int    `json:"snapshotCount"`
+	ChangeCursor  []byte `json:"changeCursor,omitempty"`
+}
+
+// formatDetails returns the lines that follow the count.
+func (s *exportSummary) formatDetails() (text string) {
+	if s.SnapshotCount > 1 {
+		text = fmt.Sprintf("They are from %d snapshots of consecutive keys\n", s.SnapshotCount)
+	}
+	if len(s.ChangeCursor) > 0 {
+		text += "Change cursor: " + base64.StdEncoding.EncodeToString(s.ChangeCursor) + "\n"
+	}
+	return text
+}
+
 func (c *bulkCommand) writeFile(scanPages bucketfile.PageScanner) error {
-	var versionCount int64
+	var summary exportSummary
+	scanAndSummarize := func(visit func(*cellindexv1.ExportBucketResponse) error) error {
+		return scanPages(func(page *cellindexv1.ExportBucketResponse) error {
+			if summary.ChangeCursor = page.ChangeCursor; page.Snapshot != nil || summary.SnapshotCount == 0 {
+				summary.SnapshotCount++
+			}
+			return visit(page)
+		})
+	}
 	write := func(output io.Writer) (err error) {
-		versionCount, err = bucketfile.Write(output, scanPages, func(count, totalCount int64) {
+		summary.VersionCount, err = bucketfile.Write(output, scanAndSummarize, func(count, totalCount int64) {
 			c.reportProgress("exported %s of %s versions", count, totalCount)
 		})
 		return err
 	}
 	if c.path == standardStreamPath || isPathOf(c.path, c.env.stdout) {
-		return write(c.env.stdout)
+		err := write(c.env.stdout)
+		if err == nil {
+			fmt.Fprint(c.env.stderr, summary.formatDetails())
+		}
+		return err
 	}
 	if err := replaceFile(c.path, write); err != nil {
 		return err
 	}
-	return c.printSummary("Exported", versionCount)
+	text := c.formatSummary("Exported", summary.VersionCount) + "\n" + summary.formatDetails()
+	return printResult(c.env, summary, printLine(strings.TrimSuffix(text, "\n")))
 }
 
 // isPathOf reports whether output is an open file that path names, as /dev/stdout does.

@@ -10,7 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
-	"github.com/vokara/cellindex/internal/cell/bulk"
+	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cli/bucketfile"
 )
@@ -71,7 +71,7 @@ func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.Imp
 	}
 	defer file.Close()
 	options.ConfirmedVersionCount = &file.VersionCount // The cell does not get the lines of empty buckets.
-	source := bulk.Source{
+	source := client.ImportSource{
 		Account: c.account, Bucket: c.bucket, ID: file.Digest, Options: options,
 		Versioning: file.Versioning, Configuration: file.Configuration, Versions: file.Versions,
 	}
@@ -95,7 +95,8 @@ func (c *bulkCommand) importBucket(ctx context.Context, options *cellindexv1.Imp
 	}
 	if err != nil {
 		cancelOwnImport := func() error {
-			_, err := c.bulk.CancelImport(ctx, c.account, c.bucket, source.ID)
+			request := &cellindexv1.CancelImportRequest{Account: c.account, Bucket: c.bucket, ImportId: source.ID}
+			_, err := c.region.CancelImport(ctx, request)
 			return err
 		}
 		return fmt.Errorf("import %s: %w", c.formatBucket(), handleImportError(err, addedCount, cancelOwnImport))
@@ -110,17 +111,20 @@ func (c *bulkCommand) explainRefusedInput(refusal error) error {
 
 // importSource makes the calls for a split bucket only if it is one, because a node of protocol version 4 lacks them.
 func (c *bulkCommand) importSource(
-	ctx context.Context, source bulk.Source, file *bucketfile.SortedFile, report func(*cellindexv1.ImportResult) error,
+	ctx context.Context,
+	source client.ImportSource,
+	file *bucketfile.SortedFile,
+	report func(*cellindexv1.ImportResult) error,
 ) error {
 	if len(c.listPartitions()) == 1 {
-		return c.bulk.Import(ctx, slices.Values([]bulk.Source{source}), report)
+		return c.region.ImportBuckets(ctx, slices.Values([]client.ImportSource{source}), report)
 	}
 	if !source.Options.AllowSharedLocations {
 		if err := file.CheckSharedLocations(ctx); err != nil {
 			return err
 		}
 	}
-	return c.bulk.ImportPartitions(ctx, source, file.SelectVersions, report)
+	return c.region.ImportPartitions(ctx, source, file.SelectVersions, report)
 }
 
 // handleImportError cancels an import that the cell has refused, and adds the remedy to err.
@@ -182,13 +186,13 @@ func (c *bulkCommand) confirmEarlierImport(ctx context.Context, expectedCount in
 }
 
 func (c *bulkCommand) cancelImport(ctx context.Context) error {
-	isCanceled, err := c.bulk.CancelImport(ctx, c.account, c.bucket, "")
+	response, err := c.region.CancelImport(ctx, &cellindexv1.CancelImportRequest{Account: c.account, Bucket: c.bucket})
 	if err != nil {
 		return err
 	}
 	summary := c.formatBucket() + " has no incomplete import"
-	if isCanceled {
+	if response.Canceled {
 		summary = "Canceled the import of " + c.formatBucket()
 	}
-	return printResult(c.env, &cellindexv1.CancelImportResponse{Canceled: isCanceled}, printLine(summary))
+	return printResult(c.env, response, printLine(summary))
 }

@@ -67,6 +67,7 @@ routing map before it listens. SIGTERM lets the calls in progress finish.`,
 			env.logger.Info("router is serving", "address", listener.Addr().String())
 			return router.Serve(command.Context(), listener, router.Config{
 				Execute:        region.executeRequest,
+				GetClient:      region.current.Load,
 				CheckReadiness: region.checkConnectivity,
 				Credentials:    env.credentials,
 				Logger:         env.logger,

@@ -25,6 +25,7 @@ import (
 	"google.golang.org/grpc/reflection"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/rpc/indexservice"
 	"github.com/vokara/cellindex/internal/rpc/requestlimit"
@@ -46,6 +47,8 @@ const (
 type Config struct {
 	// Execute sends a request to its cell, normally through client.Client.Do.
 	Execute indexservice.ExecuteFunc
+	// GetClient, if set, returns the client through which the router serves the BulkService.
+	GetClient func() *client.Client
 	// CheckReadiness, if set, serves /readyz. Its error is shown to any caller.
 	CheckReadiness func(context.Context) error
 	// Credentials is nil for plaintext.
@@ -100,6 +103,9 @@ func newRouter(address net.Addr, config Config, admission *admissionQueue) *rout
 		mux:    http.NewServeMux(),
 	}
 	cellindexv1.RegisterIndexServiceServer(r.grpc, service)
+	if config.GetClient != nil {
+		cellindexv1.RegisterBulkServiceServer(r.grpc, newBulkService(config.GetClient))
+	}
 	healthpb.RegisterHealthServer(r.grpc, r.health)
 	r.health.SetServingStatus(cellindexv1.IndexService_ServiceDesc.ServiceName, healthpb.HealthCheckResponse_SERVING)
 	reflection.Register(r.grpc)

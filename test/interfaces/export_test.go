@@ -66,11 +66,18 @@ func (e *pausedExport) waitForReplicaCount(t *testing.T, nodePattern string, exp
 	}, devtest.Timeout, 10*time.Millisecond)
 }
 
+// requireCompleteOutput also requires that the export has read one snapshot.
 func (e *pausedExport) requireCompleteOutput(t *testing.T) {
+	e.readRemainder(t)
+	require.NotContains(t, e.stderr.String(), "snapshot")
+}
+
+func (e *pausedExport) readRemainder(t *testing.T) []byte {
 	content, err := io.ReadAll(e.output)
 	require.NoError(t, err)
 	require.NoError(t, e.command.Wait(), e.stderr.String())
 	require.Equal(t, exportedVersionCount, bytes.Count(content, []byte("\n")))
+	return content
 }
 
 // waitUntilUnreported waits until the status shows that the node has stopped its replica.
@@ -120,4 +127,24 @@ func TestReturnOfItsCellDoesNotInterruptAnExport(t *testing.T) {
 
 	export.requireCompleteOutput(t)
 	export.waitForReplicaCount(t, export.leader, 1)
+}
+
+func TestExportContinuesAfterItsNodeIsKilled(t *testing.T) {
+	t.Parallel()
+	export, path := startPausedExport(t), filepath.Join(t.TempDir(), "export.jsonl")
+	export.region.FindNode(export.leader).Kill()
+	for _, request := range []cellindexv1.RequestBody{
+		&cellindexv1.DeleteObjectRequest{Account: "acme", Bucket: "photos", Key: fmt.Sprintf("%01000d", 59_999)},
+		&cellindexv1.PutObjectRequest{Account: "acme", Bucket: "photos", Key: "later"},
+	} {
+		_, err := export.region.NewClient().Do(t.Context(), request.Envelope())
+		require.NoError(t, err)
+	}
+	resumed := "{" + string(export.readRemainder(t))
+	require.Contains(t, export.stderr.String(), "from 2 snapshots")
+
+	export.region.RequireCLI("bucket", "export", "acme/photos", path)
+	expected, err := os.ReadFile(path)
+	require.NoError(t, err)
+	require.True(t, string(expected) == resumed, "the resumed export differs from a new one")
 }

@@ -19,6 +19,7 @@ import (
 	"google.golang.org/protobuf/reflect/protoregistry"
 	"google.golang.org/protobuf/types/known/emptypb"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	_ "github.com/vokara/cellindex/internal/base/peerpb" // Registers the peer services.
 	"github.com/vokara/cellindex/internal/rpc/security"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
@@ -132,6 +133,22 @@ func (r *secureRegion) testBulkAccountLimit(t *testing.T) {
 		r.RequireCLI(append(command, "own/photos", "-", "--certs-dir", directory)...)
 		denied := r.RunCLI(append(command, "other/photos", "-", "--certs-dir", directory)...)
 		require.Contains(t, denied.Stderr, "is limited to accounts")
+	}
+
+	limited, err := security.LoadCredentials(directory)
+	require.NoError(t, err)
+	connection, err := grpc.NewClient(r.Router.Address,
+		grpc.WithTransportCredentials(credentials.NewTLS(limited.ClientConfig())))
+	require.NoError(t, err)
+	defer connection.Close()
+	methods := cellindexv1.File_api_cellindex_v1_bulk_proto.Services().Get(0).Methods()
+	for i := range methods.Len() {
+		stream, err := connection.NewStream(t.Context(), &grpc.StreamDesc{},
+			"/cellindex.v1.BulkService/"+string(methods.Get(i).Name()))
+		require.NoError(t, err)
+		// Each request starts with these two fields.
+		require.NoError(t, stream.SendMsg(&cellindexv1.CancelImportRequest{Account: "other", Bucket: "photos"}))
+		require.ErrorContains(t, stream.RecvMsg(&emptypb.Empty{}), "is limited to accounts", methods.Get(i).Name())
 	}
 }
 

@@ -52,7 +52,7 @@ type ObjectVersion struct {
 	BucketVersioning Bucket_Versioning `protobuf:"varint,15,opt,name=bucket_versioning,json=bucketVersioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"bucket_versioning,omitempty"`
 	// In a file: the settings of the bucket, in one line. An export omits it if versioning is the only one.
 	BucketConfiguration *BucketConfiguration `protobuf:"bytes,20,opt,name=bucket_configuration,json=bucketConfiguration,proto3" json:"bucket_configuration,omitempty"`
-	// The number of versions in an export, in its first version. The counts in one import add up.
+	// The number of versions in a whole partition, in the first of them. The counts in one import add up.
 	// In a file, the only line of an empty bucket has 0, and no key.
 	BucketVersionCount *int64 `protobuf:"varint,17,opt,name=bucket_version_count,json=bucketVersionCount,proto3,oneof" json:"bucket_version_count,omitempty"`
 	// The number by which an import's errors name the version. The default is its position in the import, from 1.
@@ -236,9 +236,11 @@ type ExportBucketRequest struct {
 	Account string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
 	Bucket  string                 `protobuf:"bytes,2,opt,name=bucket,proto3" json:"bucket,omitempty"`
 	Cell    uint32                 `protobuf:"varint,3,opt,name=cell,proto3" json:"cell,omitempty"`
-	// The start of the partition to export, which is empty for the first or only one. A bucket requires it if it is
-	// split, or has extended_attributes or settings other than versioning.
-	PartitionKey  *string `protobuf:"bytes,4,opt,name=partition_key,json=partitionKey,proto3,oneof" json:"partition_key,omitempty"`
+	// The keys to export. A node requires it, if only an empty one, for a bucket that is split, or has
+	// extended_attributes or settings other than versioning.
+	Keys *KeyRange `protobuf:"bytes,5,opt,name=keys,proto3" json:"keys,omitempty"`
+	// The next of the last response of an earlier call with the same keys.
+	Position      *ExportPosition `protobuf:"bytes,6,opt,name=position,proto3" json:"position,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -294,30 +296,112 @@ func (x *ExportBucketRequest) GetCell() uint32 {
 	return 0
 }
 
-func (x *ExportBucketRequest) GetPartitionKey() string {
-	if x != nil && x.PartitionKey != nil {
-		return *x.PartitionKey
+func (x *ExportBucketRequest) GetKeys() *KeyRange {
+	if x != nil {
+		return x.Keys
+	}
+	return nil
+}
+
+func (x *ExportBucketRequest) GetPosition() *ExportPosition {
+	if x != nil {
+		return x.Position
+	}
+	return nil
+}
+
+// ExportPosition is that of the first version which an export has not returned. It refers to no state of a server.
+type ExportPosition struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The call fails with NO_SUCH_BUCKET if the bucket has another ID.
+	BucketId string `protobuf:"bytes,1,opt,name=bucket_id,json=bucketId,proto3" json:"bucket_id,omitempty"`
+	Key      string `protobuf:"bytes,2,opt,name=key,proto3" json:"key,omitempty"`
+	// The number of versions of key that have been returned. Unless it is 0, sequence orders the next one.
+	NewerVersionCount uint32 `protobuf:"varint,3,opt,name=newer_version_count,json=newerVersionCount,proto3" json:"newer_version_count,omitempty"`
+	Sequence          uint64 `protobuf:"fixed64,4,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	unknownFields     protoimpl.UnknownFields
+	sizeCache         protoimpl.SizeCache
+}
+
+func (x *ExportPosition) Reset() {
+	*x = ExportPosition{}
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ExportPosition) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ExportPosition) ProtoMessage() {}
+
+func (x *ExportPosition) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ExportPosition.ProtoReflect.Descriptor instead.
+func (*ExportPosition) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *ExportPosition) GetBucketId() string {
+	if x != nil {
+		return x.BucketId
 	}
 	return ""
+}
+
+func (x *ExportPosition) GetKey() string {
+	if x != nil {
+		return x.Key
+	}
+	return ""
+}
+
+func (x *ExportPosition) GetNewerVersionCount() uint32 {
+	if x != nil {
+		return x.NewerVersionCount
+	}
+	return 0
+}
+
+func (x *ExportPosition) GetSequence() uint64 {
+	if x != nil {
+		return x.Sequence
+	}
+	return 0
 }
 
 type ExportBucketResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Versions []*ObjectVersion       `protobuf:"bytes,1,rep,name=versions,proto3" json:"versions,omitempty"`
-	// The number of versions in the whole export.
+	// The number of versions in the snapshot if that has a whole partition, and otherwise 0.
 	TotalVersionCount int64             `protobuf:"varint,2,opt,name=total_version_count,json=totalVersionCount,proto3" json:"total_version_count,omitempty"`
 	Versioning        Bucket_Versioning `protobuf:"varint,3,opt,name=versioning,proto3,enum=cellindex.v1.Bucket_Versioning" json:"versioning,omitempty"`
-	// Set in the first response.
+	// These two are set in the first response of each snapshot, which has the keys of snapshot.
 	Configuration *BucketConfiguration `protobuf:"bytes,4,opt,name=configuration,proto3" json:"configuration,omitempty"`
-	// Set in the first response of a partition, which the counts then describe.
-	Partition     *KeyRange `protobuf:"bytes,5,opt,name=partition,proto3" json:"partition,omitempty"`
+	Snapshot      *KeyRange            `protobuf:"bytes,5,opt,name=snapshot,proto3" json:"snapshot,omitempty"`
+	// Set unless the response ends the requested keys.
+	Next *ExportPosition `protobuf:"bytes,6,opt,name=next,proto3" json:"next,omitempty"`
+	// In the last response of a call, if the bucket has a change feed: the cursor of the changes that the returned
+	// keys lack. A node sets it in each response, for the keys so far. The cursors of consecutive calls concatenate.
+	ChangeCursor  []byte `protobuf:"bytes,7,opt,name=change_cursor,json=changeCursor,proto3,oneof" json:"change_cursor,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ExportBucketResponse) Reset() {
 	*x = ExportBucketResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -329,7 +413,7 @@ func (x *ExportBucketResponse) String() string {
 func (*ExportBucketResponse) ProtoMessage() {}
 
 func (x *ExportBucketResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -342,7 +426,7 @@ func (x *ExportBucketResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ExportBucketResponse.ProtoReflect.Descriptor instead.
 func (*ExportBucketResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ExportBucketResponse) GetVersions() []*ObjectVersion {
@@ -373,9 +457,23 @@ func (x *ExportBucketResponse) GetConfiguration() *BucketConfiguration {
 	return nil
 }
 
-func (x *ExportBucketResponse) GetPartition() *KeyRange {
+func (x *ExportBucketResponse) GetSnapshot() *KeyRange {
 	if x != nil {
-		return x.Partition
+		return x.Snapshot
+	}
+	return nil
+}
+
+func (x *ExportBucketResponse) GetNext() *ExportPosition {
+	if x != nil {
+		return x.Next
+	}
+	return nil
+}
+
+func (x *ExportBucketResponse) GetChangeCursor() []byte {
+	if x != nil {
+		return x.ChangeCursor
 	}
 	return nil
 }
@@ -412,7 +510,7 @@ type ImportSegment struct {
 
 func (x *ImportSegment) Reset() {
 	*x = ImportSegment{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -424,7 +522,7 @@ func (x *ImportSegment) String() string {
 func (*ImportSegment) ProtoMessage() {}
 
 func (x *ImportSegment) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -437,7 +535,7 @@ func (x *ImportSegment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportSegment.ProtoReflect.Descriptor instead.
 func (*ImportSegment) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *ImportSegment) GetAccount() string {
@@ -547,7 +645,7 @@ type ImportOptions struct {
 
 func (x *ImportOptions) Reset() {
 	*x = ImportOptions{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +657,7 @@ func (x *ImportOptions) String() string {
 func (*ImportOptions) ProtoMessage() {}
 
 func (x *ImportOptions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +670,7 @@ func (x *ImportOptions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportOptions.ProtoReflect.Descriptor instead.
 func (*ImportOptions) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ImportOptions) GetConfirmedVersionCount() int64 {
@@ -620,7 +718,7 @@ type ImportBatchResponse struct {
 
 func (x *ImportBatchResponse) Reset() {
 	*x = ImportBatchResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -632,7 +730,7 @@ func (x *ImportBatchResponse) String() string {
 func (*ImportBatchResponse) ProtoMessage() {}
 
 func (x *ImportBatchResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -645,7 +743,7 @@ func (x *ImportBatchResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportBatchResponse.ProtoReflect.Descriptor instead.
 func (*ImportBatchResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *ImportBatchResponse) GetResults() []*ImportResult {
@@ -672,7 +770,7 @@ type ImportResult struct {
 
 func (x *ImportResult) Reset() {
 	*x = ImportResult{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -684,7 +782,7 @@ func (x *ImportResult) String() string {
 func (*ImportResult) ProtoMessage() {}
 
 func (x *ImportResult) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -697,7 +795,7 @@ func (x *ImportResult) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ImportResult.ProtoReflect.Descriptor instead.
 func (*ImportResult) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *ImportResult) GetAccount() string {
@@ -757,7 +855,7 @@ type BeginImportRequest struct {
 
 func (x *BeginImportRequest) Reset() {
 	*x = BeginImportRequest{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -769,7 +867,7 @@ func (x *BeginImportRequest) String() string {
 func (*BeginImportRequest) ProtoMessage() {}
 
 func (x *BeginImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -782,7 +880,7 @@ func (x *BeginImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginImportRequest.ProtoReflect.Descriptor instead.
 func (*BeginImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *BeginImportRequest) GetAccount() string {
@@ -840,7 +938,7 @@ type BeginImportResponse struct {
 
 func (x *BeginImportResponse) Reset() {
 	*x = BeginImportResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -852,7 +950,7 @@ func (x *BeginImportResponse) String() string {
 func (*BeginImportResponse) ProtoMessage() {}
 
 func (x *BeginImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -865,7 +963,7 @@ func (x *BeginImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BeginImportResponse.ProtoReflect.Descriptor instead.
 func (*BeginImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *BeginImportResponse) GetBoundaries() []string {
@@ -900,7 +998,7 @@ type FinishImportRequest struct {
 
 func (x *FinishImportRequest) Reset() {
 	*x = FinishImportRequest{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -912,7 +1010,7 @@ func (x *FinishImportRequest) String() string {
 func (*FinishImportRequest) ProtoMessage() {}
 
 func (x *FinishImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -925,7 +1023,7 @@ func (x *FinishImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishImportRequest.ProtoReflect.Descriptor instead.
 func (*FinishImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *FinishImportRequest) GetAccount() string {
@@ -985,7 +1083,7 @@ type FinishImportResponse struct {
 
 func (x *FinishImportResponse) Reset() {
 	*x = FinishImportResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -997,7 +1095,7 @@ func (x *FinishImportResponse) String() string {
 func (*FinishImportResponse) ProtoMessage() {}
 
 func (x *FinishImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1010,7 +1108,7 @@ func (x *FinishImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FinishImportResponse.ProtoReflect.Descriptor instead.
 func (*FinishImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{11}
 }
 
 type CancelImportRequest struct {
@@ -1026,7 +1124,7 @@ type CancelImportRequest struct {
 
 func (x *CancelImportRequest) Reset() {
 	*x = CancelImportRequest{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1038,7 +1136,7 @@ func (x *CancelImportRequest) String() string {
 func (*CancelImportRequest) ProtoMessage() {}
 
 func (x *CancelImportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1051,7 +1149,7 @@ func (x *CancelImportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelImportRequest.ProtoReflect.Descriptor instead.
 func (*CancelImportRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *CancelImportRequest) GetAccount() string {
@@ -1092,7 +1190,7 @@ type CancelImportResponse struct {
 
 func (x *CancelImportResponse) Reset() {
 	*x = CancelImportResponse{}
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1104,7 +1202,7 @@ func (x *CancelImportResponse) String() string {
 func (*CancelImportResponse) ProtoMessage() {}
 
 func (x *CancelImportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_bulk_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1117,7 +1215,7 @@ func (x *CancelImportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CancelImportResponse.ProtoReflect.Descriptor instead.
 func (*CancelImportResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_bulk_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CancelImportResponse) GetCanceled() bool {
@@ -1161,21 +1259,29 @@ const file_api_cellindex_v1_bulk_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\tR\x05value:\x028\x01B\f\n" +
 	"\n" +
 	"_is_latestB\x17\n" +
-	"\x15_bucket_version_count\"\x97\x01\n" +
+	"\x15_bucket_version_count\"\xc7\x01\n" +
 	"\x13ExportBucketRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x12\n" +
-	"\x04cell\x18\x03 \x01(\rR\x04cell\x12(\n" +
-	"\rpartition_key\x18\x04 \x01(\tH\x00R\fpartitionKey\x88\x01\x01B\x10\n" +
-	"\x0e_partition_key\"\xbf\x02\n" +
+	"\x04cell\x18\x03 \x01(\rR\x04cell\x12*\n" +
+	"\x04keys\x18\x05 \x01(\v2\x16.cellindex.v1.KeyRangeR\x04keys\x128\n" +
+	"\bposition\x18\x06 \x01(\v2\x1c.cellindex.v1.ExportPositionR\bpositionJ\x04\b\x04\x10\x05\"\x8b\x01\n" +
+	"\x0eExportPosition\x12\x1b\n" +
+	"\tbucket_id\x18\x01 \x01(\tR\bbucketId\x12\x10\n" +
+	"\x03key\x18\x02 \x01(\tR\x03key\x12.\n" +
+	"\x13newer_version_count\x18\x03 \x01(\rR\x11newerVersionCount\x12\x1a\n" +
+	"\bsequence\x18\x04 \x01(\x06R\bsequence\"\xab\x03\n" +
 	"\x14ExportBucketResponse\x127\n" +
 	"\bversions\x18\x01 \x03(\v2\x1b.cellindex.v1.ObjectVersionR\bversions\x12.\n" +
 	"\x13total_version_count\x18\x02 \x01(\x03R\x11totalVersionCount\x12?\n" +
 	"\n" +
 	"versioning\x18\x03 \x01(\x0e2\x1f.cellindex.v1.Bucket.VersioningR\n" +
 	"versioning\x12G\n" +
-	"\rconfiguration\x18\x04 \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\x124\n" +
-	"\tpartition\x18\x05 \x01(\v2\x16.cellindex.v1.KeyRangeR\tpartition\"\xf8\x03\n" +
+	"\rconfiguration\x18\x04 \x01(\v2!.cellindex.v1.BucketConfigurationR\rconfiguration\x122\n" +
+	"\bsnapshot\x18\x05 \x01(\v2\x16.cellindex.v1.KeyRangeR\bsnapshot\x120\n" +
+	"\x04next\x18\x06 \x01(\v2\x1c.cellindex.v1.ExportPositionR\x04next\x12(\n" +
+	"\rchange_cursor\x18\a \x01(\fH\x00R\fchangeCursor\x88\x01\x01B\x10\n" +
+	"\x0e_change_cursor\"\xf8\x03\n" +
 	"\rImportSegment\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1b\n" +
@@ -1262,66 +1368,70 @@ func file_api_cellindex_v1_bulk_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_bulk_proto_rawDescData
 }
 
-var file_api_cellindex_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_api_cellindex_v1_bulk_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_api_cellindex_v1_bulk_proto_goTypes = []any{
 	(*ObjectVersion)(nil),        // 0: cellindex.v1.ObjectVersion
 	(*ExportBucketRequest)(nil),  // 1: cellindex.v1.ExportBucketRequest
-	(*ExportBucketResponse)(nil), // 2: cellindex.v1.ExportBucketResponse
-	(*ImportSegment)(nil),        // 3: cellindex.v1.ImportSegment
-	(*ImportOptions)(nil),        // 4: cellindex.v1.ImportOptions
-	(*ImportBatchResponse)(nil),  // 5: cellindex.v1.ImportBatchResponse
-	(*ImportResult)(nil),         // 6: cellindex.v1.ImportResult
-	(*BeginImportRequest)(nil),   // 7: cellindex.v1.BeginImportRequest
-	(*BeginImportResponse)(nil),  // 8: cellindex.v1.BeginImportResponse
-	(*FinishImportRequest)(nil),  // 9: cellindex.v1.FinishImportRequest
-	(*FinishImportResponse)(nil), // 10: cellindex.v1.FinishImportResponse
-	(*CancelImportRequest)(nil),  // 11: cellindex.v1.CancelImportRequest
-	(*CancelImportResponse)(nil), // 12: cellindex.v1.CancelImportResponse
-	nil,                          // 13: cellindex.v1.ObjectVersion.UserMetadataEntry
-	(*SystemMetadata)(nil),       // 14: cellindex.v1.SystemMetadata
-	(*Tag)(nil),                  // 15: cellindex.v1.Tag
-	(*Part)(nil),                 // 16: cellindex.v1.Part
-	(*ExtendedAttributes)(nil),   // 17: cellindex.v1.ExtendedAttributes
-	(Bucket_Versioning)(0),       // 18: cellindex.v1.Bucket.Versioning
-	(*BucketConfiguration)(nil),  // 19: cellindex.v1.BucketConfiguration
-	(*KeyRange)(nil),             // 20: cellindex.v1.KeyRange
-	(*Error)(nil),                // 21: cellindex.v1.Error
+	(*ExportPosition)(nil),       // 2: cellindex.v1.ExportPosition
+	(*ExportBucketResponse)(nil), // 3: cellindex.v1.ExportBucketResponse
+	(*ImportSegment)(nil),        // 4: cellindex.v1.ImportSegment
+	(*ImportOptions)(nil),        // 5: cellindex.v1.ImportOptions
+	(*ImportBatchResponse)(nil),  // 6: cellindex.v1.ImportBatchResponse
+	(*ImportResult)(nil),         // 7: cellindex.v1.ImportResult
+	(*BeginImportRequest)(nil),   // 8: cellindex.v1.BeginImportRequest
+	(*BeginImportResponse)(nil),  // 9: cellindex.v1.BeginImportResponse
+	(*FinishImportRequest)(nil),  // 10: cellindex.v1.FinishImportRequest
+	(*FinishImportResponse)(nil), // 11: cellindex.v1.FinishImportResponse
+	(*CancelImportRequest)(nil),  // 12: cellindex.v1.CancelImportRequest
+	(*CancelImportResponse)(nil), // 13: cellindex.v1.CancelImportResponse
+	nil,                          // 14: cellindex.v1.ObjectVersion.UserMetadataEntry
+	(*SystemMetadata)(nil),       // 15: cellindex.v1.SystemMetadata
+	(*Tag)(nil),                  // 16: cellindex.v1.Tag
+	(*Part)(nil),                 // 17: cellindex.v1.Part
+	(*ExtendedAttributes)(nil),   // 18: cellindex.v1.ExtendedAttributes
+	(Bucket_Versioning)(0),       // 19: cellindex.v1.Bucket.Versioning
+	(*BucketConfiguration)(nil),  // 20: cellindex.v1.BucketConfiguration
+	(*KeyRange)(nil),             // 21: cellindex.v1.KeyRange
+	(*Error)(nil),                // 22: cellindex.v1.Error
 }
 var file_api_cellindex_v1_bulk_proto_depIdxs = []int32{
-	14, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
-	13, // 1: cellindex.v1.ObjectVersion.user_metadata:type_name -> cellindex.v1.ObjectVersion.UserMetadataEntry
-	15, // 2: cellindex.v1.ObjectVersion.tags:type_name -> cellindex.v1.Tag
-	16, // 3: cellindex.v1.ObjectVersion.parts:type_name -> cellindex.v1.Part
-	17, // 4: cellindex.v1.ObjectVersion.extended_attributes:type_name -> cellindex.v1.ExtendedAttributes
-	18, // 5: cellindex.v1.ObjectVersion.bucket_versioning:type_name -> cellindex.v1.Bucket.Versioning
-	19, // 6: cellindex.v1.ObjectVersion.bucket_configuration:type_name -> cellindex.v1.BucketConfiguration
-	0,  // 7: cellindex.v1.ExportBucketResponse.versions:type_name -> cellindex.v1.ObjectVersion
-	18, // 8: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	19, // 9: cellindex.v1.ExportBucketResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
-	20, // 10: cellindex.v1.ExportBucketResponse.partition:type_name -> cellindex.v1.KeyRange
-	18, // 11: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	0,  // 12: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
-	4,  // 13: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
-	19, // 14: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
-	6,  // 15: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
-	21, // 16: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
-	18, // 17: cellindex.v1.BeginImportRequest.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	19, // 18: cellindex.v1.FinishImportRequest.configuration:type_name -> cellindex.v1.BucketConfiguration
-	1,  // 19: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
-	3,  // 20: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
-	7,  // 21: cellindex.v1.BulkService.BeginImport:input_type -> cellindex.v1.BeginImportRequest
-	9,  // 22: cellindex.v1.BulkService.FinishImport:input_type -> cellindex.v1.FinishImportRequest
-	11, // 23: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
-	2,  // 24: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
-	5,  // 25: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
-	8,  // 26: cellindex.v1.BulkService.BeginImport:output_type -> cellindex.v1.BeginImportResponse
-	10, // 27: cellindex.v1.BulkService.FinishImport:output_type -> cellindex.v1.FinishImportResponse
-	12, // 28: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
-	24, // [24:29] is the sub-list for method output_type
-	19, // [19:24] is the sub-list for method input_type
-	19, // [19:19] is the sub-list for extension type_name
-	19, // [19:19] is the sub-list for extension extendee
-	0,  // [0:19] is the sub-list for field type_name
+	15, // 0: cellindex.v1.ObjectVersion.system_metadata:type_name -> cellindex.v1.SystemMetadata
+	14, // 1: cellindex.v1.ObjectVersion.user_metadata:type_name -> cellindex.v1.ObjectVersion.UserMetadataEntry
+	16, // 2: cellindex.v1.ObjectVersion.tags:type_name -> cellindex.v1.Tag
+	17, // 3: cellindex.v1.ObjectVersion.parts:type_name -> cellindex.v1.Part
+	18, // 4: cellindex.v1.ObjectVersion.extended_attributes:type_name -> cellindex.v1.ExtendedAttributes
+	19, // 5: cellindex.v1.ObjectVersion.bucket_versioning:type_name -> cellindex.v1.Bucket.Versioning
+	20, // 6: cellindex.v1.ObjectVersion.bucket_configuration:type_name -> cellindex.v1.BucketConfiguration
+	21, // 7: cellindex.v1.ExportBucketRequest.keys:type_name -> cellindex.v1.KeyRange
+	2,  // 8: cellindex.v1.ExportBucketRequest.position:type_name -> cellindex.v1.ExportPosition
+	0,  // 9: cellindex.v1.ExportBucketResponse.versions:type_name -> cellindex.v1.ObjectVersion
+	19, // 10: cellindex.v1.ExportBucketResponse.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	20, // 11: cellindex.v1.ExportBucketResponse.configuration:type_name -> cellindex.v1.BucketConfiguration
+	21, // 12: cellindex.v1.ExportBucketResponse.snapshot:type_name -> cellindex.v1.KeyRange
+	2,  // 13: cellindex.v1.ExportBucketResponse.next:type_name -> cellindex.v1.ExportPosition
+	19, // 14: cellindex.v1.ImportSegment.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	0,  // 15: cellindex.v1.ImportSegment.versions:type_name -> cellindex.v1.ObjectVersion
+	5,  // 16: cellindex.v1.ImportSegment.options:type_name -> cellindex.v1.ImportOptions
+	20, // 17: cellindex.v1.ImportSegment.configuration:type_name -> cellindex.v1.BucketConfiguration
+	7,  // 18: cellindex.v1.ImportBatchResponse.results:type_name -> cellindex.v1.ImportResult
+	22, // 19: cellindex.v1.ImportResult.error:type_name -> cellindex.v1.Error
+	19, // 20: cellindex.v1.BeginImportRequest.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	20, // 21: cellindex.v1.FinishImportRequest.configuration:type_name -> cellindex.v1.BucketConfiguration
+	1,  // 22: cellindex.v1.BulkService.ExportBucket:input_type -> cellindex.v1.ExportBucketRequest
+	4,  // 23: cellindex.v1.BulkService.ImportBatch:input_type -> cellindex.v1.ImportSegment
+	8,  // 24: cellindex.v1.BulkService.BeginImport:input_type -> cellindex.v1.BeginImportRequest
+	10, // 25: cellindex.v1.BulkService.FinishImport:input_type -> cellindex.v1.FinishImportRequest
+	12, // 26: cellindex.v1.BulkService.CancelImport:input_type -> cellindex.v1.CancelImportRequest
+	3,  // 27: cellindex.v1.BulkService.ExportBucket:output_type -> cellindex.v1.ExportBucketResponse
+	6,  // 28: cellindex.v1.BulkService.ImportBatch:output_type -> cellindex.v1.ImportBatchResponse
+	9,  // 29: cellindex.v1.BulkService.BeginImport:output_type -> cellindex.v1.BeginImportResponse
+	11, // 30: cellindex.v1.BulkService.FinishImport:output_type -> cellindex.v1.FinishImportResponse
+	13, // 31: cellindex.v1.BulkService.CancelImport:output_type -> cellindex.v1.CancelImportResponse
+	27, // [27:32] is the sub-list for method output_type
+	22, // [22:27] is the sub-list for method input_type
+	22, // [22:22] is the sub-list for extension type_name
+	22, // [22:22] is the sub-list for extension extendee
+	0,  // [0:22] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bulk_proto_init() }
@@ -1333,16 +1443,16 @@ func file_api_cellindex_v1_bulk_proto_init() {
 	file_api_cellindex_v1_error_proto_init()
 	file_api_cellindex_v1_object_proto_init()
 	file_api_cellindex_v1_bulk_proto_msgTypes[0].OneofWrappers = []any{}
-	file_api_cellindex_v1_bulk_proto_msgTypes[1].OneofWrappers = []any{}
 	file_api_cellindex_v1_bulk_proto_msgTypes[3].OneofWrappers = []any{}
 	file_api_cellindex_v1_bulk_proto_msgTypes[4].OneofWrappers = []any{}
+	file_api_cellindex_v1_bulk_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bulk_proto_rawDesc), len(file_api_cellindex_v1_bulk_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

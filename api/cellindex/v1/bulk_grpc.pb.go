@@ -30,14 +30,16 @@ const (
 //
 // For semantics around ctx use and closing/ending streaming RPCs, please refer to https://pkg.go.dev/google.golang.org/grpc/?tab=doc#ClientConn.NewStream.
 //
-// BulkService reads and writes whole buckets. Each request names the bucket's cell
-// according to the routing map, and only its leader answers. Routers do not serve it.
+// BulkService reads and writes whole buckets. A request to a node names the bucket's cell according to the
+// routing map, and only its leader answers. A router, which serves it over gRPC, finds the leader itself.
 type BulkServiceClient interface {
-	// ExportBucket streams one snapshot of every version, by key and then newest first.
+	// ExportBucket streams versions by key and then newest first. A node ends the stream after one snapshot of one
+	// partition. A router continues with the next, also after the failure of a node.
 	ExportBucket(ctx context.Context, in *ExportBucketRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ExportBucketResponse], error)
 	// ImportBatch commits all its segments or none. They belong to one cell and ascend
 	// by routing key and offset. Versions that an import already has are skipped, so
 	// a batch can be repeated. The last batch of an import checks its completeness and its locations.
+	// A router takes the segments of one bucket and partition, and can commit them in several steps.
 	ImportBatch(ctx context.Context, opts ...grpc.CallOption) (grpc.ClientStreamingClient[ImportSegment, ImportBatchResponse], error)
 	// BeginImport precedes the batches of a split bucket. It hides the bucket in all partitions, which must be empty.
 	// Its cell, and that of the next two methods, is the one with the first partition.
@@ -122,14 +124,16 @@ func (c *bulkServiceClient) CancelImport(ctx context.Context, in *CancelImportRe
 // All implementations must embed UnimplementedBulkServiceServer
 // for forward compatibility.
 //
-// BulkService reads and writes whole buckets. Each request names the bucket's cell
-// according to the routing map, and only its leader answers. Routers do not serve it.
+// BulkService reads and writes whole buckets. A request to a node names the bucket's cell according to the
+// routing map, and only its leader answers. A router, which serves it over gRPC, finds the leader itself.
 type BulkServiceServer interface {
-	// ExportBucket streams one snapshot of every version, by key and then newest first.
+	// ExportBucket streams versions by key and then newest first. A node ends the stream after one snapshot of one
+	// partition. A router continues with the next, also after the failure of a node.
 	ExportBucket(*ExportBucketRequest, grpc.ServerStreamingServer[ExportBucketResponse]) error
 	// ImportBatch commits all its segments or none. They belong to one cell and ascend
 	// by routing key and offset. Versions that an import already has are skipped, so
 	// a batch can be repeated. The last batch of an import checks its completeness and its locations.
+	// A router takes the segments of one bucket and partition, and can commit them in several steps.
 	ImportBatch(grpc.ClientStreamingServer[ImportSegment, ImportBatchResponse]) error
 	// BeginImport precedes the batches of a split bucket. It hides the bucket in all partitions, which must be empty.
 	// Its cell, and that of the next two methods, is the one with the first partition.

@@ -72,3 +72,8 @@ func (m *AcknowledgeGarbageRequest) getRoutedKey() string {
 	}
 	return ""
 }
+
+// FindFirstKey returns the object key that selects the partition of m.
+func (m *ExportBucketRequest) FindFirstKey() string {
+	return max(m.GetKeys().GetStart(), m.GetPosition().GetKey())
+}

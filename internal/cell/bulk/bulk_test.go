@@ -21,6 +21,7 @@ import (
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/rpc/bulkcall"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 )
@@ -39,7 +40,7 @@ type region struct {
 	t          *testing.T
 	routingMap *routing.Map
 	network    *transporttest.Network
-	client     *Client
+	client     *bulkcall.Client
 	// beforeLostResponse, if set, runs after the next successful stream, whose caller then gets an error.
 	beforeLostResponse atomic.Pointer[func()]
 }
@@ -82,7 +83,7 @@ func runInRegion(t *testing.T, test func(*testing.T, *region)) {
 		}
 		pool := transport.NewPool(transport.Dialer{Network: r.network})
 		t.Cleanup(pool.Close)
-		r.client = NewClient(r, pool)
+		r.client = bulkcall.NewClient(r, pool)
 		r.client.BatchSize = testBatchSize
 		test(t, r)
 	})
@@ -114,7 +115,7 @@ func (r *region) getObject(index int) cell.Result {
 
 func formatKey(index int) string { return fmt.Sprintf("key-%06d", index) }
 
-func newSource(name string, count int) Source {
+func newSource(name string, count int) bulkcall.Source {
 	versions := func(yield func(*cellindexv1.ObjectVersion, error) bool) {
 		for i := range count {
 			key := formatKey(i)
@@ -123,7 +124,7 @@ func newSource(name string, count int) Source {
 			}
 		}
 	}
-	return Source{Account: account, Bucket: name, ID: "input", Versions: versions, Options: newOptions(count)}
+	return bulkcall.Source{Account: account, Bucket: name, ID: "input", Versions: versions, Options: newOptions(count)}
 }
 
 func newOptions(count int) *cellindexv1.ImportOptions {
@@ -132,7 +133,7 @@ func newOptions(count int) *cellindexv1.ImportOptions {
 
 // importBucket returns the number of versions that it has added.
 func (r *region) importBucket(count int, afterBatch func() error) (addedCount int64, _ error) {
-	sources := slices.Values([]Source{newSource(bucket, count)})
+	sources := slices.Values([]bulkcall.Source{newSource(bucket, count)})
 	err := r.client.Import(r.t.Context(), sources, func(result *cellindexv1.ImportResult) error {
 		if result.Error != nil {
 			return result.Error
@@ -141,6 +142,16 @@ func (r *region) importBucket(count int, afterBatch func() error) (addedCount in
 		return afterBatch()
 	})
 	return addedCount, err
+}
+
+func newExportRequest(name string) *cellindexv1.ExportBucketRequest {
+	return &cellindexv1.ExportBucketRequest{Account: account, Bucket: name}
+}
+
+func (r *region) cancelImport(importID string) (isCanceled bool, _ error) {
+	request := &cellindexv1.CancelImportRequest{Account: account, Bucket: bucket, ImportId: importID}
+	response, err := r.client.CancelImport(r.t.Context(), request)
+	return response.GetCanceled(), err
 }
 
 func continueImport() error  { return nil }
@@ -152,7 +163,7 @@ func (r *region) requireVersions(name string, expectedCount int, afterPage ...fu
 	count := 0
 	require.NoError(
 		r.t,
-		r.client.Export(r.t.Context(), account, name, func(page *cellindexv1.ExportBucketResponse) error {
+		r.client.Export(r.t.Context(), newExportRequest(name), func(page *cellindexv1.ExportBucketResponse) error {
 			for _, version := range page.Versions {
 				require.Equal(r.t, formatKey(count), version.Key)
 				count++
@@ -217,7 +228,7 @@ func TestNewLeaderRefusesALocationOfAnEarlierBatch(t *testing.T) {
 		}
 		source.Options = newOptions(versionCount + 1)
 		ignoreResult := func(*cellindexv1.ImportResult) error { return nil }
-		err = r.client.Import(t.Context(), slices.Values([]Source{source}), ignoreResult)
+		err = r.client.Import(t.Context(), slices.Values([]bulkcall.Source{source}), ignoreResult)
 		require.ErrorContains(t, err, fmt.Sprintf("line %d: a location has another key in line 1.", versionCount+1))
 		require.ErrorIs(t, r.getObject(0).Error, cellindexv1.Error_NO_SUCH_BUCKET)
 	})
@@ -227,7 +238,7 @@ func TestCanceledImportLeavesNothing(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		_, err := r.importBucket(versionCount, interruptImport)
 		require.ErrorIs(t, err, errInterrupted)
-		isCanceled, err := r.client.CancelImport(t.Context(), account, bucket, "")
+		isCanceled, err := r.cancelImport("")
 		require.NoError(t, err)
 		require.True(t, isCanceled)
 		_, err = r.importBucket(2, continueImport)
@@ -244,7 +255,7 @@ func TestImportWaitsForAMoveAndIsRefusedByAFullDisk(t *testing.T) {
 		r.IsDiskFull.Store(false)
 
 		move := ownership.Move{ID: "move", Span: routing.FullSpan, Source: 1, Destination: 2, Epoch: 2}
-		cancelTime := time.Now().Add(2 * outageTimeout)
+		cancelTime := time.Now().Add(2 * bulkcall.OutageTimeout)
 		require.NoError(
 			t,
 			r.FindLeader().RunAsLeader(t.Context(), func(ctx context.Context, leader *cell.Leader) error {
@@ -261,32 +272,34 @@ func TestImportWaitsForAMoveAndIsRefusedByAFullDisk(t *testing.T) {
 func TestSmallBucketsShareLogEntries(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		const sizeOfEach = 5
-		var sources []Source
-		for i := range maxBatchBucketCount + 1 {
+		var sources []bulkcall.Source
+		for i := range bulkcall.MaxBatchBucketCount + 1 {
 			sources = append(sources, newSource(fmt.Sprint("bucket-", i), sizeOfEach))
 		}
 		hasher := r.routingMap.Hasher()
 		slices.SortFunc(
 			sources,
-			func(a, b Source) int { return hasher.Key(account, a.Bucket).Compare(hasher.Key(account, b.Bucket)) },
+			func(a, b bulkcall.Source) int {
+				return hasher.Key(account, a.Bucket).Compare(hasher.Key(account, b.Bucket))
+			},
 		)
 		leader := r.WaitForLeader().Replica()
 		earlierCount := leader.Status().Counters.EntriesProposed
-		r.client.BatchSize = maxBatchSize / 2
+		r.client.BatchSize = bulkcall.MaxBatchSize / 2
 		require.NoError(
 			t,
 			r.client.Import(t.Context(), slices.Values(sources), func(*cellindexv1.ImportResult) error { return nil }),
 		)
 		require.Equal(t, earlierCount+2, leader.Status().Counters.EntriesProposed)
 		r.requireVersions(sources[0].Bucket, sizeOfEach)
-		r.requireVersions(sources[maxBatchBucketCount].Bucket, sizeOfEach)
+		r.requireVersions(sources[bulkcall.MaxBatchBucketCount].Bucket, sizeOfEach)
 	})
 }
 
 func TestClientImportsMoreSmallVersionsThanOneBatchHolds(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
-		const count = 2*maxBatchRowCount + 1
-		r.client.BatchSize = maxBatchSize / 2
+		const count = 2*bulkcall.MaxBatchRowCount + 1
+		r.client.BatchSize = bulkcall.MaxBatchSize / 2
 		addedCount, err := r.importBucket(count, continueImport)
 		require.NoError(t, err)
 		require.EqualValues(t, count, addedCount)
@@ -297,7 +310,7 @@ func TestExportIsASnapshotAndOutlivesTheLeadership(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		// The versions exceed what gRPC buffers, so the node is still reading after the first page.
 		const count = 250_000
-		r.client.BatchSize = maxBatchSize / 2
+		r.client.BatchSize = bulkcall.MaxBatchSize / 2
 		_, err := r.importBucket(count, continueImport)
 		require.NoError(t, err)
 		r.requireVersions(bucket, count, sync.OnceFunc(func() {
@@ -308,8 +321,8 @@ func TestExportIsASnapshotAndOutlivesTheLeadership(t *testing.T) {
 	})
 }
 
-// The command of the previous release sends no partition_key, and drops the fields that it does not know.
-func TestExportWithoutAPartitionKeyRefusesNewerFields(t *testing.T) {
+// The command of the previous release sends no keys, and drops the fields that it does not know.
+func TestExportWithoutKeysRefusesNewerFields(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		for name, requests := range map[string][]cellindexv1.RequestBody{
 			"plain": {&cellindexv1.CreateBucketRequest{Account: account, Bucket: "plain"}},
@@ -334,13 +347,13 @@ func TestExportWithoutAPartitionKeyRefusesNewerFields(t *testing.T) {
 				}
 				return err
 			}
-			if err := r.client.callLeader(t.Context(), account, name, "", time.Minute, export); name == "plain" {
+			if err := r.client.CallLeader(t.Context(), account, name, "", time.Minute, export); name == "plain" {
 				require.NoError(t, err)
 			} else {
 				require.ErrorIs(t, err, cellindexv1.Error_NOT_IMPLEMENTED, "bucket %q", name)
 			}
 			ignorePage := func(*cellindexv1.ExportBucketResponse) error { return nil }
-			require.NoError(t, r.client.Export(t.Context(), account, name, ignorePage))
+			require.NoError(t, r.client.Export(t.Context(), newExportRequest(name), ignorePage))
 		}
 	})
 }

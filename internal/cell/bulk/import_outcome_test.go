@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/rpc/bulkcall"
 )
 
 func (r *region) createBucket(name string) {
@@ -29,7 +30,7 @@ func TestRetryAfterALostResponseDoesNotUndoDeletions(t *testing.T) {
 					}
 				}))
 				var actual *cellindexv1.ImportResult
-				sources := slices.Values([]Source{newSource(bucket, 1)})
+				sources := slices.Values([]bulkcall.Source{newSource(bucket, 1)})
 				require.NoError(t, r.client.Import(t.Context(), sources, func(result *cellindexv1.ImportResult) error {
 					actual = result
 					return nil
@@ -52,7 +53,7 @@ func TestRefusedFirstBatchDoesNotHideTheBucket(t *testing.T) {
 		source := newSource(bucket, 1)
 		source.Options = newOptions(2)
 		ignoreResult := func(*cellindexv1.ImportResult) error { return nil }
-		err := r.client.Import(t.Context(), slices.Values([]Source{source}), ignoreResult)
+		err := r.client.Import(t.Context(), slices.Values([]bulkcall.Source{source}), ignoreResult)
 		require.ErrorIs(t, err, cellindexv1.Error_INVALID_ARGUMENT)
 		require.ErrorIs(t, r.getObject(0).Error, cellindexv1.Error_NO_SUCH_KEY)
 	})
@@ -63,7 +64,7 @@ func TestCancellationSelectsAnImportByItsID(t *testing.T) {
 		_, err := r.importBucket(versionCount, interruptImport)
 		require.ErrorIs(t, err, errInterrupted)
 		for _, importID := range []string{"other", "input"} {
-			isCanceled, err := r.client.CancelImport(t.Context(), account, bucket, importID)
+			isCanceled, err := r.cancelImport(importID)
 			require.NoError(t, err)
 			require.Equal(t, importID == "input", isCanceled)
 		}
@@ -85,7 +86,7 @@ func TestBucketIsListedAfterACanceledImport(t *testing.T) {
 		_, err := r.importBucket(versionCount, interruptImport)
 		require.ErrorIs(t, err, errInterrupted)
 		require.Equal(t, otherBucketCount, countBuckets())
-		_, err = r.client.CancelImport(t.Context(), account, bucket, "")
+		_, err = r.cancelImport("")
 		require.NoError(t, err)
 		require.Equal(t, otherBucketCount+1, countBuckets())
 	})

@@ -58,7 +58,7 @@ func (r *region) sendInterruptedBatch(segments []*cellindexv1.ImportSegment, int
 		_, batchErr = stream.CloseAndRecv()
 		return nil
 	}
-	require.NoError(r.t, r.client.callLeader(r.t.Context(), account, bucket, "", time.Hour, send))
+	require.NoError(r.t, r.client.CallLeader(r.t.Context(), account, bucket, "", time.Hour, send))
 	return batchErr
 }
 
@@ -66,7 +66,7 @@ func TestLargeBatchCommitsAllOrNothing(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
 		segments := newLargeSegments()
 		requireNothingStored := func(event string) {
-			isCanceled, err := r.client.CancelImport(t.Context(), account, bucket, "")
+			isCanceled, err := r.cancelImport("")
 			require.NoError(t, err)
 			require.False(t, isCanceled, "the batch has stored versions despite %s", event)
 			require.ErrorIs(t, r.getObject(0).Error, cellindexv1.Error_NO_SUCH_BUCKET)
@@ -101,7 +101,7 @@ func TestLargeBatchCommitsAllOrNothing(t *testing.T) {
 		}))
 		requireNothingStored("a change of leader")
 
-		results, sentCount, err := r.client.sendSegments(t.Context(), segments)
+		results, sentCount, err := r.client.SendSegments(t.Context(), segments)
 		require.NoError(t, err)
 		require.Equal(t, len(segments), sentCount)
 		require.Len(t, results, 1)
@@ -118,7 +118,7 @@ func TestLargeBatchCommitsAllOrNothing(t *testing.T) {
 			}
 			return nil
 		}
-		require.NoError(t, r.client.Export(t.Context(), account, bucket, checkPage))
+		require.NoError(t, r.client.Export(t.Context(), newExportRequest(bucket), checkPage))
 		require.Equal(t, largeSegmentCount, exportedCount)
 	})
 }

@@ -1,4 +1,4 @@
-// Package bulk exports and imports whole buckets: Service on a node, and Client for its callers.
+// Package bulk exports and imports whole buckets: Service runs on a node, and package bulkcall calls it.
 //
 // An import evaluates no call. The leader encodes each batch of sorted versions as
 // tables, ships them to its followers, and commits one small log entry that names them.
@@ -10,36 +10,21 @@ import (
 	"cmp"
 	"context"
 	"sync"
-	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/base/scheduling"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/index"
-	"github.com/vokara/cellindex/internal/rpc/security"
+	"github.com/vokara/cellindex/internal/rpc/bulkcall"
 )
 
 const (
-	// targetMessageSize keeps the decoding of a message, which cannot yield to calls, under a millisecond.
-	targetMessageSize = 64 << 10
-	// maxBatchSize bounds the memory of a batch, and maxBatchBucketCount the time for which
-	// its log entry delays other writes.
-	maxBatchSize        = 64 << 20
-	maxBatchBucketCount = 1000
 	// maxPrefetchRowCount is the most versions and parts of a segment beside which the next one is decoded.
 	// Each takes over 200 bytes.
 	maxPrefetchRowCount = 1 << 16
 
-	maxConcurrentExportCount = 8
-	maxExtraExportCount      = 2
-	maxConcurrentBatchCount  = 8
-	// slotTimeout bounds the requests that wait with buffered messages.
-	slotTimeout = 5 * time.Second
-	// idleTimeout frees the slot of a caller that has stopped. An export gets more
-	// time, because its output may be a pipe to a slower program.
-	importIdleTimeout = 30 * time.Second
-	exportIdleTimeout = 10 * time.Minute
+	maxConcurrentBatchCount = 8
 )
 
 // Service implements cellindexv1.BulkServiceServer for the cells that one node leads.
@@ -49,7 +34,7 @@ type Service struct {
 	// getMap and findCell may return nil.
 	getMap                  func() *routing.Map
 	findCell                func(routing.CellID) *cell.Cell
-	exportSlots, batchSlots *slotPool
+	exportSlots, batchSlots *bulkcall.SlotPool
 }
 
 // NewService returns a Service. It encodes a batch on each core while one more is being replicated.
@@ -58,8 +43,8 @@ func NewService(getMap func() *routing.Map, findCell func(routing.CellID) *cell.
 	return &Service{
 		getMap:      getMap,
 		findCell:    findCell,
-		exportSlots: newSlotPool(maxConcurrentExportCount, maxExtraExportCount),
-		batchSlots:  newSlotPool(batchSlotCount, batchSlotCount),
+		exportSlots: bulkcall.NewSlotPool(bulkcall.MaxNodeExportCount, bulkcall.MaxExtraNodeExportCount),
+		batchSlots:  bulkcall.NewSlotPool(batchSlotCount, batchSlotCount),
 	}
 }
 
@@ -72,8 +57,8 @@ type bucketRequest interface {
 
 // authorizeBucket returns the routing key of a bucket that the caller may access.
 func (s *Service) authorizeBucket(ctx context.Context, request bucketRequest) (routing.Key, error) {
-	if err := security.IdentifyCaller(ctx).AuthorizeAccount(request.GetAccount()); err != nil {
-		return routing.Key{}, cellindexv1.NewError(cellindexv1.Error_PERMISSION_DENIED, err.Error())
+	if err := bulkcall.AuthorizeAccount(ctx, request.GetAccount()); err != nil {
+		return routing.Key{}, err
 	}
 	routingMap := s.getMap()
 	if routingMap == nil {
@@ -89,7 +74,7 @@ type leaderTask func(ctx context.Context, leader *cell.Leader, key routing.Key) 
 func (s *Service) runAsLeader(
 	ctx context.Context,
 	request bucketRequest,
-	slots *slotPool,
+	slots *bulkcall.SlotPool,
 	run func(context.Context, *cell.Cell, cell.LeaderTask) error,
 	task leaderTask,
 ) error {
@@ -103,12 +88,9 @@ func (s *Service) runAsLeader(
 		return cellindexv1.Errorf(cellindexv1.Error_NOT_LEADER, "the node has no running replica of %v", cellID)
 	}
 	return run(ctx, hosted, func(ctx context.Context, leader *cell.Leader) error {
-		slotContext, cancel := context.WithTimeout(ctx, slotTimeout)
-		defer cancel()
-		release, err := slots.acquireSlot(slotContext, request.GetAccount())
+		release, err := slots.AcquireSlot(ctx, request.GetAccount())
 		if err != nil {
-			return cellindexv1.Errorf(cellindexv1.Error_OVERLOADED,
-				"other imports or exports have occupied the node for %v", slotTimeout)
+			return err
 		}
 		defer release()
 		return task(ctx, leader, key)
@@ -117,9 +99,9 @@ func (s *Service) runAsLeader(
 
 // ImportBatch implements cellindexv1.BulkServiceServer.
 func (s *Service) ImportBatch(stream cellindexv1.BulkService_ImportBatchServer) error {
-	first, err := startReceive(stream).wait(stream.Context())
-	if first == nil {
-		return cmp.Or(err, error(cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT, "the batch has no segment")))
+	first, err := bulkcall.ReceiveFirstSegment(stream)
+	if err != nil {
+		return err
 	}
 	response := &cellindexv1.ImportBatchResponse{}
 	task := func(ctx context.Context, leader *cell.Leader, _ routing.Key) error {
@@ -147,7 +129,7 @@ func (s *Service) addSegments(
 ) error {
 	size, buckets := 0, map[routing.Key]bool{}
 	for segment != nil {
-		receiveNext := sync.OnceValue(func() pendingSegment { return startReceive(stream) })
+		receiveNext := sync.OnceValue(func() bulkcall.PendingSegment { return bulkcall.StartReceive(stream) })
 		if countSegmentRows(segment) <= maxPrefetchRowCount {
 			receiveNext() // Decoding takes nearly as long as encoding the rows.
 		}
@@ -156,15 +138,15 @@ func (s *Service) addSegments(
 			return err
 		}
 		size, buckets[key] = size+segment.SizeVT(), true
-		if size > maxBatchSize || len(buckets) > maxBatchBucketCount {
+		if size > bulkcall.MaxBatchSize || len(buckets) > bulkcall.MaxBatchBucketCount {
 			return cellindexv1.Errorf(cellindexv1.Error_INVALID_ARGUMENT,
 				"the batch has reached %d bytes in %d buckets, expected at most %d in %d",
-				size, len(buckets), maxBatchSize, maxBatchBucketCount)
+				size, len(buckets), bulkcall.MaxBatchSize, bulkcall.MaxBatchBucketCount)
 		}
 		if err := batch.AddSegment(ctx, key, segment); err != nil {
 			return err
 		}
-		segment, err = receiveNext().wait(ctx)
+		segment, err = receiveNext().Wait(ctx)
 		if err != nil {
 			return err
 		}
@@ -174,12 +156,10 @@ func (s *Service) addSegments(
 
 func countSegmentRows(segment *cellindexv1.ImportSegment) (rowCount int) {
 	for _, version := range segment.Versions {
-		rowCount += countRows(version)
+		rowCount += bulkcall.CountRows(version)
 	}
 	return rowCount
 }
-
-func countRows(version *cellindexv1.ObjectVersion) int { return 1 + len(version.GetParts()) }
 
 // CancelImport implements cellindexv1.BulkServiceServer.
 func (s *Service) CancelImport(

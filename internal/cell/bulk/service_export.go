@@ -2,7 +2,6 @@ package bulk
 
 import (
 	"context"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -11,51 +10,32 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/rpc/bulkcall"
 )
 
 // ExportBucket implements cellindexv1.BulkServiceServer.
 func (s *Service) ExportBucket(
 	request *cellindexv1.ExportBucketRequest, stream cellindexv1.BulkService_ExportBucketServer,
 ) error {
+	if err := index.ValidateExport(request); err != nil {
+		return err
+	}
 	var progress exportProgress
 	task := func(ctx context.Context, leader *cell.Leader, key routing.Key) error {
-		start := routing.Position{Key: key, ObjectKey: request.GetPartitionKey()}
+		start := routing.Position{Key: key, ObjectKey: request.FindFirstKey()}
 		return cell.NewExporter(leader).ReadSnapshot(ctx, start, func(view kv.Reader, partition routing.Span) error {
-			if err := checkExportedPartition(request, partition); err != nil {
-				return err
-			}
 			export, err := index.OpenExport(view, partition, request.Account, request.Bucket)
 			if err != nil {
 				return err
 			}
-			return sendPages(ctx, stream, request, export, &progress)
+			if err := export.SelectVersions(request); err != nil {
+				return err
+			}
+			sender := pageSender{stream: stream, request: request, view: view, export: export, progress: &progress}
+			return sender.sendPages(ctx)
 		})
 	}
 	return s.runAsLeader(stream.Context(), request, s.exportSlots, progress.runExportTask, task)
-}
-
-func checkExportedPartition(request *cellindexv1.ExportBucketRequest, partition routing.Span) error {
-	switch {
-	case partition.IsPartial() && request.PartitionKey == nil:
-		return cellindexv1.NewError(cellindexv1.Error_NOT_IMPLEMENTED,
-			"the bucket is split into partitions, which this command does not support; upgrade it")
-	case partition.StartKey != request.GetPartitionKey():
-		return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
-			"the partition from key %q was merged during the export; repeat the export", request.GetPartitionKey())
-	default:
-		return nil
-	}
-}
-
-// checkCallerKnowsFields refuses a page that the previous release, which sends no partition_key, would store in part.
-func checkCallerKnowsFields(request *cellindexv1.ExportBucketRequest, page *cellindexv1.ExportBucketResponse) error {
-	hasExtendedAttributes := func(version *cellindexv1.ObjectVersion) bool { return version.ExtendedAttributes != nil }
-	if request.PartitionKey == nil && (index.ExtractFurtherSettings(page.Configuration) != nil ||
-		slices.ContainsFunc(page.Versions, hasExtendedAttributes)) {
-		return cellindexv1.NewError(cellindexv1.Error_NOT_IMPLEMENTED,
-			"the bucket has Object Lock, documents or front-end attributes, which this command would omit; upgrade it")
-	}
-	return nil
 }
 
 // exportStallSeconds is how long the export of a former leader may read no version.
@@ -90,36 +70,65 @@ func (p *exportProgress) runExportTask(ctx context.Context, hosted *cell.Cell, t
 		}
 	}
 	return cellindexv1.Errorf(cellindexv1.Error_UNAVAILABLE, "the export's node no longer leads the cell and has "+
-		"read no version for %ds, so its disk may have stalled; repeat the export", exportStallSeconds)
+		"read no version for %ds, so its disk may have stalled", exportStallSeconds)
+}
+
+// pageSender streams one snapshot.
+type pageSender struct {
+	stream   cellindexv1.BulkService_ExportBucketServer
+	request  *cellindexv1.ExportBucketRequest
+	view     kv.Reader
+	export   *index.BucketExport
+	progress *exportProgress
+	// encoded holds the versions of the next page.
+	encoded               []byte
+	hasExtendedAttributes bool
 }
 
 // sendPages sends at least one page.
-func sendPages(
-	ctx context.Context, stream cellindexv1.BulkService_ExportBucketServer, request *cellindexv1.ExportBucketRequest,
-	export *index.BucketExport, progress *exportProgress,
-) error {
-	var versions []*cellindexv1.ObjectVersion
-	size := 0
-	flush := func() error {
-		page := export.NewPage(versions...)
-		if err := checkCallerKnowsFields(request, page); err != nil {
-			return err
+func (s *pageSender) sendPages(ctx context.Context) error {
+	err := s.export.ScanVersions(func(version *cellindexv1.ObjectVersion) error {
+		if len(s.encoded) >= bulkcall.TargetMessageSize {
+			if err := s.sendPage(ctx); err != nil {
+				return err
+			}
 		}
-		versions, size = nil, 0
-		progress.isSending.Store(true)
-		defer progress.isSending.Store(false)
-		return startOperation(func() error { return stream.Send(page) }).wait(ctx, exportIdleTimeout)
-	}
-	err := export.ScanVersions(func(version *cellindexv1.ObjectVersion) error {
-		progress.versionCount.Add(1)
-		versions, size = append(versions, version), size+version.SizeVT()
-		if size < targetMessageSize {
-			return nil
-		}
-		return flush()
+		s.progress.versionCount.Add(1)
+		s.encoded = bulkcall.AppendVersion(s.encoded, bulkcall.PageVersionsField, version)
+		s.hasExtendedAttributes = s.hasExtendedAttributes || version.ExtendedAttributes != nil
+		return nil
 	})
 	if err != nil {
 		return err
 	}
-	return flush()
+	return s.sendPage(ctx)
+}
+
+func (s *pageSender) sendPage(ctx context.Context) error {
+	page := s.export.NewPage()
+	if err := s.checkCallerKnowsFields(page); err != nil {
+		return err
+	}
+	page.Next = s.export.GetNextPosition()
+	page.ProtoReflect().SetUnknown(s.encoded)
+	s.progress.isSending.Store(true)
+	defer s.progress.isSending.Store(false)
+	s.encoded = s.encoded[:0] // Send marshals the page before it returns.
+	return bulkcall.SendPage(ctx, s.stream, page)
+}
+
+// checkCallerKnowsFields refuses a page that the previous release, which sends no keys, would store in part.
+func (s *pageSender) checkCallerKnowsFields(page *cellindexv1.ExportBucketResponse) error {
+	switch {
+	case s.request.Keys != nil:
+		return nil
+	case page.Snapshot.GetEnd() != "":
+		return cellindexv1.NewError(cellindexv1.Error_NOT_IMPLEMENTED,
+			"the bucket is split into partitions, which this command does not support; upgrade it")
+	case s.hasExtendedAttributes || index.ExtractFurtherSettings(page.Configuration) != nil:
+		return cellindexv1.NewError(cellindexv1.Error_NOT_IMPLEMENTED,
+			"the bucket has Object Lock, documents or front-end attributes, which this command would omit; upgrade it")
+	default:
+		return nil
+	}
 }

@@ -15,10 +15,11 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
+	"github.com/vokara/cellindex/internal/rpc/bulkcall"
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-// delayedStream takes delay to send each targetMessageSize bytes.
+// delayedStream takes delay to send each bulkcall.TargetMessageSize bytes.
 type delayedStream struct {
 	grpc.ClientStream
 	delay time.Duration
@@ -26,12 +27,12 @@ type delayedStream struct {
 
 func (s delayedStream) SendMsg(message any) error {
 	size := proto.Size(message.(proto.Message))
-	concurrent.Sleep(s.Context(), s.delay*time.Duration(size)/targetMessageSize)
+	concurrent.Sleep(s.Context(), s.delay*time.Duration(size)/bulkcall.TargetMessageSize)
 	return s.ClientStream.SendMsg(message)
 }
 
-// newDelayedClient returns a Client with the default BatchSize, whose streams are delayedStreams.
-func (r *region) newDelayedClient(delay time.Duration) *Client {
+// newDelayedClient returns a bulkcall.Client with the default BatchSize, whose streams are delayedStreams.
+func (r *region) newDelayedClient(delay time.Duration) *bulkcall.Client {
 	intercept := func(
 		ctx context.Context, description *grpc.StreamDesc, connection *grpc.ClientConn, method string,
 		open grpc.Streamer, options ...grpc.CallOption,
@@ -43,7 +44,7 @@ func (r *region) newDelayedClient(delay time.Duration) *Client {
 		Network: r.network, GRPCOptions: []grpc.DialOption{grpc.WithStreamInterceptor(intercept)},
 	})
 	r.t.Cleanup(pool.Close)
-	return NewClient(r, pool)
+	return bulkcall.NewClient(r, pool)
 }
 
 func TestImportOverASlowLinkCommitsBetweenFailovers(t *testing.T) {
@@ -66,7 +67,7 @@ func TestImportOverASlowLinkCommitsBetweenFailovers(t *testing.T) {
 		stopFailovers()
 		failovers.Wait()
 		require.NoError(t, err)
-		require.Greater(t, time.Since(startTime), outageTimeout)
+		require.Greater(t, time.Since(startTime), bulkcall.OutageTimeout)
 		r.client = direct
 		r.requireVersions(bucket, largeVersionCount)
 	})
@@ -110,7 +111,7 @@ func TestImportOfALargeVersionGetsTimeForItsSize(t *testing.T) {
 	source.Versions = func(yield func(*cellindexv1.ObjectVersion, error) bool) { yield(version, nil) }
 	runInRegion(t, func(t *testing.T, r *region) {
 		var addedCount int64
-		err := r.newDelayedClient(6*time.Second).Import(t.Context(), slices.Values([]Source{source}),
+		err := r.newDelayedClient(6*time.Second).Import(t.Context(), slices.Values([]bulkcall.Source{source}),
 			func(result *cellindexv1.ImportResult) error {
 				require.Nil(t, result.Error)
 				addedCount += result.AddedVersionCount
@@ -127,6 +128,6 @@ func TestImportWithoutProgressEnds(t *testing.T) {
 		startTime := time.Now()
 		_, err := r.importBucket(versionCount, continueImport)
 		require.ErrorContains(t, err, "has been unavailable")
-		require.Less(t, time.Since(startTime), outageTimeout+3*attemptTimeout)
+		require.Less(t, time.Since(startTime), bulkcall.OutageTimeout+3*bulkcall.AttemptTimeout)
 	})
 }

@@ -111,7 +111,6 @@ func prepareConfigurationCopy(earlier *bucketReader) (recordCopy, error) {
 }
 
 func (b *bucketReader) exportConfiguration(firstPage *cellindexv1.ExportBucketResponse) (err error) {
-	firstPage.Versioning = b.versioning
 	if firstPage.Configuration, err = b.readConfiguration(); err == nil {
 		firstPage.Configuration.Standby = nil
 	}

@@ -56,7 +56,7 @@ var recordKinds = []*recordKind{
 		minProtocolVersion: everyProtocolVersion, order: perPartition,
 		onDeletion:    &deletionRule{apply: (*bucketDeletion).markDeleted},
 		onRestore:     &restoreRule{readsEarlierState: true, prepareCopy: prepareBucketRecordCopy},
-		onExport:      &exportRule{describeBucket: (*bucketReader).exportVersionCount},
+		onExport:      &exportRule{describeBucket: (*bucketReader).exportVersioning},
 		onImport:      &importRule{commit: (*bucketWriter).createImportedBucket},
 		verifyRecords: skipVerification, countRecords: countNoRecords,
 	},

@@ -221,7 +221,7 @@ func TestEveryTruncationOfAnExportOfPartitionsIsRefused(t *testing.T) {
 	scanPages := func(visit func(*cellindexv1.ExportBucketResponse) error) (err error) {
 		for _, keys := range [][]string{{}, {"a", "b"}, {}, {"c"}, {"d", "e"}, {}} {
 			page := &cellindexv1.ExportBucketResponse{
-				Partition: &cellindexv1.KeyRange{}, TotalVersionCount: int64(len(keys)),
+				Snapshot: &cellindexv1.KeyRange{}, TotalVersionCount: int64(len(keys)),
 			}
 			for _, key := range keys {
 				page.Versions = append(page.Versions, &cellindexv1.ObjectVersion{Key: key, Etag: key})
@@ -275,5 +275,28 @@ func TestLocationMayRepeatOnlyWithinOneKey(t *testing.T) {
 			{"key":"`+secondKey+`","versionId":"2","size":1,"parts":[{"partNumber":1,"size":1,"location":"/w=="}]}`))
 		require.NoError(t, err)
 		require.Contains(t, fmt.Sprint(file.CheckSharedLocations(t.Context())), expected)
+	}
+}
+
+func TestEveryTruncationOfAResumedExportIsRefused(t *testing.T) {
+	// The first snapshot has statedCount versions, or lacks a count, and the second follows "b".
+	for statedCount := range int64(8) {
+		scanPages := func(visit func(*cellindexv1.ExportBucketResponse) error) error {
+			snapshot := &cellindexv1.KeyRange{}
+			return errors.Join(
+				visit(&cellindexv1.ExportBucketResponse{
+					Snapshot: snapshot, TotalVersionCount: statedCount, Versions: []*line{{Key: "a"}, {Key: "b"}},
+				}),
+				visit(&cellindexv1.ExportBucketResponse{Snapshot: snapshot, Versions: []*line{{Key: "c"}}}),
+				visit(&cellindexv1.ExportBucketResponse{Versions: []*line{{Key: "d"}, {Key: "e"}}}))
+		}
+		var output strings.Builder
+		_, err := Write(&output, scanPages, func(_, _ int64) {})
+		require.NoError(t, err)
+		lines := slices.Collect(strings.Lines(output.String()))
+		for end := 1; end <= len(lines); end++ {
+			_, err := readWithOptions(t, strings.Join(lines[:end], ""), &cellindexv1.ImportOptions{})
+			require.Equal(t, end == 5, err == nil, "%d of the lines %q: %v", end, lines, err)
+		}
 	}
 }

@@ -1,111 +1,108 @@
 package bucketfile
 
 import (
-	"bufio"
-	"bytes"
 	"cmp"
-	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
-	"slices"
 
-	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/encoding/protojson"
 	"google.golang.org/protobuf/proto"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/cell/index"
+	"github.com/vokara/cellindex/internal/router/apijson"
 )
 
-const linesPerEncoder = 64
+const writeSize = 64 << 10
 
 // PageScanner passes the pages of an export to visit, of which there is at least one.
 type PageScanner func(visit func(*cellindexv1.ExportBucketResponse) error) error
 
-// Write writes an export. Its first line states the number of versions of the first partition, and the last line
-// of each partition that of the next. Read therefore detects a truncation however the writer has ended.
+// fileWriter states the number of versions ahead of them, as far as it is known.
+//
+// Invariant: until the last line, the stated counts add up to more than the written lines. Read
+// therefore detects a truncation however the writer has ended.
+type fileWriter struct {
+	output  io.Writer
+	encoded []byte
+	// settings is the line of an empty bucket. heldLine is the last version so far, which is not yet encoded.
+	settings, heldLine *line
+	// expectedCount adds up the snapshots' total_version_count.
+	count, statedCount, expectedCount int64
+}
+
+// Write writes an export, and returns the number of its versions. The totalCount for reportProgress can rise.
 func Write(output io.Writer, scanPages PageScanner, reportProgress func(count, totalCount int64)) (int64, error) {
-	var count, totalCount int64
-	// firstLine has the settings of the bucket. lastLine is not yet written.
-	var firstLine, lastLine *cellindexv1.ObjectVersion
-	buffered := bufio.NewWriter(output)
-	writeLines := func(versions ...*cellindexv1.ObjectVersion) error {
-		lines, err := encodeLines(versions)
-		if err == nil {
-			_, err = buffered.Write(lines)
-		}
-		return err
-	}
+	w := fileWriter{output: output}
 	err := scanPages(func(page *cellindexv1.ExportBucketResponse) error {
-		if firstLine == nil || page.Partition != nil {
-			totalCount += page.TotalVersionCount
-			if firstLine == nil {
-				firstLine = &cellindexv1.ObjectVersion{
-					BucketVersioning:    page.Versioning,
-					BucketConfiguration: index.ExtractFurtherSettings(page.Configuration),
-				}
-			}
-			announcer := cmp.Or(lastLine, firstLine)
-			announcer.BucketVersionCount = new(announcer.GetBucketVersionCount() + page.TotalVersionCount)
-		}
-		versions := page.Versions
-		if len(versions) == 0 {
-			return nil
-		}
-		count += int64(len(versions))
-		reportProgress(count, totalCount)
-		if first := versions[0]; lastLine == nil {
-			first.BucketVersionCount = firstLine.BucketVersionCount
-			first.BucketConfiguration = firstLine.BucketConfiguration
-		} else {
-			first.BucketVersioning, first.BucketVersionCount = cellindexv1.Bucket_UNVERSIONED, nil
-			versions = slices.Insert(slices.Clip(versions), 0, lastLine)
-		}
-		lastLine = versions[len(versions)-1]
-		return writeLines(versions[:len(versions)-1]...)
+		err := w.addPage(page)
+		reportProgress(w.count, w.statedCount)
+		return err
 	})
-	if err == nil && count != totalCount {
-		err = fmt.Errorf("the export has %d versions, expected %d", count, totalCount)
+	if err != nil {
+		return w.count, err
 	}
-	if err == nil {
-		err = writeLines(cmp.Or(lastLine, firstLine))
+	w.stateCount(w.count) // It falls if a resumed export has found versions deleted.
+	if err := w.encodeLine(cmp.Or(w.heldLine, w.settings)); err != nil {
+		return w.count, err
 	}
-	return count, cmp.Or(err, buffered.Flush())
+	return w.count, w.flush()
 }
 
-// encodeLines returns one line for each of versions. It uses several cores, because
-// it takes much longer than reading them from a store.
-func encodeLines(versions []*cellindexv1.ObjectVersion) ([]byte, error) {
-	groups := slices.Collect(slices.Chunk(versions, linesPerEncoder))
-	encoded := make([][]byte, len(groups))
-	var encoders errgroup.Group
-	for i, group := range groups {
-		encoders.Go(func() (err error) {
-			var output bytes.Buffer
-			for _, version := range group {
-				err = cmp.Or(err, appendLine(&output, version))
-			}
-			encoded[i] = output.Bytes()
+func (w *fileWriter) addPage(page *cellindexv1.ExportBucketResponse) error {
+	if w.settings == nil || page.Snapshot != nil {
+		w.expectedCount += page.TotalVersionCount
+	}
+	if w.settings == nil {
+		w.settings = &line{
+			BucketVersioning:    page.Versioning,
+			BucketConfiguration: index.ExtractFurtherSettings(page.Configuration),
+			BucketVersionCount:  new(int64(0)),
+		}
+	}
+	w.count += int64(len(page.Versions))
+	w.stateCount(max(w.expectedCount, w.count))
+	for _, version := range page.Versions {
+		previous := w.heldLine
+		if w.heldLine = version; previous == nil {
+			version.BucketConfiguration = w.settings.BucketConfiguration
+			version.BucketVersionCount = w.settings.BucketVersionCount
+			continue
+		}
+		version.BucketVersioning, version.BucketVersionCount = cellindexv1.Bucket_UNVERSIONED, nil
+		if err := w.encodeLine(previous); err != nil {
 			return err
-		})
+		}
 	}
-	err := encoders.Wait()
-	return bytes.Join(encoded, nil), err
+	if len(w.encoded) < writeSize {
+		return nil
+	}
+	return w.flush()
 }
 
-func appendLine(output *bytes.Buffer, version *cellindexv1.ObjectVersion) error {
+// stateCount makes the counts add up to totalCount, in the first line that is not yet encoded.
+func (w *fileWriter) stateCount(totalCount int64) {
+	if totalCount != w.statedCount {
+		next := cmp.Or(w.heldLine, w.settings)
+		next.BucketVersionCount, w.statedCount = new(next.GetBucketVersionCount()+totalCount-w.statedCount), totalCount
+	}
+}
+
+func (w *fileWriter) encodeLine(version *line) error {
 	// JSON would silently omit them.
-	if hasUnknownFields(version) || hasUnknownFields(version.ExtendedAttributes) ||
-		hasUnknownFields(version.BucketConfiguration) {
+	if hasUnknownFields(version) ||
+		(version.ExtendedAttributes != nil && hasUnknownFields(version.ExtendedAttributes)) ||
+		(version.BucketConfiguration != nil && hasUnknownFields(version.BucketConfiguration)) {
 		return fmt.Errorf("the line of key %q has a field that this command does not know; upgrade it", version.Key)
 	}
-	encoded, err := protojson.Marshal(version)
-	if err != nil {
-		return err
-	}
-	// protojson varies its spaces between builds, which would make equal exports differ.
-	return errors.Join(json.Compact(output, encoded), output.WriteByte('\n'))
+	encoded, err := apijson.AppendVersion(w.encoded, version)
+	w.encoded = append(encoded, '\n')
+	return err
+}
+
+func (w *fileWriter) flush() error {
+	_, err := w.output.Write(w.encoded)
+	w.encoded = w.encoded[:0]
+	return err
 }
 
 func hasUnknownFields(message proto.Message) bool {

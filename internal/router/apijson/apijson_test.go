@@ -148,3 +148,14 @@ func TestUnmarshalRejectsOnlyNonCanonicalBase64(t *testing.T) {
 	err := Unmarshal([]byte(`{"record_ids":["bA==","bB=="]}`), &cellindexv1.AcknowledgeGarbageRequest{})
 	require.ErrorContains(t, err, `recordIds is "bB=="`)
 }
+
+func TestVersionIsDecodedToAnEqualOne(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var expected, actual cellindexv1.ObjectVersion
+		fillMessage(t, expected.ProtoReflect())
+		encoded, err := AppendVersion(nil, &expected)
+		require.NoError(t, err)
+		require.NoError(t, Unmarshal(encoded, &actual))
+		require.True(t, proto.Equal(&expected, &actual), "%s", encoded)
+	})
+}

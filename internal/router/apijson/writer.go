@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"strconv"
+	"strings"
 )
 
 // writer appends the fields of an open JSON object. As in protobuf JSON, a
@@ -128,6 +129,9 @@ func (w *writer) writeQuoted(value string) {
 }
 
 func appendEscaped(buffer []byte, character byte) []byte {
+	if index := strings.IndexByte("\b\f\n\r\t", character); index >= 0 {
+		return append(buffer, '\\', "bfnrt"[index])
+	}
 	if character < ' ' {
 		return fmt.Appendf(buffer, `\u%04x`, character)
 	}

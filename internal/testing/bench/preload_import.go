@@ -10,10 +10,9 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
-	"github.com/vokara/cellindex/internal/cell/bulk"
-	"github.com/vokara/cellindex/internal/rpc/transport"
 	"github.com/vokara/cellindex/internal/testing/bench/workload"
 )
 
@@ -42,7 +41,6 @@ type bucketRun struct {
 // preloader is one call of PreloadByImport.
 type preloader struct {
 	target   RegionTarget
-	importer *bulk.Client
 	dataset  *workload.Dataset
 	progress ProgressFunc
 
@@ -56,10 +54,10 @@ type preloader struct {
 // PreloadByImport is like Preload, but imports whole buckets. Running it again continues
 // where it stopped. A bucket that holds other objects gets its objects by PUT.
 func PreloadByImport(
-	ctx context.Context, target RegionTarget, pool *transport.Pool, dataset *workload.Dataset, share Share,
+	ctx context.Context, target RegionTarget, dataset *workload.Dataset, share Share,
 	progress ProgressFunc,
 ) error {
-	p := &preloader{target: target, importer: bulk.NewClient(target, pool), dataset: dataset, progress: progress}
+	p := &preloader{target: target, dataset: dataset, progress: progress}
 	p.reportTime, p.occupied = time.Now(), map[int]chunk{}
 	concurrency := min(importsPerCore*runtime.GOMAXPROCS(0), maxConcurrentImportCount)
 	runs := p.splitIntoRuns(p.selectBuckets(share), concurrency)
@@ -110,7 +108,7 @@ func (p *preloader) splitIntoRuns(buckets []keyedBucket, concurrency int) (runs 
 }
 
 func (p *preloader) importRun(ctx context.Context, buckets []keyedBucket) error {
-	sources := func(yield func(bulk.Source) bool) {
+	sources := func(yield func(client.ImportSource) bool) {
 		for _, bucket := range buckets {
 			if !yield(p.newSource(bucket.index)) {
 				return
@@ -118,7 +116,7 @@ func (p *preloader) importRun(ctx context.Context, buckets []keyedBucket) error 
 		}
 	}
 	remaining, reportedCount := buckets, int64(0)
-	return p.importer.Import(ctx, sources, func(result *cellindexv1.ImportResult) error {
+	return p.target.ImportBuckets(ctx, sources, func(result *cellindexv1.ImportResult) error {
 		if p.dataset.Buckets[remaining[0].index].Name != result.Bucket {
 			remaining, reportedCount = remaining[1:], 0
 		}
@@ -128,9 +126,9 @@ func (p *preloader) importRun(ctx context.Context, buckets []keyedBucket) error 
 	})
 }
 
-func (p *preloader) newSource(bucketIndex int) bulk.Source {
+func (p *preloader) newSource(bucketIndex int) client.ImportSource {
 	bucket := &p.dataset.Buckets[bucketIndex]
-	source := bulk.Source{
+	source := client.ImportSource{
 		Account:  bucket.Account,
 		Bucket:   bucket.Name,
 		ID:       p.dataset.IdentifyContent(bucketIndex),

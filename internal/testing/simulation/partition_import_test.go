@@ -14,7 +14,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/cell/bulk"
+	"github.com/vokara/cellindex/internal/rpc/bulkcall"
 )
 
 // reimportedKeyCount takes several batches of reimportBatchSize in each partition.
@@ -41,7 +41,7 @@ func (r *reimporter) importVersions(ctx context.Context, versions versionList, r
 			}
 		}
 	}
-	source := bulk.Source{
+	source := bulkcall.Source{
 		Account: account, Bucket: r.bucket.name, ID: r.allocateID(), Versions: selectRange(nil),
 		Options: &cellindexv1.ImportOptions{
 			ConfirmedVersionCount: new(int64(len(versions))), AcceptUnverifiedLocations: true,
@@ -96,7 +96,7 @@ func (r *reimporter) cancelImport(ctx context.Context, versions versionList) err
 		return fmt.Errorf("the result is %w, expected %w", err, errImportInterrupted)
 	}
 	err = retryCall(ctx, func() error {
-		_, err := r.bulk.CancelImport(ctx, account, r.bucket.name, "")
+		_, err := r.bulk.CancelImport(ctx, &cellindexv1.CancelImportRequest{Account: account, Bucket: r.bucket.name})
 		return err
 	})
 	return errors.Join(err, r.recordState(ctx, r.bucket, nil))

@@ -18,7 +18,7 @@ import (
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/cell/backup"
-	"github.com/vokara/cellindex/internal/cell/bulk"
+	"github.com/vokara/cellindex/internal/rpc/bulkcall"
 )
 
 const (
@@ -37,7 +37,7 @@ type tenant struct {
 	store  *backupStore
 	random *rand.Rand
 	client *client.Client
-	bulk   *bulk.Client
+	bulk   *bulkcall.Client
 
 	buckets      []*bucketHistory
 	lastID       int
@@ -69,7 +69,7 @@ func startTenant(region *Region, store *backupStore, host string, restoresBucket
 func (t *tenant) connectClients() {
 	endpoint := t.region.newEndpoint(t.name)
 	t.client = t.region.connectClient(endpoint, client.Config{Endpoints: t.region.listAddresses()})
-	t.bulk = bulk.NewClient(t.client, t.region.newPool(endpoint))
+	t.bulk = bulkcall.NewClient(t.client, t.region.newPool(endpoint))
 	t.bulk.BatchSize = importBatchSize
 }
 
@@ -114,14 +114,11 @@ func retryCall(ctx context.Context, call func() error) error {
 func (t *tenant) readState(ctx context.Context, bucket *bucketHistory) (state bucketState, _ error) {
 	err := retryCall(ctx, func() error {
 		state = bucketState{time: time.Now()}
-		err := t.bulk.Export(ctx, account, bucket.name, func(page *cellindexv1.ExportBucketResponse) error {
+		request := &cellindexv1.ExportBucketRequest{Account: account, Bucket: bucket.name}
+		return t.bulk.Export(ctx, request, func(page *cellindexv1.ExportBucketResponse) error {
 			state.versions = append(state.versions, page.Versions...)
 			return nil
 		})
-		if strings.Contains(fmt.Sprint(err), "was merged during the export") {
-			return cellindexv1.NewError(cellindexv1.Error_UNAVAILABLE, err.Error())
-		}
-		return err
 	})
 	for _, version := range state.versions {
 		version.BucketVersioning, version.BucketVersionCount = 0, nil
@@ -151,7 +148,7 @@ func (t *tenant) importBucket(ctx context.Context) error {
 			LastModifiedMs: time.Now().UnixMilli(), WriteId: int64(i + 1), IsLatest: new(true),
 		}
 	}
-	source := bulk.Source{Account: account, Bucket: bucket.name, ID: t.allocateID()}
+	source := bulkcall.Source{Account: account, Bucket: bucket.name, ID: t.allocateID()}
 	source.Options = &cellindexv1.ImportOptions{
 		ConfirmedVersionCount: new(int64(len(versions))), AcceptUnverifiedLocations: true,
 	}
@@ -163,10 +160,14 @@ func (t *tenant) importBucket(ctx context.Context) error {
 	}
 	var lastResult *cellindexv1.ImportResult
 	err := retryCall(ctx, func() error {
-		return t.bulk.Import(ctx, slices.Values([]bulk.Source{source}), func(result *cellindexv1.ImportResult) error {
-			lastResult = result
-			return nil
-		})
+		return t.bulk.Import(
+			ctx,
+			slices.Values([]bulkcall.Source{source}),
+			func(result *cellindexv1.ImportResult) error {
+				lastResult = result
+				return nil
+			},
+		)
 	})
 	if err := errors.Join(err, t.recordState(ctx, bucket, versions)); err != nil {
 		return fmt.Errorf("import %s with the result {%v}: %w", bucket.name, lastResult, err)

@@ -1,4 +1,4 @@
-package bulk
+package bulkcall
 
 import (
 	"context"
@@ -10,13 +10,13 @@ import (
 
 func TestFewAccountsCannotHoldEveryExportSlot(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pool := NewService(nil, nil).exportSlots
+		pool := NewSlotPool(MaxNodeExportCount, MaxExtraNodeExportCount)
 		var releases []func()
 		acquireAll := func(account string) (count int) {
 			ctx, cancel := context.WithTimeout(t.Context(), slotTimeout)
 			defer cancel()
 			for ; ; count++ {
-				release, err := pool.acquireSlot(ctx, account)
+				release, err := pool.AcquireSlot(ctx, account)
 				if err != nil {
 					return count
 				}

@@ -1,4 +1,4 @@
-package bulk
+package bulkcall
 
 import (
 	"context"
@@ -9,7 +9,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/concurrent"
-	"github.com/vokara/cellindex/internal/base/routing"
 )
 
 // maxConcurrentPartitionCount bounds the memory of an import, which holds two batches for each partition.
@@ -25,7 +24,10 @@ func (c *Client) ImportPartitions(
 	ctx context.Context, source Source, selectRange RangeSelector, report func(*cellindexv1.ImportResult) error,
 ) error {
 	requestID := rand.Text()
-	begun, err := c.beginImport(ctx, source, requestID)
+	begun, err := c.BeginImport(ctx, &cellindexv1.BeginImportRequest{
+		Account: source.Account, Bucket: source.Bucket, ImportId: source.ID, RequestId: requestID,
+		Versioning: source.Versioning,
+	})
 	total := importTotal{versionCounts: map[string]int64{}, report: report}
 	switch {
 	case err != nil || begun.IsComplete:
@@ -44,7 +46,11 @@ func (c *Client) ImportPartitions(
 	if err := concurrent.ForEach(ctx, maxConcurrentPartitionCount, starts, importPartition); err != nil {
 		return err
 	}
-	if err := c.finishImport(ctx, source, requestID); err != nil {
+	_, err = c.FinishImport(ctx, &cellindexv1.FinishImportRequest{
+		Account: source.Account, Bucket: source.Bucket, ImportId: source.ID, RequestId: requestID,
+		VersionCount: source.Options.GetConfirmedVersionCount(), Configuration: source.Configuration,
+	})
+	if err != nil {
 		return err
 	}
 	return report(&cellindexv1.ImportResult{
@@ -69,30 +75,4 @@ func (t *importTotal) addResult(start string, result *cellindexv1.ImportResult) 
 	whole := result.CloneVT()
 	whole.VersionCount = t.versionCount
 	return t.report(whole)
-}
-
-func (c *Client) beginImport(
-	ctx context.Context, source Source, requestID string,
-) (response *cellindexv1.BeginImportResponse, _ error) {
-	call := func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) (err error) {
-		response, err = service.BeginImport(ctx, &cellindexv1.BeginImportRequest{
-			Cell: uint32(cell), Account: source.Account, Bucket: source.Bucket,
-			ImportId: source.ID, RequestId: requestID, Versioning: source.Versioning,
-		})
-		return err
-	}
-	err := c.callLeader(ctx, source.Account, source.Bucket, "", attemptTimeout, call)
-	return response, err
-}
-
-func (c *Client) finishImport(ctx context.Context, source Source, requestID string) error {
-	call := func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error {
-		_, err := service.FinishImport(ctx, &cellindexv1.FinishImportRequest{
-			Cell: uint32(cell), Account: source.Account, Bucket: source.Bucket, ImportId: source.ID,
-			RequestId:    requestID,
-			VersionCount: source.Options.GetConfirmedVersionCount(), Configuration: source.Configuration,
-		})
-		return err
-	}
-	return c.callLeader(ctx, source.Account, source.Bucket, "", attemptTimeout, call)
 }

@@ -1,4 +1,4 @@
-package bulk
+package bulkcall
 
 import (
 	"context"
@@ -14,13 +14,13 @@ const (
 	// segmentSizeHeader announces the size of a batch's largest segment, because a node cannot see the
 	// progress within a message.
 	segmentSizeHeader = "cellindex-segment-size"
-	// transferTimePerMessageSize is the time for targetMessageSize at the lowest rate that a node accepts.
+	// transferTimePerMessageSize is the time for TargetMessageSize at the lowest rate that a node accepts.
 	transferTimePerMessageSize = 10 * time.Second
 )
 
 // getExtraTransferTime returns how much longer than an ordinary segment one of size bytes may take.
 func getExtraTransferTime(size int) time.Duration {
-	return time.Duration(max(min(size, maxBatchSize)/targetMessageSize-1, 0)) * transferTimePerMessageSize
+	return time.Duration(max(min(size, MaxBatchSize)/TargetMessageSize-1, 0)) * transferTimePerMessageSize
 }
 
 // announceSegmentSize returns the context for a batch of segments, and its extra transfer time.

@@ -1,4 +1,4 @@
-package bulk
+package bulkcall
 
 import (
 	"bytes"
@@ -7,24 +7,21 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"google.golang.org/protobuf/encoding/protowire"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
-// versionsField is the number of ImportSegment.versions.
-const versionsField = 6
-
-// maxBatchRowCount ends a batch of small versions and parts, for each of which a leader of protocol
+// MaxBatchRowCount ends a batch of small versions and parts, for each of which a leader of protocol
 // version 3 needs about 200 bytes.
-const maxBatchRowCount = 1 << 18
+const MaxBatchRowCount = 1 << 18
 
-// maxSendDuration ends a batch on a slow link. It thereby commits within attemptTimeout and between
+// maxSendDuration ends a batch on a slow link. It thereby commits within AttemptTimeout and between
 // failovers, and frees its slot for other accounts.
 const maxSendDuration = 20 * time.Second
 
@@ -43,7 +40,7 @@ type Source struct {
 	partitionKey *string
 }
 
-// Import creates the buckets of sources, which ascend by routing key. Small buckets share
+// Import creates the buckets of sources. Small ones that ascend by routing key share
 // tables and log entries. After each batch, report gets the result of each bucket in
 // it; it must check ImportResult.Error, and its own error ends the import.
 func (c *Client) Import(
@@ -66,7 +63,7 @@ func (c *Client) Import(
 	tasks.Go(func() error {
 		for segments := range batches {
 			for len(segments) > 0 {
-				results, sentCount, err := c.sendSegments(ctx, segments)
+				results, sentCount, err := c.SendSegments(ctx, segments)
 				for _, result := range results {
 					builder.lastResult.Store(result)
 					err = errors.Join(err, report(result))
@@ -82,13 +79,44 @@ func (c *Client) Import(
 	return tasks.Wait()
 }
 
-// sendSegments commits one batch with the first sentCount of segments, which belong to the same cell.
-func (c *Client) sendSegments(
+// ImportBatch commits the segments of one bucket and partition, on a slow link in several batches.
+func (c *Client) ImportBatch(
+	ctx context.Context, segments []*cellindexv1.ImportSegment,
+) (*cellindexv1.ImportBatchResponse, error) {
+	isForeign := func(segment *cellindexv1.ImportSegment) bool {
+		return segment == nil || segment.Account != segments[0].Account || segment.Bucket != segments[0].Bucket ||
+			segment.GetPartitionKey() != segments[0].GetPartitionKey()
+	}
+	if len(segments) == 0 || slices.ContainsFunc(segments, isForeign) {
+		return nil, cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT,
+			"the batch is empty or has several buckets or partitions, expected the segments of one")
+	}
+	var total *cellindexv1.ImportResult
+	for len(segments) > 0 && total.GetError() == nil {
+		results, sentCount, err := c.SendSegments(ctx, segments)
+		if err != nil {
+			return nil, err
+		}
+		for _, result := range results {
+			result.AddedVersionCount, total = result.AddedVersionCount+total.GetAddedVersionCount(), result
+		}
+		segments = segments[sentCount:]
+	}
+	return &cellindexv1.ImportBatchResponse{Results: []*cellindexv1.ImportResult{total}}, nil
+}
+
+// SendSegments commits one batch with the first sentCount of segments, which belong to the same cell.
+func (c *Client) SendSegments(
 	ctx context.Context, segments []*cellindexv1.ImportSegment,
 ) (results []*cellindexv1.ImportResult, sentCount int, _ error) {
+	hasher := routing.MustParseMap(c.router.Map()).Hasher()
+	computeKey := func(segment *cellindexv1.ImportSegment) routing.Key {
+		return hasher.Key(segment.Account, segment.Bucket)
+	}
 	sendRun := func(ctx context.Context, service cellindexv1.BulkServiceClient, cell routing.CellID) error {
 		count := 1
-		for count < len(segments) && c.locateSegment(segments[count]) == cell {
+		for count < len(segments) && c.locateSegment(segments[count]) == cell &&
+			computeKey(segments[count]).Compare(computeKey(segments[count-1])) >= 0 {
 			count++
 		}
 		segments[0].Cell = uint32(cell)
@@ -99,8 +127,8 @@ func (c *Client) sendSegments(
 		return err
 	}
 	ctx, transferTime := announceSegmentSize(ctx, segments)
-	timeout := attemptTimeout + transferTime + time.Duration(segments[0].Offset)*timeoutPerVersion
-	err := c.callLeader(ctx, segments[0].Account, segments[0].Bucket, segments[0].GetPartitionKey(), timeout, sendRun)
+	timeout := AttemptTimeout + transferTime + time.Duration(segments[0].Offset)*timeoutPerVersion
+	err := c.CallLeader(ctx, segments[0].Account, segments[0].Bucket, segments[0].GetPartitionKey(), timeout, sendRun)
 	return results, sentCount, err
 }
 
@@ -154,10 +182,8 @@ func (b *batchBuilder) addSource(ctx context.Context, source Source) error {
 		if versionCount <= b.offset {
 			continue
 		}
-		if err := b.encodeVersion(version); err != nil {
-			return err
-		}
-		if len(b.encoded) < min(targetMessageSize, b.batchSize) {
+		b.encoded, b.rowCount = AppendVersion(b.encoded, SegmentVersionsField, version), b.rowCount+CountRows(version)
+		if len(b.encoded) < min(TargetMessageSize, b.batchSize) {
 			continue
 		}
 		b.addSegment(source)
@@ -189,15 +215,6 @@ func (b *batchBuilder) dropStoredSegments(segments []*cellindexv1.ImportSegment)
 	return segments
 }
 
-func (b *batchBuilder) encodeVersion(version *cellindexv1.ObjectVersion) error {
-	b.rowCount += countRows(version)
-	size := version.SizeVT()
-	b.encoded = protowire.AppendVarint(protowire.AppendTag(b.encoded, versionsField, protowire.BytesType), uint64(size))
-	b.encoded = append(b.encoded, make([]byte, size)...)
-	_, err := version.MarshalToSizedBufferVT(b.encoded) // It fills the end of its buffer.
-	return err
-}
-
 // addSegment attaches the encoded versions as unknown fields, which marshalling copies verbatim.
 func (b *batchBuilder) addSegment(source Source) *cellindexv1.ImportSegment {
 	segment := &cellindexv1.ImportSegment{
@@ -217,7 +234,7 @@ func (b *batchBuilder) addSegment(source Source) *cellindexv1.ImportSegment {
 }
 
 func (b *batchBuilder) flushIfFull(ctx context.Context) error {
-	if b.size < b.batchSize && b.rowCount < maxBatchRowCount && b.bucketCount < maxBatchBucketCount {
+	if b.size < b.batchSize && b.rowCount < MaxBatchRowCount && b.bucketCount < MaxBatchBucketCount {
 		return ctx.Err()
 	}
 	return b.flushBatch(ctx)
