@@ -2,7 +2,9 @@ package index
 
 import (
 	"crypto/md5"
+	"encoding/binary"
 	"encoding/hex"
+	"slices"
 )
 
 type etagFormat byte
@@ -77,12 +79,32 @@ func (e *storedETag) matchesString(etag string) bool {
 func (e *storedETag) appendText(buffer []byte) []byte {
 	switch e.format {
 	case etagMD5:
-		return hex.AppendEncode(buffer, e.digest[:])
+		return e.appendDigest(buffer)
 	case etagQuotedMD5:
-		return append(hex.AppendEncode(append(buffer, '"'), e.digest[:]), '"')
+		return append(e.appendDigest(append(buffer, '"')), '"')
 	default:
 		return append(buffer, e.verbatim...)
 	}
+}
+
+// hexDigitPairs maps a byte to its two digits, the first in the low half.
+var hexDigitPairs = func() (pairs [256]uint16) {
+	for i := range pairs {
+		pairs[i] = binary.LittleEndian.Uint16(hex.AppendEncode(nil, []byte{byte(i)}))
+	}
+	return pairs
+}()
+
+// appendDigest takes a third of the time of hex.AppendEncode.
+func (e *storedETag) appendDigest(buffer []byte) []byte {
+	buffer = slices.Grow(buffer, 2*md5.Size)
+	digits := (*[2 * md5.Size]byte)(buffer[len(buffer):cap(buffer)])
+	for i := 0; i < md5.Size; i += 4 {
+		source := (*[4]byte)(e.digest[i:])
+		binary.LittleEndian.PutUint64(digits[2*i:], uint64(hexDigitPairs[source[0]])|
+			uint64(hexDigitPairs[source[1]])<<16|uint64(hexDigitPairs[source[2]])<<32|uint64(hexDigitPairs[source[3]])<<48)
+	}
+	return buffer[:len(buffer)+len(digits)]
 }
 
 func (e *storedETag) String() string { return string(e.appendText(make([]byte, 0, maxETagSize))) }
@@ -95,15 +117,17 @@ func (e *storedETag) encode(buffer []byte) []byte {
 	return append(buffer, e.digest[:]...)
 }
 
-func (d *decoder) readETag(format etagFormat) storedETag {
-	etag := storedETag{format: format}
+// readETag fills etag, which must be zero. Returning a copy would stall on the stores that precede it.
+func (d *decoder) readETag(format etagFormat, etag *storedETag) {
+	etag.format = format
 	switch format {
 	case etagVerbatim:
 		etag.verbatim = d.readString()
 	case etagMD5, etagQuotedMD5:
-		copy(etag.digest[:], d.readBytes(md5.Size))
+		if digest := d.readBytes(md5.Size); len(digest) == md5.Size {
+			etag.digest = [md5.Size]byte(digest)
+		}
 	default:
 		d.fail()
 	}
-	return etag
 }

@@ -64,7 +64,7 @@ func (b *bucketReader) listObjects(
 	if found.isTruncated {
 		response.NextMarker = found.lastCommonPrefix
 		if response.NextMarker == "" {
-			response.NextMarker = string(objects.result.lastKey)
+			response.NextMarker = objects.result.getLastKey()
 		}
 		response.NextContinuationToken = encodeContinuationToken(response.NextMarker)
 	}

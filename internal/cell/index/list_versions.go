@@ -31,7 +31,7 @@ func (b *bucketReader) listObjectVersions(
 	if found.isTruncated {
 		response.NextKeyMarker = found.lastCommonPrefix
 		if response.NextKeyMarker == "" {
-			response.NextKeyMarker = string(versions.result.lastKey)
+			response.NextKeyMarker = versions.result.getLastKey()
 			response.NextVersionIdMarker = versions.lastCollected.formatID()
 		}
 	}

@@ -30,14 +30,9 @@ func (p *partRecord) encode(buffer []byte) []byte {
 
 func decodePart(number int32, encoded []byte) (partRecord, error) {
 	d := decoder{remaining: encoded}
-	part := partRecord{
-		number:         number,
-		size:           d.readInteger(),
-		lastModifiedMs: d.readInteger(),
-		etag:           d.readETag(etagFormat(d.readByte())),
-		location:       d.readField(),
-		checksum:       d.readField(),
-	}
+	part := partRecord{number: number, size: d.readInteger(), lastModifiedMs: d.readInteger()}
+	d.readETag(etagFormat(d.readByte()), &part.etag)
+	part.location, part.checksum = d.readField(), d.readField()
 	return part, d.finish("part", encoded)
 }
 

@@ -2,6 +2,7 @@ package index
 
 import (
 	"encoding/binary"
+	"slices"
 	"sync"
 
 	"google.golang.org/protobuf/encoding/protowire"
@@ -34,8 +35,9 @@ const (
 // message for each would double the cost of a cached page.
 type summaryEncoder struct {
 	encoded []byte
-	// summary is the last added message, and lastKey aliases it.
-	summary, lastKey []byte
+	// These describe the last summary in encoded.
+	lastKeyOffset, lastKeySize int
+	hasLongPrefix              bool
 	// details is nil unless the request has include_details.
 	details *detailsEncoder
 }
@@ -44,8 +46,7 @@ type summaryEncoder struct {
 var pageBufferPool = sync.Pool{New: func() any { return new([]byte) }}
 
 func newSummaryEncoder() summaryEncoder {
-	const typicalSummarySize = 256
-	return summaryEncoder{encoded: *pageBufferPool.Get().(*[]byte), summary: make([]byte, 0, typicalSummarySize)}
+	return summaryEncoder{encoded: *pageBufferPool.Get().(*[]byte)}
 }
 
 // RecycleResponse lets later listings reuse the memory of response, which may be
@@ -64,23 +65,70 @@ func RecycleResponse(response *cellindexv1.Response) {
 }
 
 func (e *summaryEncoder) addSummary(key []byte, source *version, isLatest bool) {
-	var scratch [64]byte
-	summary := appendTextField(e.summary[:0], summaryKeyField, key)
-	e.lastKey = summary[len(summary)-len(key):]
-	summary = appendTextField(summary, summaryVersionIDField, source.appendID(scratch[:0]))
-	summary = appendIntegerField(summary, summarySizeField, source.size)
-	summary = appendTextField(summary, summaryETagField, source.etag.appendText(scratch[:0]))
-	summary = appendIntegerField(summary, summaryLastModifiedField, source.lastModifiedMs)
-	storageClass, owner := decodeListedAttributes(source.attributes)
-	summary = appendTextField(summary, summaryStorageClassField, storageClass)
-	summary = appendTextField(summary, summaryOwnerField, owner)
-	summary = appendBoolField(summary, summaryIsLatestField, isLatest)
-	summary = appendBoolField(summary, summaryDeleteMarkerField, source.isDeleteMarker)
-	e.summary = appendIntegerField(summary, summaryWriteIDField, int64(source.writeID()))
-	if e.details != nil && !source.isDeleteMarker {
-		e.summary = e.details.appendDetails(e.summary, source)
+	// The length prefix probably has the size of the previous one.
+	page := append(e.encoded, summariesField<<3|byte(protowire.BytesType), 0)
+	if e.hasLongPrefix {
+		page = append(page, 0)
 	}
-	e.encoded = appendTextField(e.encoded, summariesField, e.summary)
+	prefixStart, start := len(e.encoded)+1, len(page)
+	page = appendTextField(page, summaryKeyField, key)
+	e.lastKeySize, e.lastKeyOffset = len(key), len(page)-len(key)
+	page = finishTextField(source.appendID(beginTextField(page, summaryVersionIDField)), len(page))
+	page = appendIntegerField(page, summarySizeField, source.size)
+	page = finishTextField(source.etag.appendText(beginTextField(page, summaryETagField)), len(page))
+	page = appendIntegerField(page, summaryLastModifiedField, source.lastModifiedMs)
+	// One byte is a common content type alone.
+	if len(source.attributes) > 1 {
+		storageClass, owner := decodeListedAttributes(source.attributes)
+		page = appendTextField(page, summaryStorageClassField, storageClass)
+		page = appendTextField(page, summaryOwnerField, owner)
+	}
+	page = appendBoolField(page, summaryIsLatestField, isLatest)
+	page = appendBoolField(page, summaryDeleteMarkerField, source.isDeleteMarker)
+	page = appendIntegerField(page, summaryWriteIDField, int64(source.writeID()))
+	if e.details != nil && !source.isDeleteMarker {
+		page = e.details.appendDetails(page, source)
+	}
+	e.hasLongPrefix = len(page)-start > maxShortLength
+	e.encoded = setLengthPrefix(page, prefixStart, start)
+	e.lastKeyOffset += len(e.encoded) - len(page)
+}
+
+// getLastKey returns the key of the last added summary.
+func (e *summaryEncoder) getLastKey() string {
+	return string(e.encoded[e.lastKeyOffset:][:e.lastKeySize])
+}
+
+// maxShortLength is the largest length with a prefix of one byte.
+const maxShortLength = 1<<7 - 1
+
+// setLengthPrefix replaces buffer[prefixStart:start] by the length of what follows.
+func setLengthPrefix(buffer []byte, prefixStart, start int) []byte {
+	length := uint64(len(buffer) - start)
+	if size := protowire.SizeVarint(length); size != start-prefixStart {
+		var zeros [binary.MaxVarintLen64]byte
+		buffer = slices.Replace(buffer, prefixStart, start, zeros[:size]...)
+	}
+	binary.PutUvarint(buffer[prefixStart:], length)
+	return buffer
+}
+
+// beginTextField and finishTextField enclose a value that is appended in place of an appendTextField.
+func beginTextField(buffer []byte, number byte) []byte {
+	return append(buffer, number<<3|byte(protowire.BytesType), 0)
+}
+
+// finishTextField takes the length of the argument of beginTextField.
+func finishTextField(buffer []byte, fieldStart int) []byte {
+	switch length := len(buffer) - fieldStart - 2; {
+	case length == 0:
+		return buffer[:fieldStart]
+	case length > maxShortLength:
+		return setLengthPrefix(buffer, fieldStart+1, fieldStart+2)
+	default:
+		buffer[fieldStart+1] = byte(length)
+		return buffer
+	}
 }
 
 // isFull reports whether the page must end, because its details are large.
@@ -115,5 +163,5 @@ func appendBoolField(buffer []byte, number byte, value bool) []byte {
 	if !value {
 		return buffer
 	}
-	return appendIntegerField(buffer, number, 1)
+	return append(buffer, number<<3|byte(protowire.VarintType), 1)
 }

@@ -1,9 +1,6 @@
 package index
 
-import (
-	"bytes"
-	"cmp"
-)
+import "bytes"
 
 // version is one entry in the history of a key: an object version or a delete
 // marker. Its slices alias the buffer from which it was decoded.
@@ -97,7 +94,7 @@ func (v *version) decode(encoded []byte) error {
 		return d.finish("version", encoded)
 	}
 	v.size = d.readInteger()
-	v.etag = d.readETag(etagFormat(flags & etagFormatMask))
+	d.readETag(etagFormat(flags&etagFormatMask), &v.etag)
 	if flags&multipartFlag == 0 {
 		v.location = d.readField()
 	} else {
@@ -113,7 +110,10 @@ func (v *version) decode(encoded []byte) error {
 // writeID identifies v among all writes of its key. A version without a sequence
 // derives it from its time, at no cost in storage. assignWriteID keeps that unique.
 func (v *version) writeID() sequence {
-	return cmp.Or(v.sequence, sequence(max(v.lastModifiedMs*microsecondsPerMillisecond, 1)))
+	if v.sequence != 0 {
+		return v.sequence
+	}
+	return sequence(max(v.lastModifiedMs*microsecondsPerMillisecond, 1))
 }
 
 func (v *version) hasID(id string) bool {
