@@ -17,7 +17,7 @@ import (
 )
 
 func TestBlockIndexFindsTheFirstSeparatorAtOrAfterAKey(t *testing.T) {
-	keys := rapid.SliceOfN(rapid.ByteRange(0, 2), 0, 6)
+	keys := rapid.SliceOfN(rapid.ByteRange(0, 2), 0, 2*abbreviationSize)
 	rapid.Check(t, func(t *rapid.T) {
 		separators := rapid.SliceOfN(keys, 3*restartInterval, 6*restartInterval).Draw(t, "separators")
 		separators = separators[:rapid.IntRange(0, len(separators)).Draw(t, "count")]

@@ -24,10 +24,11 @@ const (
 type scanIterator struct {
 	view *View
 	// sources and tables are nil after Close. The reference keeps the memtables even if view is closed.
-	sources        *readSources
-	bounds         kv.Range
-	active, frozen memtable.Cursor
-	tables         *tableScan
+	sources           *readSources
+	bounds            kv.Range
+	active, frozen    memtable.Cursor
+	hasRangeDeletions bool
+	tables            *tableScan
 	// tableState is pebble.IterAtLimit if tables must step before its next use.
 	tableState pebble.IterValidityState
 
@@ -62,6 +63,7 @@ func (v *View) newScanIterator(bounds kv.Range) (*scanIterator, error) {
 	prepareToBlock := v.store.engine.config.Loop.PrepareToBlock
 	i.active.Open(&v.state.memtables[0], i.bounds, prepareToBlock)
 	i.frozen.Open(&v.state.memtables[1], i.bounds, prepareToBlock)
+	i.hasRangeDeletions = i.active.HasRangeDeletions() || i.frozen.HasRangeDeletions()
 	return i, nil
 }
 
@@ -113,7 +115,7 @@ func (i *scanIterator) positionTables() {
 	if i.tableState == pebble.IterAtLimit {
 		i.tableState = i.tables.next(i.limit)
 	}
-	for i.tableState == pebble.IterValid {
+	for i.hasRangeDeletions && i.tableState == pebble.IterValid {
 		end := i.active.FindDeletionEnd(i.tables.key)
 		if end == nil {
 			end = i.frozen.FindDeletionEnd(i.tables.key)

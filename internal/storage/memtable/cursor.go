@@ -36,6 +36,9 @@ func (c *Cursor) Open(snapshot *Snapshot, bounds kv.Range, prepareToBlock func()
 	}
 }
 
+// HasRangeDeletions reports whether FindDeletionEnd can return a key.
+func (c *Cursor) HasRangeDeletions() bool { return len(c.deletions) > 0 }
+
 // FindDeletionEnd returns the end of a deleted range that contains key, or nil. key must be within the bounds.
 func (c *Cursor) FindDeletionEnd(key []byte) []byte {
 	if deleted := c.deletions.findCovering(key); deleted != nil {
