@@ -89,15 +89,23 @@ type followerReads struct {
 	unconfirmed []*Call
 }
 
+// ownershipDependencies are those that every read has besides its own.
+var ownershipDependencies = func() []kv.Dependency {
+	reads := kv.NewReadSet(nil, 0)
+	reads.AddKey(ownershipKey)
+	return reads.TakeDependencies()
+}()
+
 // handleBarrier completes the reads that barrier does not affect, and has the store catch up for the others.
 func (r *followerReads) handleBarrier(barrier *replica.ReadBarrier, err error) {
 	if barrier == nil || err != nil {
 		r.finishExchange(err, r.cell.completeFollowerReads)
 		return
 	}
-	var unaffected, affected []*Call
+	unaffected, affected := make([]*Call, 0, len(r.unconfirmed)), r.unconfirmed[:0]
+	changesOwnership := barrier.Affects(ownershipDependencies)
 	for _, call := range r.unconfirmed {
-		if barrier.Affects(call.dependencies) {
+		if changesOwnership || barrier.Affects(call.dependencies) {
 			index.RecycleResponse(call.result.Response)
 			affected = append(affected, call)
 		} else {
@@ -160,7 +168,6 @@ func (r *followerReads) evaluateInView(view *storage.View, confirmed []*Call) er
 	}
 	readSet := kv.NewReadSet(view, len(r.unconfirmed))
 	for _, call := range r.unconfirmed {
-		readSet.AddKey(ownershipKey)
 		if err := r.cell.evaluateFollowerRead(view, readSet, state, call); err != nil {
 			return err
 		}

@@ -26,11 +26,12 @@ type ReadSet struct {
 
 // NewReadSet returns an empty set that reads from reader, with space for about readCount reads of objects.
 func NewReadSet(reader Reader, readCount int) *ReadSet {
-	const dependenciesPerRead, keyBytesPerRead, spareReadCount = 2, 128, 2
-	readCount += spareReadCount
+	// A read of an absent key has three dependencies, and one of a present key has one.
+	const keyBytesPerRead, spareReadCount = 96, 3
+	readCount += readCount/4 + spareReadCount
 	return &ReadSet{
 		reader:       reader,
-		dependencies: make([]Dependency, 0, readCount*dependenciesPerRead),
+		dependencies: make([]Dependency, 0, readCount),
 		keys:         make([]byte, 0, readCount*keyBytesPerRead),
 	}
 }

@@ -45,8 +45,8 @@ ArrivalSurvivesItsReplica:
 
 FollowerIgnoresPendingHandoff:
   package: internal/cell
-  original: 'readSet.AddKey(ownershipKey)'
-  replacement: ''
+  original: 'barrier.Affects(ownershipDependencies)'
+  replacement: 'false'
   tests: TestFollowerDoesNotReadASpanWhoseHandoffIsPending
 
 AbsentKeyIgnoresPendingMarker:
