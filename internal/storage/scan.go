@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	// A scan is costly if it takes maxUncachedStepCount steps more than two per row. The range cache would save
-	// any other less than it spends on the writes to its bucket. See journal/direct-scans.md.
+	// A scan is costly if it takes maxUncachedStepCount steps more than two per row. The range cache then saves
+	// more than it spends on writes, at any rate of them.
 	maxUncachedStepCount = 256
 	stepsPerSeek         = 64
 )

@@ -128,7 +128,7 @@ func TestScanReportsAnUnreadableBlockAfterItsFirstRows(t *testing.T) {
 	require.ErrorIs(t, iterator.Close(), syscall.EIO)
 }
 
-func TestOnlyCostlyScansUseTheRangeCache(t *testing.T) {
+func TestCostlyScanMakesTheNextOneUseTheRangeCache(t *testing.T) {
 	t.Parallel()
 	const keyCount, deletedCount = 1000, 2 * maxUncachedStepCount
 	makeGroupedKey := func(number int) []byte { return fmt.Appendf(nil, "k%030d", number) }

@@ -136,7 +136,7 @@ func (v *View) NewCachedIterator(bounds kv.Range) (kv.Iterator, error) {
 		return v.NewIterator(bounds)
 	}
 	ranges := v.state.caches.ranges
-	if ranges.WasScanCostly(bounds) {
+	if ranges.AdmitScan(bounds) {
 		return ranges.NewIterator(v, v.state.applied.index, bounds)
 	}
 	return v.openScan(bounds, ranges)

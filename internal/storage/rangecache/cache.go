@@ -1,4 +1,4 @@
-// Package rangecache caches the complete contents of key ranges whose scans are costly and repeated.
+// Package rangecache caches the complete contents of key ranges that are scanned repeatedly.
 //
 // A scan of the LSM tree seeks in a memtable and in every level, merges them, and
 // steps over overwritten values and tombstones. A cached range is one contiguous
@@ -11,8 +11,6 @@ import (
 	"hash/maphash"
 	"sync"
 	"sync/atomic"
-
-	"github.com/vokara/cellindex/internal/base/kv"
 )
 
 const (
@@ -64,10 +62,6 @@ func New(maxSize int64) *Cache {
 type hashSet []atomic.Uint64
 
 func (s hashSet) locateSlot(hash uint64) *atomic.Uint64 { return &s[hash%uint64(len(s))] }
-
-func (c *Cache) hashBounds(bounds kv.Range) uint64 {
-	return maphash.Bytes(c.seed, bounds.Start) + 3*maphash.Bytes(c.seed, bounds.End)
-}
 
 // recordMiss reports whether a recent scan has missed at key too. Only then is a scan
 // cached, so one pass over a large range neither pays for copies nor evicts other ranges.

@@ -29,19 +29,6 @@ type iterator struct {
 	err         error
 }
 
-// RecordCostlyScan reports a scan of bounds from start on, which has read the store without the cache.
-func (p *Partition) RecordCostlyScan(bounds kv.Range, start []byte) {
-	hash := p.cache.hashBounds(bounds)
-	p.cache.costlyBounds.locateSlot(hash).Store(hash)
-	p.cache.recordMiss(start)
-}
-
-// WasScanCostly reports whether NewIterator is likely to be cheaper than the store's iterator over bounds.
-func (p *Partition) WasScanCostly(bounds kv.Range) bool {
-	hash := p.cache.hashBounds(bounds)
-	return p.cache.costlyBounds.locateSlot(hash).Load() == hash
-}
-
 // NewIterator returns an iterator over bounds in store, which must read the state at version.
 func (p *Partition) NewIterator(store kv.Reader, version uint64, bounds kv.Range) (kv.Iterator, error) {
 	if !isWithinGroup(bounds) {

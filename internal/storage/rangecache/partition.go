@@ -23,6 +23,8 @@ type Partition struct {
 	cache *Cache
 	// scannedKeyspaces saves the lookup for a write to any other keyspace.
 	scannedKeyspaces [256]atomic.Bool
+	// scanCredit rises with each scan, and falls with each write to a scanned keyspace.
+	scanCredit atomic.Int32
 
 	// mutex precedes that of a group.
 	mutex       sync.Mutex
@@ -71,6 +73,7 @@ func (p *Partition) recordWrite(write row) {
 	if len(write.key) < GroupPrefixSize || !p.scannedKeyspaces[kv.GetKeyspace(write.key)].Load() {
 		return
 	}
+	p.chargeWrite()
 	written := p.findGroup(write.key)
 	if written == nil {
 		return
@@ -80,6 +83,12 @@ func (p *Partition) recordWrite(write row) {
 		p.removeGroup(written)
 	}
 	p.cache.evictExcess()
+}
+
+func (p *Partition) markKeyspaceScanned(key []byte) {
+	if isScanned := &p.scannedKeyspaces[kv.GetKeyspace(key)]; !isScanned.Load() {
+		isScanned.Store(true)
+	}
 }
 
 func isWithinGroup(bounds kv.Range) bool {
@@ -98,7 +107,7 @@ func (p *Partition) findOrAddGroup(key []byte) *group {
 	defer p.mutex.Unlock()
 	prefix := groupPrefix(key)
 	if p.groups[prefix] == nil {
-		p.scannedKeyspaces[kv.GetKeyspace(key)].Store(true)
+		p.markKeyspaceScanned(key)
 		p.groups[prefix] = newGroup(p, prefix, p.lastVersion)
 	}
 	return p.groups[prefix]
