@@ -15,8 +15,8 @@ FollowerSkipsConfirmation:
 
 FollowerIgnoresBarrier:
   package: internal/cell
-  original: 'if barrier.Affects(call.dependencies) {'
-  replacement: 'if false {'
+  original: 'if changesOwnership || barrier.Affects(call.dependencies) {'
+  replacement: 'if changesOwnership {'
   tests: TestFollowerReadIncludesEveryAcknowledgedWrite
 
 EarlierExchangeConfirmsRead:

@@ -38,8 +38,8 @@ LookupBeginsWithTheOldestTable:
 
 IndexSkipsTheEntriesBeforeARestart:
   package: internal/storage
-  original: getEntriesFrom(max(nextRestart-1, 0))
-  replacement: getEntriesFrom(max(min(nextRestart, restartCount-1), 0))
+  original: 'getOffset(nextRestart - 1)'
+  replacement: 'getOffset(min(nextRestart, len(restarts)/restartSize-1))'
   tests: TestLookupsFindEveryKeyOfATableWithTwoIndexLevels
 
 SnapshotSeesLaterVersions:
