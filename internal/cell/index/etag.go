@@ -95,14 +95,14 @@ var hexDigitPairs = func() (pairs [256]uint16) {
 	return pairs
 }()
 
-// appendDigest takes a third of the time of hex.AppendEncode.
+// appendDigest is hex.AppendEncode with an eighth of its stores.
 func (e *storedETag) appendDigest(buffer []byte) []byte {
 	buffer = slices.Grow(buffer, 2*md5.Size)
 	digits := (*[2 * md5.Size]byte)(buffer[len(buffer):cap(buffer)])
 	for i := 0; i < md5.Size; i += 4 {
-		source := (*[4]byte)(e.digest[i:])
-		binary.LittleEndian.PutUint64(digits[2*i:], uint64(hexDigitPairs[source[0]])|
-			uint64(hexDigitPairs[source[1]])<<16|uint64(hexDigitPairs[source[2]])<<32|uint64(hexDigitPairs[source[3]])<<48)
+		low := uint64(hexDigitPairs[e.digest[i]]) | uint64(hexDigitPairs[e.digest[i+1]])<<16
+		high := uint64(hexDigitPairs[e.digest[i+2]]) | uint64(hexDigitPairs[e.digest[i+3]])<<16
+		binary.LittleEndian.PutUint64(digits[2*i:], low|high<<32)
 	}
 	return buffer[:len(buffer)+len(digits)]
 }
