@@ -47,8 +47,16 @@ func (b *bucketReader) getBucket(scope Scope) *cellindexv1.Response {
 	}).Envelope()
 }
 
-func (b *bucketReader) describeUsage() *cellindexv1.GetBucketUsageResponse {
-	return &cellindexv1.GetBucketUsageResponse{
+// usageReply holds the messages of a usage with one storage class in one allocation.
+type usageReply struct {
+	response   cellindexv1.GetBucketUsageResponse
+	firstClass cellindexv1.StorageClassUsage
+	classes    [1]*cellindexv1.StorageClassUsage
+}
+
+// describeUsage returns a message in reply.
+func (b *bucketReader) describeUsage(reply *usageReply) *cellindexv1.GetBucketUsageResponse {
+	reply.response = cellindexv1.GetBucketUsageResponse{
 		ObjectCount:            b.usage.current.count,
 		ObjectBytes:            b.usage.current.bytes,
 		NoncurrentVersionCount: b.usage.noncurrent.count,
@@ -60,6 +68,7 @@ func (b *bucketReader) describeUsage() *cellindexv1.GetBucketUsageResponse {
 		GarbageRecordCount:     b.usage.garbage.count,
 		GarbageBytes:           b.usage.garbage.bytes,
 		Partition:              describeKeyRange(b.getPartition()),
-		StorageClasses:         b.describeClasses(),
+		StorageClasses:         b.describeClasses(reply),
 	}
+	return &reply.response
 }

@@ -195,15 +195,20 @@ func (u *usage) countEntryInClass(target *entry, class string, sign int64) {
 	u.addVersions(&counted, sign)
 }
 
-func (r *bucketRecord) describeClasses() (described []*cellindexv1.StorageClassUsage) {
+func (r *bucketRecord) describeClasses(reply *usageReply) []*cellindexv1.StorageClassUsage {
 	if !r.hasClassCounters() || r.usage.hasNoClass() {
 		return nil
 	}
-	for _, counted := range r.usage.appendClassTotals(make([]classTotals, 0, 8), +1) {
-		described = append(described, &cellindexv1.StorageClassUsage{
-			StorageClass: counted.class, ObjectCount: counted.current.count, ObjectBytes: counted.current.bytes,
-			NoncurrentVersionCount: counted.noncurrent.count, NoncurrentVersionBytes: counted.noncurrent.bytes,
-		})
+	described := reply.classes[:0]
+	for i, counted := range r.usage.appendClassTotals(make([]classTotals, 0, 4), +1) {
+		next := &reply.firstClass
+		if i > 0 {
+			next = new(cellindexv1.StorageClassUsage)
+		}
+		next.StorageClass = counted.class
+		next.ObjectCount, next.ObjectBytes = counted.current.count, counted.current.bytes
+		next.NoncurrentVersionCount, next.NoncurrentVersionBytes = counted.noncurrent.count, counted.noncurrent.bytes
+		described = append(described, next)
 	}
 	return described
 }

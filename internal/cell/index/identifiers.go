@@ -57,11 +57,14 @@ type bucketID struct {
 }
 
 func (id bucketID) String() string {
+	return string(id.appendText(make([]byte, 0, maxIdentifierSize)))
+}
+
+func (id bucketID) appendText(buffer []byte) []byte {
 	if id.generation == 0 {
-		return ""
+		return buffer
 	}
-	text := hex.AppendEncode(make([]byte, 0, maxIdentifierSize), id.routingKey[:])
-	return string(strconv.AppendUint(append(text, '-'), id.generation, 10))
+	return strconv.AppendUint(append(hex.AppendEncode(buffer, id.routingKey[:]), '-'), id.generation, 10)
 }
 
 func parseBucketID(encoded string) (id bucketID, err error) {

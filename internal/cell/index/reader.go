@@ -75,7 +75,7 @@ func answerGetBucket(b bucketReader, scope Scope, m *cellindexv1.GetBucketReques
 func answerGetBucketUsage(
 	b bucketReader, _ Scope, _ *cellindexv1.GetBucketUsageRequest,
 ) (*cellindexv1.Response, error) {
-	return b.describeUsage().Envelope(), nil
+	return b.describeUsage(new(usageReply)).Envelope(), nil
 }
 
 func answerListParts(b bucketReader, _ Scope, request *cellindexv1.ListPartsRequest) (*cellindexv1.Response, error) {

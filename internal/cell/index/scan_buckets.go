@@ -50,6 +50,7 @@ func answerScanBuckets(
 	}
 	limit, recordCount := min(int(cmp.Or(request.MaxBuckets, maxPageSize)), maxPageSize), 0
 	var bucket bucketReader
+	var unused []scannedReply
 	err = kv.Scan(view, encodeSpanRange(bucketKeyspace, listed), func(storageKey, value []byte) error {
 		if err := bucket.decodeScanned(storageKey, value); err != nil || bucket.start != "" {
 			return err
@@ -60,7 +61,11 @@ func answerScanBuckets(
 		}
 		if bucket.exists {
 			isSplit := bucket.end != "" || scope.Span.ClipToBucket(bucket.routingKey).IsPartial()
-			response.Buckets = append(response.Buckets, bucket.describeScanned(request, isSplit))
+			if len(unused) == 0 {
+				unused = make([]scannedReply, min(len(response.Buckets)+1, maxScannedReplyCount))
+			}
+			response.Buckets = append(response.Buckets, bucket.describeScanned(request, isSplit, &unused[0]))
+			unused = unused[1:]
 		}
 		return nil
 	})
@@ -70,19 +75,30 @@ func answerScanBuckets(
 	return response.Envelope(), nil
 }
 
+// maxScannedReplyCount is the number of scannedReply values that share an allocation.
+const maxScannedReplyCount = 32
+
+type scannedReply struct {
+	bucket cellindexv1.ScannedBucket
+	usage  usageReply
+}
+
+// describeScanned returns a message in reply. Its three strings share an allocation.
 func (b *bucketReader) describeScanned(
-	request *cellindexv1.ScanBucketsRequest, isSplit bool,
+	request *cellindexv1.ScanBucketsRequest, isSplit bool, reply *scannedReply,
 ) *cellindexv1.ScannedBucket {
-	scanned := &cellindexv1.ScannedBucket{
-		Account: string(b.account), Name: string(b.name), BucketId: b.id().String(), Versioning: b.versioning,
-		CreationTimeMs: b.creationTimeMs, ConfigurationRevision: b.documentRevision,
-	}
+	const typicalTextSize = 192
+	text := string(b.id().appendText(append(append(make([]byte, 0, typicalTextSize), b.account...), b.name...)))
+	scanned, nameEnd := &reply.bucket, len(b.account)+len(b.name)
+	scanned.Account, scanned.Name = text[:len(b.account)], text[len(b.account):nameEnd]
+	scanned.BucketId, scanned.Versioning = text[nameEnd:], b.versioning
+	scanned.CreationTimeMs, scanned.ConfigurationRevision = b.creationTimeMs, b.documentRevision
 	switch {
 	case request.OmitUsage:
 	case isSplit:
 		scanned.NeedsUsageSum = true
 	default:
-		scanned.Usage = b.describeUsage()
+		scanned.Usage = b.describeUsage(&reply.usage)
 	}
 	return scanned
 }

@@ -130,6 +130,7 @@ func BenchmarkScans(b *testing.B) {
 		b.Run(name, func(b *testing.B) {
 			view, request := f.pebble.NewView(), addressRequest(body)
 			defer view.Close()
+			b.ReportAllocs()
 			for b.Loop() {
 				response, err := f.reader.Read(view, f.scope, request)
 				require.NoError(b, err)
