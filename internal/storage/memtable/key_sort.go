@@ -95,11 +95,15 @@ func (s *keySorter) sortByComparison(group []sortItem) {
 // is less than a digit.
 func (s *keySorter) measureCommonPrefix(group []sortItem, offset int) int {
 	common := s.getSuffix(group[0], offset)
-	for _, item := range group[1:] {
-		if common = common[:countEqualBytes(common, s.getSuffix(item, offset))]; len(common) < digitSize {
+	for part := range slices.Chunk(group, prefetchGroupSize) {
+		s.arena.prefetchKeyRecords(part)
+		for _, item := range part {
+			common = common[:countEqualBytes(common, s.getSuffix(item, offset))]
+		}
+		if len(common) < digitSize {
 			return 0
 		}
-		s.countSteps(1)
+		s.countSteps(len(part))
 	}
 	return len(common)
 }

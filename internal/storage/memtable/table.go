@@ -45,7 +45,7 @@ type Table struct {
 	// flushedSize estimates the size of a batch that has each key once.
 	flushedSize int
 	deletions   deletionList
-	memory      mapping
+	memory      *mapping
 }
 
 // New returns a Table of size bytes, or more if first needs them. They become resident, and are
@@ -55,8 +55,8 @@ func New(size int, first Demand, reserve ReserveFunc) *Table {
 	indexSize := slotCount * slotSize
 	memory := newMapping(indexSize, max(size-indexSize, first.getArenaSize())+wordSize, reserve)
 	t := &Table{
-		arena:  newArena(memory.arena.bytes),
-		slots:  unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory.index.bytes[0])), slotCount),
+		arena:  newArena(memory.arena),
+		slots:  unsafe.Slice((*atomic.Uint64)(unsafe.Pointer(&memory.index[0])), slotCount),
 		seed:   maphash.MakeSeed(),
 		memory: memory,
 	}
@@ -93,7 +93,7 @@ func (t *Table) Snapshot() Snapshot {
 	if t == nil {
 		return Snapshot{}
 	}
-	t.memory.prepareWrites(t.keyCount, t.arena.getUsedSize())
+	t.memory.recordUsage(t.keyCount, t.arena.getUsedSize())
 	return Snapshot{table: t, end: t.arena.end, deletions: t.deletions.share()}
 }
 
