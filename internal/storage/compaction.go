@@ -113,6 +113,8 @@ type storeScheduler struct {
 	pool   *compactionPool
 	store  compactedStore
 	health *health
+	// sublevelCount is that of the store's levelPlan.
+	sublevelCount atomic.Int64
 	// backlogPercent is 0 while compactions keep up, and 100 or more with a backlog.
 	backlogPercent atomic.Int64
 	// grants is empty while the pool has a request of the store, so a send never blocks.
@@ -122,13 +124,15 @@ type storeScheduler struct {
 }
 
 func newStoreScheduler(pool *compactionPool, health *health) *storeScheduler {
-	return &storeScheduler{
+	s := &storeScheduler{
 		pool:    pool,
 		health:  health,
 		grants:  make(chan *compactionGrant, 1),
 		wake:    make(chan struct{}, 1),
 		closing: make(chan struct{}),
 	}
+	s.sublevelCount.Store(compactedSublevelCount)
+	return s
 }
 
 func (*storeScheduler) Register(int, pebble.DBForCompaction) {}
@@ -140,7 +144,7 @@ func (s *storeScheduler) start(store compactedStore) {
 
 func (s *storeScheduler) run() {
 	for {
-		s.backlogPercent.Store(computeBacklogPercent(s.store.Metrics()))
+		s.backlogPercent.Store(computeBacklogPercent(s.store.Metrics(), s.sublevelCount.Load()))
 		s.requestSlot()
 		select {
 		case <-s.closing:
@@ -182,11 +186,10 @@ func (s *storeScheduler) Unregister() {
 
 // computeBacklogPercent does not use the concurrency that Pebble asks for, because
 // a waiting manual compaction raises that too.
-func computeBacklogPercent(metrics *pebble.Metrics) int64 {
-	excessSublevelCount := metrics.Levels[0].Sublevels - compactedSublevelCount
-	depthPercent := 100 * excessSublevelCount / (backlogSublevelCount - compactedSublevelCount)
+func computeBacklogPercent(metrics *pebble.Metrics, sublevelCount int64) int64 {
+	depthPercent := 100 * (int64(metrics.Levels[0].Sublevels) - sublevelCount) / sublevelCount
 	debtPercent := 100 * (int64(metrics.Compact.EstimatedDebt) - normalDebtSize) / (backlogDebtSize - normalDebtSize)
-	return max(int64(depthPercent), debtPercent, 0)
+	return max(depthPercent, debtPercent, 0)
 }
 
 func (s *storeScheduler) hasBacklog() bool { return s.backlogPercent.Load() >= 100 }

@@ -14,6 +14,9 @@ import (
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
+// backlogSublevelCount is the depth at which a small store has a backlog.
+const backlogSublevelCount = 2 * compactedSublevelCount
+
 func addSublevels(t *testing.T, store *Store, count int) {
 	for range count {
 		applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(0), nil) })

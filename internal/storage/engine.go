@@ -60,6 +60,8 @@ type Engine struct {
 	compactions *compactionPool
 	warmup      *warmup
 	memtables   memtableBudget
+	// largeStoreFactor is lower in tests.
+	largeStoreFactor int64
 	// lookupDescriptors limits the files that tableReader values keep open.
 	lookupDescriptors *semaphore.Weighted
 	// preloadSlot lets one store at a time run PreloadMetadata.
@@ -92,6 +94,7 @@ func NewEngine(config EngineConfig) *Engine {
 		preloadSlot: semaphore.NewWeighted(1),
 		warmup:      &warmup{fs: config.FS, remainingSize: config.CacheSize, tables: map[string]*coldTable{}},
 
+		largeStoreFactor:     defaultLargeStoreFactor,
 		lookupDescriptors:    semaphore.NewWeighted(int64(tableFileLimit)),
 		restoreBlockCapacity: func() {},
 	}

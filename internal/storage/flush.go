@@ -77,10 +77,10 @@ func (s *Store) startFlush() {
 	s.ingestions.recordFlush()
 	frozen, done := frozenMemtable{s.frozen.table.Acquire(), s.frozen.snapshot}, make(chan struct{})
 	s.unflushed.recordFlush(s.state.Load().applied.index, done)
-	baseLevelSize := chooseBaseLevelSize(s.memtables.size)
+	memtableSize := s.memtables.size
 	s.background.Go(func() {
 		s.engine.config.Crashes.LabelGoroutine(s.directory)
-		setBaseLevelSize(s.db, baseLevelSize)
+		s.updateLevelPlan(memtableSize)
 		flushed, err := s.commitMemtable(frozen)
 		if err != nil {
 			s.health.fail(err)

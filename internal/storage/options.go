@@ -17,10 +17,9 @@ import (
 const (
 	// formatVersion is fixed so that a newer Pebble does not upgrade the files by itself.
 	formatVersion = pebble.FormatTableFormatV6
-	// A compaction starts when L0 is compactedSublevelCount deep. The store has a backlog
-	// at twice that depth, or when the bytes that remain to be compacted are twice the ordinary.
+	// A compaction starts when L0 is compactedSublevelCount deep, or deeper in a large store; see levelPlan. The
+	// store has a backlog at twice that depth, or when the bytes that remain to be compacted are twice the ordinary.
 	compactedSublevelCount = 4
-	backlogSublevelCount   = 2 * compactedSublevelCount
 	normalDebtSize         = 512 << 20
 	backlogDebtSize        = 2 * normalDebtSize
 	// maxSublevelCount is the depth of L0 at which Apply waits for compactions.
@@ -54,9 +53,7 @@ func (s *Store) newOptions() *pebble.Options {
 		// Store.limitUnflushedSize waits first, because Pebble's waits cannot fail.
 		MemTableStopWritesThreshold: math.MaxInt32,
 		L0StopWritesThreshold:       math.MaxInt32,
-		L0CompactionThreshold:       2 * compactedSublevelCount, // Pebble counts each sublevel twice.
 		CompactionConcurrencyRange:  func() (usual, withBacklog int) { return 1, 2 },
-		LBaseMaxBytes:               chooseBaseLevelSize(s.memtables.size),
 		EventListener: &pebble.EventListener{
 			DataCorruption: func(info pebble.DataCorruptionInfo) { s.health.fail(classifyError(info.Details)) },
 			// Pebble calls these two on the job's goroutine, before it reads any input.
@@ -98,18 +95,10 @@ func (s *Store) newOptions() *pebble.Options {
 	options.Experimental.DisableIngestAsFlushable = func() bool { return true }
 	// An ingested table reaches the last level, and so needs no compaction, even if a table there spans its range.
 	options.Experimental.IngestSplit = func() bool { return true }
-	options.Experimental.L0CompactionConcurrency = backlogSublevelCount
 	options.Experimental.CompactionDebtConcurrency = backlogDebtSize
 	options.Experimental.CompactionScheduler = s.scheduler
 	options.EnsureDefaults()
 	return options
-}
-
-// chooseBaseLevelSize returns about the effects that one compaction of L0 receives. That compaction rewrites
-// the base level, so a larger one costs more, and a smaller one adds a level through which all data passes.
-func chooseBaseLevelSize(memtableSize int64) int64 {
-	const minBaseLevelSize = 8 << 20
-	return max(int64(compactedSublevelCount*float64(memtableSize)/memtableBytesPerEffectByte), minBaseLevelSize)
 }
 
 // splitTablesAtKeyspaces ends each table with its keyspace, from firstBulkKeyspace on. Pebble compacts a table

@@ -24,10 +24,10 @@ func copyField[T, Owner any](destination *T, owner *Owner, name string) {
 	*destination = *accessField[T](owner, name)
 }
 
-// setBaseLevelSize changes pebble.Options.LBaseMaxBytes from the next flush or compaction on.
-func setBaseLevelSize(db *pebble.DB, size int64) {
+// changeOptions suits the options that Pebble reads only under its mutex, as the compaction picker does.
+func changeOptions(db *pebble.DB, change func(*pebble.Options)) {
 	mutex := accessField[sync.Mutex](db, "mu", "Mutex")
 	mutex.Lock()
 	defer mutex.Unlock()
-	*accessField[int64](db, "opts", "LBaseMaxBytes") = size
+	change(*accessField[*pebble.Options](db, "opts"))
 }

@@ -107,9 +107,10 @@ func (s *Store) open() (err error) {
 	if err != nil {
 		return err
 	}
-	s.engine.warmup.addStore(s.directory)
+	plan := s.engine.planLevels(s.memtables.size, s.engine.warmup.addStore(s.directory))
 	s.scheduler = newStoreScheduler(s.engine.compactions, s.health)
 	s.options = s.newOptions()
+	s.setLevelPlan(s.options, plan)
 	if s.db, err = pebble.Open(s.directory, s.options); err != nil {
 		return err
 	}

@@ -34,9 +34,9 @@ type warmup struct {
 	tables map[string]*coldTable
 }
 
-// addStore ignores errors, which opening the store meets again.
-func (w *warmup) addStore(directory string) {
-	tables, storeSize := map[string]*coldTable{}, int64(0)
+// addStore returns the size of the tables. It ignores errors, which opening the store meets again.
+func (w *warmup) addStore(directory string) (storeSize int64) {
+	tables := map[string]*coldTable{}
 	names, _ := w.fs.List(directory)
 	for _, name := range names {
 		path := w.fs.PathJoin(directory, name)
@@ -55,6 +55,7 @@ func (w *warmup) addStore(directory string) {
 		}
 		clear(w.tables)
 	}
+	return storeSize
 }
 
 // findTable returns nil unless the table at path remains to be fetched.

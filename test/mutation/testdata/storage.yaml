@@ -72,3 +72,9 @@ ScanIgnoresWritesWithThePrefixOfItsEnd:
   original: p.low > other.low
   replacement: p.low >= other.low
   tests: TestWriteSet_AffectsExactlyTheRangesThatContainAWrite
+
+RestartCompactsTheL0OfALargeStore:
+  package: internal/storage
+  original: return storeSize
+  replacement: return 0
+  tests: TestLargeStoreCompactsADeeperL0
