@@ -37,6 +37,27 @@ func TestRecentResultsExpireAndTotalsRemain(t *testing.T) {
 	})
 }
 
+func TestResultsCountInTheIntervalOfTheirArrival(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		answered := callpb.NewResult("GetObject", 0, time.Millisecond)
+		var call callpb.Call
+		(*callpb.Results)(&call.Results).Add(answered)
+		var clients ClientResults
+		const reportCount = 2*pendingCapacity + 1
+		for range 2 {
+			for range reportCount {
+				clients.AddReport(&call, time.Now())
+			}
+			time.Sleep(intervalDuration)
+		}
+		clients.AddReport(&call, time.Now())
+
+		require.Equal(t, map[uint32]uint64{uint32(answered): 2 * reportCount}, clients.ReportRecent().Counts)
+		clients.AddReport(&call, time.Now())
+		require.Equal(t, map[callpb.Result]uint64{answered: 2*reportCount + 2}, clients.CopyTotals())
+	})
+}
+
 func TestSlowCallLogHasOneLinePerInterval(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var output strings.Builder

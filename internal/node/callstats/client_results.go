@@ -17,15 +17,20 @@ const (
 	intervalCount    = int64(peerpb.ClientResultWindow/intervalDuration) + 1
 	// maxOverloadedAccountCount bounds the accounts of one interval.
 	maxOverloadedAccountCount = 16
+	// pendingCapacity is the number of results that share the cache misses of the maps.
+	pendingCapacity = 64
 )
 
 // ClientResults counts how the calls to one cell ended for their callers. The zero value is empty.
 type ClientResults struct {
-	mutex     sync.Mutex
-	totals    map[callpb.Result]uint64
-	intervals [intervalCount]resultInterval
+	mutex  sync.Mutex
+	totals map[callpb.Result]uint64
 	// originTime starts interval 0.
 	originTime time.Time
+	// pending holds results of the interval pendingIndex that the maps do not count yet.
+	pending      callpb.Results
+	pendingIndex int64
+	intervals    [intervalCount]resultInterval
 }
 
 type resultInterval struct {
@@ -41,26 +46,40 @@ func (c *ClientResults) AddReport(call *callpb.Call, now time.Time) {
 	}
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	interval := c.getIntervalLocked(now)
-	for result, count := range callpb.Results(call.Results).All() {
-		c.totals[result] += count
-		interval.counts[result] += count
-		if result.Failure() == cellindexv1.Error_OVERLOADED {
-			interval.addOverload(call.OverloadedAccount, count)
-		}
-	}
-}
-
-func (c *ClientResults) getIntervalLocked(now time.Time) *resultInterval {
 	if c.totals == nil {
 		c.totals, c.originTime = make(map[callpb.Result]uint64), now
 	}
 	index := int64(max(now.Sub(c.originTime), 0) / intervalDuration)
+	if index != c.pendingIndex || len(c.pending)+len(call.Results) > pendingCapacity {
+		c.countPendingLocked()
+		c.pendingIndex = index
+	}
+	if call.OverloadedAccount != "" || len(call.Results) > pendingCapacity {
+		c.countResultsLocked(call.Results, index, call.OverloadedAccount)
+	} else {
+		c.pending = append(c.pending, call.Results...)
+	}
+}
+
+func (c *ClientResults) countPendingLocked() {
+	if len(c.pending) > 0 {
+		c.countResultsLocked(c.pending, c.pendingIndex, "")
+		c.pending = c.pending[:0]
+	}
+}
+
+func (c *ClientResults) countResultsLocked(results callpb.Results, index int64, overloadedAccount string) {
 	interval := &c.intervals[index%intervalCount]
 	if interval.counts == nil || interval.index < index {
 		*interval = resultInterval{index, make(map[callpb.Result]uint64), make(map[string]uint64)}
 	}
-	return interval
+	for result, count := range results.All() {
+		c.totals[result] += count
+		interval.counts[result] += count
+		if result.Failure() == cellindexv1.Error_OVERLOADED {
+			interval.addOverload(overloadedAccount, count)
+		}
+	}
 }
 
 func (i *resultInterval) addOverload(account string, count uint64) {
@@ -74,6 +93,7 @@ func (i *resultInterval) addOverload(account string, count uint64) {
 func (c *ClientResults) CopyTotals() map[callpb.Result]uint64 {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.countPendingLocked()
 	return maps.Clone(c.totals)
 }
 
@@ -84,6 +104,7 @@ func (c *ClientResults) ReportRecent() *peerpb.ClientResults {
 	if c.totals == nil {
 		return nil
 	}
+	c.countPendingLocked()
 	currentIndex := int64(time.Since(c.originTime) / intervalDuration)
 	report := &peerpb.ClientResults{Counts: map[uint32]uint64{}, OverloadCounts: map[string]uint64{}}
 	for _, interval := range c.intervals {
