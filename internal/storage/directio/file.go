@@ -5,6 +5,7 @@ package directio
 import (
 	"errors"
 	"os"
+	"sync"
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -59,6 +60,17 @@ func Open(fs vfs.FS, path string) (*File, error) {
 // BlockSize, and returns once it is durable. It fills the rest of the last block with zeros.
 func (f *File) WriteBlocks(offset int64, parts ...[]byte) error {
 	return f.write(f.file, f.fillBuffer(parts), offset)
+}
+
+// MaxZeroWriteSize is the largest size for WriteZeros.
+const MaxZeroWriteSize = 512 << 10
+
+// getZeros returns aligned memory that nothing changes.
+var getZeros = sync.OnceValue(func() []byte { return allocateAligned(MaxZeroWriteSize) })
+
+// WriteZeros is WriteBlocks for size zeros. It neither allocates nor copies.
+func (f *File) WriteZeros(offset int64, size int) error {
+	return f.write(f.file, getZeros()[:AlignUp(size)], offset)
 }
 
 func writeDurably(file *os.File, data []byte, offset int64) error {

@@ -43,3 +43,17 @@ func TestFile_WriteBlocksReachesTheFile(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, expected, actual)
 }
+
+func TestFile_WriteZerosReplacesOnlyItsBlocks(t *testing.T) {
+	file := openEmptyFile(t)
+	expected := bytes.Repeat([]byte{1}, MaxZeroWriteSize+4*BlockSize)
+	require.NoError(t, file.WriteBlocks(0, expected))
+	require.NoError(t, file.WriteZeros(0, BlockSize+1))
+	require.NoError(t, file.WriteZeros(3*BlockSize, MaxZeroWriteSize))
+	clear(expected[:2*BlockSize])
+	clear(expected[3*BlockSize:][:MaxZeroWriteSize])
+
+	actual, err := os.ReadFile(file.file.Name())
+	require.NoError(t, err)
+	require.Equal(t, expected, actual)
+}

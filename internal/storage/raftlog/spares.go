@@ -24,7 +24,7 @@ const (
 	// A slow disk makes the records large, and the preparation takes several of its syncs.
 	spareLeadCount = 16
 	// zeroSyncSize bounds the zeros that another log's sync can queue behind.
-	zeroSyncSize = 512 << 10
+	zeroSyncSize = directio.MaxZeroWriteSize
 )
 
 // sparePool holds the files that become the next segments.
@@ -116,9 +116,8 @@ func createSpare(fs vfs.FS, path string, size int64) error {
 	if err != nil {
 		return createZeroedFile(fs, path, size, vfs.File.Sync)
 	}
-	zeros := make([]byte, min(size, zeroSyncSize))
 	for offset := int64(0); offset < size && err == nil; offset += zeroSyncSize {
-		err = direct.WriteBlocks(offset, zeros)
+		err = direct.WriteZeros(offset, int(min(size, zeroSyncSize)))
 	}
 	return errors.Join(err, direct.Close())
 }
