@@ -97,3 +97,39 @@ brought the generators near their limit. That is a guess: no run gave the genera
 
 A repetition at 24ea72fb with 12 generators was to test that guess, but the host delayed every run by 134 to 311 vCPU-seconds. All three runs of the new build were
 void, with a send lag of 112, 236 and 25 ms at the p99, where 6d4c551 had 12, 10 and 6 ms. **The new client may therefore suffer more from a lack of CPU.** That needs a profile.
+
+## The profile at a925eb3
+
+`perf record -e cpu-clock` with the kernel, on 3 nodes of 2 reserved cores of a busy VM, with 384 TLS clients and 500,000 objects. The profile itself adds
+about a quarter to the CPU time. A sample belongs to the innermost stage on its stack. [cache-misses](cache-misses.md) has what was tried.
+
+| Node CPU per call, µs | 4,000 calls/s, 8 replicas | 1,300 calls/s, 25 replicas |
+|---|---|---|
+| Kernel: send, with the delivery on loopback | 58.4 | 92.5 |
+| Kernel: receive | 9.2 | 12.6 |
+| Kernel: `epoll` | 10.9 | 43.0 |
+| Kernel: log syncs, their marker, and the rest | 24.8 | 48.8 |
+| Page faults | 9.3 | 17.5 |
+| TLS | 17.4 | 23.3 |
+| Transport | 18.1 | 24.8 |
+| Event loop | 7.9 | 14.3 |
+| Go's scheduler | 11.3 | 14.4 |
+| Call server, admission and codec | 18.0 | 28.7 |
+| Cell logic | 21.2 | 29.8 |
+| Storage | 28.1 | 41.8 |
+| Raft driver | 14.0 | 26.7 |
+| Raft library | 8.0 | 14.7 |
+| Log, in user space | 8.1 | 15.1 |
+| Allocation | 12.1 | 19.5 |
+| Garbage collector | 2.1 | 3.0 |
+| Other | 2.0 | 4.5 |
+| **Total** | **281** | **475** |
+
+| Count per call | 4,000 calls/s, 8 replicas | 1,300 calls/s, 25 replicas |
+|---|---|---|
+| System calls | 7.6 | 11.4 |
+| Sends, and as many receives | 2.5 | 2.9 |
+| `epoll_pwait` | 1.3 | 2.9 |
+| Segments, with the acknowledgements that a send causes | 3.0 | 4.5 |
+| Syncs, each with three system calls | 0.32 | 0.51 |
+| Context switches | 0.49 | 1.8 |
