@@ -297,30 +297,3 @@ func TestLeaderDefersItsSyncOnlyWhileItsFollowersCommitWithoutIt(t *testing.T) {
 		require.True(t, isLastWriteSynced())
 	})
 }
-
-func TestLeaderPostponesTheSyncOfACommittedEntryUntilACallNeedsIt(t *testing.T) {
-	runInRegion(t, 2, func(t *testing.T, r *testRegion) {
-		countUnsyncedEntries := func() uint64 {
-			status := r.a.findReplica(testCell).Status
-			return status.CommitIndex - status.LastIndex
-		}
-		commitUnsyncedEntry := func() {
-			for _, id := range []routing.CellID{testCell, testCell + 1, testCell} {
-				time.Sleep(7 * time.Millisecond)
-				require.NoError(t, r.putObject(id, "key"))
-			}
-			time.Sleep(3 * time.Millisecond)
-			require.EqualValues(t, 1, countUnsyncedEntries())
-		}
-		commitUnsyncedEntry()
-		time.Sleep(4 * time.Millisecond)
-		require.Zero(t, countUnsyncedEntries())
-
-		// The next entry needs the leader's log for its majority.
-		commitUnsyncedEntry()
-		r.c.powerOff()
-		startTime := time.Now()
-		require.NoError(t, r.putObject(testCell, "key"))
-		require.Less(t, time.Since(startTime), 2500*time.Microsecond, "expected a deferral of 2 ms and the round trips")
-	})
-}

@@ -23,7 +23,6 @@ func (r *Replica) advanceLocked() {
 	if lead := r.role.leading; lead != nil && r.writer.queuedSize <= maxUnsyncedSize {
 		r.committed.addUnsyncedCommits(lead, r.raft.commitIndex())
 	}
-	r.writer.updateUrgencyLocked()
 	r.marks.reportIfNeeded()
 	r.quorum.trackMembers()
 	r.reads.advanceReads()

@@ -25,7 +25,6 @@ type logWriter struct {
 	local     *localState
 	role      *role
 	log       *logView
-	committed *applyQueue
 	snapshots *snapshotReceiver
 	truncator *logTruncator
 	// disk may be nil.
@@ -42,9 +41,6 @@ type logWriter struct {
 	// previous commit, began at startTick, and may take extraTicks longer than logStallTicks.
 	busy                  bool
 	startTick, extraTicks uint64
-	// isDeferred is true while the journal has a request with urgency, which is not raftlog.Urgent.
-	isDeferred bool
-	urgency    raftlog.Urgency
 
 	// running holds the writes of the sync that began at startTime. Only the running work uses them.
 	running   []logWrite
@@ -103,40 +99,22 @@ func (w *logWriter) wakeWorkerLocked() {
 	w.executor.workers.Add(1) // PrepareCommit, FinishCommit or postWork ends it.
 	// Writes that need no sync must not wait for the journal's running commit.
 	needsSync := slices.ContainsFunc(w.queue, logWrite.needsSync)
-	w.urgency = w.getUrgencyLocked()
-	if needsSync && w.log.durable.RequestCommit(w, w.queuedSize, w.urgency) {
-		w.isDeferred = w.urgency != raftlog.Urgent
-		return
-	}
-	w.postWork(func() error {
-		if _, isRunning := w.takeWrites(); !isRunning {
-			return nil
-		}
-		return w.appendAndSync()
-	})
-}
-
-// updateUrgencyLocked follows every event, which may have committed the queued entries, added one or ended the term.
-func (w *logWriter) updateUrgencyLocked() {
-	if !w.isDeferred {
-		return
-	}
-	if urgency := w.getUrgencyLocked(); urgency != w.urgency {
-		w.urgency, w.isDeferred = urgency, urgency != raftlog.Urgent
-		w.log.durable.ChangeUrgency(w, urgency)
+	if !needsSync || !w.log.durable.RequestCommit(w, w.queuedSize, w.getUrgencyLocked()) {
+		w.postWork(func() error {
+			if _, isRunning := w.takeWrites(); !isRunning {
+				return nil
+			}
+			return w.appendAndSync()
+		})
 	}
 }
 
 // getUrgencyLocked defers the sync of a leader whose followers are likely to commit its entries without it:
 // a majority of the voters, without the leader, is active and has all earlier entries.
-// Once they have done so, and the entries are queued for the store, no call waits for the sync.
 func (w *logWriter) getUrgencyLocked() raftlog.Urgency {
 	lead := w.role.leading
 	if lead == nil || !lead.serving {
 		return raftlog.Urgent
-	}
-	if w.committed.lastQueuedIndex >= w.lastQueuedIndex {
-		return raftlog.Unawaited
 	}
 	isCurrent := func(voter *peer) bool { return lead.peers.isActive(voter) && voter.matchIndex >= w.log.lastIndex }
 	if lead.peers.hasMajority(false, isCurrent) {
@@ -153,7 +131,7 @@ func (w *logWriter) postWork(work func() error) {
 // takeWrites moves the queue to running, and returns its queuedSize.
 func (w *logWriter) takeWrites() (size int, isRunning bool) {
 	isRunning = w.executor.runEvent(func() {
-		size, w.startTick, w.isDeferred = w.queuedSize, w.local.tickCount, false
+		size, w.startTick = w.queuedSize, w.local.tickCount
 		w.running, w.queue, w.queuedSize = w.queue, w.running, 0
 		for _, write := range w.running {
 			w.extraTicks += countExtraStallTicks(write.entries)

@@ -128,7 +128,6 @@ func (r *Replica) connectLog() {
 		local:            &r.local,
 		role:             &r.role,
 		log:              &r.log,
-		committed:        &r.committed,
 		snapshots:        &r.snapshots,
 		truncator:        &r.truncator,
 		disk:             config.Node.LogWrites,

@@ -58,6 +58,7 @@ type Journal struct {
 	streams  map[uint64]*stream
 	// snapshotQueue lists the streams whose snapshot entry is due.
 	snapshotQueue []*stream
+	writers       []JournalWriter
 	deferral      deferralState
 	// isBusy is true while a commit or a rebuild is scheduled or running. That one alone uses commit, and changes log.
 	isBusy, isClosed bool

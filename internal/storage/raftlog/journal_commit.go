@@ -52,7 +52,8 @@ func (j *Journal) requestCommit(writer JournalWriter, urgency Urgency) bool {
 	if !j.isAvailable {
 		return false
 	}
-	j.deferral.addRequest(writer, urgency)
+	j.deferral.addRequest(writer, urgency, len(j.writers) == 0)
+	j.writers = append(j.writers, writer)
 	j.scheduleLocked()
 	return true
 }
@@ -84,7 +85,7 @@ func (j *Journal) finishWork() {
 func (j *Journal) startCommit() {
 	c := &j.commit
 	j.mu.Lock()
-	c.writers = j.deferral.takeWriters(c.writers)
+	c.writers, j.writers = j.writers, c.writers
 	isAvailable := j.isAvailable
 	if isAvailable {
 		j.appendSnapshotsLocked(j.log, snapshotStepSize)

@@ -548,29 +548,7 @@ func TestJournal_DefersACommitOnlyWhileAnotherLogIsActive(t *testing.T) {
 			commitSmallEntries(t, node.logs[1], 1)
 		}))
 
-		// followChanges returns the deferral of a request that gets each urgency after the given delay.
-		type change struct {
-			delay   time.Duration
-			urgency Urgency
-		}
-		followChanges := func(changes ...change) time.Duration {
-			commitSmallEntries(t, node.logs[1], 1)
-			return measureDeferral(func() {
-				for _, next := range changes {
-					time.Sleep(next.delay)
-					leader.log.ChangeUrgency(leader, next.urgency)
-				}
-			})
-		}
-		const ms = time.Millisecond
-		require.Equal(t, maxUnawaitedDeferral, followChanges(change{ms, Unawaited}))
-		require.Equal(t, 3*ms, followChanges(change{ms, Unawaited}, change{2 * ms, Urgent}))
-		require.Equal(t, 3*ms+maxDeferral, followChanges(change{ms, Unawaited}, change{2 * ms, Deferrable}))
-		require.Equal(t, maxUnawaitedDeferral, followChanges(change{ms, Unawaited}, change{4 * ms, Deferrable}))
-
 		time.Sleep(activityWindow)
-		require.Zero(t, measureDeferral(func() {}))
-		leader.log.ChangeUrgency(leader, Unawaited) // It has no request.
 		require.Zero(t, measureDeferral(func() {}))
 	})
 }

@@ -157,10 +157,3 @@ ContinuedStreamKeepsObsoleteOperations:
   original: found.journalLink, found.operations = link, nil
   replacement: ''
   tests: TestJournal_RestartContinuesAStreamWithoutAWriteOfItsLog
-
-NewEntryWaitsForAnUnawaitedSync:
-  package: internal/replica
-  original: if !w.isDeferred {
-  replacement: if !w.isDeferred || w.urgency == raftlog.Unawaited {
-  test_package: internal/node
-  tests: TestLeaderPostponesTheSyncOfACommittedEntryUntilACallNeedsIt
