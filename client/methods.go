@@ -124,6 +124,18 @@ func (c *Client) ScanBuckets(ctx context.Context, request *cellindexv1.ScanBucke
 	return response.GetScanBuckets(), err
 }
 
+// PutBucketChangeFeed starts or stops the recording of a bucket's changes.
+func (c *Client) PutBucketChangeFeed(ctx context.Context, request *cellindexv1.PutBucketChangeFeedRequest) (*cellindexv1.PutBucketChangeFeedResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetPutBucketChangeFeed(), err
+}
+
+// ReadChanges returns the changes after a cursor, of one bucket or of all buckets in a span.
+func (c *Client) ReadChanges(ctx context.Context, request *cellindexv1.ReadChangesRequest) (*cellindexv1.ReadChangesResponse, error) {
+	response, err := c.Do(ctx, request.Envelope())
+	return response.GetReadChanges(), err
+}
+
 // PutObjectLockConfiguration enables Object Lock for good, and sets the default retention. Versioning must be enabled.
 func (c *Client) PutObjectLockConfiguration(ctx context.Context, request *cellindexv1.PutObjectLockConfigurationRequest) (*cellindexv1.PutObjectLockConfigurationResponse, error) {
 	response, err := c.Do(ctx, request.Envelope())

@@ -17,7 +17,7 @@ func (c *Client) needsSeveralCells(started *call) bool {
 	// The entries of other partitions must not wait for the cell of the first.
 	isSplitDeletion := started.request.GetDeleteObjects() != nil &&
 		c.getMap().Lookup(started.position).Span.IsPartial()
-	return isSplitDeletion || isAccountListing(started.request)
+	return isSplitDeletion || isAccountListing(started.request) || started.request.GetReadChanges() != nil
 }
 
 // completeResponse prepares the answer of one partition for the caller, unless that needs further ones.
@@ -44,6 +44,8 @@ func (c *Client) continueAcrossCells(ctx context.Context, first *call) (*cellind
 	switch request := first.request; {
 	case request.GetListBuckets() != nil:
 		return c.listAccountBuckets(ctx, request.GetListBuckets())
+	case request.GetReadChanges() != nil:
+		return c.readChanges(ctx, request.GetReadChanges())
 	case request.GetDeleteObjects() != nil:
 		return c.deleteAcrossPartitions(ctx, first)
 	case request.GetGetBucketUsage() != nil:

@@ -50,7 +50,9 @@ func (s *session) handleAttemptReplyLocked(reply *callpb.Reply) {
 		return
 	}
 	sent, isResult := c.deliveries[deliveryIndex], isFinal(reply.Error)
-	s.client.latency.add(s.now - sent.sendTime)
+	if c.request.GetReadChanges().GetWaitMs() == 0 {
+		s.client.latency.add(s.now - sent.sendTime)
+	}
 	if !reply.ProxyFailed {
 		sent.member.load.recordReply(reply, s.now)
 	}

@@ -57,7 +57,9 @@ type Call struct {
 	needsPublication bool
 	// garbagePage is set while a FetchGarbage awaits its garbageDelivery.
 	garbagePage *index.GarbagePage
-	arrival     readArrival
+	// changeWaiter is set once a ReadChanges has begun its wait.
+	changeWaiter *changeWaiter
+	arrival      readArrival
 	// dependencies holds the keys on which the unconfirmed result of a follower depends.
 	dependencies []kv.Dependency
 	// next links the reads that share a confirmation.

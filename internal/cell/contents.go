@@ -22,10 +22,13 @@ type ContentScanner struct {
 	readClock    func() time.Duration
 	// requestMaintenance must not block.
 	requestMaintenance func(routing.Position)
+	// recordChangeBytes gets the total size of the change feeds, and must not block.
+	recordChangeBytes func(int64)
 
 	latest atomic.Pointer[peerpb.CellContents]
-	// nextScanTime is accessed only by scanIfDue.
+	// These are accessed only by scanIfDue.
 	nextScanTime time.Time
+	changeBytes  int64
 }
 
 // scanIfDue scans before nextScanTime only if the owned spans have changed. Calls must not overlap.
@@ -42,6 +45,7 @@ func (s *ContentScanner) scanIfDue() error {
 func (s *ContentScanner) scanContents() error {
 	state := s.getOwnership()
 	contents := &peerpb.CellContents{Routes: state.ListOwnedRoutes()}
+	s.changeBytes = 0
 	for _, record := range state.Records {
 		if record.Cell != state.Cell {
 			continue
@@ -51,6 +55,7 @@ func (s *ContentScanner) scanContents() error {
 		}
 	}
 	s.latest.Store(contents)
+	s.recordChangeBytes(s.changeBytes)
 	return nil
 }
 
@@ -71,6 +76,7 @@ func (s *ContentScanner) addSpanContents(contents *peerpb.CellContents, record o
 	}
 	return index.ScanBuckets(view, record.Span, func(bucket index.BucketSummary) {
 		addBucket(contents, bucket, record.Span.ClipToBucket(bucket.Key))
+		s.changeBytes += bucket.ChangeBytes
 		if bucket.NeedsMaintenance {
 			s.requestMaintenance(bucket.Partition.Start())
 		}

@@ -37,6 +37,8 @@ type Leader struct {
 	// monotonic time since startTime. It stands still while the cell has no leader.
 	startCellTime time.Duration
 	startTime     time.Time
+	// addedTime has one nanosecond for each entry before which the monotonic clock had not advanced.
+	addedTime atomic.Int64
 	// clockSeed is random.
 	clockSeed ClockID
 
@@ -53,7 +55,8 @@ type Leader struct {
 	// entry is accessed only by Evaluate and FinishBatch, which never overlap.
 	entry entry
 
-	load loadTracker
+	load    loadTracker
+	changes recentChanges
 
 	// mutex guards the fields below, and orders them with stores to applied.
 	mutex sync.Mutex
@@ -67,12 +70,14 @@ type entry struct {
 	head
 	storedProtocolVersion uint32
 	// isOpen is true from an entry's first command until finishEntry.
-	isOpen     bool
-	state      *ownership.State
-	evaluator  index.Evaluator
-	results    *dedup.Results
-	journal    journal
-	headBuffer [datedHeadSize]byte
+	isOpen bool
+	state  *ownership.State
+	// finishedState is state at the end of the previous entry.
+	finishedState *ownership.State
+	evaluator     index.Evaluator
+	results       *dedup.Results
+	journal       journal
+	headBuffer    [datedHeadSize]byte
 	// Reads use only these fields, which have their own locks.
 	buckets index.BucketCache
 	offers  index.OfferLog
@@ -107,6 +112,8 @@ func loadLeader(c *Cell, reader kv.Reader) (*Leader, error) {
 	}
 	l.term, l.endTerm = context.WithCancel(context.Background())
 	l.entry.journal.trackMoves(state)
+	l.entry.finishedState = state
+	l.changes.forgetBefore(logged.time)
 	l.applied.Store(state)
 	l.load.getOwnership = l.applied.Load
 	l.needsTimeJump = isRecovering
@@ -150,7 +157,9 @@ func (l *Leader) Go(tasks *sync.WaitGroup, task func()) {
 
 func (l *Leader) getReplica() *replica.Replica { return l.cell.replica.Load() }
 
-func (l *Leader) readClock() time.Duration { return l.startCellTime + time.Since(l.startTime) }
+func (l *Leader) readClock() time.Duration {
+	return l.startCellTime + time.Since(l.startTime) + time.Duration(l.addedTime.Load())
+}
 
 func (l *Leader) getLoggedTime() time.Duration { return time.Duration(l.loggedTime.Load()) }
 
@@ -177,6 +186,9 @@ func (l *Leader) newWriteScope(key routing.Key, record *ownership.Record) index.
 func (l *Leader) beginEntry() *entry {
 	e := &l.entry
 	if !e.isOpen {
+		if l.readClock() == e.time {
+			l.addedTime.Add(1) // Positions in the change feed need a time above that of the previous entry.
+		}
 		e.isOpen, e.head = true, head{e.sequence + 1, l.readClock(), l.cell.config.WallClock()}
 		e.results.BeginEntry(uint64(e.sequence), e.time)
 	}
@@ -187,6 +199,7 @@ func (l *Leader) beginEntry() *entry {
 func (l *Leader) finishEntry(transaction kv.Transaction) error {
 	e := l.beginEntry()
 	e.isOpen = false
+	l.recordChangedBuckets(e)
 	e.evaluator.Flush(transaction)
 	e.results.Flush(transaction)
 	transaction.Set(headKey, e.encode(e.headBuffer[:0]))
@@ -203,6 +216,7 @@ func (l *Leader) runTasks(ctx context.Context) {
 	l.Go(&tasks, l.runTicks)
 	l.Go(&tasks, l.runWaitingCalls)
 	l.Go(&tasks, l.Partitions.run)
+	l.Go(&tasks, func() { l.trimmer.run(l.term) })
 	l.Go(&tasks, func() { l.Limiter.run(l.term) })
 	for _, run := range []func(context.Context) error{l.statistics.run, l.migrator.run} {
 		l.Go(&tasks, func() {

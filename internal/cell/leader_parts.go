@@ -20,6 +20,7 @@ type leaderParts struct {
 	Partitions  *Partitions
 	statistics  *statistics
 	migrator    *migrator
+	trimmer     *changeTrimmer
 	clocks      *voterClocks
 }
 
@@ -38,12 +39,14 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 		newWriteScope: l.newWriteScope, getReleasedTime: l.GetReleasedTime,
 		transferSlot: make(chan struct{}, 1), isRequested: map[routing.Position]bool{},
 	}
+	trimmer := &changeTrimmer{retention: retention, partitions: partitions, checkRequests: make(chan struct{}, 1)}
 	contents := &ContentScanner{
 		store: store, getOwnership: l.applied.Load, readClock: l.readClock,
-		requestMaintenance: partitions.requestMaintenance,
+		requestMaintenance: partitions.requestMaintenance, recordChangeBytes: trimmer.recordCount,
 	}
 	return leaderParts{
 		clocks:    clocks,
+		trimmer:   trimmer,
 		Retention: retention,
 		Limiter: &ReleaseLimiter{
 			retention: retention, proposeEntry: l.proposeEntry, getOwnership: l.applied.Load, readClock: l.readClock,

@@ -126,7 +126,7 @@ func (l *Leader) publishState(state *ownership.State, loggedTime time.Duration) 
 	}
 	// The time comes second: a read must not combine a time after a handoff with
 	// the state before it.
-	l.loggedTime.Store(int64(loggedTime))
+	l.publishLoggedTime(loggedTime)
 }
 
 func (l *Leader) notifyLocked() {

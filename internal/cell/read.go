@@ -38,6 +38,8 @@ func (l *Leader) serveReads(term *replica.TermState, reads []*Call, mode readMod
 			l.cell.continueInBackground(call, func() { l.serveReads(term, []*Call{call}, backgroundRead) })
 		case call.result.Error == errNeedsLoggedTime:
 			l.getReplica().Propose((*timeRefresh)(call))
+		case call.result.Error == errNoChanges:
+			l.waitForChange(call)
 		case call.garbagePage != nil:
 			l.getReplica().Propose(garbageDelivery{call, l})
 		default:
@@ -151,11 +153,20 @@ func (l *Leader) answerRead(
 		return nil, errNeedsLongScan
 	case isFetch:
 		return fetchGarbage(view, scope, call)
-	case mode == foregroundRead:
-		return l.cell.readInForeground(view, view, scope, request)
+	case request.GetReadChanges() != nil:
+		return l.readChanges(view, call, mode)
 	default:
-		return l.cell.reader.Read(view, scope, request)
+		return l.cell.readInMode(view, scope, request, mode)
 	}
+}
+
+func (c *Cell) readInMode(
+	view *storage.View, scope index.Scope, request *cellindexv1.Request, mode readMode,
+) (*cellindexv1.Response, error) {
+	if mode == foregroundRead {
+		return c.readInForeground(view, view, scope, request)
+	}
+	return c.reader.Read(view, scope, request)
 }
 
 // readInForeground returns errNeedsLongScan if request reaches foregroundScanLimit. reader reads from view.

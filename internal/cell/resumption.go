@@ -62,6 +62,7 @@ func (l *Leader) setWriteFields(scope *index.Scope, wallTime time.Time) {
 	descriptor := l.getReplica().Descriptor()
 	scope.WallTime, scope.ProtocolVersion = wallTime, descriptor.GetProtocolVersion()
 	scope.IsRegionUpgraded = l.Limiter.committed.Load().IsRegionUpgraded
+	scope.HasDefaultChangeFeed = l.Retention.Settings().GetChangeFeed().GetEnabledByDefault()
 	if scope.Time < ownership.MinResumeTime {
 		scope.MinIdentifier = uint64(max(wallTime.UnixMicro(), scope.Time.Microseconds(), 0))
 		return

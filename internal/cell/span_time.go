@@ -86,4 +86,4 @@ func (call *Call) joinEntry() *entry {
 }
 
 // publishEntryTime makes the time of the applied entry of call visible to reads.
-func (call *Call) publishEntryTime() { call.leader.loggedTime.Store(int64(call.entryTime)) }
+func (call *Call) publishEntryTime() { call.leader.publishLoggedTime(call.entryTime) }

@@ -25,6 +25,8 @@ func newCommands(env *environment) []*cobra.Command {
 			newBucketVersioningCommand(env),
 			newBucketObjectLockCommand(env),
 			newBucketDocumentCommand(env),
+			newBucketChangeFeedCommand(env),
+			newBucketChangesCommand(env),
 			newBucketUsageCommand(env),
 			newBucketMoveCommand(env),
 			newBucketSplitCommand(env),
@@ -70,6 +72,7 @@ func newCommands(env *environment) []*cobra.Command {
 		),
 		newBackupCommand(env),
 		newGarbageCommand(env),
+		newChangeFeedCommand(env),
 
 		// Tools.
 		newVerifyCommand(env),

@@ -257,8 +257,10 @@ func TestCertificateRoleAndAccountsAreEnforced(t *testing.T) {
 	require.NoError(t, limited.getObject("acme", "k"))
 	status, _ := limited.postJSON("GetObject", `{"account": "acme", "key": "k"}`, nil)
 	require.Equal(t, http.StatusOK, status)
-	status, _ = limited.postJSON("FetchGarbage", "{}", nil)
-	require.Equal(t, http.StatusForbidden, status)
+	for method, body := range map[string]string{"FetchGarbage": "{}", "ReadChanges": `{"span": {}}`} {
+		status, _ = limited.postJSON(method, body, nil)
+		require.Equal(t, http.StatusForbidden, status)
+	}
 	for account, denied := range map[string]*caller{"other": limited, "acme": viewer} {
 		require.ErrorIs(t, cellindexv1.AsError(denied.getObject(account, "k")), cellindexv1.Error_PERMISSION_DENIED)
 		status, _ := denied.postJSON("GetObject", fmt.Sprintf(`{"account": %q, "key": "k"}`, account), nil)

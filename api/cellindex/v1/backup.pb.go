@@ -58,6 +58,7 @@ type RetentionSettings struct {
 	ReplacedBackups []*ReplacedBackup `protobuf:"bytes,63,rep,name=replaced_backups,json=replacedBackups,proto3" json:"replaced_backups,omitempty"`
 	// The bucket restores that were unfinished when this region was restored, or when backup_url changed.
 	InheritedRestores []*InheritedRestore `protobuf:"bytes,65,rep,name=inherited_restores,json=inheritedRestores,proto3" json:"inherited_restores,omitempty"`
+	ChangeFeed        *ChangeFeedSettings `protobuf:"bytes,90,opt,name=change_feed,json=changeFeed,proto3" json:"change_feed,omitempty"`
 	unknownFields     protoimpl.UnknownFields
 	sizeCache         protoimpl.SizeCache
 }
@@ -218,6 +219,77 @@ func (x *RetentionSettings) GetInheritedRestores() []*InheritedRestore {
 	return nil
 }
 
+func (x *RetentionSettings) GetChangeFeed() *ChangeFeedSettings {
+	if x != nil {
+		return x.ChangeFeed
+	}
+	return nil
+}
+
+// ChangeFeedSettings apply to the change feeds of all buckets.
+type ChangeFeedSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Gives each bucket that is created from now on a feed.
+	EnabledByDefault *bool `protobuf:"varint,1,opt,name=enabled_by_default,json=enabledByDefault,proto3,oneof" json:"enabled_by_default,omitempty"`
+	// How long a change is kept. Absent for the default of 24 hours.
+	Retention *durationpb.Duration `protobuf:"bytes,2,opt,name=retention,proto3" json:"retention,omitempty"`
+	// A cell with more bytes of changes shortens its largest feeds. Absent for the default of 1 GiB.
+	MaxCellBytes  *int64 `protobuf:"varint,3,opt,name=max_cell_bytes,json=maxCellBytes,proto3,oneof" json:"max_cell_bytes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ChangeFeedSettings) Reset() {
+	*x = ChangeFeedSettings{}
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChangeFeedSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChangeFeedSettings) ProtoMessage() {}
+
+func (x *ChangeFeedSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChangeFeedSettings.ProtoReflect.Descriptor instead.
+func (*ChangeFeedSettings) Descriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{1}
+}
+
+func (x *ChangeFeedSettings) GetEnabledByDefault() bool {
+	if x != nil && x.EnabledByDefault != nil {
+		return *x.EnabledByDefault
+	}
+	return false
+}
+
+func (x *ChangeFeedSettings) GetRetention() *durationpb.Duration {
+	if x != nil {
+		return x.Retention
+	}
+	return nil
+}
+
+func (x *ChangeFeedSettings) GetMaxCellBytes() int64 {
+	if x != nil && x.MaxCellBytes != nil {
+		return *x.MaxCellBytes
+	}
+	return 0
+}
+
 // InheritedRestore is a bucket restore that began in a source of the region, or under an earlier backup_url.
 type InheritedRestore struct {
 	state      protoimpl.MessageState `protogen:"open.v1"`
@@ -231,7 +303,7 @@ type InheritedRestore struct {
 
 func (x *InheritedRestore) Reset() {
 	*x = InheritedRestore{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -243,7 +315,7 @@ func (x *InheritedRestore) String() string {
 func (*InheritedRestore) ProtoMessage() {}
 
 func (x *InheritedRestore) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[1]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -256,7 +328,7 @@ func (x *InheritedRestore) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InheritedRestore.ProtoReflect.Descriptor instead.
 func (*InheritedRestore) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{1}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *InheritedRestore) GetRoutingKey() []byte {
@@ -292,7 +364,7 @@ type ReplacedBackup struct {
 
 func (x *ReplacedBackup) Reset() {
 	*x = ReplacedBackup{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -304,7 +376,7 @@ func (x *ReplacedBackup) String() string {
 func (*ReplacedBackup) ProtoMessage() {}
 
 func (x *ReplacedBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[2]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -317,7 +389,7 @@ func (x *ReplacedBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedBackup.ProtoReflect.Descriptor instead.
 func (*ReplacedBackup) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{2}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplacedBackup) GetEnableTime() *timestamppb.Timestamp {
@@ -352,7 +424,7 @@ type SettingRevisions struct {
 
 func (x *SettingRevisions) Reset() {
 	*x = SettingRevisions{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -364,7 +436,7 @@ func (x *SettingRevisions) String() string {
 func (*SettingRevisions) ProtoMessage() {}
 
 func (x *SettingRevisions) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[3]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -377,7 +449,7 @@ func (x *SettingRevisions) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SettingRevisions.ProtoReflect.Descriptor instead.
 func (*SettingRevisions) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{3}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *SettingRevisions) GetBackupUrl() uint64 {
@@ -441,7 +513,7 @@ type SourceBackup struct {
 
 func (x *SourceBackup) Reset() {
 	*x = SourceBackup{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -453,7 +525,7 @@ func (x *SourceBackup) String() string {
 func (*SourceBackup) ProtoMessage() {}
 
 func (x *SourceBackup) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[4]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -466,7 +538,7 @@ func (x *SourceBackup) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SourceBackup.ProtoReflect.Descriptor instead.
 func (*SourceBackup) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{4}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *SourceBackup) GetRegionId() string {
@@ -498,6 +570,7 @@ type UpdateRetentionRequest struct {
 	GarbageGracePeriod *durationpb.Duration   `protobuf:"bytes,3,opt,name=garbage_grace_period,json=garbageGracePeriod,proto3" json:"garbage_grace_period,omitempty"`
 	GarbagePaused      *bool                  `protobuf:"varint,4,opt,name=garbage_paused,json=garbagePaused,proto3,oneof" json:"garbage_paused,omitempty"`
 	UploadInterval     *durationpb.Duration   `protobuf:"bytes,40,opt,name=upload_interval,json=uploadInterval,proto3" json:"upload_interval,omitempty"`
+	ChangeFeed         *ChangeFeedSettings    `protobuf:"bytes,90,opt,name=change_feed,json=changeFeed,proto3" json:"change_feed,omitempty"`
 	// Required to resume garbage while source_region_id is set.
 	SourceRegionRetired bool `protobuf:"varint,5,opt,name=source_region_retired,json=sourceRegionRetired,proto3" json:"source_region_retired,omitempty"`
 	// Required if the update has losses. The refusal has a RetentionPlan as its detail.
@@ -514,7 +587,7 @@ type UpdateRetentionRequest struct {
 
 func (x *UpdateRetentionRequest) Reset() {
 	*x = UpdateRetentionRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -526,7 +599,7 @@ func (x *UpdateRetentionRequest) String() string {
 func (*UpdateRetentionRequest) ProtoMessage() {}
 
 func (x *UpdateRetentionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[5]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -539,7 +612,7 @@ func (x *UpdateRetentionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionRequest.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{5}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *UpdateRetentionRequest) GetBackupUrl() string {
@@ -573,6 +646,13 @@ func (x *UpdateRetentionRequest) GetGarbagePaused() bool {
 func (x *UpdateRetentionRequest) GetUploadInterval() *durationpb.Duration {
 	if x != nil {
 		return x.UploadInterval
+	}
+	return nil
+}
+
+func (x *UpdateRetentionRequest) GetChangeFeed() *ChangeFeedSettings {
+	if x != nil {
+		return x.ChangeFeed
 	}
 	return nil
 }
@@ -625,7 +705,7 @@ type RetentionPlan struct {
 
 func (x *RetentionPlan) Reset() {
 	*x = RetentionPlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -637,7 +717,7 @@ func (x *RetentionPlan) String() string {
 func (*RetentionPlan) ProtoMessage() {}
 
 func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[6]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -650,7 +730,7 @@ func (x *RetentionPlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetentionPlan.ProtoReflect.Descriptor instead.
 func (*RetentionPlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{6}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *RetentionPlan) GetCurrent() *RetentionSettings {
@@ -685,7 +765,7 @@ type UpdateRetentionResponse struct {
 
 func (x *UpdateRetentionResponse) Reset() {
 	*x = UpdateRetentionResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -697,7 +777,7 @@ func (x *UpdateRetentionResponse) String() string {
 func (*UpdateRetentionResponse) ProtoMessage() {}
 
 func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[7]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -710,7 +790,7 @@ func (x *UpdateRetentionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateRetentionResponse.ProtoReflect.Descriptor instead.
 func (*UpdateRetentionResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{7}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *UpdateRetentionResponse) GetSettings() *RetentionSettings {
@@ -735,7 +815,7 @@ type GetBackupStatusRequest struct {
 
 func (x *GetBackupStatusRequest) Reset() {
 	*x = GetBackupStatusRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -747,7 +827,7 @@ func (x *GetBackupStatusRequest) String() string {
 func (*GetBackupStatusRequest) ProtoMessage() {}
 
 func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[8]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -760,7 +840,7 @@ func (x *GetBackupStatusRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetBackupStatusRequest.ProtoReflect.Descriptor instead.
 func (*GetBackupStatusRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{8}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
 }
 
 type BackupStatus struct {
@@ -777,7 +857,7 @@ type BackupStatus struct {
 
 func (x *BackupStatus) Reset() {
 	*x = BackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -789,7 +869,7 @@ func (x *BackupStatus) String() string {
 func (*BackupStatus) ProtoMessage() {}
 
 func (x *BackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[9]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -802,7 +882,7 @@ func (x *BackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupStatus.ProtoReflect.Descriptor instead.
 func (*BackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{9}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *BackupStatus) GetRegionId() string {
@@ -855,7 +935,7 @@ type CellBackupStatus struct {
 
 func (x *CellBackupStatus) Reset() {
 	*x = CellBackupStatus{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -867,7 +947,7 @@ func (x *CellBackupStatus) String() string {
 func (*CellBackupStatus) ProtoMessage() {}
 
 func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[10]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -880,7 +960,7 @@ func (x *CellBackupStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CellBackupStatus.ProtoReflect.Descriptor instead.
 func (*CellBackupStatus) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{10}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *CellBackupStatus) GetCell() string {
@@ -960,7 +1040,7 @@ type RestoreCellRequest struct {
 
 func (x *RestoreCellRequest) Reset() {
 	*x = RestoreCellRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -972,7 +1052,7 @@ func (x *RestoreCellRequest) String() string {
 func (*RestoreCellRequest) ProtoMessage() {}
 
 func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[11]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -985,7 +1065,7 @@ func (x *RestoreCellRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreCellRequest.ProtoReflect.Descriptor instead.
 func (*RestoreCellRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{11}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *RestoreCellRequest) GetCell() string {
@@ -1047,7 +1127,7 @@ type AllocateRestoreIDRequest struct {
 
 func (x *AllocateRestoreIDRequest) Reset() {
 	*x = AllocateRestoreIDRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1059,7 +1139,7 @@ func (x *AllocateRestoreIDRequest) String() string {
 func (*AllocateRestoreIDRequest) ProtoMessage() {}
 
 func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[12]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1072,7 +1152,7 @@ func (x *AllocateRestoreIDRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRestoreIDRequest.ProtoReflect.Descriptor instead.
 func (*AllocateRestoreIDRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{12}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *AllocateRestoreIDRequest) GetAccount() string {
@@ -1098,7 +1178,7 @@ type AllocateRestoreIDResponse struct {
 
 func (x *AllocateRestoreIDResponse) Reset() {
 	*x = AllocateRestoreIDResponse{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1110,7 +1190,7 @@ func (x *AllocateRestoreIDResponse) String() string {
 func (*AllocateRestoreIDResponse) ProtoMessage() {}
 
 func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[13]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1123,7 +1203,7 @@ func (x *AllocateRestoreIDResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AllocateRestoreIDResponse.ProtoReflect.Descriptor instead.
 func (*AllocateRestoreIDResponse) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{13}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *AllocateRestoreIDResponse) GetRestoreId() int64 {
@@ -1154,7 +1234,7 @@ type RestoreBucketRequest struct {
 
 func (x *RestoreBucketRequest) Reset() {
 	*x = RestoreBucketRequest{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1246,7 @@ func (x *RestoreBucketRequest) String() string {
 func (*RestoreBucketRequest) ProtoMessage() {}
 
 func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[14]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1259,7 @@ func (x *RestoreBucketRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RestoreBucketRequest.ProtoReflect.Descriptor instead.
 func (*RestoreBucketRequest) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{14}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RestoreBucketRequest) GetAccount() string {
@@ -1254,7 +1334,7 @@ type BucketRestorePlan struct {
 
 func (x *BucketRestorePlan) Reset() {
 	*x = BucketRestorePlan{}
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1266,7 +1346,7 @@ func (x *BucketRestorePlan) String() string {
 func (*BucketRestorePlan) ProtoMessage() {}
 
 func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
-	mi := &file_api_cellindex_v1_backup_proto_msgTypes[15]
+	mi := &file_api_cellindex_v1_backup_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1279,7 +1359,7 @@ func (x *BucketRestorePlan) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BucketRestorePlan.ProtoReflect.Descriptor instead.
 func (*BucketRestorePlan) Descriptor() ([]byte, []int) {
-	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{15}
+	return file_api_cellindex_v1_backup_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *BucketRestorePlan) GetRestoredVersionCount() int64 {
@@ -1321,7 +1401,7 @@ var File_api_cellindex_v1_backup_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\n" +
-	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\xc2\b\n" +
+	"\x1dapi/cellindex/v1/backup.proto\x12\fcellindex.v1\x1a\x1fapi/cellindex/v1/recovery.proto\x1a\x1egoogle/protobuf/duration.proto\x1a\x1fgoogle/protobuf/timestamp.proto\"\x85\t\n" +
 	"\x11RetentionSettings\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12#\n" +
 	"\rcontrol_epoch\x18D \x01(\x04R\fcontrolEpoch\x12\x1d\n" +
@@ -1341,7 +1421,15 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\x11setting_revisions\x18< \x01(\v2\x1e.cellindex.v1.SettingRevisionsR\x10settingRevisions\x12,\n" +
 	"\x12retiring_region_id\x18> \x01(\tR\x10retiringRegionId\x12G\n" +
 	"\x10replaced_backups\x18? \x03(\v2\x1c.cellindex.v1.ReplacedBackupR\x0freplacedBackups\x12M\n" +
-	"\x12inherited_restores\x18A \x03(\v2\x1e.cellindex.v1.InheritedRestoreR\x11inheritedRestoresJ\x04\b@\x10AJ\x04\bB\x10CJ\x04\bC\x10DJ\x04\bP\x10Q\"\x8d\x01\n" +
+	"\x12inherited_restores\x18A \x03(\v2\x1e.cellindex.v1.InheritedRestoreR\x11inheritedRestores\x12A\n" +
+	"\vchange_feed\x18Z \x01(\v2 .cellindex.v1.ChangeFeedSettingsR\n" +
+	"changeFeedJ\x04\b@\x10AJ\x04\bB\x10CJ\x04\bC\x10DJ\x04\bP\x10Q\"\xd5\x01\n" +
+	"\x12ChangeFeedSettings\x121\n" +
+	"\x12enabled_by_default\x18\x01 \x01(\bH\x00R\x10enabledByDefault\x88\x01\x01\x127\n" +
+	"\tretention\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\tretention\x12)\n" +
+	"\x0emax_cell_bytes\x18\x03 \x01(\x03H\x01R\fmaxCellBytes\x88\x01\x01B\x15\n" +
+	"\x13_enabled_by_defaultB\x11\n" +
+	"\x0f_max_cell_bytes\"\x8d\x01\n" +
 	"\x10InheritedRestore\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +
 	"routingKey\x12.\n" +
@@ -1363,14 +1451,16 @@ const file_api_cellindex_v1_backup_proto_rawDesc = "" +
 	"\fSourceBackup\x12\x1b\n" +
 	"\tregion_id\x18\x01 \x01(\tR\bregionId\x12\x10\n" +
 	"\x03url\x18\x02 \x01(\tR\x03url\x127\n" +
-	"\tcopy_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bcopyTime\"\xca\x04\n" +
+	"\tcopy_time\x18\x03 \x01(\v2\x1a.google.protobuf.TimestampR\bcopyTime\"\x8d\x05\n" +
 	"\x16UpdateRetentionRequest\x12\"\n" +
 	"\n" +
 	"backup_url\x18\x01 \x01(\tH\x00R\tbackupUrl\x88\x01\x01\x12@\n" +
 	"\x0erestore_window\x18\x02 \x01(\v2\x19.google.protobuf.DurationR\rrestoreWindow\x12K\n" +
 	"\x14garbage_grace_period\x18\x03 \x01(\v2\x19.google.protobuf.DurationR\x12garbageGracePeriod\x12*\n" +
 	"\x0egarbage_paused\x18\x04 \x01(\bH\x01R\rgarbagePaused\x88\x01\x01\x12B\n" +
-	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x122\n" +
+	"\x0fupload_interval\x18( \x01(\v2\x19.google.protobuf.DurationR\x0euploadInterval\x12A\n" +
+	"\vchange_feed\x18Z \x01(\v2 .cellindex.v1.ChangeFeedSettingsR\n" +
+	"changeFeed\x122\n" +
 	"\x15source_region_retired\x18\x05 \x01(\bR\x13sourceRegionRetired\x12\x1c\n" +
 	"\tconfirmed\x18\x14 \x01(\bR\tconfirmed\x12#\n" +
 	"\rabandon_store\x18\x15 \x01(\bR\fabandonStore\x124\n" +
@@ -1449,71 +1539,75 @@ func file_api_cellindex_v1_backup_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_backup_proto_rawDescData
 }
 
-var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 16)
+var file_api_cellindex_v1_backup_proto_msgTypes = make([]protoimpl.MessageInfo, 17)
 var file_api_cellindex_v1_backup_proto_goTypes = []any{
 	(*RetentionSettings)(nil),         // 0: cellindex.v1.RetentionSettings
-	(*InheritedRestore)(nil),          // 1: cellindex.v1.InheritedRestore
-	(*ReplacedBackup)(nil),            // 2: cellindex.v1.ReplacedBackup
-	(*SettingRevisions)(nil),          // 3: cellindex.v1.SettingRevisions
-	(*SourceBackup)(nil),              // 4: cellindex.v1.SourceBackup
-	(*UpdateRetentionRequest)(nil),    // 5: cellindex.v1.UpdateRetentionRequest
-	(*RetentionPlan)(nil),             // 6: cellindex.v1.RetentionPlan
-	(*UpdateRetentionResponse)(nil),   // 7: cellindex.v1.UpdateRetentionResponse
-	(*GetBackupStatusRequest)(nil),    // 8: cellindex.v1.GetBackupStatusRequest
-	(*BackupStatus)(nil),              // 9: cellindex.v1.BackupStatus
-	(*CellBackupStatus)(nil),          // 10: cellindex.v1.CellBackupStatus
-	(*RestoreCellRequest)(nil),        // 11: cellindex.v1.RestoreCellRequest
-	(*AllocateRestoreIDRequest)(nil),  // 12: cellindex.v1.AllocateRestoreIDRequest
-	(*AllocateRestoreIDResponse)(nil), // 13: cellindex.v1.AllocateRestoreIDResponse
-	(*RestoreBucketRequest)(nil),      // 14: cellindex.v1.RestoreBucketRequest
-	(*BucketRestorePlan)(nil),         // 15: cellindex.v1.BucketRestorePlan
-	(*durationpb.Duration)(nil),       // 16: google.protobuf.Duration
-	(*timestamppb.Timestamp)(nil),     // 17: google.protobuf.Timestamp
-	(*CellRecoveryPlan)(nil),          // 18: cellindex.v1.CellRecoveryPlan
+	(*ChangeFeedSettings)(nil),        // 1: cellindex.v1.ChangeFeedSettings
+	(*InheritedRestore)(nil),          // 2: cellindex.v1.InheritedRestore
+	(*ReplacedBackup)(nil),            // 3: cellindex.v1.ReplacedBackup
+	(*SettingRevisions)(nil),          // 4: cellindex.v1.SettingRevisions
+	(*SourceBackup)(nil),              // 5: cellindex.v1.SourceBackup
+	(*UpdateRetentionRequest)(nil),    // 6: cellindex.v1.UpdateRetentionRequest
+	(*RetentionPlan)(nil),             // 7: cellindex.v1.RetentionPlan
+	(*UpdateRetentionResponse)(nil),   // 8: cellindex.v1.UpdateRetentionResponse
+	(*GetBackupStatusRequest)(nil),    // 9: cellindex.v1.GetBackupStatusRequest
+	(*BackupStatus)(nil),              // 10: cellindex.v1.BackupStatus
+	(*CellBackupStatus)(nil),          // 11: cellindex.v1.CellBackupStatus
+	(*RestoreCellRequest)(nil),        // 12: cellindex.v1.RestoreCellRequest
+	(*AllocateRestoreIDRequest)(nil),  // 13: cellindex.v1.AllocateRestoreIDRequest
+	(*AllocateRestoreIDResponse)(nil), // 14: cellindex.v1.AllocateRestoreIDResponse
+	(*RestoreBucketRequest)(nil),      // 15: cellindex.v1.RestoreBucketRequest
+	(*BucketRestorePlan)(nil),         // 16: cellindex.v1.BucketRestorePlan
+	(*durationpb.Duration)(nil),       // 17: google.protobuf.Duration
+	(*timestamppb.Timestamp)(nil),     // 18: google.protobuf.Timestamp
+	(*CellRecoveryPlan)(nil),          // 19: cellindex.v1.CellRecoveryPlan
 }
 var file_api_cellindex_v1_backup_proto_depIdxs = []int32{
-	16, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
-	17, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
-	16, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
-	17, // 3: cellindex.v1.RetentionSettings.source_copy_time:type_name -> google.protobuf.Timestamp
-	4,  // 4: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
-	17, // 5: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
-	16, // 6: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
-	3,  // 7: cellindex.v1.RetentionSettings.setting_revisions:type_name -> cellindex.v1.SettingRevisions
-	2,  // 8: cellindex.v1.RetentionSettings.replaced_backups:type_name -> cellindex.v1.ReplacedBackup
-	1,  // 9: cellindex.v1.RetentionSettings.inherited_restores:type_name -> cellindex.v1.InheritedRestore
-	17, // 10: cellindex.v1.InheritedRestore.time:type_name -> google.protobuf.Timestamp
-	17, // 11: cellindex.v1.ReplacedBackup.enable_time:type_name -> google.protobuf.Timestamp
-	17, // 12: cellindex.v1.SourceBackup.copy_time:type_name -> google.protobuf.Timestamp
-	16, // 13: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
-	16, // 14: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
-	16, // 15: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
-	0,  // 16: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
-	0,  // 17: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
-	0,  // 18: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
-	0,  // 19: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
-	10, // 20: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
-	17, // 21: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
-	17, // 22: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
-	16, // 23: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
-	16, // 24: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
-	17, // 25: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
-	17, // 26: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
-	8,  // 27: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
-	5,  // 28: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
-	11, // 29: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
-	12, // 30: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
-	14, // 31: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
-	9,  // 32: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
-	7,  // 33: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
-	18, // 34: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
-	13, // 35: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
-	15, // 36: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
-	32, // [32:37] is the sub-list for method output_type
-	27, // [27:32] is the sub-list for method input_type
-	27, // [27:27] is the sub-list for extension type_name
-	27, // [27:27] is the sub-list for extension extendee
-	0,  // [0:27] is the sub-list for field type_name
+	17, // 0: cellindex.v1.RetentionSettings.restore_window:type_name -> google.protobuf.Duration
+	18, // 1: cellindex.v1.RetentionSettings.earliest_restore_time:type_name -> google.protobuf.Timestamp
+	17, // 2: cellindex.v1.RetentionSettings.garbage_grace_period:type_name -> google.protobuf.Duration
+	18, // 3: cellindex.v1.RetentionSettings.source_copy_time:type_name -> google.protobuf.Timestamp
+	5,  // 4: cellindex.v1.RetentionSettings.earlier_sources:type_name -> cellindex.v1.SourceBackup
+	18, // 5: cellindex.v1.RetentionSettings.backup_enable_time:type_name -> google.protobuf.Timestamp
+	17, // 6: cellindex.v1.RetentionSettings.upload_interval:type_name -> google.protobuf.Duration
+	4,  // 7: cellindex.v1.RetentionSettings.setting_revisions:type_name -> cellindex.v1.SettingRevisions
+	3,  // 8: cellindex.v1.RetentionSettings.replaced_backups:type_name -> cellindex.v1.ReplacedBackup
+	2,  // 9: cellindex.v1.RetentionSettings.inherited_restores:type_name -> cellindex.v1.InheritedRestore
+	1,  // 10: cellindex.v1.RetentionSettings.change_feed:type_name -> cellindex.v1.ChangeFeedSettings
+	17, // 11: cellindex.v1.ChangeFeedSettings.retention:type_name -> google.protobuf.Duration
+	18, // 12: cellindex.v1.InheritedRestore.time:type_name -> google.protobuf.Timestamp
+	18, // 13: cellindex.v1.ReplacedBackup.enable_time:type_name -> google.protobuf.Timestamp
+	18, // 14: cellindex.v1.SourceBackup.copy_time:type_name -> google.protobuf.Timestamp
+	17, // 15: cellindex.v1.UpdateRetentionRequest.restore_window:type_name -> google.protobuf.Duration
+	17, // 16: cellindex.v1.UpdateRetentionRequest.garbage_grace_period:type_name -> google.protobuf.Duration
+	17, // 17: cellindex.v1.UpdateRetentionRequest.upload_interval:type_name -> google.protobuf.Duration
+	1,  // 18: cellindex.v1.UpdateRetentionRequest.change_feed:type_name -> cellindex.v1.ChangeFeedSettings
+	0,  // 19: cellindex.v1.RetentionPlan.current:type_name -> cellindex.v1.RetentionSettings
+	0,  // 20: cellindex.v1.RetentionPlan.proposed:type_name -> cellindex.v1.RetentionSettings
+	0,  // 21: cellindex.v1.UpdateRetentionResponse.settings:type_name -> cellindex.v1.RetentionSettings
+	0,  // 22: cellindex.v1.BackupStatus.settings:type_name -> cellindex.v1.RetentionSettings
+	11, // 23: cellindex.v1.BackupStatus.cells:type_name -> cellindex.v1.CellBackupStatus
+	18, // 24: cellindex.v1.CellBackupStatus.restorable_from:type_name -> google.protobuf.Timestamp
+	18, // 25: cellindex.v1.CellBackupStatus.restorable_until:type_name -> google.protobuf.Timestamp
+	17, // 26: cellindex.v1.CellBackupStatus.lag:type_name -> google.protobuf.Duration
+	17, // 27: cellindex.v1.CellBackupStatus.problem_duration:type_name -> google.protobuf.Duration
+	18, // 28: cellindex.v1.RestoreCellRequest.min_backup_time:type_name -> google.protobuf.Timestamp
+	18, // 29: cellindex.v1.RestoreBucketRequest.time:type_name -> google.protobuf.Timestamp
+	9,  // 30: cellindex.v1.BackupService.GetBackupStatus:input_type -> cellindex.v1.GetBackupStatusRequest
+	6,  // 31: cellindex.v1.BackupService.UpdateRetention:input_type -> cellindex.v1.UpdateRetentionRequest
+	12, // 32: cellindex.v1.BackupService.RestoreCell:input_type -> cellindex.v1.RestoreCellRequest
+	13, // 33: cellindex.v1.BackupService.AllocateRestoreID:input_type -> cellindex.v1.AllocateRestoreIDRequest
+	15, // 34: cellindex.v1.BackupService.RestoreBucket:input_type -> cellindex.v1.RestoreBucketRequest
+	10, // 35: cellindex.v1.BackupService.GetBackupStatus:output_type -> cellindex.v1.BackupStatus
+	8,  // 36: cellindex.v1.BackupService.UpdateRetention:output_type -> cellindex.v1.UpdateRetentionResponse
+	19, // 37: cellindex.v1.BackupService.RestoreCell:output_type -> cellindex.v1.CellRecoveryPlan
+	14, // 38: cellindex.v1.BackupService.AllocateRestoreID:output_type -> cellindex.v1.AllocateRestoreIDResponse
+	16, // 39: cellindex.v1.BackupService.RestoreBucket:output_type -> cellindex.v1.BucketRestorePlan
+	35, // [35:40] is the sub-list for method output_type
+	30, // [30:35] is the sub-list for method input_type
+	30, // [30:30] is the sub-list for extension type_name
+	30, // [30:30] is the sub-list for extension extendee
+	0,  // [0:30] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_backup_proto_init() }
@@ -1522,14 +1616,15 @@ func file_api_cellindex_v1_backup_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_recovery_proto_init()
-	file_api_cellindex_v1_backup_proto_msgTypes[5].OneofWrappers = []any{}
+	file_api_cellindex_v1_backup_proto_msgTypes[1].OneofWrappers = []any{}
+	file_api_cellindex_v1_backup_proto_msgTypes[6].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_backup_proto_rawDesc), len(file_api_cellindex_v1_backup_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   16,
+			NumMessages:   17,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -43,6 +43,7 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 	r.ConfirmedRevision = m.ConfirmedRevision
 	r.SettingRevisions = m.SettingRevisions.CloneVT()
 	r.RetiringRegionId = m.RetiringRegionId
+	r.ChangeFeed = m.ChangeFeed.CloneVT()
 	if rhs := m.EarlierSources; rhs != nil {
 		tmpContainer := make([]*SourceBackup, len(rhs))
 		for k, v := range rhs {
@@ -72,6 +73,31 @@ func (m *RetentionSettings) CloneVT() *RetentionSettings {
 }
 
 func (m *RetentionSettings) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
+func (m *ChangeFeedSettings) CloneVT() *ChangeFeedSettings {
+	if m == nil {
+		return (*ChangeFeedSettings)(nil)
+	}
+	r := new(ChangeFeedSettings)
+	r.Retention = (*durationpb.Duration)((*durationpb1.Duration)(m.Retention).CloneVT())
+	if rhs := m.EnabledByDefault; rhs != nil {
+		tmpVal := *rhs
+		r.EnabledByDefault = &tmpVal
+	}
+	if rhs := m.MaxCellBytes; rhs != nil {
+		tmpVal := *rhs
+		r.MaxCellBytes = &tmpVal
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ChangeFeedSettings) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
@@ -166,6 +192,7 @@ func (m *UpdateRetentionRequest) CloneVT() *UpdateRetentionRequest {
 	r.RestoreWindow = (*durationpb.Duration)((*durationpb1.Duration)(m.RestoreWindow).CloneVT())
 	r.GarbageGracePeriod = (*durationpb.Duration)((*durationpb1.Duration)(m.GarbageGracePeriod).CloneVT())
 	r.UploadInterval = (*durationpb.Duration)((*durationpb1.Duration)(m.UploadInterval).CloneVT())
+	r.ChangeFeed = m.ChangeFeed.CloneVT()
 	r.SourceRegionRetired = m.SourceRegionRetired
 	r.Confirmed = m.Confirmed
 	r.AbandonStore = m.AbandonStore
@@ -514,11 +541,39 @@ func (this *RetentionSettings) EqualVT(that *RetentionSettings) bool {
 	if this.ControlEpoch != that.ControlEpoch {
 		return false
 	}
+	if !this.ChangeFeed.EqualVT(that.ChangeFeed) {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
 func (this *RetentionSettings) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*RetentionSettings)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ChangeFeedSettings) EqualVT(that *ChangeFeedSettings) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if p, q := this.EnabledByDefault, that.EnabledByDefault; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	if !(*durationpb1.Duration)(this.Retention).EqualVT((*durationpb1.Duration)(that.Retention)) {
+		return false
+	}
+	if p, q := this.MaxCellBytes, that.MaxCellBytes; (p == nil && q != nil) || (p != nil && (q == nil || *p != *q)) {
+		return false
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ChangeFeedSettings) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ChangeFeedSettings)
 	if !ok {
 		return false
 	}
@@ -667,6 +722,9 @@ func (this *UpdateRetentionRequest) EqualVT(that *UpdateRetentionRequest) bool {
 		return false
 	}
 	if !(*durationpb1.Duration)(this.UploadInterval).EqualVT((*durationpb1.Duration)(that.UploadInterval)) {
+		return false
+	}
+	if !this.ChangeFeed.EqualVT(that.ChangeFeed) {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1027,6 +1085,18 @@ func (m *RetentionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeFeed != nil {
+		size, err := m.ChangeFeed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
+	}
 	if m.ControlEpoch != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ControlEpoch))
 		i--
@@ -1205,6 +1275,64 @@ func (m *RetentionSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	if m.Revision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Revision))
+		i--
+		dAtA[i] = 0x8
+	}
+	return len(dAtA) - i, nil
+}
+
+func (m *ChangeFeedSettings) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ChangeFeedSettings) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ChangeFeedSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.MaxCellBytes != nil {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(*m.MaxCellBytes))
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.Retention != nil {
+		size, err := (*durationpb1.Duration)(m.Retention).MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x12
+	}
+	if m.EnabledByDefault != nil {
+		i--
+		if *m.EnabledByDefault {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
 		i--
 		dAtA[i] = 0x8
 	}
@@ -1472,6 +1600,18 @@ func (m *UpdateRetentionRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangeFeed != nil {
+		size, err := m.ChangeFeed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x5
+		i--
+		dAtA[i] = 0xd2
 	}
 	if m.UploadInterval != nil {
 		size, err := (*durationpb1.Duration)(m.UploadInterval).MarshalToSizedBufferVT(dAtA[:i])
@@ -2347,6 +2487,30 @@ func (m *RetentionSettings) SizeVT() (n int) {
 	if m.ControlEpoch != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.ControlEpoch))
 	}
+	if m.ChangeFeed != nil {
+		l = m.ChangeFeed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ChangeFeedSettings) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.EnabledByDefault != nil {
+		n += 2
+	}
+	if m.Retention != nil {
+		l = (*durationpb1.Duration)(m.Retention).SizeVT()
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.MaxCellBytes != nil {
+		n += 1 + protohelpers.SizeOfVarint(uint64(*m.MaxCellBytes))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2482,6 +2646,10 @@ func (m *UpdateRetentionRequest) SizeVT() (n int) {
 	}
 	if m.UploadInterval != nil {
 		l = (*durationpb1.Duration)(m.UploadInterval).SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.ChangeFeed != nil {
+		l = m.ChangeFeed.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
@@ -3332,6 +3500,170 @@ func (m *RetentionSettings) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeFeed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ChangeFeed == nil {
+				m.ChangeFeed = &ChangeFeedSettings{}
+			}
+			if err := m.ChangeFeed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ChangeFeedSettings) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ChangeFeedSettings: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ChangeFeedSettings: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EnabledByDefault", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			b := bool(v != 0)
+			m.EnabledByDefault = &b
+		case 2:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Retention", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.Retention == nil {
+				m.Retention = &durationpb.Duration{}
+			}
+			if err := (*durationpb1.Duration)(m.Retention).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxCellBytes", wireType)
+			}
+			var v int64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.MaxCellBytes = &v
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -4249,6 +4581,42 @@ func (m *UpdateRetentionRequest) UnmarshalVT(dAtA []byte) error {
 				m.UploadInterval = &durationpb.Duration{}
 			}
 			if err := (*durationpb1.Duration)(m.UploadInterval).UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+				return err
+			}
+			iNdEx = postIndex
+		case 90:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeFeed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if m.ChangeFeed == nil {
+				m.ChangeFeed = &ChangeFeedSettings{}
+			}
+			if err := m.ChangeFeed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
 				return err
 			}
 			iNdEx = postIndex

@@ -152,6 +152,8 @@ type BucketConfiguration struct {
 	ObjectLock *ObjectLockConfiguration `protobuf:"bytes,3,opt,name=object_lock,json=objectLock,proto3" json:"object_lock,omitempty"`
 	// Sorted by name.
 	Documents []*BucketDocument `protobuf:"bytes,4,rep,name=documents,proto3" json:"documents,omitempty"`
+	// An export omits it, and no restore or import changes it.
+	ChangeFeedEnabled bool `protobuf:"varint,5,opt,name=change_feed_enabled,json=changeFeedEnabled,proto3" json:"change_feed_enabled,omitempty"`
 	// No export, import or restore copies it.
 	Standby       *BucketStandby `protobuf:"bytes,8,opt,name=standby,proto3" json:"standby,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -214,6 +216,13 @@ func (x *BucketConfiguration) GetDocuments() []*BucketDocument {
 		return x.Documents
 	}
 	return nil
+}
+
+func (x *BucketConfiguration) GetChangeFeedEnabled() bool {
+	if x != nil {
+		return x.ChangeFeedEnabled
+	}
+	return false
 }
 
 func (x *BucketConfiguration) GetStandby() *BucketStandby {
@@ -734,6 +743,7 @@ type GetBucketResponse struct {
 	HistoryId uint64 `protobuf:"fixed64,3,opt,name=history_id,json=historyId,proto3" json:"history_id,omitempty"`
 	// The revision of GetBucketConfigurationResponse.
 	ConfigurationRevision uint64 `protobuf:"varint,4,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
+	ChangeFeedEnabled     bool   `protobuf:"varint,5,opt,name=change_feed_enabled,json=changeFeedEnabled,proto3" json:"change_feed_enabled,omitempty"`
 	unknownFields         protoimpl.UnknownFields
 	sizeCache             protoimpl.SizeCache
 }
@@ -794,6 +804,13 @@ func (x *GetBucketResponse) GetConfigurationRevision() uint64 {
 		return x.ConfigurationRevision
 	}
 	return 0
+}
+
+func (x *GetBucketResponse) GetChangeFeedEnabled() bool {
+	if x != nil {
+		return x.ChangeFeedEnabled
+	}
+	return false
 }
 
 type PutBucketVersioningRequest struct {
@@ -1909,7 +1926,7 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"Versioning\x12\x0f\n" +
 	"\vUNVERSIONED\x10\x00\x12\v\n" +
 	"\aENABLED\x10\x01\x12\r\n" +
-	"\tSUSPENDED\x10\x02\"\xad\x02\n" +
+	"\tSUSPENDED\x10\x02\"\xdd\x02\n" +
 	"\x13BucketConfiguration\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x04R\brevision\x12?\n" +
 	"\n" +
@@ -1917,7 +1934,8 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"versioning\x12F\n" +
 	"\vobject_lock\x18\x03 \x01(\v2%.cellindex.v1.ObjectLockConfigurationR\n" +
 	"objectLock\x12:\n" +
-	"\tdocuments\x18\x04 \x03(\v2\x1c.cellindex.v1.BucketDocumentR\tdocuments\x125\n" +
+	"\tdocuments\x18\x04 \x03(\v2\x1c.cellindex.v1.BucketDocumentR\tdocuments\x12.\n" +
+	"\x13change_feed_enabled\x18\x05 \x01(\bR\x11changeFeedEnabled\x125\n" +
 	"\astandby\x18\b \x01(\v2\x1b.cellindex.v1.BucketStandbyR\astandby\"d\n" +
 	"\rBucketStandby\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x16\n" +
@@ -1957,13 +1975,14 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12$\n" +
 	"\x0eomit_span_time\x18\x03 \x01(\bR\fomitSpanTime\x12\x10\n" +
-	"\x03key\x18\x04 \x01(\tR\x03key\"\xb4\x01\n" +
+	"\x03key\x18\x04 \x01(\tR\x03key\"\xe4\x01\n" +
 	"\x11GetBucketResponse\x12,\n" +
 	"\x06bucket\x18\x01 \x01(\v2\x14.cellindex.v1.BucketR\x06bucket\x12\x1b\n" +
 	"\tspan_time\x18\x02 \x01(\x03R\bspanTime\x12\x1d\n" +
 	"\n" +
 	"history_id\x18\x03 \x01(\x06R\thistoryId\x125\n" +
-	"\x16configuration_revision\x18\x04 \x01(\x04R\x15configurationRevision\"\xec\x01\n" +
+	"\x16configuration_revision\x18\x04 \x01(\x04R\x15configurationRevision\x12.\n" +
+	"\x13change_feed_enabled\x18\x05 \x01(\bR\x11changeFeedEnabled\"\xec\x01\n" +
 	"\x1aPutBucketVersioningRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +

@@ -48,6 +48,7 @@ func (m *BucketConfiguration) CloneVT() *BucketConfiguration {
 	r.Revision = m.Revision
 	r.Versioning = m.Versioning
 	r.ObjectLock = m.ObjectLock.CloneVT()
+	r.ChangeFeedEnabled = m.ChangeFeedEnabled
 	r.Standby = m.Standby.CloneVT()
 	if rhs := m.Documents; rhs != nil {
 		tmpContainer := make([]*BucketDocument, len(rhs))
@@ -237,6 +238,7 @@ func (m *GetBucketResponse) CloneVT() *GetBucketResponse {
 	r.SpanTime = m.SpanTime
 	r.HistoryId = m.HistoryId
 	r.ConfigurationRevision = m.ConfigurationRevision
+	r.ChangeFeedEnabled = m.ChangeFeedEnabled
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -638,6 +640,9 @@ func (this *BucketConfiguration) EqualVT(that *BucketConfiguration) bool {
 			}
 		}
 	}
+	if this.ChangeFeedEnabled != that.ChangeFeedEnabled {
+		return false
+	}
 	if !this.Standby.EqualVT(that.Standby) {
 		return false
 	}
@@ -870,6 +875,9 @@ func (this *GetBucketResponse) EqualVT(that *GetBucketResponse) bool {
 		return false
 	}
 	if this.ConfigurationRevision != that.ConfigurationRevision {
+		return false
+	}
+	if this.ChangeFeedEnabled != that.ChangeFeedEnabled {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1452,6 +1460,16 @@ func (m *BucketConfiguration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0x42
 	}
+	if m.ChangeFeedEnabled {
+		i--
+		if m.ChangeFeedEnabled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
+	}
 	if len(m.Documents) > 0 {
 		for iNdEx := len(m.Documents) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Documents[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -1958,6 +1976,16 @@ func (m *GetBucketResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ChangeFeedEnabled {
+		i--
+		if m.ChangeFeedEnabled {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x28
 	}
 	if m.ConfigurationRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
@@ -2976,6 +3004,9 @@ func (m *BucketConfiguration) SizeVT() (n int) {
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.ChangeFeedEnabled {
+		n += 2
+	}
 	if m.Standby != nil {
 		l = m.Standby.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -3175,6 +3206,9 @@ func (m *GetBucketResponse) SizeVT() (n int) {
 	}
 	if m.ConfigurationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
+	}
+	if m.ChangeFeedEnabled {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3860,6 +3894,26 @@ func (m *BucketConfiguration) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeFeedEnabled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChangeFeedEnabled = bool(v != 0)
 		case 8:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Standby", wireType)
@@ -5127,6 +5181,26 @@ func (m *GetBucketResponse) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 5:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeFeedEnabled", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.ChangeFeedEnabled = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

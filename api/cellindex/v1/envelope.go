@@ -3,7 +3,7 @@
 package cellindexv1
 
 // MethodCount is the number of methods of the IndexService.
-const MethodCount = 35
+const MethodCount = 37
 
 // MethodIndex returns the index of r's method in IndexService_ServiceDesc.Methods, or -1 if r has no body.
 func (r *Request) MethodIndex() int {
@@ -46,38 +46,42 @@ func (r *Request) MethodIndex() int {
 		return 17
 	case *Request_ScanBuckets:
 		return 18
-	case *Request_PutObjectLockConfiguration:
+	case *Request_PutBucketChangeFeed:
 		return 19
-	case *Request_GetObjectLockConfiguration:
+	case *Request_ReadChanges:
 		return 20
-	case *Request_PutObjectRetention:
+	case *Request_PutObjectLockConfiguration:
 		return 21
-	case *Request_PutObjectLegalHold:
+	case *Request_GetObjectLockConfiguration:
 		return 22
-	case *Request_PutVersion:
+	case *Request_PutObjectRetention:
 		return 23
-	case *Request_PutBucketStandby:
+	case *Request_PutObjectLegalHold:
 		return 24
-	case *Request_GetBucketStandby:
+	case *Request_PutVersion:
 		return 25
-	case *Request_CreateMultipartUpload:
+	case *Request_PutBucketStandby:
 		return 26
-	case *Request_UploadPart:
+	case *Request_GetBucketStandby:
 		return 27
-	case *Request_CompleteMultipartUpload:
+	case *Request_CreateMultipartUpload:
 		return 28
-	case *Request_AbortMultipartUpload:
+	case *Request_UploadPart:
 		return 29
-	case *Request_ListParts:
+	case *Request_CompleteMultipartUpload:
 		return 30
-	case *Request_ListMultipartUploads:
+	case *Request_AbortMultipartUpload:
 		return 31
-	case *Request_FetchGarbage:
+	case *Request_ListParts:
 		return 32
-	case *Request_AcknowledgeGarbage:
+	case *Request_ListMultipartUploads:
 		return 33
-	case *Request_ResolveLocation:
+	case *Request_FetchGarbage:
 		return 34
+	case *Request_AcknowledgeGarbage:
+		return 35
+	case *Request_ResolveLocation:
+		return 36
 	}
 	return -1
 }
@@ -123,6 +127,10 @@ func (r *Request) Message() RequestBody {
 		return body.PutFrontEndAttributes
 	case *Request_ScanBuckets:
 		return body.ScanBuckets
+	case *Request_PutBucketChangeFeed:
+		return body.PutBucketChangeFeed
+	case *Request_ReadChanges:
+		return body.ReadChanges
 	case *Request_PutObjectLockConfiguration:
 		return body.PutObjectLockConfiguration
 	case *Request_GetObjectLockConfiguration:
@@ -198,6 +206,10 @@ func (r *Request) Account() string {
 		return body.GetBucketConfiguration.GetAccount()
 	case *Request_PutFrontEndAttributes:
 		return body.PutFrontEndAttributes.GetAccount()
+	case *Request_PutBucketChangeFeed:
+		return body.PutBucketChangeFeed.GetAccount()
+	case *Request_ReadChanges:
+		return body.ReadChanges.GetAccount()
 	case *Request_PutObjectLockConfiguration:
 		return body.PutObjectLockConfiguration.GetAccount()
 	case *Request_GetObjectLockConfiguration:
@@ -267,6 +279,10 @@ func (r *Request) Bucket() string {
 		return body.GetBucketConfiguration.GetBucket()
 	case *Request_PutFrontEndAttributes:
 		return body.PutFrontEndAttributes.GetBucket()
+	case *Request_PutBucketChangeFeed:
+		return body.PutBucketChangeFeed.GetBucket()
+	case *Request_ReadChanges:
+		return body.ReadChanges.GetBucket()
 	case *Request_PutObjectLockConfiguration:
 		return body.PutObjectLockConfiguration.GetBucket()
 	case *Request_GetObjectLockConfiguration:
@@ -307,6 +323,8 @@ func (r *Request) StartKey() (key [routingKeySize]byte, spanScoped bool) {
 		return body.ListBuckets.getStartKey(), true
 	case *Request_ScanBuckets:
 		return body.ScanBuckets.getStartKey(), true
+	case *Request_ReadChanges:
+		return body.ReadChanges.getStartKey(), body.ReadChanges.GetSpan() != nil
 	case *Request_FetchGarbage:
 		return body.FetchGarbage.getStartKey(), true
 	case *Request_AcknowledgeGarbage:
@@ -337,6 +355,8 @@ func (r *Request) IsMutation() bool {
 	case *Request_PutBucketConfiguration:
 		return true
 	case *Request_PutFrontEndAttributes:
+		return true
+	case *Request_PutBucketChangeFeed:
 		return true
 	case *Request_PutObjectLockConfiguration:
 		return true
@@ -385,6 +405,8 @@ func (r *Request) BucketID() string {
 		return body.PutBucketConfiguration.GetBucketId()
 	case *Request_PutFrontEndAttributes:
 		return body.PutFrontEndAttributes.GetBucketId()
+	case *Request_PutBucketChangeFeed:
+		return body.PutBucketChangeFeed.GetBucketId()
 	case *Request_PutObjectLockConfiguration:
 		return body.PutObjectLockConfiguration.GetBucketId()
 	case *Request_PutObjectRetention:
@@ -438,6 +460,9 @@ func (r *Request) getMutationFields() mutationFields {
 		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
 	case *Request_PutFrontEndAttributes:
 		m := body.PutFrontEndAttributes
+		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
+	case *Request_PutBucketChangeFeed:
+		m := body.PutBucketChangeFeed
 		return mutationFields{&m.RequestId, &m.CommitDeadline, &m.HistoryId, &m.unknownFields}
 	case *Request_PutObjectLockConfiguration:
 		m := body.PutObjectLockConfiguration
@@ -630,6 +655,22 @@ func (m *ScanBucketsRequest) Envelope() *Request { return &Request{Body: &Reques
 
 // Envelope returns a Response that refers to m.
 func (m *ScanBucketsResponse) Envelope() *Response { return &Response{Body: &Response_ScanBuckets{m}} }
+
+// Envelope implements RequestBody.
+func (m *PutBucketChangeFeedRequest) Envelope() *Request {
+	return &Request{Body: &Request_PutBucketChangeFeed{m}}
+}
+
+// Envelope returns a Response that refers to m.
+func (m *PutBucketChangeFeedResponse) Envelope() *Response {
+	return &Response{Body: &Response_PutBucketChangeFeed{m}}
+}
+
+// Envelope implements RequestBody.
+func (m *ReadChangesRequest) Envelope() *Request { return &Request{Body: &Request_ReadChanges{m}} }
+
+// Envelope returns a Response that refers to m.
+func (m *ReadChangesResponse) Envelope() *Response { return &Response{Body: &Response_ReadChanges{m}} }
 
 // Envelope implements RequestBody.
 func (m *PutObjectLockConfigurationRequest) Envelope() *Request {

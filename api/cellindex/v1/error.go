@@ -41,6 +41,7 @@ var reasonClasses = map[Error_Reason]reasonClass{
 	Error_LOCATION_COLLECTED:          {codes.FailedPrecondition, Error_REJECTED},
 	Error_OBJECT_LOCKED:               {codes.FailedPrecondition, Error_REJECTED},
 	Error_INVALID_BUCKET_STATE:        {codes.FailedPrecondition, Error_REJECTED},
+	Error_CHANGES_LOST:                {codes.OutOfRange, Error_REJECTED},
 
 	Error_NOT_LEADER:             {codes.Unavailable, Error_NOT_APPLIED},
 	Error_WRONG_CELL:             {codes.Unavailable, Error_NOT_APPLIED},

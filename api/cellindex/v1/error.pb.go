@@ -54,8 +54,10 @@ const (
 	Error_LOCATION_COLLECTED Error_Reason = 32
 	// A retention or a legal hold protects the version.
 	Error_OBJECT_LOCKED Error_Reason = 33
-	// The call needs Object Lock or versioning, or would suspend versioning under Object Lock.
+	// The call needs Object Lock, versioning or a change feed, or would suspend versioning under Object Lock.
 	Error_INVALID_BUCKET_STATE Error_Reason = 34
+	// Changes after the cursor of a ReadChanges are not available. Start again from an export.
+	Error_CHANGES_LOST Error_Reason = 35
 	// Failures of the region. They say nothing about the bucket's contents.
 	Error_NOT_LEADER             Error_Reason = 40
 	Error_WRONG_CELL             Error_Reason = 41
@@ -99,6 +101,7 @@ var (
 		32: "LOCATION_COLLECTED",
 		33: "OBJECT_LOCKED",
 		34: "INVALID_BUCKET_STATE",
+		35: "CHANGES_LOST",
 		40: "NOT_LEADER",
 		41: "WRONG_CELL",
 		42: "MOVING",
@@ -137,6 +140,7 @@ var (
 		"LOCATION_COLLECTED":          32,
 		"OBJECT_LOCKED":               33,
 		"INVALID_BUCKET_STATE":        34,
+		"CHANGES_LOST":                35,
 		"NOT_LEADER":                  40,
 		"WRONG_CELL":                  41,
 		"MOVING":                      42,
@@ -332,7 +336,7 @@ var File_api_cellindex_v1_error_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/error.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\xcc\b\n" +
+	"\x1capi/cellindex/v1/error.proto\x12\fcellindex.v1\x1a\x1eapi/cellindex/v1/routing.proto\"\xde\b\n" +
 	"\x05Error\x122\n" +
 	"\x06reason\x18\x01 \x01(\x0e2\x1a.cellindex.v1.Error.ReasonR\x06reason\x125\n" +
 	"\aoutcome\x18\x02 \x01(\x0e2\x1b.cellindex.v1.Error.OutcomeR\aoutcome\x12\x18\n" +
@@ -341,7 +345,7 @@ const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\x06leader\x18\x05 \x01(\tR\x06leader\x12#\n" +
 	"\rdelete_marker\x18\x06 \x01(\bR\fdeleteMarker\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\a \x01(\tR\tversionId\"\xf6\x05\n" +
+	"version_id\x18\a \x01(\tR\tversionId\"\x88\x06\n" +
 	"\x06Reason\x12\x16\n" +
 	"\x12REASON_UNSPECIFIED\x10\x00\x12\x14\n" +
 	"\x10INVALID_ARGUMENT\x10\x01\x12\x17\n" +
@@ -367,7 +371,8 @@ const file_api_cellindex_v1_error_proto_rawDesc = "" +
 	"\x15ROUTING_KEY_COLLISION\x10\x1f\x12\x16\n" +
 	"\x12LOCATION_COLLECTED\x10 \x12\x11\n" +
 	"\rOBJECT_LOCKED\x10!\x12\x18\n" +
-	"\x14INVALID_BUCKET_STATE\x10\"\x12\x0e\n" +
+	"\x14INVALID_BUCKET_STATE\x10\"\x12\x10\n" +
+	"\fCHANGES_LOST\x10#\x12\x0e\n" +
 	"\n" +
 	"NOT_LEADER\x10(\x12\x0e\n" +
 	"\n" +

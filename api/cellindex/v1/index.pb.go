@@ -58,6 +58,8 @@ type Request struct {
 	//	*Request_GetBucketConfiguration
 	//	*Request_PutFrontEndAttributes
 	//	*Request_ScanBuckets
+	//	*Request_PutBucketChangeFeed
+	//	*Request_ReadChanges
 	//	*Request_PutVersion
 	//	*Request_PutBucketStandby
 	//	*Request_GetBucketStandby
@@ -391,6 +393,24 @@ func (x *Request) GetScanBuckets() *ScanBucketsRequest {
 	return nil
 }
 
+func (x *Request) GetPutBucketChangeFeed() *PutBucketChangeFeedRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_PutBucketChangeFeed); ok {
+			return x.PutBucketChangeFeed
+		}
+	}
+	return nil
+}
+
+func (x *Request) GetReadChanges() *ReadChangesRequest {
+	if x != nil {
+		if x, ok := x.Body.(*Request_ReadChanges); ok {
+			return x.ReadChanges
+		}
+	}
+	return nil
+}
+
 func (x *Request) GetPutVersion() *PutVersionRequest {
 	if x != nil {
 		if x, ok := x.Body.(*Request_PutVersion); ok {
@@ -550,6 +570,14 @@ type Request_ScanBuckets struct {
 	ScanBuckets *ScanBucketsRequest `protobuf:"bytes,32,opt,name=scan_buckets,json=scanBuckets,proto3,oneof"`
 }
 
+type Request_PutBucketChangeFeed struct {
+	PutBucketChangeFeed *PutBucketChangeFeedRequest `protobuf:"bytes,33,opt,name=put_bucket_change_feed,json=putBucketChangeFeed,proto3,oneof"`
+}
+
+type Request_ReadChanges struct {
+	ReadChanges *ReadChangesRequest `protobuf:"bytes,34,opt,name=read_changes,json=readChanges,proto3,oneof"`
+}
+
 type Request_PutVersion struct {
 	PutVersion *PutVersionRequest `protobuf:"bytes,35,opt,name=put_version,json=putVersion,proto3,oneof"`
 }
@@ -626,6 +654,10 @@ func (*Request_PutFrontEndAttributes) isRequest_Body() {}
 
 func (*Request_ScanBuckets) isRequest_Body() {}
 
+func (*Request_PutBucketChangeFeed) isRequest_Body() {}
+
+func (*Request_ReadChanges) isRequest_Body() {}
+
 func (*Request_PutVersion) isRequest_Body() {}
 
 func (*Request_PutBucketStandby) isRequest_Body() {}
@@ -669,6 +701,8 @@ type Response struct {
 	//	*Response_GetBucketConfiguration
 	//	*Response_PutFrontEndAttributes
 	//	*Response_ScanBuckets
+	//	*Response_PutBucketChangeFeed
+	//	*Response_ReadChanges
 	//	*Response_PutVersion
 	//	*Response_PutBucketStandby
 	//	*Response_GetBucketStandby
@@ -1002,6 +1036,24 @@ func (x *Response) GetScanBuckets() *ScanBucketsResponse {
 	return nil
 }
 
+func (x *Response) GetPutBucketChangeFeed() *PutBucketChangeFeedResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_PutBucketChangeFeed); ok {
+			return x.PutBucketChangeFeed
+		}
+	}
+	return nil
+}
+
+func (x *Response) GetReadChanges() *ReadChangesResponse {
+	if x != nil {
+		if x, ok := x.Body.(*Response_ReadChanges); ok {
+			return x.ReadChanges
+		}
+	}
+	return nil
+}
+
 func (x *Response) GetPutVersion() *PutVersionResponse {
 	if x != nil {
 		if x, ok := x.Body.(*Response_PutVersion); ok {
@@ -1161,6 +1213,14 @@ type Response_ScanBuckets struct {
 	ScanBuckets *ScanBucketsResponse `protobuf:"bytes,32,opt,name=scan_buckets,json=scanBuckets,proto3,oneof"`
 }
 
+type Response_PutBucketChangeFeed struct {
+	PutBucketChangeFeed *PutBucketChangeFeedResponse `protobuf:"bytes,33,opt,name=put_bucket_change_feed,json=putBucketChangeFeed,proto3,oneof"`
+}
+
+type Response_ReadChanges struct {
+	ReadChanges *ReadChangesResponse `protobuf:"bytes,34,opt,name=read_changes,json=readChanges,proto3,oneof"`
+}
+
 type Response_PutVersion struct {
 	PutVersion *PutVersionResponse `protobuf:"bytes,35,opt,name=put_version,json=putVersion,proto3,oneof"`
 }
@@ -1237,6 +1297,10 @@ func (*Response_PutFrontEndAttributes) isResponse_Body() {}
 
 func (*Response_ScanBuckets) isResponse_Body() {}
 
+func (*Response_PutBucketChangeFeed) isResponse_Body() {}
+
+func (*Response_ReadChanges) isResponse_Body() {}
+
 func (*Response_PutVersion) isResponse_Body() {}
 
 func (*Response_PutBucketStandby) isResponse_Body() {}
@@ -1247,7 +1311,7 @@ var File_api_cellindex_v1_index_proto protoreflect.FileDescriptor
 
 const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\n" +
-	"\x1capi/cellindex/v1/index.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/garbage.proto\x1a api/cellindex/v1/multipart.proto\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\x1a\"api/cellindex/v1/replication.proto\"\xdb\x17\n" +
+	"\x1capi/cellindex/v1/index.proto\x12\fcellindex.v1\x1a\x1dapi/cellindex/v1/bucket.proto\x1a\x1eapi/cellindex/v1/changes.proto\x1a\x1eapi/cellindex/v1/garbage.proto\x1a api/cellindex/v1/multipart.proto\x1a\x1dapi/cellindex/v1/object.proto\x1a\"api/cellindex/v1/object_lock.proto\x1a\"api/cellindex/v1/replication.proto\"\x83\x19\n" +
 	"\aRequest\x12?\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x1e.cellindex.v1.GetObjectRequestH\x00R\tgetObject\x12?\n" +
@@ -1286,12 +1350,14 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\x18put_bucket_configuration\x18\x1d \x01(\v2+.cellindex.v1.PutBucketConfigurationRequestH\x00R\x16putBucketConfiguration\x12g\n" +
 	"\x18get_bucket_configuration\x18\x1e \x01(\v2+.cellindex.v1.GetBucketConfigurationRequestH\x00R\x16getBucketConfiguration\x12e\n" +
 	"\x18put_front_end_attributes\x18\x1f \x01(\v2*.cellindex.v1.PutFrontEndAttributesRequestH\x00R\x15putFrontEndAttributes\x12E\n" +
-	"\fscan_buckets\x18  \x01(\v2 .cellindex.v1.ScanBucketsRequestH\x00R\vscanBuckets\x12B\n" +
+	"\fscan_buckets\x18  \x01(\v2 .cellindex.v1.ScanBucketsRequestH\x00R\vscanBuckets\x12_\n" +
+	"\x16put_bucket_change_feed\x18! \x01(\v2(.cellindex.v1.PutBucketChangeFeedRequestH\x00R\x13putBucketChangeFeed\x12E\n" +
+	"\fread_changes\x18\" \x01(\v2 .cellindex.v1.ReadChangesRequestH\x00R\vreadChanges\x12B\n" +
 	"\vput_version\x18# \x01(\v2\x1f.cellindex.v1.PutVersionRequestH\x00R\n" +
 	"putVersion\x12U\n" +
 	"\x12put_bucket_standby\x18$ \x01(\v2%.cellindex.v1.PutBucketStandbyRequestH\x00R\x10putBucketStandby\x12U\n" +
 	"\x12get_bucket_standby\x18% \x01(\v2%.cellindex.v1.GetBucketStandbyRequestH\x00R\x10getBucketStandbyB\x06\n" +
-	"\x04body\"\xff\x17\n" +
+	"\x04body\"\xa9\x19\n" +
 	"\bResponse\x12@\n" +
 	"\n" +
 	"get_object\x18\x01 \x01(\v2\x1f.cellindex.v1.GetObjectResponseH\x00R\tgetObject\x12@\n" +
@@ -1330,12 +1396,14 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\x18put_bucket_configuration\x18\x1d \x01(\v2,.cellindex.v1.PutBucketConfigurationResponseH\x00R\x16putBucketConfiguration\x12h\n" +
 	"\x18get_bucket_configuration\x18\x1e \x01(\v2,.cellindex.v1.GetBucketConfigurationResponseH\x00R\x16getBucketConfiguration\x12f\n" +
 	"\x18put_front_end_attributes\x18\x1f \x01(\v2+.cellindex.v1.PutFrontEndAttributesResponseH\x00R\x15putFrontEndAttributes\x12F\n" +
-	"\fscan_buckets\x18  \x01(\v2!.cellindex.v1.ScanBucketsResponseH\x00R\vscanBuckets\x12C\n" +
+	"\fscan_buckets\x18  \x01(\v2!.cellindex.v1.ScanBucketsResponseH\x00R\vscanBuckets\x12`\n" +
+	"\x16put_bucket_change_feed\x18! \x01(\v2).cellindex.v1.PutBucketChangeFeedResponseH\x00R\x13putBucketChangeFeed\x12F\n" +
+	"\fread_changes\x18\" \x01(\v2!.cellindex.v1.ReadChangesResponseH\x00R\vreadChanges\x12C\n" +
 	"\vput_version\x18# \x01(\v2 .cellindex.v1.PutVersionResponseH\x00R\n" +
 	"putVersion\x12V\n" +
 	"\x12put_bucket_standby\x18$ \x01(\v2&.cellindex.v1.PutBucketStandbyResponseH\x00R\x10putBucketStandby\x12V\n" +
 	"\x12get_bucket_standby\x18% \x01(\v2&.cellindex.v1.GetBucketStandbyResponseH\x00R\x10getBucketStandbyB\x06\n" +
-	"\x04body2\x88\x1b\n" +
+	"\x04body2\xc8\x1c\n" +
 	"\fIndexService\x12L\n" +
 	"\tGetObject\x12\x1e.cellindex.v1.GetObjectRequest\x1a\x1f.cellindex.v1.GetObjectResponse\x12L\n" +
 	"\tPutObject\x12\x1e.cellindex.v1.PutObjectRequest\x1a\x1f.cellindex.v1.PutObjectResponse\x12U\n" +
@@ -1355,7 +1423,9 @@ const file_api_cellindex_v1_index_proto_rawDesc = "" +
 	"\x16PutBucketConfiguration\x12+.cellindex.v1.PutBucketConfigurationRequest\x1a,.cellindex.v1.PutBucketConfigurationResponse\x12s\n" +
 	"\x16GetBucketConfiguration\x12+.cellindex.v1.GetBucketConfigurationRequest\x1a,.cellindex.v1.GetBucketConfigurationResponse\x12p\n" +
 	"\x15PutFrontEndAttributes\x12*.cellindex.v1.PutFrontEndAttributesRequest\x1a+.cellindex.v1.PutFrontEndAttributesResponse\x12R\n" +
-	"\vScanBuckets\x12 .cellindex.v1.ScanBucketsRequest\x1a!.cellindex.v1.ScanBucketsResponse\x12\x7f\n" +
+	"\vScanBuckets\x12 .cellindex.v1.ScanBucketsRequest\x1a!.cellindex.v1.ScanBucketsResponse\x12j\n" +
+	"\x13PutBucketChangeFeed\x12(.cellindex.v1.PutBucketChangeFeedRequest\x1a).cellindex.v1.PutBucketChangeFeedResponse\x12R\n" +
+	"\vReadChanges\x12 .cellindex.v1.ReadChangesRequest\x1a!.cellindex.v1.ReadChangesResponse\x12\x7f\n" +
 	"\x1aPutObjectLockConfiguration\x12/.cellindex.v1.PutObjectLockConfigurationRequest\x1a0.cellindex.v1.PutObjectLockConfigurationResponse\x12\x7f\n" +
 	"\x1aGetObjectLockConfiguration\x12/.cellindex.v1.GetObjectLockConfigurationRequest\x1a0.cellindex.v1.GetObjectLockConfigurationResponse\x12g\n" +
 	"\x12PutObjectRetention\x12'.cellindex.v1.PutObjectRetentionRequest\x1a(.cellindex.v1.PutObjectRetentionResponse\x12g\n" +
@@ -1423,44 +1493,48 @@ var file_api_cellindex_v1_index_proto_goTypes = []any{
 	(*GetBucketConfigurationRequest)(nil),      // 31: cellindex.v1.GetBucketConfigurationRequest
 	(*PutFrontEndAttributesRequest)(nil),       // 32: cellindex.v1.PutFrontEndAttributesRequest
 	(*ScanBucketsRequest)(nil),                 // 33: cellindex.v1.ScanBucketsRequest
-	(*PutVersionRequest)(nil),                  // 34: cellindex.v1.PutVersionRequest
-	(*PutBucketStandbyRequest)(nil),            // 35: cellindex.v1.PutBucketStandbyRequest
-	(*GetBucketStandbyRequest)(nil),            // 36: cellindex.v1.GetBucketStandbyRequest
-	(*GetObjectResponse)(nil),                  // 37: cellindex.v1.GetObjectResponse
-	(*PutObjectResponse)(nil),                  // 38: cellindex.v1.PutObjectResponse
-	(*DeleteObjectResponse)(nil),               // 39: cellindex.v1.DeleteObjectResponse
-	(*ListObjectsResponse)(nil),                // 40: cellindex.v1.ListObjectsResponse
-	(*DeleteObjectsResponse)(nil),              // 41: cellindex.v1.DeleteObjectsResponse
-	(*ListObjectVersionsResponse)(nil),         // 42: cellindex.v1.ListObjectVersionsResponse
-	(*PutObjectTaggingResponse)(nil),           // 43: cellindex.v1.PutObjectTaggingResponse
-	(*GetObjectTaggingResponse)(nil),           // 44: cellindex.v1.GetObjectTaggingResponse
-	(*CreateBucketResponse)(nil),               // 45: cellindex.v1.CreateBucketResponse
-	(*DeleteBucketResponse)(nil),               // 46: cellindex.v1.DeleteBucketResponse
-	(*GetBucketResponse)(nil),                  // 47: cellindex.v1.GetBucketResponse
-	(*PutBucketVersioningResponse)(nil),        // 48: cellindex.v1.PutBucketVersioningResponse
-	(*GetBucketUsageResponse)(nil),             // 49: cellindex.v1.GetBucketUsageResponse
-	(*ListBucketsResponse)(nil),                // 50: cellindex.v1.ListBucketsResponse
-	(*CreateMultipartUploadResponse)(nil),      // 51: cellindex.v1.CreateMultipartUploadResponse
-	(*UploadPartResponse)(nil),                 // 52: cellindex.v1.UploadPartResponse
-	(*CompleteMultipartUploadResponse)(nil),    // 53: cellindex.v1.CompleteMultipartUploadResponse
-	(*AbortMultipartUploadResponse)(nil),       // 54: cellindex.v1.AbortMultipartUploadResponse
-	(*ListPartsResponse)(nil),                  // 55: cellindex.v1.ListPartsResponse
-	(*ListMultipartUploadsResponse)(nil),       // 56: cellindex.v1.ListMultipartUploadsResponse
-	(*FetchGarbageResponse)(nil),               // 57: cellindex.v1.FetchGarbageResponse
-	(*AcknowledgeGarbageResponse)(nil),         // 58: cellindex.v1.AcknowledgeGarbageResponse
-	(*ResolveLocationResponse)(nil),            // 59: cellindex.v1.ResolveLocationResponse
-	(*UpdateObjectLocationResponse)(nil),       // 60: cellindex.v1.UpdateObjectLocationResponse
-	(*PutObjectLockConfigurationResponse)(nil), // 61: cellindex.v1.PutObjectLockConfigurationResponse
-	(*GetObjectLockConfigurationResponse)(nil), // 62: cellindex.v1.GetObjectLockConfigurationResponse
-	(*PutObjectRetentionResponse)(nil),         // 63: cellindex.v1.PutObjectRetentionResponse
-	(*PutObjectLegalHoldResponse)(nil),         // 64: cellindex.v1.PutObjectLegalHoldResponse
-	(*PutBucketConfigurationResponse)(nil),     // 65: cellindex.v1.PutBucketConfigurationResponse
-	(*GetBucketConfigurationResponse)(nil),     // 66: cellindex.v1.GetBucketConfigurationResponse
-	(*PutFrontEndAttributesResponse)(nil),      // 67: cellindex.v1.PutFrontEndAttributesResponse
-	(*ScanBucketsResponse)(nil),                // 68: cellindex.v1.ScanBucketsResponse
-	(*PutVersionResponse)(nil),                 // 69: cellindex.v1.PutVersionResponse
-	(*PutBucketStandbyResponse)(nil),           // 70: cellindex.v1.PutBucketStandbyResponse
-	(*GetBucketStandbyResponse)(nil),           // 71: cellindex.v1.GetBucketStandbyResponse
+	(*PutBucketChangeFeedRequest)(nil),         // 34: cellindex.v1.PutBucketChangeFeedRequest
+	(*ReadChangesRequest)(nil),                 // 35: cellindex.v1.ReadChangesRequest
+	(*PutVersionRequest)(nil),                  // 36: cellindex.v1.PutVersionRequest
+	(*PutBucketStandbyRequest)(nil),            // 37: cellindex.v1.PutBucketStandbyRequest
+	(*GetBucketStandbyRequest)(nil),            // 38: cellindex.v1.GetBucketStandbyRequest
+	(*GetObjectResponse)(nil),                  // 39: cellindex.v1.GetObjectResponse
+	(*PutObjectResponse)(nil),                  // 40: cellindex.v1.PutObjectResponse
+	(*DeleteObjectResponse)(nil),               // 41: cellindex.v1.DeleteObjectResponse
+	(*ListObjectsResponse)(nil),                // 42: cellindex.v1.ListObjectsResponse
+	(*DeleteObjectsResponse)(nil),              // 43: cellindex.v1.DeleteObjectsResponse
+	(*ListObjectVersionsResponse)(nil),         // 44: cellindex.v1.ListObjectVersionsResponse
+	(*PutObjectTaggingResponse)(nil),           // 45: cellindex.v1.PutObjectTaggingResponse
+	(*GetObjectTaggingResponse)(nil),           // 46: cellindex.v1.GetObjectTaggingResponse
+	(*CreateBucketResponse)(nil),               // 47: cellindex.v1.CreateBucketResponse
+	(*DeleteBucketResponse)(nil),               // 48: cellindex.v1.DeleteBucketResponse
+	(*GetBucketResponse)(nil),                  // 49: cellindex.v1.GetBucketResponse
+	(*PutBucketVersioningResponse)(nil),        // 50: cellindex.v1.PutBucketVersioningResponse
+	(*GetBucketUsageResponse)(nil),             // 51: cellindex.v1.GetBucketUsageResponse
+	(*ListBucketsResponse)(nil),                // 52: cellindex.v1.ListBucketsResponse
+	(*CreateMultipartUploadResponse)(nil),      // 53: cellindex.v1.CreateMultipartUploadResponse
+	(*UploadPartResponse)(nil),                 // 54: cellindex.v1.UploadPartResponse
+	(*CompleteMultipartUploadResponse)(nil),    // 55: cellindex.v1.CompleteMultipartUploadResponse
+	(*AbortMultipartUploadResponse)(nil),       // 56: cellindex.v1.AbortMultipartUploadResponse
+	(*ListPartsResponse)(nil),                  // 57: cellindex.v1.ListPartsResponse
+	(*ListMultipartUploadsResponse)(nil),       // 58: cellindex.v1.ListMultipartUploadsResponse
+	(*FetchGarbageResponse)(nil),               // 59: cellindex.v1.FetchGarbageResponse
+	(*AcknowledgeGarbageResponse)(nil),         // 60: cellindex.v1.AcknowledgeGarbageResponse
+	(*ResolveLocationResponse)(nil),            // 61: cellindex.v1.ResolveLocationResponse
+	(*UpdateObjectLocationResponse)(nil),       // 62: cellindex.v1.UpdateObjectLocationResponse
+	(*PutObjectLockConfigurationResponse)(nil), // 63: cellindex.v1.PutObjectLockConfigurationResponse
+	(*GetObjectLockConfigurationResponse)(nil), // 64: cellindex.v1.GetObjectLockConfigurationResponse
+	(*PutObjectRetentionResponse)(nil),         // 65: cellindex.v1.PutObjectRetentionResponse
+	(*PutObjectLegalHoldResponse)(nil),         // 66: cellindex.v1.PutObjectLegalHoldResponse
+	(*PutBucketConfigurationResponse)(nil),     // 67: cellindex.v1.PutBucketConfigurationResponse
+	(*GetBucketConfigurationResponse)(nil),     // 68: cellindex.v1.GetBucketConfigurationResponse
+	(*PutFrontEndAttributesResponse)(nil),      // 69: cellindex.v1.PutFrontEndAttributesResponse
+	(*ScanBucketsResponse)(nil),                // 70: cellindex.v1.ScanBucketsResponse
+	(*PutBucketChangeFeedResponse)(nil),        // 71: cellindex.v1.PutBucketChangeFeedResponse
+	(*ReadChangesResponse)(nil),                // 72: cellindex.v1.ReadChangesResponse
+	(*PutVersionResponse)(nil),                 // 73: cellindex.v1.PutVersionResponse
+	(*PutBucketStandbyResponse)(nil),           // 74: cellindex.v1.PutBucketStandbyResponse
+	(*GetBucketStandbyResponse)(nil),           // 75: cellindex.v1.GetBucketStandbyResponse
 }
 var file_api_cellindex_v1_index_proto_depIdxs = []int32{
 	2,   // 0: cellindex.v1.Request.get_object:type_name -> cellindex.v1.GetObjectRequest
@@ -1495,119 +1569,127 @@ var file_api_cellindex_v1_index_proto_depIdxs = []int32{
 	31,  // 29: cellindex.v1.Request.get_bucket_configuration:type_name -> cellindex.v1.GetBucketConfigurationRequest
 	32,  // 30: cellindex.v1.Request.put_front_end_attributes:type_name -> cellindex.v1.PutFrontEndAttributesRequest
 	33,  // 31: cellindex.v1.Request.scan_buckets:type_name -> cellindex.v1.ScanBucketsRequest
-	34,  // 32: cellindex.v1.Request.put_version:type_name -> cellindex.v1.PutVersionRequest
-	35,  // 33: cellindex.v1.Request.put_bucket_standby:type_name -> cellindex.v1.PutBucketStandbyRequest
-	36,  // 34: cellindex.v1.Request.get_bucket_standby:type_name -> cellindex.v1.GetBucketStandbyRequest
-	37,  // 35: cellindex.v1.Response.get_object:type_name -> cellindex.v1.GetObjectResponse
-	38,  // 36: cellindex.v1.Response.put_object:type_name -> cellindex.v1.PutObjectResponse
-	39,  // 37: cellindex.v1.Response.delete_object:type_name -> cellindex.v1.DeleteObjectResponse
-	40,  // 38: cellindex.v1.Response.list_objects:type_name -> cellindex.v1.ListObjectsResponse
-	41,  // 39: cellindex.v1.Response.delete_objects:type_name -> cellindex.v1.DeleteObjectsResponse
-	42,  // 40: cellindex.v1.Response.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsResponse
-	43,  // 41: cellindex.v1.Response.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingResponse
-	44,  // 42: cellindex.v1.Response.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingResponse
-	45,  // 43: cellindex.v1.Response.create_bucket:type_name -> cellindex.v1.CreateBucketResponse
-	46,  // 44: cellindex.v1.Response.delete_bucket:type_name -> cellindex.v1.DeleteBucketResponse
-	47,  // 45: cellindex.v1.Response.get_bucket:type_name -> cellindex.v1.GetBucketResponse
-	48,  // 46: cellindex.v1.Response.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningResponse
-	49,  // 47: cellindex.v1.Response.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageResponse
-	50,  // 48: cellindex.v1.Response.list_buckets:type_name -> cellindex.v1.ListBucketsResponse
-	51,  // 49: cellindex.v1.Response.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadResponse
-	52,  // 50: cellindex.v1.Response.upload_part:type_name -> cellindex.v1.UploadPartResponse
-	53,  // 51: cellindex.v1.Response.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadResponse
-	54,  // 52: cellindex.v1.Response.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadResponse
-	55,  // 53: cellindex.v1.Response.list_parts:type_name -> cellindex.v1.ListPartsResponse
-	56,  // 54: cellindex.v1.Response.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsResponse
-	57,  // 55: cellindex.v1.Response.fetch_garbage:type_name -> cellindex.v1.FetchGarbageResponse
-	58,  // 56: cellindex.v1.Response.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageResponse
-	59,  // 57: cellindex.v1.Response.resolve_location:type_name -> cellindex.v1.ResolveLocationResponse
-	60,  // 58: cellindex.v1.Response.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationResponse
-	61,  // 59: cellindex.v1.Response.put_object_lock_configuration:type_name -> cellindex.v1.PutObjectLockConfigurationResponse
-	62,  // 60: cellindex.v1.Response.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationResponse
-	63,  // 61: cellindex.v1.Response.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionResponse
-	64,  // 62: cellindex.v1.Response.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldResponse
-	65,  // 63: cellindex.v1.Response.put_bucket_configuration:type_name -> cellindex.v1.PutBucketConfigurationResponse
-	66,  // 64: cellindex.v1.Response.get_bucket_configuration:type_name -> cellindex.v1.GetBucketConfigurationResponse
-	67,  // 65: cellindex.v1.Response.put_front_end_attributes:type_name -> cellindex.v1.PutFrontEndAttributesResponse
-	68,  // 66: cellindex.v1.Response.scan_buckets:type_name -> cellindex.v1.ScanBucketsResponse
-	69,  // 67: cellindex.v1.Response.put_version:type_name -> cellindex.v1.PutVersionResponse
-	70,  // 68: cellindex.v1.Response.put_bucket_standby:type_name -> cellindex.v1.PutBucketStandbyResponse
-	71,  // 69: cellindex.v1.Response.get_bucket_standby:type_name -> cellindex.v1.GetBucketStandbyResponse
-	2,   // 70: cellindex.v1.IndexService.GetObject:input_type -> cellindex.v1.GetObjectRequest
-	3,   // 71: cellindex.v1.IndexService.PutObject:input_type -> cellindex.v1.PutObjectRequest
-	4,   // 72: cellindex.v1.IndexService.DeleteObject:input_type -> cellindex.v1.DeleteObjectRequest
-	5,   // 73: cellindex.v1.IndexService.ListObjects:input_type -> cellindex.v1.ListObjectsRequest
-	6,   // 74: cellindex.v1.IndexService.DeleteObjects:input_type -> cellindex.v1.DeleteObjectsRequest
-	7,   // 75: cellindex.v1.IndexService.ListObjectVersions:input_type -> cellindex.v1.ListObjectVersionsRequest
-	8,   // 76: cellindex.v1.IndexService.PutObjectTagging:input_type -> cellindex.v1.PutObjectTaggingRequest
-	9,   // 77: cellindex.v1.IndexService.GetObjectTagging:input_type -> cellindex.v1.GetObjectTaggingRequest
-	25,  // 78: cellindex.v1.IndexService.UpdateObjectLocation:input_type -> cellindex.v1.UpdateObjectLocationRequest
-	10,  // 79: cellindex.v1.IndexService.CreateBucket:input_type -> cellindex.v1.CreateBucketRequest
-	11,  // 80: cellindex.v1.IndexService.DeleteBucket:input_type -> cellindex.v1.DeleteBucketRequest
-	12,  // 81: cellindex.v1.IndexService.GetBucket:input_type -> cellindex.v1.GetBucketRequest
-	13,  // 82: cellindex.v1.IndexService.PutBucketVersioning:input_type -> cellindex.v1.PutBucketVersioningRequest
-	14,  // 83: cellindex.v1.IndexService.GetBucketUsage:input_type -> cellindex.v1.GetBucketUsageRequest
-	15,  // 84: cellindex.v1.IndexService.ListBuckets:input_type -> cellindex.v1.ListBucketsRequest
-	30,  // 85: cellindex.v1.IndexService.PutBucketConfiguration:input_type -> cellindex.v1.PutBucketConfigurationRequest
-	31,  // 86: cellindex.v1.IndexService.GetBucketConfiguration:input_type -> cellindex.v1.GetBucketConfigurationRequest
-	32,  // 87: cellindex.v1.IndexService.PutFrontEndAttributes:input_type -> cellindex.v1.PutFrontEndAttributesRequest
-	33,  // 88: cellindex.v1.IndexService.ScanBuckets:input_type -> cellindex.v1.ScanBucketsRequest
-	26,  // 89: cellindex.v1.IndexService.PutObjectLockConfiguration:input_type -> cellindex.v1.PutObjectLockConfigurationRequest
-	27,  // 90: cellindex.v1.IndexService.GetObjectLockConfiguration:input_type -> cellindex.v1.GetObjectLockConfigurationRequest
-	28,  // 91: cellindex.v1.IndexService.PutObjectRetention:input_type -> cellindex.v1.PutObjectRetentionRequest
-	29,  // 92: cellindex.v1.IndexService.PutObjectLegalHold:input_type -> cellindex.v1.PutObjectLegalHoldRequest
-	34,  // 93: cellindex.v1.IndexService.PutVersion:input_type -> cellindex.v1.PutVersionRequest
-	35,  // 94: cellindex.v1.IndexService.PutBucketStandby:input_type -> cellindex.v1.PutBucketStandbyRequest
-	36,  // 95: cellindex.v1.IndexService.GetBucketStandby:input_type -> cellindex.v1.GetBucketStandbyRequest
-	16,  // 96: cellindex.v1.IndexService.CreateMultipartUpload:input_type -> cellindex.v1.CreateMultipartUploadRequest
-	17,  // 97: cellindex.v1.IndexService.UploadPart:input_type -> cellindex.v1.UploadPartRequest
-	18,  // 98: cellindex.v1.IndexService.CompleteMultipartUpload:input_type -> cellindex.v1.CompleteMultipartUploadRequest
-	19,  // 99: cellindex.v1.IndexService.AbortMultipartUpload:input_type -> cellindex.v1.AbortMultipartUploadRequest
-	20,  // 100: cellindex.v1.IndexService.ListParts:input_type -> cellindex.v1.ListPartsRequest
-	21,  // 101: cellindex.v1.IndexService.ListMultipartUploads:input_type -> cellindex.v1.ListMultipartUploadsRequest
-	22,  // 102: cellindex.v1.IndexService.FetchGarbage:input_type -> cellindex.v1.FetchGarbageRequest
-	23,  // 103: cellindex.v1.IndexService.AcknowledgeGarbage:input_type -> cellindex.v1.AcknowledgeGarbageRequest
-	24,  // 104: cellindex.v1.IndexService.ResolveLocation:input_type -> cellindex.v1.ResolveLocationRequest
-	37,  // 105: cellindex.v1.IndexService.GetObject:output_type -> cellindex.v1.GetObjectResponse
-	38,  // 106: cellindex.v1.IndexService.PutObject:output_type -> cellindex.v1.PutObjectResponse
-	39,  // 107: cellindex.v1.IndexService.DeleteObject:output_type -> cellindex.v1.DeleteObjectResponse
-	40,  // 108: cellindex.v1.IndexService.ListObjects:output_type -> cellindex.v1.ListObjectsResponse
-	41,  // 109: cellindex.v1.IndexService.DeleteObjects:output_type -> cellindex.v1.DeleteObjectsResponse
-	42,  // 110: cellindex.v1.IndexService.ListObjectVersions:output_type -> cellindex.v1.ListObjectVersionsResponse
-	43,  // 111: cellindex.v1.IndexService.PutObjectTagging:output_type -> cellindex.v1.PutObjectTaggingResponse
-	44,  // 112: cellindex.v1.IndexService.GetObjectTagging:output_type -> cellindex.v1.GetObjectTaggingResponse
-	60,  // 113: cellindex.v1.IndexService.UpdateObjectLocation:output_type -> cellindex.v1.UpdateObjectLocationResponse
-	45,  // 114: cellindex.v1.IndexService.CreateBucket:output_type -> cellindex.v1.CreateBucketResponse
-	46,  // 115: cellindex.v1.IndexService.DeleteBucket:output_type -> cellindex.v1.DeleteBucketResponse
-	47,  // 116: cellindex.v1.IndexService.GetBucket:output_type -> cellindex.v1.GetBucketResponse
-	48,  // 117: cellindex.v1.IndexService.PutBucketVersioning:output_type -> cellindex.v1.PutBucketVersioningResponse
-	49,  // 118: cellindex.v1.IndexService.GetBucketUsage:output_type -> cellindex.v1.GetBucketUsageResponse
-	50,  // 119: cellindex.v1.IndexService.ListBuckets:output_type -> cellindex.v1.ListBucketsResponse
-	65,  // 120: cellindex.v1.IndexService.PutBucketConfiguration:output_type -> cellindex.v1.PutBucketConfigurationResponse
-	66,  // 121: cellindex.v1.IndexService.GetBucketConfiguration:output_type -> cellindex.v1.GetBucketConfigurationResponse
-	67,  // 122: cellindex.v1.IndexService.PutFrontEndAttributes:output_type -> cellindex.v1.PutFrontEndAttributesResponse
-	68,  // 123: cellindex.v1.IndexService.ScanBuckets:output_type -> cellindex.v1.ScanBucketsResponse
-	61,  // 124: cellindex.v1.IndexService.PutObjectLockConfiguration:output_type -> cellindex.v1.PutObjectLockConfigurationResponse
-	62,  // 125: cellindex.v1.IndexService.GetObjectLockConfiguration:output_type -> cellindex.v1.GetObjectLockConfigurationResponse
-	63,  // 126: cellindex.v1.IndexService.PutObjectRetention:output_type -> cellindex.v1.PutObjectRetentionResponse
-	64,  // 127: cellindex.v1.IndexService.PutObjectLegalHold:output_type -> cellindex.v1.PutObjectLegalHoldResponse
-	69,  // 128: cellindex.v1.IndexService.PutVersion:output_type -> cellindex.v1.PutVersionResponse
-	70,  // 129: cellindex.v1.IndexService.PutBucketStandby:output_type -> cellindex.v1.PutBucketStandbyResponse
-	71,  // 130: cellindex.v1.IndexService.GetBucketStandby:output_type -> cellindex.v1.GetBucketStandbyResponse
-	51,  // 131: cellindex.v1.IndexService.CreateMultipartUpload:output_type -> cellindex.v1.CreateMultipartUploadResponse
-	52,  // 132: cellindex.v1.IndexService.UploadPart:output_type -> cellindex.v1.UploadPartResponse
-	53,  // 133: cellindex.v1.IndexService.CompleteMultipartUpload:output_type -> cellindex.v1.CompleteMultipartUploadResponse
-	54,  // 134: cellindex.v1.IndexService.AbortMultipartUpload:output_type -> cellindex.v1.AbortMultipartUploadResponse
-	55,  // 135: cellindex.v1.IndexService.ListParts:output_type -> cellindex.v1.ListPartsResponse
-	56,  // 136: cellindex.v1.IndexService.ListMultipartUploads:output_type -> cellindex.v1.ListMultipartUploadsResponse
-	57,  // 137: cellindex.v1.IndexService.FetchGarbage:output_type -> cellindex.v1.FetchGarbageResponse
-	58,  // 138: cellindex.v1.IndexService.AcknowledgeGarbage:output_type -> cellindex.v1.AcknowledgeGarbageResponse
-	59,  // 139: cellindex.v1.IndexService.ResolveLocation:output_type -> cellindex.v1.ResolveLocationResponse
-	105, // [105:140] is the sub-list for method output_type
-	70,  // [70:105] is the sub-list for method input_type
-	70,  // [70:70] is the sub-list for extension type_name
-	70,  // [70:70] is the sub-list for extension extendee
-	0,   // [0:70] is the sub-list for field type_name
+	34,  // 32: cellindex.v1.Request.put_bucket_change_feed:type_name -> cellindex.v1.PutBucketChangeFeedRequest
+	35,  // 33: cellindex.v1.Request.read_changes:type_name -> cellindex.v1.ReadChangesRequest
+	36,  // 34: cellindex.v1.Request.put_version:type_name -> cellindex.v1.PutVersionRequest
+	37,  // 35: cellindex.v1.Request.put_bucket_standby:type_name -> cellindex.v1.PutBucketStandbyRequest
+	38,  // 36: cellindex.v1.Request.get_bucket_standby:type_name -> cellindex.v1.GetBucketStandbyRequest
+	39,  // 37: cellindex.v1.Response.get_object:type_name -> cellindex.v1.GetObjectResponse
+	40,  // 38: cellindex.v1.Response.put_object:type_name -> cellindex.v1.PutObjectResponse
+	41,  // 39: cellindex.v1.Response.delete_object:type_name -> cellindex.v1.DeleteObjectResponse
+	42,  // 40: cellindex.v1.Response.list_objects:type_name -> cellindex.v1.ListObjectsResponse
+	43,  // 41: cellindex.v1.Response.delete_objects:type_name -> cellindex.v1.DeleteObjectsResponse
+	44,  // 42: cellindex.v1.Response.list_object_versions:type_name -> cellindex.v1.ListObjectVersionsResponse
+	45,  // 43: cellindex.v1.Response.put_object_tagging:type_name -> cellindex.v1.PutObjectTaggingResponse
+	46,  // 44: cellindex.v1.Response.get_object_tagging:type_name -> cellindex.v1.GetObjectTaggingResponse
+	47,  // 45: cellindex.v1.Response.create_bucket:type_name -> cellindex.v1.CreateBucketResponse
+	48,  // 46: cellindex.v1.Response.delete_bucket:type_name -> cellindex.v1.DeleteBucketResponse
+	49,  // 47: cellindex.v1.Response.get_bucket:type_name -> cellindex.v1.GetBucketResponse
+	50,  // 48: cellindex.v1.Response.put_bucket_versioning:type_name -> cellindex.v1.PutBucketVersioningResponse
+	51,  // 49: cellindex.v1.Response.get_bucket_usage:type_name -> cellindex.v1.GetBucketUsageResponse
+	52,  // 50: cellindex.v1.Response.list_buckets:type_name -> cellindex.v1.ListBucketsResponse
+	53,  // 51: cellindex.v1.Response.create_multipart_upload:type_name -> cellindex.v1.CreateMultipartUploadResponse
+	54,  // 52: cellindex.v1.Response.upload_part:type_name -> cellindex.v1.UploadPartResponse
+	55,  // 53: cellindex.v1.Response.complete_multipart_upload:type_name -> cellindex.v1.CompleteMultipartUploadResponse
+	56,  // 54: cellindex.v1.Response.abort_multipart_upload:type_name -> cellindex.v1.AbortMultipartUploadResponse
+	57,  // 55: cellindex.v1.Response.list_parts:type_name -> cellindex.v1.ListPartsResponse
+	58,  // 56: cellindex.v1.Response.list_multipart_uploads:type_name -> cellindex.v1.ListMultipartUploadsResponse
+	59,  // 57: cellindex.v1.Response.fetch_garbage:type_name -> cellindex.v1.FetchGarbageResponse
+	60,  // 58: cellindex.v1.Response.acknowledge_garbage:type_name -> cellindex.v1.AcknowledgeGarbageResponse
+	61,  // 59: cellindex.v1.Response.resolve_location:type_name -> cellindex.v1.ResolveLocationResponse
+	62,  // 60: cellindex.v1.Response.update_object_location:type_name -> cellindex.v1.UpdateObjectLocationResponse
+	63,  // 61: cellindex.v1.Response.put_object_lock_configuration:type_name -> cellindex.v1.PutObjectLockConfigurationResponse
+	64,  // 62: cellindex.v1.Response.get_object_lock_configuration:type_name -> cellindex.v1.GetObjectLockConfigurationResponse
+	65,  // 63: cellindex.v1.Response.put_object_retention:type_name -> cellindex.v1.PutObjectRetentionResponse
+	66,  // 64: cellindex.v1.Response.put_object_legal_hold:type_name -> cellindex.v1.PutObjectLegalHoldResponse
+	67,  // 65: cellindex.v1.Response.put_bucket_configuration:type_name -> cellindex.v1.PutBucketConfigurationResponse
+	68,  // 66: cellindex.v1.Response.get_bucket_configuration:type_name -> cellindex.v1.GetBucketConfigurationResponse
+	69,  // 67: cellindex.v1.Response.put_front_end_attributes:type_name -> cellindex.v1.PutFrontEndAttributesResponse
+	70,  // 68: cellindex.v1.Response.scan_buckets:type_name -> cellindex.v1.ScanBucketsResponse
+	71,  // 69: cellindex.v1.Response.put_bucket_change_feed:type_name -> cellindex.v1.PutBucketChangeFeedResponse
+	72,  // 70: cellindex.v1.Response.read_changes:type_name -> cellindex.v1.ReadChangesResponse
+	73,  // 71: cellindex.v1.Response.put_version:type_name -> cellindex.v1.PutVersionResponse
+	74,  // 72: cellindex.v1.Response.put_bucket_standby:type_name -> cellindex.v1.PutBucketStandbyResponse
+	75,  // 73: cellindex.v1.Response.get_bucket_standby:type_name -> cellindex.v1.GetBucketStandbyResponse
+	2,   // 74: cellindex.v1.IndexService.GetObject:input_type -> cellindex.v1.GetObjectRequest
+	3,   // 75: cellindex.v1.IndexService.PutObject:input_type -> cellindex.v1.PutObjectRequest
+	4,   // 76: cellindex.v1.IndexService.DeleteObject:input_type -> cellindex.v1.DeleteObjectRequest
+	5,   // 77: cellindex.v1.IndexService.ListObjects:input_type -> cellindex.v1.ListObjectsRequest
+	6,   // 78: cellindex.v1.IndexService.DeleteObjects:input_type -> cellindex.v1.DeleteObjectsRequest
+	7,   // 79: cellindex.v1.IndexService.ListObjectVersions:input_type -> cellindex.v1.ListObjectVersionsRequest
+	8,   // 80: cellindex.v1.IndexService.PutObjectTagging:input_type -> cellindex.v1.PutObjectTaggingRequest
+	9,   // 81: cellindex.v1.IndexService.GetObjectTagging:input_type -> cellindex.v1.GetObjectTaggingRequest
+	25,  // 82: cellindex.v1.IndexService.UpdateObjectLocation:input_type -> cellindex.v1.UpdateObjectLocationRequest
+	10,  // 83: cellindex.v1.IndexService.CreateBucket:input_type -> cellindex.v1.CreateBucketRequest
+	11,  // 84: cellindex.v1.IndexService.DeleteBucket:input_type -> cellindex.v1.DeleteBucketRequest
+	12,  // 85: cellindex.v1.IndexService.GetBucket:input_type -> cellindex.v1.GetBucketRequest
+	13,  // 86: cellindex.v1.IndexService.PutBucketVersioning:input_type -> cellindex.v1.PutBucketVersioningRequest
+	14,  // 87: cellindex.v1.IndexService.GetBucketUsage:input_type -> cellindex.v1.GetBucketUsageRequest
+	15,  // 88: cellindex.v1.IndexService.ListBuckets:input_type -> cellindex.v1.ListBucketsRequest
+	30,  // 89: cellindex.v1.IndexService.PutBucketConfiguration:input_type -> cellindex.v1.PutBucketConfigurationRequest
+	31,  // 90: cellindex.v1.IndexService.GetBucketConfiguration:input_type -> cellindex.v1.GetBucketConfigurationRequest
+	32,  // 91: cellindex.v1.IndexService.PutFrontEndAttributes:input_type -> cellindex.v1.PutFrontEndAttributesRequest
+	33,  // 92: cellindex.v1.IndexService.ScanBuckets:input_type -> cellindex.v1.ScanBucketsRequest
+	34,  // 93: cellindex.v1.IndexService.PutBucketChangeFeed:input_type -> cellindex.v1.PutBucketChangeFeedRequest
+	35,  // 94: cellindex.v1.IndexService.ReadChanges:input_type -> cellindex.v1.ReadChangesRequest
+	26,  // 95: cellindex.v1.IndexService.PutObjectLockConfiguration:input_type -> cellindex.v1.PutObjectLockConfigurationRequest
+	27,  // 96: cellindex.v1.IndexService.GetObjectLockConfiguration:input_type -> cellindex.v1.GetObjectLockConfigurationRequest
+	28,  // 97: cellindex.v1.IndexService.PutObjectRetention:input_type -> cellindex.v1.PutObjectRetentionRequest
+	29,  // 98: cellindex.v1.IndexService.PutObjectLegalHold:input_type -> cellindex.v1.PutObjectLegalHoldRequest
+	36,  // 99: cellindex.v1.IndexService.PutVersion:input_type -> cellindex.v1.PutVersionRequest
+	37,  // 100: cellindex.v1.IndexService.PutBucketStandby:input_type -> cellindex.v1.PutBucketStandbyRequest
+	38,  // 101: cellindex.v1.IndexService.GetBucketStandby:input_type -> cellindex.v1.GetBucketStandbyRequest
+	16,  // 102: cellindex.v1.IndexService.CreateMultipartUpload:input_type -> cellindex.v1.CreateMultipartUploadRequest
+	17,  // 103: cellindex.v1.IndexService.UploadPart:input_type -> cellindex.v1.UploadPartRequest
+	18,  // 104: cellindex.v1.IndexService.CompleteMultipartUpload:input_type -> cellindex.v1.CompleteMultipartUploadRequest
+	19,  // 105: cellindex.v1.IndexService.AbortMultipartUpload:input_type -> cellindex.v1.AbortMultipartUploadRequest
+	20,  // 106: cellindex.v1.IndexService.ListParts:input_type -> cellindex.v1.ListPartsRequest
+	21,  // 107: cellindex.v1.IndexService.ListMultipartUploads:input_type -> cellindex.v1.ListMultipartUploadsRequest
+	22,  // 108: cellindex.v1.IndexService.FetchGarbage:input_type -> cellindex.v1.FetchGarbageRequest
+	23,  // 109: cellindex.v1.IndexService.AcknowledgeGarbage:input_type -> cellindex.v1.AcknowledgeGarbageRequest
+	24,  // 110: cellindex.v1.IndexService.ResolveLocation:input_type -> cellindex.v1.ResolveLocationRequest
+	39,  // 111: cellindex.v1.IndexService.GetObject:output_type -> cellindex.v1.GetObjectResponse
+	40,  // 112: cellindex.v1.IndexService.PutObject:output_type -> cellindex.v1.PutObjectResponse
+	41,  // 113: cellindex.v1.IndexService.DeleteObject:output_type -> cellindex.v1.DeleteObjectResponse
+	42,  // 114: cellindex.v1.IndexService.ListObjects:output_type -> cellindex.v1.ListObjectsResponse
+	43,  // 115: cellindex.v1.IndexService.DeleteObjects:output_type -> cellindex.v1.DeleteObjectsResponse
+	44,  // 116: cellindex.v1.IndexService.ListObjectVersions:output_type -> cellindex.v1.ListObjectVersionsResponse
+	45,  // 117: cellindex.v1.IndexService.PutObjectTagging:output_type -> cellindex.v1.PutObjectTaggingResponse
+	46,  // 118: cellindex.v1.IndexService.GetObjectTagging:output_type -> cellindex.v1.GetObjectTaggingResponse
+	62,  // 119: cellindex.v1.IndexService.UpdateObjectLocation:output_type -> cellindex.v1.UpdateObjectLocationResponse
+	47,  // 120: cellindex.v1.IndexService.CreateBucket:output_type -> cellindex.v1.CreateBucketResponse
+	48,  // 121: cellindex.v1.IndexService.DeleteBucket:output_type -> cellindex.v1.DeleteBucketResponse
+	49,  // 122: cellindex.v1.IndexService.GetBucket:output_type -> cellindex.v1.GetBucketResponse
+	50,  // 123: cellindex.v1.IndexService.PutBucketVersioning:output_type -> cellindex.v1.PutBucketVersioningResponse
+	51,  // 124: cellindex.v1.IndexService.GetBucketUsage:output_type -> cellindex.v1.GetBucketUsageResponse
+	52,  // 125: cellindex.v1.IndexService.ListBuckets:output_type -> cellindex.v1.ListBucketsResponse
+	67,  // 126: cellindex.v1.IndexService.PutBucketConfiguration:output_type -> cellindex.v1.PutBucketConfigurationResponse
+	68,  // 127: cellindex.v1.IndexService.GetBucketConfiguration:output_type -> cellindex.v1.GetBucketConfigurationResponse
+	69,  // 128: cellindex.v1.IndexService.PutFrontEndAttributes:output_type -> cellindex.v1.PutFrontEndAttributesResponse
+	70,  // 129: cellindex.v1.IndexService.ScanBuckets:output_type -> cellindex.v1.ScanBucketsResponse
+	71,  // 130: cellindex.v1.IndexService.PutBucketChangeFeed:output_type -> cellindex.v1.PutBucketChangeFeedResponse
+	72,  // 131: cellindex.v1.IndexService.ReadChanges:output_type -> cellindex.v1.ReadChangesResponse
+	63,  // 132: cellindex.v1.IndexService.PutObjectLockConfiguration:output_type -> cellindex.v1.PutObjectLockConfigurationResponse
+	64,  // 133: cellindex.v1.IndexService.GetObjectLockConfiguration:output_type -> cellindex.v1.GetObjectLockConfigurationResponse
+	65,  // 134: cellindex.v1.IndexService.PutObjectRetention:output_type -> cellindex.v1.PutObjectRetentionResponse
+	66,  // 135: cellindex.v1.IndexService.PutObjectLegalHold:output_type -> cellindex.v1.PutObjectLegalHoldResponse
+	73,  // 136: cellindex.v1.IndexService.PutVersion:output_type -> cellindex.v1.PutVersionResponse
+	74,  // 137: cellindex.v1.IndexService.PutBucketStandby:output_type -> cellindex.v1.PutBucketStandbyResponse
+	75,  // 138: cellindex.v1.IndexService.GetBucketStandby:output_type -> cellindex.v1.GetBucketStandbyResponse
+	53,  // 139: cellindex.v1.IndexService.CreateMultipartUpload:output_type -> cellindex.v1.CreateMultipartUploadResponse
+	54,  // 140: cellindex.v1.IndexService.UploadPart:output_type -> cellindex.v1.UploadPartResponse
+	55,  // 141: cellindex.v1.IndexService.CompleteMultipartUpload:output_type -> cellindex.v1.CompleteMultipartUploadResponse
+	56,  // 142: cellindex.v1.IndexService.AbortMultipartUpload:output_type -> cellindex.v1.AbortMultipartUploadResponse
+	57,  // 143: cellindex.v1.IndexService.ListParts:output_type -> cellindex.v1.ListPartsResponse
+	58,  // 144: cellindex.v1.IndexService.ListMultipartUploads:output_type -> cellindex.v1.ListMultipartUploadsResponse
+	59,  // 145: cellindex.v1.IndexService.FetchGarbage:output_type -> cellindex.v1.FetchGarbageResponse
+	60,  // 146: cellindex.v1.IndexService.AcknowledgeGarbage:output_type -> cellindex.v1.AcknowledgeGarbageResponse
+	61,  // 147: cellindex.v1.IndexService.ResolveLocation:output_type -> cellindex.v1.ResolveLocationResponse
+	111, // [111:148] is the sub-list for method output_type
+	74,  // [74:111] is the sub-list for method input_type
+	74,  // [74:74] is the sub-list for extension type_name
+	74,  // [74:74] is the sub-list for extension extendee
+	0,   // [0:74] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_index_proto_init() }
@@ -1616,6 +1698,7 @@ func file_api_cellindex_v1_index_proto_init() {
 		return
 	}
 	file_api_cellindex_v1_bucket_proto_init()
+	file_api_cellindex_v1_changes_proto_init()
 	file_api_cellindex_v1_garbage_proto_init()
 	file_api_cellindex_v1_multipart_proto_init()
 	file_api_cellindex_v1_object_proto_init()
@@ -1654,6 +1737,8 @@ func file_api_cellindex_v1_index_proto_init() {
 		(*Request_GetBucketConfiguration)(nil),
 		(*Request_PutFrontEndAttributes)(nil),
 		(*Request_ScanBuckets)(nil),
+		(*Request_PutBucketChangeFeed)(nil),
+		(*Request_ReadChanges)(nil),
 		(*Request_PutVersion)(nil),
 		(*Request_PutBucketStandby)(nil),
 		(*Request_GetBucketStandby)(nil),
@@ -1691,6 +1776,8 @@ func file_api_cellindex_v1_index_proto_init() {
 		(*Response_GetBucketConfiguration)(nil),
 		(*Response_PutFrontEndAttributes)(nil),
 		(*Response_ScanBuckets)(nil),
+		(*Response_PutBucketChangeFeed)(nil),
+		(*Response_ReadChanges)(nil),
 		(*Response_PutVersion)(nil),
 		(*Response_PutBucketStandby)(nil),
 		(*Response_GetBucketStandby)(nil),

@@ -38,6 +38,8 @@ const (
 	IndexService_GetBucketConfiguration_FullMethodName     = "/cellindex.v1.IndexService/GetBucketConfiguration"
 	IndexService_PutFrontEndAttributes_FullMethodName      = "/cellindex.v1.IndexService/PutFrontEndAttributes"
 	IndexService_ScanBuckets_FullMethodName                = "/cellindex.v1.IndexService/ScanBuckets"
+	IndexService_PutBucketChangeFeed_FullMethodName        = "/cellindex.v1.IndexService/PutBucketChangeFeed"
+	IndexService_ReadChanges_FullMethodName                = "/cellindex.v1.IndexService/ReadChanges"
 	IndexService_PutObjectLockConfiguration_FullMethodName = "/cellindex.v1.IndexService/PutObjectLockConfiguration"
 	IndexService_GetObjectLockConfiguration_FullMethodName = "/cellindex.v1.IndexService/GetObjectLockConfiguration"
 	IndexService_PutObjectRetention_FullMethodName         = "/cellindex.v1.IndexService/PutObjectRetention"
@@ -119,6 +121,10 @@ type IndexServiceClient interface {
 	PutFrontEndAttributes(ctx context.Context, in *PutFrontEndAttributesRequest, opts ...grpc.CallOption) (*PutFrontEndAttributesResponse, error)
 	// Returns a page of the buckets of all accounts, with their usage.
 	ScanBuckets(ctx context.Context, in *ScanBucketsRequest, opts ...grpc.CallOption) (*ScanBucketsResponse, error)
+	// Starts or stops the recording of a bucket's changes.
+	PutBucketChangeFeed(ctx context.Context, in *PutBucketChangeFeedRequest, opts ...grpc.CallOption) (*PutBucketChangeFeedResponse, error)
+	// Returns the changes after a cursor, of one bucket or of all buckets in a span.
+	ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error)
 	// Enables Object Lock for good, and sets the default retention. Versioning must be enabled.
 	PutObjectLockConfiguration(ctx context.Context, in *PutObjectLockConfigurationRequest, opts ...grpc.CallOption) (*PutObjectLockConfigurationResponse, error)
 	// Reports whether a bucket has Object Lock, and its default retention.
@@ -352,6 +358,26 @@ func (c *indexServiceClient) ScanBuckets(ctx context.Context, in *ScanBucketsReq
 	return out, nil
 }
 
+func (c *indexServiceClient) PutBucketChangeFeed(ctx context.Context, in *PutBucketChangeFeedRequest, opts ...grpc.CallOption) (*PutBucketChangeFeedResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(PutBucketChangeFeedResponse)
+	err := c.cc.Invoke(ctx, IndexService_PutBucketChangeFeed_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
+func (c *indexServiceClient) ReadChanges(ctx context.Context, in *ReadChangesRequest, opts ...grpc.CallOption) (*ReadChangesResponse, error) {
+	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
+	out := new(ReadChangesResponse)
+	err := c.cc.Invoke(ctx, IndexService_ReadChanges_FullMethodName, in, out, cOpts...)
+	if err != nil {
+		return nil, err
+	}
+	return out, nil
+}
+
 func (c *indexServiceClient) PutObjectLockConfiguration(ctx context.Context, in *PutObjectLockConfigurationRequest, opts ...grpc.CallOption) (*PutObjectLockConfigurationResponse, error) {
 	cOpts := append([]grpc.CallOption{grpc.StaticMethod()}, opts...)
 	out := new(PutObjectLockConfigurationResponse)
@@ -575,6 +601,10 @@ type IndexServiceServer interface {
 	PutFrontEndAttributes(context.Context, *PutFrontEndAttributesRequest) (*PutFrontEndAttributesResponse, error)
 	// Returns a page of the buckets of all accounts, with their usage.
 	ScanBuckets(context.Context, *ScanBucketsRequest) (*ScanBucketsResponse, error)
+	// Starts or stops the recording of a bucket's changes.
+	PutBucketChangeFeed(context.Context, *PutBucketChangeFeedRequest) (*PutBucketChangeFeedResponse, error)
+	// Returns the changes after a cursor, of one bucket or of all buckets in a span.
+	ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error)
 	// Enables Object Lock for good, and sets the default retention. Versioning must be enabled.
 	PutObjectLockConfiguration(context.Context, *PutObjectLockConfigurationRequest) (*PutObjectLockConfigurationResponse, error)
 	// Reports whether a bucket has Object Lock, and its default retention.
@@ -674,6 +704,12 @@ func (UnimplementedIndexServiceServer) PutFrontEndAttributes(context.Context, *P
 }
 func (UnimplementedIndexServiceServer) ScanBuckets(context.Context, *ScanBucketsRequest) (*ScanBucketsResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method ScanBuckets not implemented")
+}
+func (UnimplementedIndexServiceServer) PutBucketChangeFeed(context.Context, *PutBucketChangeFeedRequest) (*PutBucketChangeFeedResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method PutBucketChangeFeed not implemented")
+}
+func (UnimplementedIndexServiceServer) ReadChanges(context.Context, *ReadChangesRequest) (*ReadChangesResponse, error) {
+	return nil, status.Error(codes.Unimplemented, "method ReadChanges not implemented")
 }
 func (UnimplementedIndexServiceServer) PutObjectLockConfiguration(context.Context, *PutObjectLockConfigurationRequest) (*PutObjectLockConfigurationResponse, error) {
 	return nil, status.Error(codes.Unimplemented, "method PutObjectLockConfiguration not implemented")
@@ -1086,6 +1122,42 @@ func _IndexService_ScanBuckets_Handler(srv interface{}, ctx context.Context, dec
 	return interceptor(ctx, in, info, handler)
 }
 
+func _IndexService_PutBucketChangeFeed_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(PutBucketChangeFeedRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).PutBucketChangeFeed(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_PutBucketChangeFeed_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).PutBucketChangeFeed(ctx, req.(*PutBucketChangeFeedRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
+func _IndexService_ReadChanges_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
+	in := new(ReadChangesRequest)
+	if err := dec(in); err != nil {
+		return nil, err
+	}
+	if interceptor == nil {
+		return srv.(IndexServiceServer).ReadChanges(ctx, in)
+	}
+	info := &grpc.UnaryServerInfo{
+		Server:     srv,
+		FullMethod: IndexService_ReadChanges_FullMethodName,
+	}
+	handler := func(ctx context.Context, req interface{}) (interface{}, error) {
+		return srv.(IndexServiceServer).ReadChanges(ctx, req.(*ReadChangesRequest))
+	}
+	return interceptor(ctx, in, info, handler)
+}
+
 func _IndexService_PutObjectLockConfiguration_Handler(srv interface{}, ctx context.Context, dec func(interface{}) error, interceptor grpc.UnaryServerInterceptor) (interface{}, error) {
 	in := new(PutObjectLockConfigurationRequest)
 	if err := dec(in); err != nil {
@@ -1456,6 +1528,14 @@ var IndexService_ServiceDesc = grpc.ServiceDesc{
 		{
 			MethodName: "ScanBuckets",
 			Handler:    _IndexService_ScanBuckets_Handler,
+		},
+		{
+			MethodName: "PutBucketChangeFeed",
+			Handler:    _IndexService_PutBucketChangeFeed_Handler,
+		},
+		{
+			MethodName: "ReadChanges",
+			Handler:    _IndexService_ReadChanges_Handler,
 		},
 		{
 			MethodName: "PutObjectLockConfiguration",

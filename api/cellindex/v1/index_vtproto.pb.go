@@ -326,6 +326,24 @@ func (m *Request_ScanBuckets) CloneVT() isRequest_Body {
 	return r
 }
 
+func (m *Request_PutBucketChangeFeed) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_PutBucketChangeFeed)(nil)
+	}
+	r := new(Request_PutBucketChangeFeed)
+	r.PutBucketChangeFeed = m.PutBucketChangeFeed.CloneVT()
+	return r
+}
+
+func (m *Request_ReadChanges) CloneVT() isRequest_Body {
+	if m == nil {
+		return (*Request_ReadChanges)(nil)
+	}
+	r := new(Request_ReadChanges)
+	r.ReadChanges = m.ReadChanges.CloneVT()
+	return r
+}
+
 func (m *Request_PutVersion) CloneVT() isRequest_Body {
 	if m == nil {
 		return (*Request_PutVersion)(nil)
@@ -657,6 +675,24 @@ func (m *Response_ScanBuckets) CloneVT() isResponse_Body {
 	}
 	r := new(Response_ScanBuckets)
 	r.ScanBuckets = m.ScanBuckets.CloneVT()
+	return r
+}
+
+func (m *Response_PutBucketChangeFeed) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_PutBucketChangeFeed)(nil)
+	}
+	r := new(Response_PutBucketChangeFeed)
+	r.PutBucketChangeFeed = m.PutBucketChangeFeed.CloneVT()
+	return r
+}
+
+func (m *Response_ReadChanges) CloneVT() isResponse_Body {
+	if m == nil {
+		return (*Response_ReadChanges)(nil)
+	}
+	r := new(Response_ReadChanges)
+	r.ReadChanges = m.ReadChanges.CloneVT()
 	return r
 }
 
@@ -1505,6 +1541,56 @@ func (this *Request_ScanBuckets) EqualVT(thatIface isRequest_Body) bool {
 		}
 		if q == nil {
 			q = &ScanBucketsRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_PutBucketChangeFeed) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_PutBucketChangeFeed)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutBucketChangeFeed, that.PutBucketChangeFeed; p != q {
+		if p == nil {
+			p = &PutBucketChangeFeedRequest{}
+		}
+		if q == nil {
+			q = &PutBucketChangeFeedRequest{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Request_ReadChanges) EqualVT(thatIface isRequest_Body) bool {
+	that, ok := thatIface.(*Request_ReadChanges)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ReadChanges, that.ReadChanges; p != q {
+		if p == nil {
+			p = &ReadChangesRequest{}
+		}
+		if q == nil {
+			q = &ReadChangesRequest{}
 		}
 		if !p.EqualVT(q) {
 			return false
@@ -2414,6 +2500,56 @@ func (this *Response_ScanBuckets) EqualVT(thatIface isResponse_Body) bool {
 	return true
 }
 
+func (this *Response_PutBucketChangeFeed) EqualVT(thatIface isResponse_Body) bool {
+	that, ok := thatIface.(*Response_PutBucketChangeFeed)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.PutBucketChangeFeed, that.PutBucketChangeFeed; p != q {
+		if p == nil {
+			p = &PutBucketChangeFeedResponse{}
+		}
+		if q == nil {
+			q = &PutBucketChangeFeedResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
+func (this *Response_ReadChanges) EqualVT(thatIface isResponse_Body) bool {
+	that, ok := thatIface.(*Response_ReadChanges)
+	if !ok {
+		return false
+	}
+	if this == that {
+		return true
+	}
+	if this == nil && that != nil || this != nil && that == nil {
+		return false
+	}
+	if p, q := this.ReadChanges, that.ReadChanges; p != q {
+		if p == nil {
+			p = &ReadChangesResponse{}
+		}
+		if q == nil {
+			q = &ReadChangesResponse{}
+		}
+		if !p.EqualVT(q) {
+			return false
+		}
+	}
+	return true
+}
+
 func (this *Response_PutVersion) EqualVT(thatIface isResponse_Body) bool {
 	that, ok := thatIface.(*Response_PutVersion)
 	if !ok {
@@ -3173,6 +3309,48 @@ func (m *Request_ScanBuckets) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Request_PutBucketChangeFeed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_PutBucketChangeFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutBucketChangeFeed != nil {
+		size, err := m.PutBucketChangeFeed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Request_ReadChanges) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Request_ReadChanges) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReadChanges != nil {
+		size, err := m.ReadChanges.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Request_PutVersion) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -3920,6 +4098,48 @@ func (m *Response_ScanBuckets) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	}
 	return len(dAtA) - i, nil
 }
+func (m *Response_PutBucketChangeFeed) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_PutBucketChangeFeed) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.PutBucketChangeFeed != nil {
+		size, err := m.PutBucketChangeFeed.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x8a
+	}
+	return len(dAtA) - i, nil
+}
+func (m *Response_ReadChanges) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *Response_ReadChanges) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	i := len(dAtA)
+	if m.ReadChanges != nil {
+		size, err := m.ReadChanges.MarshalToSizedBufferVT(dAtA[:i])
+		if err != nil {
+			return 0, err
+		}
+		i -= size
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(size))
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x92
+	}
+	return len(dAtA) - i, nil
+}
 func (m *Response_PutVersion) MarshalToVT(dAtA []byte) (int, error) {
 	size := m.SizeVT()
 	return m.MarshalToSizedBufferVT(dAtA[:size])
@@ -4380,6 +4600,30 @@ func (m *Request_ScanBuckets) SizeVT() (n int) {
 	}
 	return n
 }
+func (m *Request_PutBucketChangeFeed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutBucketChangeFeed != nil {
+		l = m.PutBucketChangeFeed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Request_ReadChanges) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReadChanges != nil {
+		l = m.ReadChanges.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
 func (m *Request_PutVersion) SizeVT() (n int) {
 	if m == nil {
 		return 0
@@ -4809,6 +5053,30 @@ func (m *Response_ScanBuckets) SizeVT() (n int) {
 	_ = l
 	if m.ScanBuckets != nil {
 		l = m.ScanBuckets.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_PutBucketChangeFeed) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.PutBucketChangeFeed != nil {
+		l = m.PutBucketChangeFeed.SizeVT()
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	return n
+}
+func (m *Response_ReadChanges) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if m.ReadChanges != nil {
+		l = m.ReadChanges.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	return n
@@ -6188,6 +6456,88 @@ func (m *Request) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Request_ScanBuckets{ScanBuckets: v}
+			}
+			iNdEx = postIndex
+		case 33:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutBucketChangeFeed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_PutBucketChangeFeed); ok {
+				if err := oneof.PutBucketChangeFeed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutBucketChangeFeedRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_PutBucketChangeFeed{PutBucketChangeFeed: v}
+			}
+			iNdEx = postIndex
+		case 34:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Request_ReadChanges); ok {
+				if err := oneof.ReadChanges.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ReadChangesRequest{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Request_ReadChanges{ReadChanges: v}
 			}
 			iNdEx = postIndex
 		case 35:
@@ -7674,6 +8024,88 @@ func (m *Response) UnmarshalVT(dAtA []byte) error {
 					return err
 				}
 				m.Body = &Response_ScanBuckets{ScanBuckets: v}
+			}
+			iNdEx = postIndex
+		case 33:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PutBucketChangeFeed", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_PutBucketChangeFeed); ok {
+				if err := oneof.PutBucketChangeFeed.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &PutBucketChangeFeedResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_PutBucketChangeFeed{PutBucketChangeFeed: v}
+			}
+			iNdEx = postIndex
+		case 34:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ReadChanges", wireType)
+			}
+			var msglen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				msglen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if msglen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + msglen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			if oneof, ok := m.Body.(*Response_ReadChanges); ok {
+				if err := oneof.ReadChanges.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+			} else {
+				v := &ReadChangesResponse{}
+				if err := v.UnmarshalVT(dAtA[iNdEx:postIndex]); err != nil {
+					return err
+				}
+				m.Body = &Response_ReadChanges{ReadChanges: v}
 			}
 			iNdEx = postIndex
 		case 35:

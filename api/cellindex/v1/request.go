@@ -84,6 +84,11 @@ func (m *ScanBucketsRequest) getStartKey() (key [routingKeySize]byte) {
 	return key
 }
 
+func (m *ReadChangesRequest) getStartKey() (key [routingKeySize]byte) {
+	copy(key[:], m.GetSpan().GetFirst())
+	return key
+}
+
 func (m *AcknowledgeGarbageRequest) getStartKey() (key [routingKeySize]byte) {
 	if recordIDs := m.GetRecordIds(); len(recordIDs) > 0 {
 		copy(key[:], recordIDs[0])

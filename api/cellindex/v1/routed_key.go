@@ -66,6 +66,10 @@ func (m *FetchGarbageRequest) getRoutedKey() string {
 	return startKey
 }
 
+func (m *ReadChangesRequest) getRoutedKey() string {
+	return cmp.Or(m.GetSpan().GetStartKey(), m.GetKeys().GetStart())
+}
+
 func (m *AcknowledgeGarbageRequest) getRoutedKey() string {
 	if recordIDs := m.GetRecordIds(); len(recordIDs) > 0 && len(recordIDs[0]) > garbagePositionSize {
 		return string(recordIDs[0][garbagePositionSize:])

@@ -18,6 +18,7 @@ const (
 	defaultRestoreWindow = 24 * time.Hour
 	minRestoreWindow     = time.Second
 	maxRetentionPeriod   = 366 * 24 * time.Hour
+	minChangeBytes       = 64 << 10
 )
 
 // ValidateUpdate checks the parameters that do not depend on the region.
@@ -31,7 +32,28 @@ func ValidateUpdate(request *cellindexv1.UpdateRetentionRequest) error {
 		validatePeriod("restore window", request.RestoreWindow, minRestoreWindow),
 		validateUploadInterval(request.UploadInterval),
 		validatePeriod("garbage grace period", request.GarbageGracePeriod, 0),
+		validateChangeFeed(request.ChangeFeed),
 	)
+}
+
+func validateChangeFeed(changed *cellindexv1.ChangeFeedSettings) error {
+	if changed != nil && changed.MaxCellBytes != nil && *changed.MaxCellBytes < minChangeBytes {
+		return fmt.Errorf("size limit of the change feeds is %d bytes, expected at least %d",
+			*changed.MaxCellBytes, minChangeBytes)
+	}
+	return validatePeriod("retention of the change feeds", changed.GetRetention(), time.Second)
+}
+
+// updateChangeFeed returns previous with each field that changed has. Either may be nil.
+func updateChangeFeed(previous, changed *cellindexv1.ChangeFeedSettings) *cellindexv1.ChangeFeedSettings {
+	if previous == nil || changed == nil {
+		return cmp.Or(changed, previous)
+	}
+	return &cellindexv1.ChangeFeedSettings{
+		EnabledByDefault: cmp.Or(changed.EnabledByDefault, previous.EnabledByDefault),
+		Retention:        cmp.Or(changed.Retention, previous.Retention),
+		MaxCellBytes:     cmp.Or(changed.MaxCellBytes, previous.MaxCellBytes),
+	}
 }
 
 func validatePeriod(name string, period *durationpb.Duration, minimum time.Duration) error {
@@ -53,6 +75,7 @@ func UpdateSettings(
 	next.GarbageGracePeriod = cmp.Or(request.GarbageGracePeriod, previous.GarbageGracePeriod)
 	next.UploadInterval = cmp.Or(request.UploadInterval, previous.UploadInterval)
 	next.RestoreWindow = cmp.Or(request.RestoreWindow, previous.RestoreWindow, durationpb.New(defaultRestoreWindow))
+	next.ChangeFeed = updateChangeFeed(previous.ChangeFeed, request.ChangeFeed)
 	next.BackupEnableTime = GetEnableTime(previous)
 	if request.BackupUrl != nil && !blob.IsSameURL(*request.BackupUrl, previous.BackupUrl) {
 		next.BackupUrl = *request.BackupUrl

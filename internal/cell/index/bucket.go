@@ -20,18 +20,21 @@ func (b *bucketWriter) createBucket(request *cellindexv1.CreateBucketRequest) (*
 		return nil, newProtocolVersionError("object_lock_enabled", objectLockProtocolVersion)
 	}
 	b.beginGeneration()
+	var err error
 	if request.ObjectLockEnabled {
-		if err := b.enableObjectLock(nil); err != nil {
-			return nil, err
-		}
+		err = b.enableObjectLock(nil)
+	} else if b.feed.isEnabled {
+		err = b.storeChangeFeedSetting()
 	}
-	return (&cellindexv1.CreateBucketResponse{BucketId: b.id().String()}).Envelope(), nil
+	return (&cellindexv1.CreateBucketResponse{BucketId: b.id().String()}).Envelope(), err
 }
 
-// beginGeneration makes an absent bucket exist, with a new ID.
+// beginGeneration makes an absent bucket exist, with a new ID. The caller must update the configuration
+// if the bucket has a change feed.
 func (b *bucketWriter) beginGeneration() {
 	b.markExisting()
 	b.generation, b.creationTimeMs = allocateIdentifier(b.generation, b.minIdentifier, b.identifierClass), b.wallTimeMs
+	b.setChangeFeed(b.hasDefaultChangeFeed && b.protocolVersion >= changeFeedProtocolVersion)
 	b.recordStateChange()
 }
 
@@ -44,6 +47,7 @@ func (b *bucketWriter) markExisting() {
 func (b *bucketReader) getBucket(scope Scope) *cellindexv1.Response {
 	return (&cellindexv1.GetBucketResponse{
 		Bucket: b.toListed().describe(), SpanTime: int64(scope.Time), HistoryId: scope.HistoryID,
+		ChangeFeedEnabled: b.feed.isEnabled,
 	}).Envelope()
 }
 

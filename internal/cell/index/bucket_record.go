@@ -29,6 +29,8 @@ type bucketRecord struct {
 	creationTimeMs int64
 	lastSequence   sequence
 	usage          usage
+	// feed is stored only once it has been enabled.
+	feed feedState
 	// delivered is stored only once a record has been delivered.
 	delivered deliveredRange
 	// The remaining fields are 0 before protocol version 4, and are stored only if one is not.
@@ -104,6 +106,9 @@ func (d *decoder) readUsage() usage {
 
 func (r *bucketRecord) encode(buffer []byte) []byte {
 	buffer = r.usage.encode(appendInteger(r.encodeHeader(buffer), r.lastSequence))
+	if r.feed.hasBeenEnabled {
+		buffer = r.feed.encode(buffer)
+	}
 	switch {
 	case r.hasBeenSplit:
 		return r.partitionFields.encode(r.encodeProtocolV5Fields(buffer))
@@ -159,6 +164,8 @@ const (
 	existsFlag     = 1 << 0
 	objectLockFlag = 1 << 1
 	documentsFlag  = 1 << 2
+	feedFlag       = 1 << 3
+	feedStateFlag  = 1 << 4
 	standbyFlag    = 1 << 7
 )
 
@@ -167,6 +174,7 @@ func (r *bucketRecord) encodeHeader(buffer []byte) []byte {
 	buffer = appendField(appendField(buffer, r.account), r.name)
 	flags := selectFlag(r.exists, existsFlag) | selectFlag(r.hasObjectLock, objectLockFlag)
 	flags |= selectFlag(r.roleChangeCount != 0, standbyFlag)
+	flags |= selectFlag(r.feed.isEnabled, feedFlag) | selectFlag(r.feed.hasBeenEnabled, feedStateFlag)
 	buffer = append(buffer, flags|selectFlag(r.documentRevision != 0, documentsFlag), byte(r.versioning))
 	if r.roleChangeCount != 0 {
 		buffer = r.standbyFields.encode(buffer)
@@ -185,6 +193,9 @@ func (r *bucketRecord) decode(encoded []byte) error {
 	d := decoder{remaining: encoded}
 	r.readHeader(&d)
 	r.lastSequence, r.usage = d.readSequence(), d.readUsage()
+	if r.feed.hasBeenEnabled {
+		r.feed.readPositions(&d)
+	}
 	r.delivered, r.collectedTimeMs, r.identifierOffset = deliveredRange{}, 0, 0
 	if d.hasMore() {
 		r.delivered = d.readDeliveredRange()
@@ -213,6 +224,7 @@ func (r *bucketRecord) readHeader(d *decoder) {
 	r.account, r.name = d.readField(), d.readField()
 	flags := d.readByte()
 	r.exists, r.hasObjectLock = flags&existsFlag != 0, flags&objectLockFlag != 0
+	r.feed = feedState{isEnabled: flags&feedFlag != 0, hasBeenEnabled: flags&feedStateFlag != 0}
 	r.versioning, r.documentRevision = cellindexv1.Bucket_Versioning(d.readByte()), 0
 	if r.standbyFields = (standbyFields{}); flags&standbyFlag != 0 {
 		r.standbyFields = d.readStandbyFields()

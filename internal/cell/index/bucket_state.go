@@ -220,6 +220,7 @@ func (b *bucketWriter) adoptConfiguration(next *cellindexv1.BucketConfiguration)
 	if next.Versioning == cellindexv1.Bucket_UNVERSIONED && b.hasHistory() {
 		next.Versioning = cellindexv1.Bucket_SUSPENDED // The history is from before a recovery.
 	}
+	b.setChangeFeed(next.ChangeFeedEnabled)
 	return b.writeConfiguration(next)
 }
 

@@ -16,6 +16,8 @@ type BucketSummary struct {
 	ObjectCount int64
 	// RecordCount counts versions, delete markers, uploads, parts and garbage records.
 	RecordCount int64
+	// ChangeBytes is the size of the retained changes.
+	ChangeBytes int64
 	// NeedsMigration means that PlanMigration has work for the bucket, now or once its completions expire.
 	NeedsMigration bool
 	// NeedsMaintenance means that the PartitionStatus has NeedsRepair or HasTransfer, if span is owned.
@@ -33,7 +35,7 @@ func ScanBuckets(view kv.Reader, span routing.Span, visit func(BucketSummary)) e
 		summary := BucketSummary{
 			Key: bucket.routingKey, Account: bucket.account, Name: bucket.name, Exists: bucket.exists,
 			ObjectCount: bucket.usage.current.count, NeedsMigration: !bucket.isMigrated(),
-			Partition:        bucket.getPartition(),
+			Partition: bucket.getPartition(), ChangeBytes: bucket.feed.size,
 			NeedsMaintenance: bucket.transfer != nil || !bucket.hasBounds(span.ClipToBucket(bucket.routingKey)),
 		}
 		for _, kind := range recordKinds {

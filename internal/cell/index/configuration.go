@@ -44,6 +44,7 @@ func (b *bucketWriter) updateConfiguration(update configurationUpdate) error {
 	}
 	next := update(stored.CloneVT())
 	keepObjectLock(stored, next)
+	next.ChangeFeedEnabled = b.feed.isEnabled
 	if next.Revision = stored.Revision; next.EqualVT(stored) {
 		return nil
 	}
@@ -63,6 +64,7 @@ func (b *bucketWriter) writeConfiguration(next *cellindexv1.BucketConfiguration)
 	}
 	encoded, err := next.MarshalVT()
 	b.writer.Set(b.encodeConfigurationKey(), encoded)
+	b.recordBucketChange(cellindexv1.Change_BUCKET_CONFIGURED, encoded)
 	return err
 }
 
@@ -112,7 +114,7 @@ func prepareConfigurationCopy(earlier *bucketReader) (recordCopy, error) {
 
 func (b *bucketReader) exportConfiguration(firstPage *cellindexv1.ExportBucketResponse) (err error) {
 	if firstPage.Configuration, err = b.readConfiguration(); err == nil {
-		firstPage.Configuration.Standby = nil
+		firstPage.Configuration.Standby, firstPage.Configuration.ChangeFeedEnabled = nil, false
 	}
 	return err
 }

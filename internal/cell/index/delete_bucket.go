@@ -53,6 +53,7 @@ func (d *bucketDeletion) apply() error {
 
 func (d *bucketDeletion) markDeleted() error {
 	d.exists, d.isClosed, d.modified = false, false, true
+	d.recordBucketChange(cellindexv1.Change_BUCKET_DELETED, nil)
 	d.recordStateChange()
 	return nil
 }

@@ -23,6 +23,7 @@ type Evaluator struct {
 	writers []*bucketWriter
 	// pendingGarbageSize is the total size of the writers' pendingGarbage.
 	pendingGarbageSize int
+	changes            changeBatch
 	// These outlast the batch.
 	deliveries deliveryCache
 	rewrites   rewriteCounts
@@ -96,8 +97,8 @@ func (e *Evaluator) Evaluate(
 	return response, err
 }
 
-// DeferredSize returns the size of the garbage records that Flush would write.
-func (e *Evaluator) DeferredSize() int { return e.pendingGarbageSize }
+// DeferredSize returns the size of the garbage records and changes that Flush would write, or a larger one.
+func (e *Evaluator) DeferredSize() int { return e.pendingGarbageSize + e.changes.addedSize }
 
 // Flush ends the batch by adding its deferred writes to writer. They must commit
 // atomically with those of Evaluate.
@@ -105,6 +106,7 @@ func (e *Evaluator) Flush(writer kv.Writer) {
 	for _, bucket := range e.writers[:len(e.batch)] {
 		bucket.writer = writer
 		bucket.flushGarbage()
+		bucket.flushChanges()
 		if bucket.modified {
 			bucket.set(encodeBucketKey(bucket.getStart()), bucket.encode(bucket.valueBuffer))
 		}
@@ -121,10 +123,11 @@ func (e *Evaluator) Reset() {
 			attributeBuffer: bucket.attributeBuffer,
 			pendingGarbage:  bucket.pendingGarbage[:0],
 			pendingReleases: bucket.pendingReleases[:0],
+			pendingChanges:  pendingChanges{encoded: bucket.pendingChanges.encoded[:0]},
 		}
 	}
 	clear(e.batch)
-	e.pendingGarbageSize = 0
+	e.pendingGarbageSize, e.changes = 0, changeBatch{changedBuckets: e.changes.changedBuckets[:0]}
 }
 
 // loadPartition and loadRecord correspond to bucketReader.load and bucketReader.loadRecord.
@@ -149,7 +152,7 @@ func (e *Evaluator) loadRecord(transaction kv.Transaction, start routing.Positio
 		if err := bucket.loadRecord(transaction, start); err != nil {
 			return nil, err
 		}
-		e.batch[start] = bucket
+		e.batch[start], bucket.changeBatch = bucket, &e.changes
 	}
 	bucket.reader, bucket.writer = transaction, transaction
 	return bucket, nil
@@ -172,6 +175,9 @@ type bucketWriter struct {
 	offers           *OfferLog
 	revision         Revision
 	clocks           VoterClocks
+	// changeTime is the span time with its jumps.
+	changeTime           time.Duration
+	hasDefaultChangeFeed bool
 	// Evaluate sets lookahead, which is then not nil, and for a deletion also histories.
 	lookahead *Lookahead
 	histories historyListing
@@ -184,6 +190,8 @@ type bucketWriter struct {
 	pendingGarbageCount int
 	// pendingReleases is empty between mutations, because the next one may read them.
 	pendingReleases []release
+	pendingChanges  pendingChanges
+	changeBatch     *changeBatch
 	// valueBuffer is empty. Values are encoded into its capacity and passed to set.
 	valueBuffer []byte
 	// attributeBuffer is like valueBuffer, for the attributes of a PUT.
@@ -192,6 +200,7 @@ type bucketWriter struct {
 
 func (b *bucketWriter) setScope(scope Scope) {
 	b.offers, b.clocks, b.histories = scope.Offers, scope.Clocks, nil
+	b.changeTime, b.hasDefaultChangeFeed = scope.Time, scope.HasDefaultChangeFeed
 	b.spanTime, b.revision = scope.Time-scope.SkippedTime, scope.Revision
 	b.wallTimeMs, b.minIdentifier = scope.WallTime.UnixMilli(), scope.MinIdentifier
 	b.identifierClass, b.protocolVersion = scope.IdentifierClass, scope.ProtocolVersion

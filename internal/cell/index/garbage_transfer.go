@@ -45,15 +45,21 @@ type transferProgress struct {
 	boundary string
 	// nextChunk is where the scan of the source stream continues.
 	nextChunk sequence
+	// nextChange is the same for the changes.
+	nextChange changePosition
 }
 
 func (t *garbageTransfer) encode(buffer []byte) []byte {
 	buffer = appendField(append(appendInteger(buffer, t.id), byte(t.mode)), t.boundary)
+	buffer = t.nextChange.Append(buffer)
 	return t.upperChange.classes.encodeSuffix(t.upperChange.encode(appendInteger(buffer, t.nextChunk)))
 }
 
 func (d *decoder) readGarbageTransfer() *garbageTransfer {
-	progress := transferProgress{d.readSequence(), transferMode(d.readByte()), d.readString(), d.readSequence()}
+	progress := transferProgress{
+		id: d.readSequence(), mode: transferMode(d.readByte()), boundary: d.readString(),
+		nextChange: d.readChangePosition(), nextChunk: d.readSequence(),
+	}
 	if progress.mode < dividingStream || progress.mode > joiningStreams {
 		d.fail()
 	}
@@ -123,6 +129,8 @@ type TransferStep struct {
 	abandonsSplit bool
 	chunks        []sequence
 	nextChunk     sequence
+	changeChunks  []changePosition
+	nextChange    changePosition
 	// IsLast means that the scan has reached the end of the source stream.
 	IsLast bool
 }
@@ -147,7 +155,7 @@ func (b *bucketReader) planTransferStep(remaining MigrationLimits) (*TransferSte
 		start: b.getStart(), planned: b.transfer.transferProgress, nextChunk: b.lastSequence + 1, IsLast: true,
 	}
 	bounds := encodeChunkRange(b.getSourceStream(), b.transfer.nextChunk, endOfChunks)
-	return step, scanChunks(b.reader, bounds, func(number sequence, chunk *garbageChunk, size int) error {
+	err := scanChunks(b.reader, bounds, func(number sequence, chunk *garbageChunk, size int) error {
 		if remaining.isExhausted() {
 			step.nextChunk, step.IsLast = number, false
 			return kv.ErrStopScan
@@ -168,6 +176,7 @@ func (b *bucketReader) planTransferStep(remaining MigrationLimits) (*TransferSte
 		}
 		return nil
 	})
+	return step, cmp.Or(err, b.planChangeTransfer(step, remaining))
 }
 
 // ApplyGarbageTransfer performs a step that was planned from an earlier state of the same history, unless
@@ -186,13 +195,18 @@ func (b *bucketWriter) applyTransferStep(step *TransferStep) error {
 			return err
 		}
 	}
+	for _, start := range step.changeChunks {
+		if err := b.transferChangeChunk(start); err != nil {
+			return err
+		}
+	}
 	switch t := b.transfer; {
 	case step.abandonsSplit, step.IsLast && t.mode == pruningStream && t.boundary != "":
 		b.beginJoin()
 	case step.IsLast && t.mode != dividingStream:
 		b.transfer = nil
 	default:
-		t.nextChunk = step.nextChunk
+		t.nextChunk, t.nextChange = step.nextChunk, step.nextChange
 	}
 	b.modified = true
 	return nil

@@ -35,6 +35,7 @@ import (
 //	progress    one byte                        migrationRecord, or see advanceCompletionCursor
 //	partition   shifted start, 0x00, keyspace,  a record without an object key, of a partition
 //	            and the suffix of that          other than the first
+//	change      span time, ordinal              changeChunk
 //
 // The rowEncoding of a bucket says whether it uses the legacy kinds.
 //
@@ -59,6 +60,7 @@ const (
 	releaseKeyspace
 	progressKeyspace
 	partitionKeyspace
+	changeKeyspace
 	endOfKeyspaces
 )
 

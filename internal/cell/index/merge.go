@@ -36,18 +36,23 @@ func (e *Evaluator) MergePartitions(transaction kv.Transaction, scope Scope, bou
 		}
 	}
 
-	lower.flushGarbage()
-	upper.flushGarbage()
+	for _, side := range [...]*bucketWriter{lower, upper} {
+		side.flushGarbage()
+		side.flushChanges()
+	}
 	lower.setScope(scope)
+	if err := lower.feed.addUpper(&upper.feed, boundary); err != nil {
+		return err
+	}
 	lower.addRecord(&upper.bucketRecord)
-	hasUpperGarbage := upper.usage.garbage.count > 0
+	hasUpperStream := upper.usage.garbage.count > 0 || upper.feed.size > 0
 	upper.deleteRecord()
 	e.invalidateCaches(scope)
-	if !hasUpperGarbage {
+	if !hasUpperStream {
 		return nil
 	}
 	lower.transfer = &garbageTransfer{
-		transferProgress: transferProgress{lower.allocateSequence(), joiningStreams, boundary, 0},
+		transferProgress: transferProgress{id: lower.allocateSequence(), mode: joiningStreams, boundary: boundary},
 	}
 	return lower.joinFewChunks()
 }

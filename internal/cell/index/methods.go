@@ -17,6 +17,7 @@ func init() {
 	defineRead(checkNamesOnly, estimateLookupCost, CurrentTime, fromBucket(answerGetObjectLockConfiguration))
 	defineRead(checkGetBucketConfiguration, estimateFullPageCost, CurrentTime, fromBucket(answerGetBucketConfiguration))
 	defineRead(checkScanBuckets, estimateFullPageCost, CurrentTime, fromView(answerScanBuckets))
+	defineRead(checkReadChanges, estimateFullPageCost, CurrentTime, fromView(answerReadChanges))
 	defineRead(checkListBuckets, estimateFullPageCost, CurrentTime, fromView(listBuckets))
 	defineRead(checkListParts, estimateFullPageCost, CurrentTime, fromBucket(answerListParts))
 	defineRead(checkListMultipartUploads, estimateFullPageCost, CurrentTime, fromBucket(answerListMultipartUploads))
@@ -62,6 +63,8 @@ func init() {
 		findNoOffer, prefetchPutVersion, (*bucketWriter).putVersion) // It offers its locations itself.
 	defineMutation(checkPutBucketStandby, estimateFullPageCost, admittedOnFullDisk, changesBucketList,
 		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketStandby)
+	defineMutation(checkNamesOnly, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
+		findNoOffer, prefetchBucketOnly, (*bucketWriter).putBucketChangeFeed)
 
 	defineSpanMutation(checkAcknowledgeGarbage, estimateLookupCost, admittedOnFullDisk, keepsBucketList,
 		prefetchChunks, (*Evaluator).acknowledgeGarbage)

@@ -3,6 +3,7 @@ package index
 import (
 	"errors"
 	"slices"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -32,12 +33,16 @@ type splitFixture struct {
 	spans []*ownedSpan
 	// identifierStep is added to Scope.MinIdentifier for each request. With 0, partitions allocate equal sequences.
 	identifierStep uint64
+	// timeStep is the same for Scope.Time.
+	timeStep time.Duration
 }
 
 type ownedSpan struct {
 	routing.Span
 	cell      *fixture
 	historyID uint64
+	// skippedTime is added to the span's time.
+	skippedTime time.Duration
 }
 
 func newSplitFixture(t require.TestingT) *splitFixture {
@@ -58,7 +63,9 @@ func (f *splitFixture) findPartition(key string) (*fixture, Scope) {
 
 func (f *splitFixture) newScope(owned *ownedSpan, routingKey routing.Key) Scope {
 	f.scope.MinIdentifier += f.identifierStep
+	f.scope.Time += f.timeStep
 	scope := f.scope
+	scope.Time, scope.SkippedTime = scope.Time+owned.skippedTime, scope.SkippedTime+owned.skippedTime
 	scope.Key, scope.Span, scope.HistoryID = routingKey, owned.Span, owned.historyID
 	scope.Offers = owned.cell.scope.Offers
 	return scope
@@ -342,6 +349,7 @@ func (f *splitFixture) tryMerge(boundary string) error {
 	merged, upper := *f.spans[upperIndex-1], f.spans[upperIndex]
 	f.moveSpan(upper, merged.cell)
 	merged.Span = routing.NewSpan(merged.Start(), upper.End())
+	merged.skippedTime = max(merged.skippedTime, upper.skippedTime)
 	err := merged.cell.evaluator.MergePartitions(merged.cell.store, f.newScope(&merged, testBucketKey), boundary)
 	if err == nil {
 		f.spans = slices.Replace(f.spans, upperIndex-1, upperIndex+1, &merged)

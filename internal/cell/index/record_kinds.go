@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/changecursor"
 	"github.com/vokara/cellindex/internal/base/kv"
 	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
@@ -218,6 +219,12 @@ var recordKinds = []*recordKind{
 		minProtocolVersion: orderedRowsProtocolVersion, order: perPartition,
 		onDeletion: deletedByOtherKinds, onRestore: notRestored, onExport: notExported, onImport: notImported,
 		verifyRecords: skipVerification, countRecords: countNoRecords,
+	},
+	{
+		name: "change chunk", layout: keyLayout{changeKeyspace, "", changecursor.PositionSize},
+		minProtocolVersion: changeFeedProtocolVersion, order: perStream,
+		onDeletion: keptOnDeletion, onRestore: notRestored, onExport: notExported, onImport: notImported,
+		verifyRecords: (*bucketReader).verifyChanges, countRecords: countNoRecords,
 	},
 }
 

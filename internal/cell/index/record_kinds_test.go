@@ -61,6 +61,9 @@ func populateBucket(t *testing.T, protocolVersion uint32) *fixture {
 		f.deleteObject("k", completed.VersionId)
 	}
 	f.acknowledgeGarbage(f.fetchGarbage(0)...)
+	if protocolVersion >= changeFeedProtocolVersion {
+		f.executeRequest(&pb.PutBucketChangeFeedRequest{Enabled: true})
+	}
 	f.uploadParts(map[int32]string{1: "open"})
 	f.deleteObject("k", f.putObject("k", "B"))
 	require.Len(t, f.fetchGarbage(0), 1)

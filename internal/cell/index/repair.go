@@ -52,6 +52,7 @@ func (e *Evaluator) ApplyRepair(transaction kv.Transaction, scope Scope, repair 
 	bucket.transfer, bucket.firstKeyedIDChunk = &garbageTransfer{transferProgress: pruning}, 1
 	bucket.isUnpublished = bucket.start == "" && bucket.end != ""
 	bucket.deleteInnerRecords()
+	bucket.discardRepairedChanges()
 	e.invalidateCaches(scope)
 	return bucket.hideImportedVersions()
 }

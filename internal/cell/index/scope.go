@@ -28,6 +28,12 @@ type Scope struct {
 	HistoryID uint64
 	// ForeignHistoryTime is a span time at which the history of a ResolveLocation request already existed.
 	ForeignHistoryTime time.Duration
+	// ResumeTime is the span time at which that history began, an upper bound of it, or 0.
+	// Only ReadChanges uses it and RecentBuckets, which may be nil.
+	ResumeTime    time.Duration
+	RecentBuckets RecentBuckets
+	// HasDefaultChangeFeed gives a bucket that the mutation creates a change feed.
+	HasDefaultChangeFeed bool
 	// WallTime is stored for display and decides no result. Reads ignore it.
 	WallTime time.Time
 	// Clocks decides when a retention starts and ends. Only a write to a bucket with Object Lock uses it.

@@ -52,7 +52,9 @@ func (e *Evaluator) BeginSplit(transaction kv.Transaction, scope Scope, boundary
 	if !bucket.hasBeenSplit {
 		bucket.hasBeenSplit, bucket.stateRevision = true, split.id
 	}
-	bucket.transfer = &garbageTransfer{transferProgress: transferProgress{split.id, dividingStream, boundary, 0}}
+	bucket.transfer = &garbageTransfer{
+		transferProgress: transferProgress{id: split.id, mode: dividingStream, boundary: boundary},
+	}
 	return split, nil
 }
 
@@ -154,6 +156,7 @@ func (e *Evaluator) FinishSplit(transaction kv.Transaction, scope Scope, split *
 		return err
 	}
 	lower.flushGarbage()
+	lower.flushChanges()
 	step, err := lower.planTransferStep(finalTransferLimits)
 	if err == nil && (!step.IsLast || split.upperBase == nil) {
 		err = newUnavailable("the preparation of the split at %v is incomplete", split.upper.Start())
@@ -174,6 +177,9 @@ func (e *Evaluator) FinishSplit(transaction kv.Transaction, scope Scope, split *
 	lower.transfer, lower.firstKeyedIDChunk, lower.confirmedHistoryID = nil, 1, scope.HistoryID
 
 	upper.bucketRecord, upper.modified = lower.bucketRecord, true
+	if upper.feed, err = lower.feed.splitAt(split.upper.StartKey); err != nil {
+		return err
+	}
 	upper.usage, upper.isUnpublished = upperUsage, false
 	lower.usage, lower.end = lower.usage.subtract(&upperUsage), split.lower.EndKey
 	e.invalidateCaches(scope)

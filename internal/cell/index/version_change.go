@@ -72,6 +72,9 @@ func (b *bucketWriter) applyVersionChanges(key string, changes ...versionChange)
 		}
 		b.updateUsage(key, &changes[i])
 	}
+	if b.feed.isEnabled {
+		b.recordVersionChanges(key, changes)
+	}
 	return nil
 }
 

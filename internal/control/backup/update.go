@@ -60,7 +60,7 @@ func (s *Service) UpdateRetention(
 // needsControlCell is false for a pause, and for a request that only spreads the settings.
 func needsControlCell(request *cellindexv1.UpdateRetentionRequest) bool {
 	isResume := request.GarbagePaused != nil && !*request.GarbagePaused
-	return isResume || request.AbandonStore || request.BackupUrl != nil ||
+	return isResume || request.AbandonStore || request.BackupUrl != nil || request.ChangeFeed != nil ||
 		cmp.Or(request.RestoreWindow, request.GarbageGracePeriod, request.UploadInterval) != nil
 }
 

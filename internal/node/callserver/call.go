@@ -116,7 +116,12 @@ func (c *call) reportLoad(now time.Time) {
 }
 
 // RepeatCall returns the call to admission, so that its second execution is also scheduled and can expire.
-func (c *call) RepeatCall() { c.executor.queue.Requeue(&c.ticket) }
+func (c *call) RepeatCall() {
+	if c.message.Request.GetReadChanges() != nil {
+		c.ticket.ArrivalTime = time.Now() // Its wait for a change is no delay of the cell.
+	}
+	c.executor.queue.Requeue(&c.ticket)
+}
 
 // RecordEvaluation lets admission pass another write to the leader.
 func (c *call) RecordEvaluation() { c.executor.queue.RecordEvaluation(&c.ticket) }

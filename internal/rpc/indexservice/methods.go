@@ -103,6 +103,16 @@ func (s *server) ScanBuckets(ctx context.Context, request *cellindexv1.ScanBucke
 	return response.GetScanBuckets(), err
 }
 
+func (s *server) PutBucketChangeFeed(ctx context.Context, request *cellindexv1.PutBucketChangeFeedRequest) (*cellindexv1.PutBucketChangeFeedResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetPutBucketChangeFeed(), err
+}
+
+func (s *server) ReadChanges(ctx context.Context, request *cellindexv1.ReadChangesRequest) (*cellindexv1.ReadChangesResponse, error) {
+	response, err := s.serveRequest(ctx, request.Envelope())
+	return response.GetReadChanges(), err
+}
+
 func (s *server) PutObjectLockConfiguration(ctx context.Context, request *cellindexv1.PutObjectLockConfigurationRequest) (*cellindexv1.PutObjectLockConfigurationResponse, error) {
 	response, err := s.serveRequest(ctx, request.Envelope())
 	return response.GetPutObjectLockConfiguration(), err

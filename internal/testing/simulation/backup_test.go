@@ -174,6 +174,7 @@ func enableBackup(region *Region) *backupRun {
 }
 
 func startBackupRun(region *Region, restoresBuckets bool) *backupRun {
+	region.enableChangeFeedsByDefault()
 	r := enableBackup(region)
 	for _, host := range ClientHosts {
 		started := startTenant(region, r.store, host, restoresBuckets)

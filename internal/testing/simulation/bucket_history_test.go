@@ -54,6 +54,7 @@ type bucketHistory struct {
 	name string
 	// Only the writer accesses states, and only the collector deliveryTimes, until both have stopped.
 	states []bucketState
+	feed   feedReplay
 	// deliveryTimes holds the first delivery of each location.
 	deliveryTimes map[string]time.Time
 }

@@ -82,6 +82,7 @@ func (r *reimporter) runCycle(ctx context.Context) error {
 	if err := r.importVersions(ctx, versions, func() error { return nil }); err != nil {
 		return fmt.Errorf("import: %w", err)
 	}
+	r.bucket.feed.mayLoseChanges = true
 	if err := r.recordState(ctx, r.bucket, versions); err != nil {
 		return fmt.Errorf("after the import: %w", err)
 	}
@@ -109,6 +110,7 @@ func TestImportsOfASplitBucketAreExactUnderRandomFaults(t *testing.T) {
 			tenant: &tenant{name: frontEndHost, region: region, random: random},
 			bucket: &bucketHistory{name: "reimported"},
 		}
+		region.enableChangeFeedsByDefault()
 		r.connectClients()
 		r.bulk.BatchSize = reimportBatchSize
 		require.NoError(t, r.executeMutation(t.Context(),

@@ -135,7 +135,8 @@ func (t *tenant) recordState(
 		return fmt.Errorf("export: %w", err)
 	}
 	bucket.states = append(bucket.states, actual)
-	return compareVersions(expected.omitKeys(changedKeys...), actual.versions.omitKeys(changedKeys...))
+	return errors.Join(t.compareFeed(ctx, bucket, actual.versions),
+		compareVersions(expected.omitKeys(changedKeys...), actual.versions.omitKeys(changedKeys...)))
 }
 
 func (t *tenant) importBucket(ctx context.Context) error {
@@ -262,6 +263,7 @@ func (t *tenant) requireLatestStates() {
 	ctx, cancel := context.WithTimeout(t.region.t.Context(), RecoveryTimeout)
 	defer cancel()
 	for _, bucket := range t.buckets {
+		bucket.feed.mayLoseChanges = true
 		require.NoError(t.region.t, t.recordState(ctx, bucket, bucket.getLatestState().versions), bucket.name)
 		require.NoError(t.region.t, bucket.checkDeliveries())
 	}

@@ -39,6 +39,8 @@ const (
 	ValidResults Guarantee = "valid-results"
 	// ObjectLock: no version is removed under an acknowledged retention or legal hold. Package locks checks it.
 	ObjectLock Guarantee = "object-lock"
+	// ChangeFeed: a replay of a bucket's changes gives its export. Package changes checks it.
+	ChangeFeed Guarantee = "change-feed"
 	// ReplicaEquality: the replicas of a cell have equal digests. It needs the running region.
 	ReplicaEquality Guarantee = "replica-equality"
 	// Conclusive: the history has writes to check, and the search for an order finished.

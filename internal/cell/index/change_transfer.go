@@ -1,0 +1,105 @@
+package index
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// A garbageTransfer also moves the partition's changes between its two streams. Readers merge both meanwhile.
+
+// planChangeTransfer adds the chunks of the source stream that fit into remaining to step.
+func (b *bucketReader) planChangeTransfer(step *TransferStep, remaining MigrationLimits) error {
+	if step.nextChange = b.transfer.nextChange; b.feed.size == 0 || b.transfer.mode == pruningStream {
+		return nil
+	}
+	visit := func(start changePosition, chunk *changeChunk) error {
+		if remaining.isExhausted() {
+			step.IsLast = false
+			return kv.ErrStopScan
+		}
+		remaining.ScanCount--
+		if slices.ContainsFunc(chunk.items, b.leavesChangeSource) {
+			step.changeChunks = append(step.changeChunks, start)
+			remaining.WriteSize -= int(chunk.sumItemSizes()) + changeChunkOverhead
+		}
+		step.nextChange = changePosition{Time: start.Time, Ordinal: start.Ordinal + maxChangeChunkCount}
+		return nil
+	}
+	return scanChanges(b.reader, step.nextChange, []routing.Position{b.getSourceStream()}, visit)
+}
+
+// changeChunkOverhead counts for the keys and lookups of one transferred chunk.
+const changeChunkOverhead = 256
+
+func (b *bucketReader) leavesChangeSource(item changeItem) bool {
+	return b.transfer.mode == joiningStreams || string(item.key) >= b.transfer.boundary
+}
+
+// transferChangeChunk reads the chunk again, because discardChanges can have deleted it since the plan.
+func (b *bucketWriter) transferChangeChunk(start changePosition) error {
+	source, destination, sign := b.getStart(), b.getPosition(b.transfer.boundary), int64(+1)
+	if b.transfer.mode == joiningStreams {
+		source, destination, sign = destination, source, -1
+	}
+	sourceKey, destinationKey := appendChangeKey(nil, source, start), appendChangeKey(nil, destination, start)
+	var kept changeChunk
+	if err := b.addStoredChunk(&kept, sourceKey); err != nil {
+		return err
+	}
+	moved := kept
+	moved.items = slices.DeleteFunc(slices.Clone(kept.items), func(item changeItem) bool {
+		return !b.leavesChangeSource(item)
+	})
+	if len(moved.items) == 0 {
+		return nil
+	}
+	b.feed.secondSize += sign * moved.sumItemSizes()
+	if kept.items = slices.DeleteFunc(kept.items, b.leavesChangeSource); len(kept.items) == 0 {
+		b.writer.Delete(sourceKey)
+	} else {
+		b.set(sourceKey, kept.encode(b.valueBuffer))
+	}
+	err := b.addStoredChunk(&moved, destinationKey)
+	b.set(destinationKey, moved.encode(b.valueBuffer))
+	return err
+}
+
+func (b *bucketReader) addStoredChunk(chunk *changeChunk, storageKey []byte) error {
+	encoded, found, err := b.reader.Get(storageKey)
+	if !found {
+		return err
+	}
+	return chunk.addEncoded(encoded)
+}
+
+// splitAt makes f the state of the keys below boundary, and returns that of the others, whose
+// changes are those of the second stream.
+func (f *feedState) splitAt(boundary string) (upper feedState, _ error) {
+	floors, err := f.decodeFloors()
+	upper = *f
+	upper.size, upper.secondSize = f.secondSize, 0
+	f.size, f.secondSize = f.size-f.secondSize, 0
+	lowerCount := len(floors)
+	for floors[lowerCount-1].startKey >= boundary {
+		lowerCount--
+	}
+	upperFloors := slices.Clone(floors[lowerCount-1:])
+	if len(upperFloors) > 1 && upperFloors[1].startKey == boundary {
+		upperFloors = upperFloors[1:]
+	}
+	f.encodedFloors, upper.encodedFloors = encodeFloors(floors[:lowerCount]), encodeFloors(upperFloors)
+	return upper, err
+}
+
+// addUpper extends f by the partition at boundary, whose stream becomes the second one.
+func (f *feedState) addUpper(upper *feedState, boundary string) error {
+	floors, err := f.decodeFloors()
+	upperFloors, upperErr := upper.decodeFloors()
+	upperFloors[0].startKey = boundary
+	f.encodedFloors, f.last = encodeFloors(append(floors, upperFloors...)), f.last.SelectLater(upper.last)
+	f.hasBeenEnabled, f.size, f.secondSize = f.hasBeenEnabled || upper.hasBeenEnabled, f.size+upper.size, upper.size
+	return cmp.Or(err, upperErr)
+}

@@ -1,0 +1,95 @@
+package index
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// maxTrimSize bounds the changes that one ChangeTrim reads.
+const maxTrimSize = 16 << 20
+
+// ChangeTrim deletes the oldest changes of one partition.
+type ChangeTrim struct {
+	// The trim applies only while the record has partition and encodedFloors, which identify its oldest changes.
+	partition     routing.Span
+	encodedFloors []byte
+	// chunks ascend, and their items have size.
+	chunks []changePosition
+	size   int64
+	// lastChange is the position of the last item, at which a cursor has lost nothing.
+	lastChange changePosition
+	// HasMore means that a further trim can be due.
+	HasMore bool
+}
+
+// PlanChangeTrim selects the changes that are older than retention, and further ones while the partition of scope has
+// more than maxSize. It returns nil if there is none, or while a split or merge transfers them.
+func PlanChangeTrim(view kv.Reader, scope Scope, retention time.Duration, maxSize int64) (*ChangeTrim, error) {
+	var bucket bucketReader
+	trim := &ChangeTrim{partition: scope.getPartition()}
+	if err := bucket.loadRecord(view, trim.partition.Start()); err != nil || !bucket.canTrim(trim.partition) {
+		return nil, err
+	}
+	trim.encodedFloors = bytes.Clone(bucket.feed.encodedFloors)
+	floors, err := bucket.feed.decodeFloors()
+	if err != nil {
+		return nil, err
+	}
+	first := floors[0].position // The scan must not cross the tombstones of earlier trims.
+	for _, floor := range floors {
+		if floor.position.IsBefore(first) {
+			first = floor.position
+		}
+	}
+	dueTime := scope.Time - scope.SkippedTime - retention
+	err = scanChanges(view, first, bucket.listChangeStreams(), func(start changePosition, chunk *changeChunk) error {
+		isDue := chunk.elapsedTime <= dueTime || bucket.feed.size-trim.size > maxSize
+		if trim.HasMore = isDue && trim.size >= maxTrimSize; trim.HasMore || !isDue {
+			return kv.ErrStopScan
+		}
+		trim.chunks, trim.size = append(trim.chunks, start), trim.size+chunk.sumItemSizes()
+		trim.lastChange = chunk.items[len(chunk.items)-1].getPosition(start)
+		return nil
+	})
+	if err != nil || len(trim.chunks) == 0 {
+		return nil, err
+	}
+	return trim, nil
+}
+
+func (b *bucketReader) canTrim(partition routing.Span) bool {
+	return b.hasBounds(partition) && b.transfer == nil && b.feed.size > 0
+}
+
+// GetPartition returns the keys whose changes t deletes.
+func (t *ChangeTrim) GetPartition() routing.Span { return t.partition }
+
+// ApplyChangeTrim performs a trim that was planned from an earlier state of the same history, unless
+// it is outdated. Like those of Evaluate, its effects are complete only after Flush.
+func (e *Evaluator) ApplyChangeTrim(transaction kv.Transaction, trim *ChangeTrim) error {
+	stream := trim.partition.Start()
+	bucket, err := e.loadRecord(transaction, stream)
+	if err != nil || !bucket.canTrim(trim.partition) || !bytes.Equal(bucket.feed.encodedFloors, trim.encodedFloors) {
+		return err
+	}
+	floors, err := bucket.feed.decodeFloors()
+	for i := range floors {
+		floors[i].position = floors[i].position.SelectLater(trim.lastChange)
+	}
+	bucket.feed.encodedFloors, bucket.modified = encodeFloors(floors), true
+	bucket.feed.size -= trim.size
+	if len(trim.chunks) > maxPointDeletionCount {
+		transaction.DeleteRange(kv.Range{
+			Start: appendChangeKey(nil, stream, trim.chunks[0]),
+			End:   appendChangeKey(nil, stream, getChunkEnd(trim.lastChange)),
+		})
+		return err
+	}
+	for _, start := range trim.chunks {
+		transaction.Delete(appendChangeKey(nil, stream, start))
+	}
+	return err
+}
