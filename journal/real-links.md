@@ -5,3 +5,30 @@
 1. **Do reads in one round trip lower the p99 across real links?** One machine gave both answers. With a relay that adds a constant 3.4 ms the GET p99 is 0.52
    times that of 6d4c551, and on loopback it is 1.27 times. Neither has the jitter of real links, where a read that waits for two machines can meet the
    tail of either. The smallest layout with the clients and the load per node of `dense` is `quarter`.
+2. **Does a hot bucket split in time on machines of one core?** On one machine a 1-core cell is relieved in 10 s, but a packet on loopback costs a fraction of
+   one between machines, and 32 cores cannot give a hundred replicas a core each. A quarter of `wide` has its load per cell, its calls per client and cell, and
+   its hottest bucket: 99 nodes, 32 cells, 75,000 calls/s from 40 clients. `wide` itself runs only once that passes.
+
+## `quarter`, 6d4c551 against a925eb3c
+
+12 nodes of 4 cores, 3 control nodes and 10 generators of 4 cores; 50 million objects, TLS, 384 clients; 17 core-hours. Both regions ran on the same machines,
+and were loaded alternately. **The hosts were overloaded:** the hypervisor took 2 to 30% of a node's time, and the floor's GET p99 was 75 ms before and 31 ms after.
+The first run of 6d4c551 is void for a send lag of 32 ms. No call failed, and no answer was wrong.
+
+| Load | Measure | 6d4c551 | a925eb3c | Ratio of the medians |
+|---|---|---|---|---|
+| 75,000 calls/s, 30 s | GET p50, ms | 17.9, 25.6, 13.0, 16.2 | 14.9, 9.2, 10.2, 7.9 | 0.57 |
+| | GET p99, ms | 122, 306, 62, 90 | 129, 64, 66, 51 | 0.61 |
+| | PUT p50, ms | 25.1, 34.6, 17.2, 21.4 | 34.6, 21.0, 23.6, 21.0 | 0.96 |
+| | PUT p99, ms | 158, 494, 77, 127 | 209, 129, 100, 98 | 0.80 |
+| | Node CPU per call, µs | 182, 191, 180, 184 | 171, 159, 165, 163 | 0.90 |
+| | Client CPU per call, µs | 110, 117, 109, 112 | 121, 120, 122, 122 | 1.09 |
+| | Attempts through proxies, % of calls | 8, 10, 0, 17 | 21, 15, 19, 17 | |
+| 16,000 calls/s, 20 s | GET p50, ms | 7.6, 5.3, 5.0 | 3.1, 3.8, 3.4 | 0.65 |
+| | GET p99, ms | 29, 24, 16 | 18, 18, 16 | 0.74 |
+| | PUT p50, ms | 10.0, 6.7, 6.3 | 6.3, 8.2, 8.0 | 1.20 |
+| | PUT p99, ms | 37, 31, 19 | 24, 31, 35 | 0.98 |
+| | Node CPU per call, µs | 525, 436, 442 | 342, 380, 375 | 0.85 |
+
+The GET p50 and the CPU lie outside the ranges of 6d4c551, nearly or wholly. The p99s overlap, so they show only that the tail is no worse.
+The hottest bucket was not split: its cell of 4-core nodes used proxies and follower reads instead.
