@@ -32,3 +32,22 @@ The first run of 6d4c551 is void for a send lag of 32 ms. No call failed, and no
 
 The GET p50 and the CPU lie outside the ranges of 6d4c551, nearly or wholly. The p99s overlap, so they show only that the tail is no worse.
 The hottest bucket was not split: its cell of 4-core nodes used proxies and follower reads instead.
+
+## A quarter of `wide`, with and without proxies
+
+99 nodes of 1 core, 3 control nodes and 10 generators of 4 cores; 50 million objects, 75,000 calls/s from 40 clients, of which one bucket has 13,000; 21 core-hours.
+The build had the first relief of hot cells. The floor's GET p50 was 4.0 ms and its p99 59 ms. Each column is one run in a new region, so the hot bucket began on
+different machines, whose speeds differ by up to 2x.
+
+| | With proxies | With a patch that offers none |
+|---|---|---|
+| Failed calls from a cold start | 14,907, all in the hot cell and before second 10 | 0 |
+| The hot bucket's partitions; their moves | 3; 12 and 13 s | 7; 4 to 19 s |
+| The hot cell's p99 is under 200 ms from | Second 15 | Second 20 |
+| Failed calls in the second minute | 0 | 0 |
+| GET p50; p99 in the second minute, ms | 7.6; 56 | 5.3; 50 |
+| PUT p50; p99, ms | 13.2; 77 | 9.6; 72 |
+| Node CPU per call, µs | 264 | 236 |
+| Calls through proxies; follower reads; hedges | 37%; 33%; 4% | 0; 25%; 4% |
+
+At 6d4c551, `wide` lost 1.8% of its calls for as long as it ran. With 40 clients, proxies only cost.
