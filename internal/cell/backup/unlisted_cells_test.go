@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"strings"
 	"testing"
 	"time"
 
@@ -32,4 +33,44 @@ func TestCellThatWasRemovedBetweenTwoMapsIsNotRestored(t *testing.T) {
 	require.Nil(t, actual.CellNodes(removed))
 	require.NotNil(t, actual.CellNodes(pending))
 	require.NotNil(t, actual.CellNodes(later))
+}
+
+// Expire deletes the backup of a removed cell before the maps that route to it, and can be interrupted in between.
+func TestVerificationNeedsARemovedCellOnlyInsideTheWindow(t *testing.T) {
+	const removed routing.CellID = 2
+	const removalTime, window = 10, 5
+	settings := newWindow(window)
+	settings.BackupUrl = "file:///backup"
+	encoded, err := (&peerpb.ControlState{Retention: settings}).MarshalVT()
+	require.NoError(t, err)
+	earlier, err := newTestMap(t).Apply(routing.Change{
+		SetCells:  []routing.Cell{{ID: removed, Nodes: []string{"node"}}},
+		SetRoutes: []routing.Route{{Span: routing.FullSpan, Cell: removed, Epoch: 2}},
+	})
+	require.NoError(t, err)
+	current, err := earlier.Apply(routing.Change{
+		RemovedCells:  []routing.CellID{removed},
+		SetRoutes:     []routing.Route{{Span: routing.FullSpan, Cell: 1, Epoch: 3}},
+		ControlBackup: encoded,
+	})
+	require.NoError(t, err)
+
+	for endTime, expected := range map[int][]routing.CellID{
+		removalTime + window:     {1, removed},
+		removalTime + window + 1: {1},
+	} {
+		b, volume := newTestBackup(t), newVolume(1, 1, 1)
+		b.addSnapshot(volume, 0)
+		b.addSegment(volume, Link{}, strings.Repeat("a", endTime))
+		root := newRootDirectory(b.store)
+		region := &Region{Root: root, maps: root.openSubdirectory(mapsDirectory)}
+		require.NoError(t, region.WriteMap(t.Context(), earlier, time.Unix(0, 1)))
+		require.NoError(t, region.WriteMap(t.Context(), current, time.Unix(0, removalTime)))
+
+		verifier, err := NewVerifier(t.Context(), Reader{}, region)
+		require.NoError(t, err)
+		actual, err := verifier.ListCells(t.Context())
+		require.NoError(t, err)
+		require.Equal(t, expected, actual, "the backup ends at %d", endTime)
+	}
 }

@@ -46,8 +46,13 @@ func (v *Verifier) ListCells(ctx context.Context) ([]routing.CellID, error) {
 	for _, listed := range v.routingMap.DataCells() {
 		isNeeded[listed.ID] = true
 	}
+	windowStart, err := v.findWindowStart(ctx)
+	if err != nil {
+		return nil, err
+	}
+	// Expire deletes the backup of a removed cell before the earlier maps.
 	names, err := v.region.listMaps(ctx)
-	for _, name := range names {
+	for _, name := range names[findMapIndex(names, windowStart):] {
 		earlier, err := v.region.readMap(ctx, name)
 		if errors.Is(err, ErrDamaged) && name != names[len(names)-1] {
 			continue // It has expired meanwhile, or its neighbors replace it.
@@ -59,6 +64,19 @@ func (v *Verifier) ListCells(ctx context.Context) ([]routing.CellID, error) {
 		}
 	}
 	return slices.Sorted(maps.Keys(isNeeded)), err
+}
+
+// findWindowStart returns the start of the restore window of the cell whose backup ends first, or 0 if it is unknown.
+func (v *Verifier) findWindowStart(ctx context.Context) (WallTime, error) {
+	settings := peerpb.ReadSettings(v.routingMap.ControlBackup()).Retention
+	ends, err := v.region.FindEnds(ctx, v.routingMap)
+	ends = slices.DeleteFunc(ends, func(end End) bool { return end.Point == nil })
+	if len(ends) == 0 || settings.GetBackupUrl() == "" {
+		return 0, err
+	}
+	earliest := NewWallTime(slices.MinFunc(ends, func(a, b End) int { return a.Time.Compare(b.Time) }).Time)
+	extended, err := v.region.OpenCell(routing.ControlCell).extendWindow(ctx, settings, earliest)
+	return GetWindowStart(extended, earliest), err
 }
 
 // VerifyCell restores the last state of a cell to the temporary directory, decodes its
