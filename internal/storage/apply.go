@@ -12,7 +12,7 @@ import (
 )
 
 // rangeDeletionCost is what a range deletion counts toward the flush threshold.
-// It limits a memtable to a few hundred, because each Apply with one
+// It limits a memtable to about a thousand, because each Apply with one
 // copies the list of them.
 const rangeDeletionCost = 64 << 10
 
@@ -152,7 +152,7 @@ func (s *Store) writeBatch(state *storeState, batch kv.Batch) {
 // limitUnflushedSize starts a flush at each threshold, after the previous one
 // has finished. At most two thresholds of effects are therefore unflushed.
 func (s *Store) limitUnflushedSize(added memtable.Demand) error {
-	if s.active == nil || added.Size <= s.sizeUntilFlush && s.active.HasSpace(added) && !s.ingestions.isFlushDue() {
+	if s.active == nil || !s.isFlushDue(added) {
 		return nil
 	}
 	s.engine.config.Loop.PrepareToBlock()
@@ -164,6 +164,11 @@ func (s *Store) limitUnflushedSize(added memtable.Demand) error {
 	}
 	s.startFlush()
 	return s.health.getFailure()
+}
+
+func (s *Store) isFlushDue(added memtable.Demand) bool {
+	return added.Size > s.sizeUntilFlush || s.memtables.isTooOld(added.Size) || !s.active.HasSpace(added) ||
+		s.ingestions.isFlushDue()
 }
 
 // waitForCompactions bounds the depth of L0. It fails if it would wait for a failing compaction.

@@ -25,9 +25,12 @@ const (
 	// typicalStoreCount is that of a node in a full region. A node with fewer keeps memory for the others.
 	typicalStoreCount = 25
 
-	// The effects applied since the last flush began are what a restart replays.
-	// A node's stores divide maxNodeUnflushedSize.
+	// The effects applied since the last flush began are what a restart replays. A node's stores divide
+	// maxNodeUnflushedSize by their writes: a store flushes once its first unflushed effect is no longer among the
+	// node's last maxUnflushedAge bytes. It may keep its equal part of maxOldUnflushedSize for any time.
 	maxNodeUnflushedSize = 128 << 20
+	maxOldUnflushedSize  = maxNodeUnflushedSize / 16
+	maxUnflushedAge      = maxNodeUnflushedSize - maxOldUnflushedSize
 )
 
 // memtableBudget divides memory among the memtables of a node's stores. Small memtables
@@ -46,6 +49,8 @@ type memtableShare struct {
 	size int64
 	// appliedSize counts the store's effects since the budget's count was nodeAppliedSize.
 	appliedSize, nodeAppliedSize int64
+	// maxAge is at most maxUnflushedAge.
+	maxAge int64
 }
 
 // addStore expects that more stores follow.
@@ -74,6 +79,7 @@ func (s *memtableShare) recordEffects(size int) {
 func (s *memtableShare) chooseSize(storeCount int64) int64 {
 	nodeAppliedSize := s.budget.appliedSize.Load()
 	writeFraction := float64(s.appliedSize) / float64(max(nodeAppliedSize-s.nodeAppliedSize, 1))
+	unflushedSize := maxNodeUnflushedSize * max(writeFraction, 1/float64(storeCount))
 	writeFraction = math.Round(writeFraction*writeFractionStepCount) / writeFractionStepCount
 	s.appliedSize, s.nodeAppliedSize = 0, nodeAppliedSize
 
@@ -82,18 +88,25 @@ func (s *memtableShare) chooseSize(storeCount int64) int64 {
 	size := min(
 		max(capacity/equalMemtablesDivisor/storeCount, int64(writeFraction*float64(capacity/writtenMemtablesDivisor))),
 		capacity/allMemtablesDivisor-othersSize,
-		int64(memtableBytesPerEffectByte*float64(maxNodeUnflushedSize/storeCount)),
+		int64(memtableBytesPerEffectByte*unflushedSize),
 		maxMemtableSize,
 	)
 	return max(size, minMemtableSize)
 }
 
-// drawFlushThreshold returns the size of effects after which a store flushes
-// next. It is random so that a cell's replicas, which apply the same effects,
+// drawFlushThresholds sets maxAge, and returns the size of effects after which a store flushes
+// next. Both are random so that a cell's replicas, which apply the same effects,
 // do not all flush and compact at the same moment.
-func (s *memtableShare) drawFlushThreshold() int {
-	limit := min(maxNodeUnflushedSize/int(s.budget.storeCount.Load()), int(float64(s.size)/memtableBytesPerEffectByte))
+func (s *memtableShare) drawFlushThresholds() int {
+	s.maxAge = maxUnflushedAge - rand.Int64N(maxUnflushedAge/8)
+	limit := int(float64(s.size) / memtableBytesPerEffectByte)
 	return limit - rand.IntN(limit/4)
+}
+
+// isTooOld reports whether the store must flush before it applies addedSize bytes.
+func (s *memtableShare) isTooOld(addedSize int) bool {
+	age := s.budget.appliedSize.Load() - s.nodeAppliedSize + int64(addedSize)
+	return age > s.maxAge && s.appliedSize+int64(addedSize) > maxOldUnflushedSize/s.budget.storeCount.Load()
 }
 
 // createMemtable sets the active memtable, with space for first.
@@ -103,7 +116,7 @@ func (s *Store) createMemtable(first memtable.Demand) {
 		s.memtables.setSize(s.memtables.chooseSize(s.engine.memtables.storeCount.Load()))
 	}
 	s.active = memtable.New(int(s.memtables.size), first, s.reserveMemtableMemory)
-	s.sizeUntilFlush = s.memtables.drawFlushThreshold()
+	s.sizeUntilFlush = s.memtables.drawFlushThresholds()
 }
 
 // reserveMemtableMemory takes the memory from the block cache.

@@ -18,13 +18,49 @@ func TestMemtableSizeDependsOnStoresAndWrites(t *testing.T) {
 		"nearly all writes":   {120 << 20, 20, 97, 0, 10 << 20},
 		"memory is assigned":  {120 << 20, 25, 100, 27 << 20, 3 << 20},
 		"no memory is left":   {120 << 20, 20, 100, 31 << 20, minMemtableSize},
-		"bounded by a replay": {8 << 30, 128, 100, 0, 17 << 20 / 10},
+		"bounded by a replay": {8 << 30, 128, 0, 0, 17 << 20 / 10},
+		"share of a replay":   {8 << 30, 128, 25, 0, 17 << 25 / 10},
 		"large cache":         {4 << 30, 1, 100, 0, maxMemtableSize},
 	} {
 		share := memtableShare{budget: &memtableBudget{cacheSize: c.cacheSize}, appliedSize: c.writePercent}
 		share.budget.appliedSize.Store(100)
 		share.budget.assignedSize.Store(c.assignedSize)
 		require.Equal(t, c.expectedSize, share.chooseSize(c.storeCount), name)
+	}
+}
+
+// Every store applies an entry in each round, as it does for the ticks of its leader.
+func TestActiveMemtablesStayWithinTheLimitOfTheNode(t *testing.T) {
+	const storeCount, roundSize, tickSize, roundsPerPhase = 25, 1 << 20, 64, 100
+	for name, getWeight := range map[string]func(store, phase int) int{
+		"equal writes":  func(_, _ int) int { return 1 },
+		"uneven writes": func(store, _ int) int { return 1000 / (1 + store) },
+		"one hot store": func(store, _ int) int { return max(1, 1000-1000*store) },
+		"each in turn":  func(store, phase int) int { return max(0, 1-(store+phase/2)%storeCount) },
+	} {
+		budget := &memtableBudget{cacheSize: largeCacheSize}
+		shares, sizesUntilFlush := make([]*memtableShare, storeCount), make([]int, storeCount)
+		for i := range shares {
+			shares[i] = budget.addStore()
+			sizesUntilFlush[i] = shares[i].drawFlushThresholds()
+		}
+		for round := range 4 * storeCount * roundsPerPhase {
+			totalWeight, unflushedSize := 0, int64(0)
+			for i := range shares {
+				totalWeight += getWeight(i, round/roundsPerPhase)
+			}
+			for i, share := range shares {
+				size := tickSize + roundSize*getWeight(i, round/roundsPerPhase)/totalWeight
+				if size > sizesUntilFlush[i] || share.isTooOld(size) {
+					share.setSize(share.chooseSize(storeCount))
+					sizesUntilFlush[i] = share.drawFlushThresholds()
+				}
+				share.recordEffects(size)
+				sizesUntilFlush[i] -= size
+				unflushedSize += share.appliedSize
+			}
+			require.LessOrEqual(t, unflushedSize, int64(maxNodeUnflushedSize), "%s, round %d", name, round)
+		}
 	}
 }
 

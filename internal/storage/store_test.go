@@ -83,17 +83,30 @@ func TestRepeatedReadsHitTheRowCache(t *testing.T) {
 }
 
 func TestUnflushedEffectsAreBoundedPerStoreAndNode(t *testing.T) {
-	const entrySize = 256 << 10
-	for storeCount, threshold := range map[int]int{1: 76 << 20, 64: maxNodeUnflushedSize / 64} {
-		engine := newEngineWithCache(t, vfs.NewMem(), largeCacheSize)
-		for number := range storeCount - 1 {
-			openStoreIn(t, engine, fmt.Sprint("/idle-", number))
-		}
-		store := openStoreIn(t, engine, storeDirectory)
-		for number := range 3 * threshold / entrySize {
-			applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(0), make([]byte, entrySize)) })
-			require.LessOrEqual(t, (number+1-int(store.FlushedIndex()))*entrySize, 2*threshold)
-		}
+	const entrySize, storeCount, hotThreshold = 256 << 10, 64, 76 << 20
+	engine := newEngineWithCache(t, vfs.NewMem(), largeCacheSize)
+	var stores []*Store
+	for number := range storeCount {
+		stores = append(stores, openStoreIn(t, engine, fmt.Sprint("/", number)))
+	}
+	hot, cold, idle := stores[0], stores[1], stores[2]
+	applyValue := func(store *Store, size int) {
+		applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(0), make([]byte, size)) })
+	}
+	applyValue(cold, maxOldUnflushedSize/storeCount)
+	applyValue(idle, 0)
+	maxActiveSize := int64(0)
+	for number := range 3 * hotThreshold / entrySize {
+		applyValue(hot, entrySize)
+		require.LessOrEqual(t, (number+1-int(hot.FlushedIndex()))*entrySize, 2*hotThreshold)
+		maxActiveSize = max(maxActiveSize, hot.memtables.appliedSize)
+	}
+	require.Greater(t, maxActiveSize, int64(hotThreshold/2), "the hot store got only its equal share")
+
+	for store, expectedIndex := range map[*Store]uint64{cold: 1, idle: 0} {
+		applyValue(store, 0)
+		<-store.unflushed.getLastFlush().done
+		require.Equal(t, expectedIndex, store.FlushedIndex())
 	}
 }
 

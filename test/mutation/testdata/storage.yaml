@@ -78,3 +78,15 @@ RestartCompactsTheL0OfALargeStore:
   original: return storeSize
   replacement: return 0
   tests: TestLargeStoreCompactsADeeperL0
+
+OldEffectsStayUnflushed:
+  package: internal/storage
+  original: '|| s.memtables.isTooOld(added.Size)'
+  replacement: ''
+  tests: TestUnflushedEffectsAreBoundedPerStoreAndNode
+
+EachStoreKeepsTheOldEffectsOfANode:
+  package: internal/storage
+  original: maxOldUnflushedSize/s.budget.storeCount.Load()
+  replacement: maxOldUnflushedSize
+  tests: TestActiveMemtablesStayWithinTheLimitOfTheNode
