@@ -9,11 +9,8 @@ import (
 
 // A refusal runs its callback on the stack of Start, so a callback that repeats a refused call
 // recurses. Beyond maxCallbackFrameCount stack frames, it continues on a new goroutine after
-// deepCallbackDelay, which is also the backoff that such a caller lacks.
-const (
-	maxCallbackFrameCount = 512
-	deepCallbackDelay     = 100 * time.Millisecond
-)
+// backoffInterval, which is also the backoff that such a caller lacks.
+const maxCallbackFrameCount = 512
 
 // limitCallbackDepth applies to a call that finished on its submission, and whose callback this goroutine runs.
 func (c *call) limitCallbackDepth() {
@@ -22,7 +19,7 @@ func (c *call) limitCallbackDepth() {
 	}
 	callback := c.callback
 	c.callback = func(response *cellindexv1.Response, err error) {
-		time.AfterFunc(deepCallbackDelay, func() { callback(response, err) })
+		time.AfterFunc(backoffInterval, func() { callback(response, err) })
 	}
 }
 

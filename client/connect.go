@@ -49,7 +49,7 @@ func (s *session) searchLeader() bool {
 	defer s.dispatchAndUnlock()
 	if s.search.leader == nil {
 		// No call waits, so the rounds need not follow each other closely.
-		s.search.probeMembers(s.now, probeIntervalDivisor*maxProbeInterval)
+		s.search.probeMembers(s.now, probeIntervalDivisor*searchInterval)
 	}
 	return s.search.leader != nil
 }

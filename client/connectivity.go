@@ -5,16 +5,12 @@ import (
 	"errors"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/vokara/cellindex/internal/base/concurrent"
 )
 
-// CheckConnectivity adds a random cell every connectivityStagger, up to connectivityCellCount.
-const (
-	connectivityCellCount = 32
-	connectivityStagger   = 10 * time.Millisecond
-)
+// CheckConnectivity adds a random cell every tickInterval, up to connectivityCellCount.
+const connectivityCellCount = 32
 
 // CheckConnectivity returns nil once a majority of some cell's nodes has answered a ping, and fails after
 // 2 s at most. It suits the readiness check of a front end: it fails in a zone that is cut off, but not
@@ -34,7 +30,7 @@ func (c *Client) CheckConnectivity(ctx context.Context) error {
 				}
 			})
 		}
-		if !concurrent.Sleep(ctx, connectivityStagger) {
+		if !concurrent.Sleep(ctx, tickInterval) {
 			break
 		}
 	}

@@ -142,7 +142,7 @@ func TestClient_HedgesAThrottledReadThatASilentFollowerHolds(t *testing.T) {
 		c, account := connectAndWrite(t, region, Config{FollowerReads: true})
 		refuseAccount(region, account, cellindexv1.Error_OVERLOADED)
 		results := startPuts(c, account, 1)
-		time.Sleep(minPauseDuration)
+		time.Sleep(backoffInterval)
 		region.updateState(func() { region.refuse = nil })
 		require.NoError(t, <-results)
 

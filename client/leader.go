@@ -15,12 +15,9 @@ const (
 	// The interval between probe rounds is the length of the outage so far divided
 	// by probeIntervalDivisor, which bounds the share that the client adds to it.
 	probeIntervalDivisor = 16
-	maxProbeInterval     = 250 * time.Millisecond
 	// After probeTimeout an unanswered probe is repeated. A stream to a machine that has
 	// lost power can stay open until something more is sent on it.
-	probeTimeout = callpb.MaxProbeHoldDuration + maxProbeInterval
-	// refreshInterval separates the probe rounds that look for a further member or route.
-	refreshInterval = time.Second
+	probeTimeout = callpb.MaxProbeHoldDuration + searchInterval
 
 	// maxMembers bounds the nodes that a session remembers beyond those in the map.
 	maxMembers = 8
@@ -132,12 +129,12 @@ func (l *leaderSearch) probeMembers(now, outageDuration time.Duration) {
 		l.runRound(routingMap, now, outageDuration)
 	}
 	if l.isCellDown() {
-		l.nextProbeTime = now + max(maxProbeInterval, l.client.stalls.getMinInterval(outageDuration))
+		l.nextProbeTime = now + max(searchInterval, l.client.stalls.getMinInterval(outageDuration))
 	}
 }
 
 func (l *leaderSearch) getProbeInterval(searchDuration time.Duration) time.Duration {
-	interval := min(max(searchDuration/probeIntervalDivisor, tickInterval/2), maxProbeInterval)
+	interval := min(max(searchDuration/probeIntervalDivisor, tickInterval/2), searchInterval)
 	return max(interval, l.client.stalls.getMinInterval(searchDuration))
 }
 

@@ -21,18 +21,15 @@ import (
 
 const (
 	// The client polls for a newer map every mapPollInterval, and at most every
-	// minMapPollInterval while a route does not work.
-	mapPollInterval    = 5 * time.Second
-	minMapPollInterval = 250 * time.Millisecond
-	mapPollTimeout     = transport.MaxRoundTrip
+	// searchInterval while a route does not work.
+	mapPollInterval = 5 * time.Second
+	mapPollTimeout  = transport.MaxRoundTrip
 	// sourceLifetime amortizes the connections, also in an outage with frequent polls, yet
 	// leaves a node whose own map is stale.
 	sourceLifetime = 40 * time.Second
 	// maxPollSourceCount exceeds the nodes of a three-replica cell, which may all be silent.
+	// A poll asks each further node searchInterval later, and repeats a failed request after refreshInterval.
 	maxPollSourceCount = 4
-	// A poll asks each further node pollStagger later, and repeats a failed request after pollRetryDelay.
-	pollStagger    = 250 * time.Millisecond
-	pollRetryDelay = time.Second
 )
 
 // mapPoller keeps the routing map current. No call waits for it while a known route works.
@@ -77,7 +74,7 @@ func (p *mapPoller) fetchFromAny(ctx context.Context, addresses []string) error 
 	var attempts sync.WaitGroup
 	for i, address := range addresses {
 		attempts.Go(func() {
-			for delay := time.Duration(i) * pollStagger; concurrent.Sleep(ctx, delay); delay = pollRetryDelay {
+			for delay := time.Duration(i) * searchInterval; concurrent.Sleep(ctx, delay); delay = refreshInterval {
 				if err := p.fetchMap(ctx, address); err == nil {
 					responder.Store(&address)
 					cancel()
@@ -201,7 +198,7 @@ func (p *mapPoller) run(ctx context.Context) {
 			p.source.Store(nil)
 			p.sources.Store(nil)
 		}
-		concurrent.Sleep(ctx, minMapPollInterval)
+		concurrent.Sleep(ctx, searchInterval)
 	}
 }
 

@@ -15,10 +15,8 @@ import (
 
 const (
 	// On average, a node is redialed every redialIntervalPerNode times the number of nodes that
-	// are being redialed, from minRedialInterval to maxRedialInterval.
+	// are being redialed, from backoffInterval to refreshInterval.
 	redialIntervalPerNode = 50 * time.Millisecond
-	minRedialInterval     = 100 * time.Millisecond
-	maxRedialInterval     = time.Second
 	// After maxRedialDuration, redialing continues only if a session asks for the node again.
 	maxRedialDuration = 15 * time.Second
 )
@@ -126,12 +124,12 @@ func (t *nodeTable) pingUntilAnswered(address string) bool {
 		nextTime, returnSignal := t.planRedial()
 		// The mesh does not dial right after another ping's dial. The interval then counts from that one.
 		if stream := t.client.streams.Stream(address); stream.Err() != nil {
-			nextTime = nextTime.Add(-min(stream.GetReaderIdleDuration(), minRedialInterval))
+			nextTime = nextTime.Add(-min(stream.GetReaderIdleDuration(), backoffInterval))
 		}
 		if err := t.client.sendPing(ctx, routing.Node{Name: address, Address: address}, nil); err == nil {
 			return true
 		}
-		if !concurrent.Sleep(ctx, minRedialInterval) {
+		if !concurrent.Sleep(ctx, backoffInterval) {
 			return false
 		}
 		select {
@@ -147,7 +145,7 @@ func (t *nodeTable) pingUntilAnswered(address string) bool {
 func (t *nodeTable) planRedial() (nextTime time.Time, returnSignal <-chan struct{}) {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	interval := min(time.Duration(t.redialCount)*redialIntervalPerNode, maxRedialInterval)
+	interval := min(time.Duration(t.redialCount)*redialIntervalPerNode, refreshInterval)
 	return time.Now().Add(addJitter(interval)), t.returnSignal
 }
 

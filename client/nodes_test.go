@@ -55,7 +55,7 @@ func TestClient_FindsTheNewNodeOfACellWhoseNodesAreDown(t *testing.T) {
 			SetCells: []routing.Cell{{ID: 1, Nodes: []string{added.address}}},
 		})
 		require.NoError(t, c.RefreshMap(t.Context()))
-		require.LessOrEqual(t, measureGets(t, c, account, 1), maxProbeInterval+2*tickInterval)
+		require.LessOrEqual(t, measureGets(t, c, account, 1), searchInterval+2*tickInterval)
 	})
 }
 

@@ -111,7 +111,7 @@ func TestClient_PollsInEachRoundWhileManyCallsArrivePerTick(t *testing.T) {
 			startPuts(c, account, 1)
 			time.Sleep(arrivalInterval)
 		}
-		require.GreaterOrEqual(t, region.maps.pollCount.Load(), int64(outageDuration/rerouteTimeout)-2)
+		require.GreaterOrEqual(t, region.maps.pollCount.Load(), int64(outageDuration/searchInterval)-2)
 	})
 }
 

@@ -58,7 +58,7 @@ func (p *progress) getWaitDuration(now time.Duration) time.Duration {
 }
 
 func (s *session) isServingLocked() bool {
-	return s.search.leader != nil && s.progress.getWaitDuration(s.now) < rerouteTimeout
+	return s.search.leader != nil && s.progress.getWaitDuration(s.now) < searchInterval
 }
 
 // checkProgressLocked looks for another leader, and then for another cell, while no results arrive. The
@@ -69,7 +69,7 @@ func (s *session) checkProgressLocked() {
 		return
 	}
 	s.search.probeMembers(s.now, waitDuration)
-	if waitDuration < rerouteTimeout {
+	if waitDuration < searchInterval {
 		return
 	}
 	s.progress.outageTime = s.now

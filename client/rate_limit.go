@@ -7,13 +7,9 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
-const (
-	// rateLimitPause costs no throughput, because a node accumulates a second of unused allowance.
-	rateLimitPause = 100 * time.Millisecond
-	// An entry of a recentMap lasts for one to two generations after it was last set. One generation
-	// of allowance pays for a burst of reads on each of three replicas, so older counts can be dropped.
-	generationDuration = 3 * time.Second
-)
+// An entry of a recentMap lasts for one to two generations after it was last set. One generation
+// of allowance pays for a burst of reads on each of three replicas, so older counts can be dropped.
+const generationDuration = 3 * time.Second
 
 // limitScope has an empty bucket for the calls that only the limit of their account covers.
 type limitScope struct{ account, bucket string }
@@ -62,7 +58,7 @@ func (m *recentMap[V]) takeEntry(scope limitScope, now time.Duration) V {
 }
 
 // rateLimitCache is the part of a session that repeats the cell's RATE_LIMITED answers
-// for up to rateLimitPause. A refusal by the node costs it almost as much as a read.
+// for up to backoffInterval. A refusal by the node costs it almost as much as a read.
 type rateLimitCache struct {
 	refusals recentMap[cachedRefusal]
 	// limitedAccounts holds the accounts that have exceeded their own limit, not only that of a bucket.
@@ -100,7 +96,7 @@ type cachedRefusal struct {
 
 func (r *rateLimitCache) addRefusal(c *call, now time.Duration) {
 	if r.findRefusal(c, now) == nil {
-		r.refusals.setEntry(c.getLimitScope(), cachedRefusal{c.failure, now + rateLimitPause}, now)
+		r.refusals.setEntry(c.getLimitScope(), cachedRefusal{c.failure, now + backoffInterval}, now)
 	}
 }
 

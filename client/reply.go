@@ -10,12 +10,9 @@ import (
 	"github.com/vokara/cellindex/internal/rpc/transport"
 )
 
-const (
-	// immediateAttempts need no backoff if the previous reply said what to
-	// change: enough for a redirect and then a correction of the deadline.
-	immediateAttempts = 3
-	maxBackoff        = 100 * time.Millisecond
-)
+// immediateAttempts need no backoff if the previous reply said what to
+// change: enough for a redirect and then a correction of the deadline.
+const immediateAttempts = 3
 
 func (s *session) handleReplies(stream *transport.Stream, replies []callpb.Reply) {
 	s.lock()
@@ -197,7 +194,7 @@ func (s *session) delayRetryLocked(c *call, delay time.Duration) {
 }
 
 func computeBackoff(attemptCount int) time.Duration {
-	return addJitter(min(time.Millisecond<<min(attemptCount, 16), maxBackoff))
+	return addJitter(min(time.Millisecond<<min(attemptCount, 16), backoffInterval))
 }
 
 // addJitter returns a random duration between half and one and a half times mean.

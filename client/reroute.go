@@ -7,11 +7,9 @@ import (
 )
 
 const (
-	// After rerouteTimeout without a result, the session looks for other owners of its calls.
-	rerouteTimeout = 250 * time.Millisecond
-
+	// After searchInterval without a result, the session looks for other owners of its calls.
 	// A round of that search lasts for the length of the outage so far divided by
-	// roundDurationDivisor, from rerouteTimeout to maxRoundDuration.
+	// roundDurationDivisor, from searchInterval to maxRoundDuration.
 	roundDurationDivisor = 8
 	maxRoundDuration     = 2 * time.Second
 
@@ -32,7 +30,7 @@ type ownerSearch struct {
 }
 
 func (o *ownerSearch) isRoundOver(now, outageDuration time.Duration) bool {
-	return now-o.roundStartTime >= min(max(outageDuration/roundDurationDivisor, rerouteTimeout), maxRoundDuration)
+	return now-o.roundStartTime >= min(max(outageDuration/roundDurationDivisor, searchInterval), maxRoundDuration)
 }
 
 func (o *ownerSearch) startRound(now time.Duration) {
@@ -43,7 +41,7 @@ func (o *ownerSearch) startRound(now time.Duration) {
 // needsOwnerSearchLocked allows more time to a leader whose node answers, since it will
 // usually answer or redirect the calls too.
 func (s *session) needsOwnerSearchLocked(waitDuration time.Duration) bool {
-	return waitDuration >= refreshInterval || waitDuration >= rerouteTimeout && !s.search.hasContact()
+	return waitDuration >= refreshInterval || waitDuration >= searchInterval && !s.search.hasContact()
 }
 
 // rerouteLocked forwards c to another cell, and reports whether it did.

@@ -23,17 +23,10 @@ const (
 	drainedQueueDelay  = 50 * time.Millisecond
 	windowLifetime     = 30 * time.Second
 
-	// A refusal also pauses the account. The cell has more of its calls queued than
-	// it executes in minPauseDuration, so the pause costs no throughput. The pause
-	// doubles while no call is executed.
-	minPauseDuration = 100 * time.Millisecond
-	maxPauseDuration = 500 * time.Millisecond
-
 	// Each executed call adds 1 to the retry budget of its cell, and each retry of
-	// a refused call takes retryCost. A retry beyond the budget waits for unbudgetedBackoff.
-	unbudgetedBackoff = 500 * time.Millisecond
-	retryCost         = 4
-	maxRetryBudget    = maxAccountWindow * retryCost
+	// a refused call takes retryCost. A retry beyond the budget waits for overloadInterval.
+	retryCost      = 4
+	maxRetryBudget = maxAccountWindow * retryCost
 )
 
 var errQueueTimeout = cellindexv1.NewError(cellindexv1.Error_OVERLOADED,
@@ -49,7 +42,8 @@ type throttle struct {
 
 type accountWindow struct {
 	size int
-	// resumeTime ends the latest pause. pauseDuration is the length of the next.
+	// A refusal also pauses the account. resumeTime ends the latest pause. pauseDuration is the
+	// length of the next, which doubles while no call is executed.
 	resumeTime, pauseDuration time.Duration
 }
 
@@ -118,7 +112,7 @@ func (t *throttle) recordAdmission(account string, queueDelay, now time.Duration
 	if window == nil {
 		return
 	}
-	window.pauseDuration = minPauseDuration
+	window.pauseDuration = backoffInterval
 	if queueDelay < drainedQueueDelay || rand.Float64()*math.Sqrt(float64(window.size)) < windowGrowthFactor {
 		window.size++
 		t.applyWindow(account, window, now)
@@ -129,13 +123,13 @@ func (t *throttle) recordAdmission(account string, queueDelay, now time.Duration
 func (t *throttle) recordRefusal(c *call, now time.Duration) {
 	window := t.windows[c.account]
 	if window == nil {
-		window = &accountWindow{size: maxAccountWindow, pauseDuration: minPauseDuration}
+		window = &accountWindow{size: maxAccountWindow, pauseDuration: backoffInterval}
 	} else if c.stateTime < window.resumeTime {
 		return // The attempt was sent before the latest reduction.
 	}
 	window.size = max(min(window.size, c.flow.ActiveCount())/2, minAccountWindow)
 	window.resumeTime = now + addJitter(window.pauseDuration)
-	window.pauseDuration = min(2*window.pauseDuration, maxPauseDuration)
+	window.pauseDuration = min(2*window.pauseDuration, overloadInterval)
 	t.applyWindow(c.account, window, now)
 }
 
@@ -171,7 +165,7 @@ func (t *throttle) expireWindows(now time.Duration) {
 // up, so that a stall fails no call before its timeout.
 func (t *throttle) takeRetryDelay(attemptCount int) time.Duration {
 	if t.retryBudget < retryCost {
-		return addJitter(unbudgetedBackoff)
+		return addJitter(overloadInterval)
 	}
 	t.retryBudget -= retryCost
 	return computeBackoff(attemptCount)

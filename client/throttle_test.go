@@ -67,7 +67,7 @@ func TestClient_ThrottlesOnlyTheRefusedAccount(t *testing.T) {
 		startPuts(c, account, 2000)
 		// The window is halved once per pause, and jitter lengthens a pause by up to half.
 		halvingCount := bits.TrailingZeros(maxAccountWindow / minAccountWindow)
-		time.Sleep(time.Duration(halvingCount) * maxPauseDuration * 3 / 2)
+		time.Sleep(time.Duration(halvingCount) * overloadInterval * 3 / 2)
 		region.takeAttempts()
 
 		const lowRateCallCount = 100
@@ -90,7 +90,7 @@ func TestClient_RetriesSlowlyWhenBudgetIsSpent(t *testing.T) {
 		c.getSession(1).throttle.retryBudget = 0
 		refuseAccount(region, account, cellindexv1.Error_OVERLOADED)
 		results := startPuts(c, account, 1)
-		time.Sleep(unbudgetedBackoff / 2)
+		time.Sleep(overloadInterval / 2)
 		require.Len(t, region.takeAttempts(), 1)
 		requireFailure(t, <-results, cellindexv1.Error_OVERLOADED, cellindexv1.Error_NOT_APPLIED)
 	})

@@ -92,7 +92,7 @@ func (s *session) scheduleFirstCheckLocked(c *call) {
 
 // scheduleCheckLocked must follow each change that makes c.getStateDeadline earlier.
 func (s *session) scheduleCheckLocked(c *call) {
-	interval := rerouteTimeout
+	interval := searchInterval
 	if c.deliveries[0].isProxied {
 		interval = min(interval, s.getProxyTimeoutLocked(c.deliveries[0].sendTime))
 	}

@@ -5,10 +5,6 @@ import (
 	"time"
 )
 
-// tickInterval is the least time between two ticks of a session, and so the resolution of call timeouts,
-// backoff and failure detection. A call that succeeds at its first attempt never waits for a tick.
-const tickInterval = 10 * time.Millisecond
-
 // intervalPerStalledSession limits a client to 500 probe rounds per second in a long outage.
 const intervalPerStalledSession = 2 * time.Millisecond
 
