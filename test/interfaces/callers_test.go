@@ -51,12 +51,19 @@ func (r *region) callCLI(ctx context.Context, request cellindexv1.RequestBody) d
 	return unary.DecodeJSON(request, output, err)
 }
 
+func addVersionFlag(arguments []string, versionID string) []string {
+	if versionID == "" {
+		return arguments
+	}
+	return append(arguments, "--version-id", versionID)
+}
+
 func buildArguments(request cellindexv1.RequestBody) []string {
 	bucket := request.Envelope().Account() + "/" + request.Envelope().Bucket()
 	switch request := request.(type) {
 	case *cellindexv1.GetObjectRequest:
 		if request.Range == nil && request.Key != absentKey {
-			return []string{"object", "get", bucket + "/" + request.Key, "--version-id", request.VersionId}
+			return addVersionFlag([]string{"object", "get", bucket + "/" + request.Key}, request.VersionId)
 		}
 	case *cellindexv1.PutObjectRequest:
 		if request.SystemMetadata == nil {
@@ -69,7 +76,7 @@ func buildArguments(request cellindexv1.RequestBody) []string {
 			}
 		}
 	case *cellindexv1.DeleteObjectRequest:
-		return []string{"object", "delete", bucket + "/" + request.Key, "--version-id", request.VersionId}
+		return addVersionFlag([]string{"object", "delete", bucket + "/" + request.Key}, request.VersionId)
 	case *cellindexv1.ListObjectsRequest:
 		return []string{
 			"object",

@@ -94,6 +94,7 @@ func (r *region) listShapes() []callScenario {
 		r.listBucketShapes(),
 		r.listMultipartShapes(),
 		r.listGarbageShapes(),
+		r.listSettingShapes(),
 	)
 }
 
