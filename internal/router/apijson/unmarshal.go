@@ -15,6 +15,16 @@ import (
 // Unmarshal is protojson.Unmarshal, but rejects Base64 that no encoder produces. protojson ignores
 // line breaks and the unused bits of the last character, so "vol-12" and "vol-13" are one location to it.
 func Unmarshal(encoded []byte, message proto.Message) error {
+	if generated, isGenerated := message.(interface{ UnmarshalVT([]byte) error }); isGenerated {
+		if transcoded, isSupported := transcode(encoded, message.ProtoReflect().Descriptor()); isSupported {
+			proto.Reset(message)
+			return generated.UnmarshalVT(transcoded)
+		}
+	}
+	return unmarshalByReflection(encoded, message)
+}
+
+func unmarshalByReflection(encoded []byte, message proto.Message) error {
 	if err := protojson.Unmarshal(encoded, message); err != nil {
 		return err
 	}
