@@ -36,6 +36,8 @@ func newCommands(env *environment) []*cobra.Command {
 			newBucketExportCommand(env),
 			newBucketImportCommand(env),
 			newBucketCancelImportCommand(env),
+			newBucketReplicateCommand(env),
+			newBucketPromoteCommand(env),
 		),
 		newGroupCommand("object", "Write, read, list and delete object metadata",
 			newObjectPutCommand(env),

@@ -20,6 +20,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell"
 	"github.com/vokara/cellindex/internal/cell/celltest"
+	"github.com/vokara/cellindex/internal/cell/index/indextest"
 	"github.com/vokara/cellindex/internal/cell/ownership"
 	"github.com/vokara/cellindex/internal/rpc/bulkcall"
 	"github.com/vokara/cellindex/internal/rpc/transport"
@@ -355,5 +356,42 @@ func TestExportWithoutKeysRefusesNewerFields(t *testing.T) {
 			ignorePage := func(*cellindexv1.ExportBucketResponse) error { return nil }
 			require.NoError(t, r.client.Export(t.Context(), newExportRequest(name), ignorePage))
 		}
+	})
+}
+
+func TestChangeCursorOfAResumedExportHasExactlyTheChangesThatItLacks(t *testing.T) {
+	runInRegion(t, func(t *testing.T, r *region) {
+		const count = 100_000 // It exceeds what gRPC buffers.
+		r.client.BatchSize = bulkcall.MaxBatchSize / 2
+		_, err := r.importBucket(count, continueImport)
+		require.NoError(t, err)
+		enabling := &cellindexv1.PutBucketChangeFeedRequest{Account: account, Bucket: bucket, Enabled: true}
+		require.Nil(t, r.callCell(enabling).Error)
+		deleteKeysAndRestartLeader := sync.OnceFunc(func() {
+			for _, index := range []int{0, count - 1} {
+				deletion := &cellindexv1.DeleteObjectRequest{Account: account, Bucket: bucket, Key: formatKey(index)}
+				require.Nil(t, r.callCell(deletion).Error)
+			}
+			leader := r.WaitForLeader()
+			leader.Crash()
+			leader.Restart()
+		})
+		exportedCount, request := 0, &cellindexv1.ReadChangesRequest{Account: account, Bucket: bucket}
+		err = r.client.Export(
+			t.Context(),
+			newExportRequest(bucket),
+			func(page *cellindexv1.ExportBucketResponse) error {
+				deleteKeysAndRestartLeader()
+				exportedCount, request.Cursor = exportedCount+len(page.Versions), page.ChangeCursor
+				return nil
+			},
+		)
+		require.NoError(t, err)
+		require.Equal(t, count-1, exportedCount)
+		result := r.callCell(request)
+		require.Nil(t, result.Error)
+		changes := indextest.ReceiveResponse(result.Response).GetReadChanges().Changes
+		require.Len(t, changes, 1)
+		require.Equal(t, formatKey(0), changes[0].Key)
 	})
 }

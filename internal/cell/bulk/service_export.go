@@ -109,7 +109,13 @@ func (s *pageSender) sendPage(ctx context.Context) error {
 	if err := s.checkCallerKnowsFields(page); err != nil {
 		return err
 	}
-	page.Next = s.export.GetNextPosition()
+	page.Next, page.ChangeCursor = s.export.GetNextPosition(), []byte{}
+	if keys, isEmpty := s.export.GetBegunKeys(); !isEmpty {
+		var err error
+		if page.ChangeCursor, err = cell.ReadChangeCursor(s.view, keys); err != nil {
+			return err
+		}
+	}
 	page.ProtoReflect().SetUnknown(s.encoded)
 	s.progress.isSending.Store(true)
 	defer s.progress.isSending.Store(false)

@@ -63,7 +63,7 @@ func (r *bucketRecord) checkStandbyWriter(request *cellindexv1.Request) error {
 	switch m := request.Message().(type) {
 	case *cellindexv1.PutObjectRequest: // The most frequent case needs no lookup of an interface.
 	case *cellindexv1.PutBucketStandbyRequest, *cellindexv1.CreateBucketRequest, *cellindexv1.DeleteBucketRequest,
-		*cellindexv1.AbortMultipartUploadRequest:
+		*cellindexv1.AbortMultipartUploadRequest, *cellindexv1.PutBucketChangeFeedRequest:
 		return nil
 	case interface{ GetStandbyWriterId() uint64 }:
 		writerID = m.GetStandbyWriterId()

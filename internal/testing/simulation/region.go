@@ -72,31 +72,34 @@ type Region struct {
 // Run calls test with a healthy region. A goroutine that outlives the region
 // fails the test.
 func Run(t *testing.T, config Config, test func(*testing.T, *Region)) {
+	synctest.Test(t, func(t *testing.T) { test(t, startRegion(t, config)) })
+}
+
+// startRegion gives each region a network of its own.
+func startRegion(t *testing.T, config Config) *Region {
 	config.CellCount, config.ReplicaCount = cmp.Or(config.CellCount, 1), cmp.Or(config.ReplicaCount, 3)
 	config.NodeCount = cmp.Or(config.NodeCount, config.ReplicaCount)
-	synctest.Test(t, func(t *testing.T) {
-		r := &Region{
-			Network: faultnet.New(config.Seed, networkLatency),
-			Random:  rand.New(rand.NewPCG(config.Seed, 1)),
-			t:       t,
-			config:  config,
-			logger:  slog.New(slog.NewTextHandler(t.Output(), nil)),
-		}
-		r.pool = r.newPool(r.newEndpoint("operator"))
-		for i := range config.NodeCount {
-			r.addMachine(&Machine{
-				Name: fmt.Sprint("node-", i+1), rack: fmt.Sprint("rack-", i+1),
-			})
-		}
-		for i := range controlNodeCount {
-			r.addMachine(&Machine{
-				Name: fmt.Sprint("control-", i+1), rack: fmt.Sprint("rack-", i+1), isControlOnly: true,
-			})
-		}
-		r.StartAll()
-		r.initialize()
-		test(t, r)
-	})
+	r := &Region{
+		Network: faultnet.New(config.Seed, networkLatency),
+		Random:  rand.New(rand.NewPCG(config.Seed, 1)),
+		t:       t,
+		config:  config,
+		logger:  slog.New(slog.NewTextHandler(t.Output(), nil)),
+	}
+	r.pool = r.newPool(r.newEndpoint("operator"))
+	for i := range config.NodeCount {
+		r.addMachine(&Machine{
+			Name: fmt.Sprint("node-", i+1), rack: fmt.Sprint("rack-", i+1),
+		})
+	}
+	for i := range controlNodeCount {
+		r.addMachine(&Machine{
+			Name: fmt.Sprint("control-", i+1), rack: fmt.Sprint("rack-", i+1), isControlOnly: true,
+		})
+	}
+	r.StartAll()
+	r.initialize()
+	return r
 }
 
 func (r *Region) newEndpoint(host string) *faultnet.Endpoint {

@@ -81,3 +81,51 @@ RestoreCrossesACutover:
   original: 'if r.isStandby() || r.roleChangeCount != earlier.roleChangeCount {'
   replacement: 'if r.isStandby() {'
   tests: TestRestoreReachesNoTimeAtOrBeforeAStandby
+
+ExportResumesInALaterBucket:
+  package: internal/cell/index
+  original: 'position != nil && position.BucketId != id {'
+  replacement: 'false {'
+  tests: TestExportDoesNotResumeInALaterBucket
+
+ResumedExportDropsTheEarlierCursor:
+  package: internal/rpc/bulkcall
+  original: 'e.cursor = append(e.cursor, snapshotCursor...)'
+  replacement: '_ = snapshotCursor'
+  test_package: internal/cell/bulk
+  tests: TestChangeCursorOfAResumedExportHasExactlyTheChangesThatItLacks
+
+CutoverLeavesTheSourceAnOwner:
+  package: client/replication
+  original: 'r.finishCatchingUp, r.applyLastChanges, r.demoteSource,'
+  replacement: 'r.finishCatchingUp, r.applyLastChanges,'
+  test_package: internal/testing/simulation
+  tests: TestEachLocationIsFreedByOneRegionAcrossTwoCutovers
+
+ReplicatorEmptiesTheCopyOfALostSource:
+  package: client/replication
+  original: 'if !r.Overwrite {'
+  replacement: 'if !r.Overwrite && !isCopy {'
+  test_package: internal/testing/simulation
+  tests: TestReplicatorRefusesOtherDataAndEndsAfterATakeover
+
+ReplicatorTrustsARecoveredStandby:
+  package: client/replication
+  original: 'ids = append(ids, response.HistoryId)'
+  replacement: 'ids = append(ids, min(response.HistoryId, 0))'
+  test_package: internal/testing/simulation
+  tests: TestRecoveryOfOnePartitionOfTheStandbyIsRepaired
+
+CopyIgnoresTheChangesOfPassedKeys:
+  package: client/replication
+  original: 'return c.IsCopied || key < c.NextKey'
+  replacement: 'return c.IsCopied'
+  test_package: internal/testing/simulation
+  tests: TestCopyFollowsTheChangesOfTheKeysThatItHasPassed
+
+RestoredVersionStaysSuperseded:
+  package: client/replication
+  original: '|| applied.wasNewest {'
+  replacement: '|| true {'
+  test_package: internal/testing/simulation
+  tests: TestStandbyFollowsARestoreAndARecoveryOfTheSource

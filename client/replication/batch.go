@@ -1,0 +1,191 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+)
+
+const (
+	nullVersionID = "null"
+
+	maxBatchWriteCount = 8192
+	maxBatchSize       = 8 << 20
+	maxBatchPageCount  = 16
+	// maxCallCount keeps a link with a round trip of 100 ms at 20,000 writes per second.
+	maxCallCount = 2048
+)
+
+// write sets or removes the entry with one key and version ID in the standby.
+type write struct {
+	key, versionID string
+	// version is nil for a removal.
+	version *cellindexv1.ObjectVersion
+	// ifWriteID, if set, restricts a removal to the entry that a comparison has found.
+	ifWriteID *int64
+	// wasNewest means that version had the highest write ID that its key had ever had.
+	wasNewest bool
+}
+
+// batch keeps the last write of each entry. PutVersion orders a key's entries, so the writes can be concurrent.
+type batch struct {
+	writes  []write
+	indexes map[[2]string]int
+	size    int
+	// hasNewSettings means that the source's settings have changed.
+	hasNewSettings bool
+}
+
+func (b *batch) add(added write) {
+	b.size += added.version.SizeVT()
+	index, isFound := b.indexes[[2]string{added.key, added.versionID}]
+	switch {
+	case !isFound:
+		if b.indexes == nil {
+			b.indexes = map[[2]string]int{}
+		}
+		b.indexes[[2]string{added.key, added.versionID}], b.writes = len(b.writes), append(b.writes, added)
+	case added.ifWriteID == nil: // Otherwise the earlier write replaces the entry.
+		b.writes[index] = added
+	}
+}
+
+func (b *batch) isFull() bool { return len(b.writes) >= maxBatchWriteCount || b.size >= maxBatchSize }
+
+// Removals come last, so that a key does not vanish between two versions. A noncurrent
+// null version follows the others, among which PutVersion then finds its position.
+const (
+	putPhase = iota
+	nullVersionPhase
+	removalPhase
+	phaseCount
+)
+
+func (w *write) getPhase() int {
+	switch {
+	case w.version == nil:
+		return removalPhase
+	case w.versionID == nullVersionID && w.version.NewerVersionCount > 0:
+		return nullVersionPhase
+	default:
+		return putPhase
+	}
+}
+
+// applyBatch compares each key again whose write conflicts with a later state in the standby.
+func (r *replicator) applyBatch(ctx context.Context, applied *batch) error {
+	if applied.hasNewSettings {
+		if err := r.storeCheckpoint(ctx); err != nil {
+			return err
+		}
+	}
+	var phases [phaseCount][]write
+	for _, pending := range applied.writes {
+		phases[pending.getPhase()] = append(phases[pending.getPhase()], pending)
+	}
+	var conflictingKeys []string
+	for _, writes := range phases {
+		keys, err := r.applyConcurrently(ctx, writes)
+		if err != nil {
+			return err
+		}
+		conflictingKeys = append(conflictingKeys, keys...)
+	}
+	r.progress.WriteCount += int64(len(applied.writes))
+	slices.Sort(conflictingKeys)
+	for _, key := range slices.Compact(conflictingKeys) {
+		if err := r.synchronizeKey(ctx, key); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (r *replicator) applyConcurrently(ctx context.Context, writes []write) (conflictingKeys []string, _ error) {
+	// Each worker takes many writes, because a new goroutine would grow its stack for each.
+	keysByWorker, nextIndex := make([][]string, min(len(writes), maxCallCount)), new(atomic.Int64)
+	runWorker := func(ctx context.Context, worker int, _ []string) error {
+		for i := int(nextIndex.Add(1) - 1); i < len(writes); i = int(nextIndex.Add(1) - 1) {
+			if err := r.applyWrite(ctx, &writes[i]); isConflict(err) {
+				keysByWorker[worker] = append(keysByWorker[worker], writes[i].key)
+			} else if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	err := concurrent.ForEach(ctx, maxCallCount, keysByWorker, runWorker)
+	return slices.Concat(keysByWorker...), err
+}
+
+func isConflict(err error) bool {
+	return errors.Is(err, cellindexv1.Error_OBJECT_LOCKED) || errors.Is(err, cellindexv1.Error_PRECONDITION_FAILED)
+}
+
+// applyWrite weakens the lock of the stored entry as far as the write needs, since the source has done so.
+func (r *replicator) applyWrite(ctx context.Context, applied *write) error {
+	err := r.replaceEntry(ctx, applied)
+	for _, lock := range []*cellindexv1.ExtendedAttributes{applied.version.GetExtendedAttributes(), nil} {
+		if !errors.Is(err, cellindexv1.Error_OBJECT_LOCKED) {
+			break
+		}
+		if err = r.setLock(ctx, applied, lock); err == nil {
+			err = r.replaceEntry(ctx, applied)
+		}
+	}
+	return err
+}
+
+func (r *replicator) replaceEntry(ctx context.Context, applied *write) error {
+	if applied.version == nil {
+		return r.removeEntry(ctx, applied)
+	}
+	// The source references the locations, and owns them.
+	request := &cellindexv1.PutVersionRequest{
+		Account: r.Account, Bucket: r.Bucket, BucketId: r.destinationID, StandbyWriterId: r.writerID,
+		Version: applied.version, AllowMissingLocations: true, AcceptFreedLocations: true,
+	}
+	response, err := r.callDestination(ctx, request)
+	// Only a later change supersedes a write that was the newest. Another, such as a restore, can lower the write ID.
+	if !response.GetPutVersion().GetIsSuperseded() || applied.wasNewest {
+		return err
+	}
+	if err = r.removeEntry(ctx, applied); err == nil {
+		_, err = r.callDestination(ctx, request)
+	}
+	return err
+}
+
+func (r *replicator) removeEntry(ctx context.Context, applied *write) error {
+	_, err := r.callDestination(ctx, &cellindexv1.DeleteObjectRequest{
+		Account: r.Account, Bucket: r.Bucket, BucketId: r.destinationID, StandbyWriterId: r.writerID,
+		Key: applied.key, VersionId: applied.versionID, IfMatchWriteId: applied.ifWriteID, BypassGovernance: true,
+	})
+	// INVALID_ARGUMENT means that the standby has never had the ID.
+	for _, reason := range []cellindexv1.Error_Reason{
+		cellindexv1.Error_PRECONDITION_FAILED, cellindexv1.Error_NO_SUCH_VERSION, cellindexv1.Error_INVALID_ARGUMENT,
+	} {
+		if errors.Is(err, reason) {
+			return nil
+		}
+	}
+	return err
+}
+
+// callDestination repeats a call that had no effect, as under a rate limit. After an
+// unknown outcome the attempt must end, because the call could commit after a later one.
+func (r *replicator) callDestination(ctx context.Context, body cellindexv1.RequestBody) (*cellindexv1.Response, error) {
+	for delay, startTime := minRetryDelay, time.Now(); ; delay = min(2*delay, maxRetryDelay) {
+		response, err := r.Destination.Do(ctx, body.Envelope())
+		isRefused := errors.Is(err, cellindexv1.Error_RATE_LIMITED) || errors.Is(err, cellindexv1.Error_OVERLOADED)
+		if !isRefused || cellindexv1.AsError(err).Outcome != cellindexv1.Error_NOT_APPLIED ||
+			time.Since(startTime) > outageTimeout || !concurrent.Sleep(ctx, delay) {
+			return response, err
+		}
+	}
+}

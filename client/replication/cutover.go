@@ -1,0 +1,119 @@
+package replication
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// Invariant: at most one of the two buckets is no standby. An attempt replaces the destination's writer ID, then the
+// source's, and promotes the destination only if that still has its ID. Of two opposite cutovers one therefore fails.
+
+// checkSourceRole takes the source's standby state, which can be nil.
+func (r *replicator) checkSourceRole(standby *cellindexv1.BucketStandby) error {
+	switch isDemoted := standby.GetSource() == r.nameDestination(); {
+	case isDemoted && r.Mode != CutOver:
+		return fmt.Errorf("%w: the source is a standby of %s. Replicate in the other direction, or finish "+
+			"an interrupted cutover with --cutover", ErrRefused, standby.Source)
+	case standby != nil && !isDemoted && r.Mode == CutOver:
+		return fmt.Errorf("%w: the source is a standby of %q, which owns its locations", ErrRefused, standby.Source)
+	default:
+		return nil
+	}
+}
+
+// confirmCutover follows the discovery that the source is a standby of the destination, which is none.
+func (r *replicator) confirmCutover(source, destination *cellindexv1.GetBucketStandbyResponse) error {
+	if promotedID := decodeCheckpoint(source.Standby).SourceBucketID; promotedID != destination.BucketId {
+		return fmt.Errorf("%w: the source was cut over to bucket ID %q, but %s has ID %s. "+
+			"Promote the source, if no other bucket has its locations",
+			ErrRefused, promotedID, r.nameDestination(), destination.BucketId)
+	}
+	r.recordPromotion()
+	return nil
+}
+
+func (r *replicator) recordPromotion() {
+	if r.progress.Lag, r.progress.IsCopying = 0, false; !r.demotionTime.IsZero() {
+		r.progress.WritePause = time.Since(r.demotionTime)
+	}
+}
+
+// cutOver requires a standby that has just caught up.
+func (r *replicator) cutOver(ctx context.Context) error {
+	// Whatever can refuse the cutover or take long comes before the demotion.
+	if err := r.Destination.RefreshMap(ctx); err != nil {
+		return fmt.Errorf("%w: %w", errNewAttempt, err)
+	}
+	for _, step := range []func(context.Context) error{
+		r.finishCatchingUp, r.applyLastChanges, r.demoteSource,
+		r.applyLastChanges, r.finishCatchingUp, r.compareUsage, r.promoteDestination,
+	} {
+		if err := step(ctx); err != nil {
+			return err
+		}
+	}
+	r.recordPromotion()
+	return nil
+}
+
+func (r *replicator) applyLastChanges(ctx context.Context) error { return r.applyChanges(ctx, 0) }
+
+// demoteSource returns once no partition of the source accepts a write.
+func (r *replicator) demoteSource(ctx context.Context) error {
+	source, err := r.fetchState(ctx, r.Source)
+	if err != nil {
+		return err
+	}
+	destination, err := r.fetchState(ctx, r.Destination)
+	if err != nil {
+		return err
+	}
+	if err := r.checkSourceRole(source.Standby); err != nil {
+		return err
+	}
+	// The next checkpoint copies the other settings.
+	copied, original := destination.Configuration, source.Configuration
+	if (copied.ObjectLock != nil && original.ObjectLock == nil) ||
+		(copied.Versioning != original.Versioning && original.Versioning == cellindexv1.Bucket_UNVERSIONED) {
+		return fmt.Errorf("%w: the destination has versioning or Object Lock, which the source lacks", ErrRefused)
+	}
+	if r.demotionTime.IsZero() {
+		r.demotionTime = time.Now()
+	}
+	reversed := checkpoint{SourceBucketID: r.destinationID}
+	return r.replaceStandby(ctx, r.Source, &cellindexv1.PutBucketStandbyRequest{
+		BucketId: r.checkpoint.SourceBucketID, IfWriterId: source.Standby.GetWriterId(),
+		Standby: &cellindexv1.BucketStandby{
+			WriterId: drawWriterID(), Source: r.nameDestination(), Checkpoint: reversed.encode(),
+		},
+	})
+}
+
+// compareUsage is an independent check of the copy, while neither bucket changes.
+func (r *replicator) compareUsage(ctx context.Context) error {
+	summarize := func(usage *cellindexv1.GetBucketUsageResponse) [5]int64 {
+		return [...]int64{
+			usage.GetObjectCount(), usage.GetObjectBytes(), usage.GetNoncurrentVersionCount(),
+			usage.GetNoncurrentVersionBytes(), usage.GetDeleteMarkerCount(),
+		}
+	}
+	original, err := r.fetchUsage(ctx, r.Source)
+	if err != nil {
+		return err
+	}
+	copied, err := r.fetchUsage(ctx, r.Destination)
+	if err != nil || summarize(copied) == summarize(original) {
+		return err
+	}
+	reason := fmt.Sprintf("the standby's counts and sizes are %v, expected %v", summarize(copied), summarize(original))
+	r.restartCopy(reason)
+	return fmt.Errorf("%w: %s", errNewAttempt, reason)
+}
+
+func (r *replicator) promoteDestination(ctx context.Context) error {
+	request := &cellindexv1.PutBucketStandbyRequest{BucketId: r.destinationID, IfWriterId: r.writerID}
+	return r.replaceStandby(ctx, r.Destination, request)
+}

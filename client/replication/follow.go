@@ -1,0 +1,112 @@
+package replication
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+)
+
+// followWait is how long a read waits for a change while the standby has caught up.
+const followWait = time.Second
+
+// startCursor enables the source's feed if necessary, and begins after its latest change.
+func (r *replicator) startCursor(ctx context.Context) error {
+	request := &cellindexv1.ReadChangesRequest{Account: r.Account, Bucket: r.Bucket, StartAtEnd: true}
+	page, err := r.Source.ReadChanges(ctx, request)
+	if errors.Is(err, cellindexv1.Error_INVALID_BUCKET_STATE) {
+		r.Logger.Info("enabling the change feed of the source")
+		_, err = r.Source.PutBucketChangeFeed(ctx, &cellindexv1.PutBucketChangeFeedRequest{
+			Account: r.Account, Bucket: r.Bucket, BucketId: r.checkpoint.SourceBucketID, Enabled: true,
+		})
+		if err == nil {
+			page, err = r.Source.ReadChanges(ctx, request)
+		}
+	}
+	// Until every partition has answered, the cursor lacks its position. The copy includes the changes of these pages.
+	for err == nil && page.HasMore {
+		request.Cursor = page.NextCursor
+		page, err = r.Source.ReadChanges(ctx, request)
+	}
+	r.checkpoint.Cursor, r.synchronizedTime = page.GetNextCursor(), time.Now()
+	return err
+}
+
+// applyChanges returns once the copied keys have every write that was acknowledged before the call.
+// It omits the changes of the other keys, which the snapshot of their chunk will include.
+func (r *replicator) applyChanges(ctx context.Context, wait time.Duration) error {
+	for hasMore := true; hasMore; wait = 0 {
+		var changes batch
+		last, synchronizedTime, err := r.readChanges(ctx, wait, &changes)
+		if last != nil {
+			if err := r.applyBatch(ctx, &changes); err != nil {
+				return err
+			}
+			r.checkpoint.Cursor, r.synchronizedTime, hasMore = last.NextCursor, synchronizedTime, last.HasMore
+			r.recordProgress()
+		}
+		if errors.Is(err, cellindexv1.Error_CHANGES_LOST) || errors.Is(err, cellindexv1.Error_INVALID_BUCKET_STATE) {
+			r.restartCopy(err.Error())
+			return fmt.Errorf("%w: %w", errNewAttempt, err)
+		}
+		if err != nil {
+			return err
+		}
+		if err := r.retryLockedKeys(ctx); err != nil {
+			return err
+		}
+		if err := r.storeCheckpointIfDue(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readChanges fills changes with the pages up to last, also if a further read fails.
+// With them, the standby has the changes before about synchronizedTime.
+func (r *replicator) readChanges(ctx context.Context, wait time.Duration, changes *batch) (
+	last *cellindexv1.ReadChangesResponse, synchronizedTime time.Time, err error,
+) {
+	request := &cellindexv1.ReadChangesRequest{
+		Account: r.Account, Bucket: r.Bucket, Cursor: r.checkpoint.Cursor, WaitMs: int32(wait.Milliseconds()),
+	}
+	synchronizedTime = r.synchronizedTime
+	for pageCount := 0; pageCount < maxBatchPageCount && !changes.isFull() && err == nil; pageCount++ {
+		var page *cellindexv1.ReadChangesResponse
+		if page, err = r.Source.ReadChanges(ctx, request); err != nil {
+			break
+		}
+		for _, change := range page.Changes {
+			if change.BucketId != r.checkpoint.SourceBucketID {
+				err = errSourceReplaced // The next attempt starts a new cursor.
+				continue
+			}
+			r.addChange(changes, change)
+		}
+		last, request.Cursor, request.WaitMs = page, page.NextCursor, 0
+		if !page.HasMore {
+			return last, time.Now(), err
+		}
+		if len(page.Changes) > 0 {
+			synchronizedTime = time.UnixMilli(page.Changes[0].CommitTimeMs)
+		}
+	}
+	return last, synchronizedTime, err
+}
+
+func (r *replicator) addChange(changes *batch, change *cellindexv1.Change) {
+	r.isCheckpointStored = false
+	switch {
+	case change.Kind == cellindexv1.Change_BUCKET_CONFIGURED:
+		changes.hasNewSettings = true
+	case change.Key == "" || !r.checkpoint.isKeyCopied(change.Key) || change.PartsCollected:
+	case change.Kind == cellindexv1.Change_DELETE:
+		changes.add(write{key: change.Key, versionID: change.VersionId})
+	default:
+		isNewest := change.Cause == cellindexv1.Change_PUT_OBJECT || change.Cause == cellindexv1.Change_DELETE_OBJECT ||
+			change.Cause == cellindexv1.Change_COMPLETE_MULTIPART_UPLOAD
+		changes.add(write{key: change.Key, versionID: change.VersionId, version: change.Version, wasNewest: isNewest})
+	}
+}

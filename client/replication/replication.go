@@ -1,0 +1,196 @@
+// Package replication copies a live bucket to a standby in another region, and moves its ownership there.
+//
+// The work is a series of attempts. Each takes a new writer ID in the standby, so no delayed mutation of an earlier
+// attempt or process can follow it, and continues from a checkpoint that the standby stores. Every mutation sets
+// or removes one whole version, so repeating the changes after a checkpoint gives the same bucket.
+package replication
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"time"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/concurrent"
+)
+
+const (
+	// outageTimeout ends a run that does not follow the source, once it has made no progress for that long.
+	outageTimeout                = 2 * time.Minute
+	minRetryDelay, maxRetryDelay = 20 * time.Millisecond, time.Second
+)
+
+// Mode says what Run does once the standby has caught up.
+type Mode uint8
+
+const (
+	// CatchUp returns once the standby has every write that was acknowledged before the call.
+	CatchUp Mode = iota
+	// Follow continues until the context ends, through any outage.
+	Follow
+	// CutOver makes the source a standby, copies its last changes, and promotes the destination.
+	CutOver
+)
+
+// Config describes one replication. The bucket has the same names in both regions.
+type Config struct {
+	Source, Destination *client.Client
+	Account, Bucket     string
+	Mode                Mode
+	// Overwrite accepts a destination with versions that are no copy of this source, and deletes them.
+	Overwrite bool
+	// ReportProgress, if set, is called after each batch and each failure, on the goroutine of Run.
+	ReportProgress func(Progress)
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+}
+
+// Progress describes a run so far.
+type Progress struct {
+	// IsCopying is set during the first copy and each resynchronization. In this run, that has compared
+	// ComparedCount of the source's TotalCount versions.
+	IsCopying                 bool
+	ComparedCount, TotalCount int64
+	// WriteCount counts the versions that were written to, or removed from, the standby.
+	WriteCount int64
+	// Lag is the age of the oldest change that the standby can lack, once the copy is complete.
+	Lag time.Duration
+	// LockedKeyCount counts the keys that differ, because a compliance retention protects them in the standby.
+	LockedKeyCount int
+	// WritePause is the time from the source's demotion in this run to the destination's promotion.
+	WritePause time.Duration
+}
+
+// ErrRefused is wrapped by the error of a run that could lose data, or let two regions free the same bytes.
+var ErrRefused = errors.New("replication refused")
+
+// ErrSourceDemoted is wrapped by the error of a cutover after which both buckets can be standbys.
+var ErrSourceDemoted = errors.New("neither region may accept writes")
+
+// errNewAttempt is wrapped by a failure that the next attempt resolves or explains.
+var errNewAttempt = errors.New("starting again")
+
+// replicator is one call of Run.
+type replicator struct {
+	Config
+	progress   Progress
+	checkpoint checkpoint
+	// writerID is that of the attempt. ownWriterIDs has it, and the earlier ones that the standby can still have.
+	writerID      uint64
+	ownWriterIDs  []uint64
+	destinationID string
+	// hasSeenSource is set once the source has existed.
+	hasSeenSource bool
+	// isCheckpointStored is false after each change of checkpoint, or of the source's settings.
+	isCheckpointStored bool
+	// The standby has all changes before synchronizedTime.
+	storeTime, progressTime, synchronizedTime, demotionTime time.Time
+	lockRetry                                               lockRetry
+}
+
+// Run replicates a bucket, and continues where an earlier run has ended. It enables the source's change feed, and
+// creates the destination if that is absent. With Follow, it always returns an error.
+func Run(ctx context.Context, config Config) (Progress, error) {
+	config.Logger = cmp.Or(config.Logger, slog.Default())
+	r := &replicator{Config: config, progressTime: time.Now(), synchronizedTime: time.Now()}
+	if r.nameSource() == r.nameDestination() {
+		return Progress{}, fmt.Errorf("%w: the source and the destination are both %s", ErrRefused, r.nameSource())
+	}
+	err := r.repeatAttempts(ctx)
+	if err != nil && !r.demotionTime.IsZero() {
+		err = fmt.Errorf("%w: %w", ErrSourceDemoted, err)
+	}
+	return r.progress, err
+}
+
+func (r *replicator) repeatAttempts(ctx context.Context) error {
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		startTime := time.Now()
+		err := r.runAttempt(ctx)
+		switch {
+		case err == nil || ctx.Err() != nil || !r.isTemporary(err):
+			return err
+		case r.Mode != Follow && time.Since(r.progressTime) > outageTimeout:
+			return fmt.Errorf("no progress for %v: %w", outageTimeout, err)
+		case r.progressTime.After(startTime):
+			delay = minRetryDelay
+		}
+		r.Logger.Warn("replication is interrupted", "error", err)
+		r.reportProgress()
+		if !concurrent.Sleep(ctx, delay) {
+			return context.Cause(ctx)
+		}
+	}
+}
+
+func (r *replicator) isTemporary(err error) bool {
+	failure, isCallFailure := errors.AsType[*cellindexv1.Error](err)
+	switch {
+	case errors.Is(err, errNewAttempt), errors.Is(err, context.DeadlineExceeded):
+		return true
+	case !isCallFailure:
+		return false
+	case failure.Reason == cellindexv1.Error_NO_SUCH_BUCKET: // An import hides its bucket.
+		return r.hasSeenSource
+	default:
+		return failure.Outcome != cellindexv1.Error_REJECTED || failure.Reason == cellindexv1.Error_DEADLINE_PASSED ||
+			failure.Reason == cellindexv1.Error_INVALID_BUCKET_STATE
+	}
+}
+
+func (r *replicator) runAttempt(ctx context.Context) error {
+	if isComplete, err := r.claimStandby(ctx); isComplete || err != nil {
+		return err
+	}
+	if err := r.retryLockedKeys(ctx); err != nil {
+		return err
+	}
+	for wait := time.Duration(0); ; {
+		if !r.checkpoint.IsCopied {
+			if err := r.copyChunk(ctx); err != nil {
+				return err
+			}
+		}
+		if err := r.applyChanges(ctx, wait); err != nil {
+			return err
+		}
+		switch {
+		case !r.checkpoint.IsCopied:
+		case r.Mode == Follow:
+			wait = followWait
+		case r.Mode == CutOver:
+			return r.cutOver(ctx)
+		default:
+			return r.finishCatchingUp(ctx)
+		}
+	}
+}
+
+func (r *replicator) finishCatchingUp(ctx context.Context) error {
+	lockErr := r.waitForLockedKeys(ctx)
+	return cmp.Or(r.storeCheckpoint(ctx), lockErr)
+}
+
+func (r *replicator) recordProgress() {
+	r.progressTime = time.Now()
+	r.reportProgress()
+}
+
+func (r *replicator) reportProgress() {
+	r.progress.IsCopying, r.progress.LockedKeyCount = !r.checkpoint.IsCopied, len(r.checkpoint.LockedKeys)
+	if r.progress.Lag = max(time.Since(r.synchronizedTime), 0); r.ReportProgress != nil {
+		r.ReportProgress(r.progress)
+	}
+}
+
+func (r *replicator) nameSource() string      { return r.nameBucketIn(r.Source) }
+func (r *replicator) nameDestination() string { return r.nameBucketIn(r.Destination) }
+
+// nameBucketIn returns a BucketStandby.source.
+func (r *replicator) nameBucketIn(region *client.Client) string {
+	return fmt.Sprintf("%s/%s in region %s", r.Account, r.Bucket, region.Map().RegionId)
+}

@@ -1,0 +1,60 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/client/replication"
+)
+
+func newBucketPromoteCommand(env *environment) *cobra.Command {
+	isConfirmed := false
+	promoteBucket := func(ctx context.Context, region *client.Client, address dataAddress) error {
+		state, err := region.GetBucketStandby(ctx,
+			&cellindexv1.GetBucketStandbyRequest{Account: address.account, Bucket: address.bucket})
+		switch {
+		case err != nil:
+			return err
+		case state.Standby == nil:
+			return printResult(env, &cellindexv1.PutBucketStandbyResponse{},
+				printLine(address.formatBucket()+" is no standby"))
+		case !isConfirmed:
+			return withExitCode(exitRefused, explainPromotion(address, state.Standby))
+		}
+		response, err := region.PutBucketStandby(ctx, &cellindexv1.PutBucketStandbyRequest{
+			Account: address.account, Bucket: address.bucket, BucketId: state.BucketId,
+			IfWriterId: state.Standby.WriterId,
+		})
+		if err != nil {
+			return err
+		}
+		return printResult(env, response, printLine("Promoted "+address.formatBucket()))
+	}
+	command := &cobra.Command{
+		Use:   "promote " + string(bucketAddress),
+		Short: "Let a standby take over without its source",
+		Long: `Make a standby accept writes and free locations, after the loss of its source. While the
+source works, use 'bucket replicate --cutover' instead, which loses no write.
+Without --confirm, the command states the risks and exits 3.`,
+		Example: "  cellindex bucket promote acme/photos --confirm",
+		Args:    cobra.ExactArgs(1),
+		RunE:    newDataRunner(env, bucketAddress, promoteBucket),
+	}
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "Promote although the source can have later writes")
+	return command
+}
+
+func explainPromotion(address dataAddress, standby *cellindexv1.BucketStandby) error {
+	missing := "It lacks the writes that were not yet replicated."
+	if replication.IsCopyIncomplete(standby) {
+		missing = "Its copy is INCOMPLETE, so it can lack any object."
+	}
+	return fmt.Errorf(`promotion refused: %s is a standby of %q. Nothing was changed.
+%s
+The source must never free a location again: stop its writers and its garbage collection first.
+Then pass --confirm`, address.formatBucket(), standby.Source, missing)
+}
