@@ -150,4 +150,4 @@ and preloaded objects have times spread over a year. An import then takes 90 byt
 | Everything else, 41 | System calls 12, decoding and replies 11, allocation in all parts 6 |
 
 Evaluation and everything else take about 17 of 36 µs. Even free storage would therefore only about reach twice PostgreSQL's rate. A scan
-that bypasses Pebble's iterator, as lookups do, might save 3%, and was not built.
+that bypasses Pebble's iterator, as lookups do, might save 3%. It was [built later](direct-scans.md).

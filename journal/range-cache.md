@@ -1,5 +1,7 @@
 # The second range cache, and batch deletions
 
+> **Superseded in part:** which scans are admitted, by [direct-scans](direct-scans.md).
+
 **Problem.** [storage-mechanisms](storage-mechanisms.md) removed the range cache because `standard` gained nothing from it. Three other workloads lost:
 emptying a bucket from its start, delimiter listings, and listings alone. Deleting versions in batches had also become twice as slow.
 

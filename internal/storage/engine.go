@@ -1,6 +1,6 @@
 // Package storage keeps the applied state of each replica in a memtable and its own
 // Pebble database, behind a cache of recently read rows. Pebble receives whole memtables,
-// and compacts and scans the tables. Lookups search them directly.
+// and compacts the tables. Lookups and short scans read their blocks directly.
 //
 // Pebble's write-ahead log is off: the applied position is written atomically
 // with the data, and the Raft log restores whatever followed the last flush.
