@@ -5,10 +5,13 @@ package verify
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/testing/verify/changes"
 	"github.com/vokara/cellindex/internal/testing/verify/check"
 	"github.com/vokara/cellindex/internal/testing/verify/faults"
 	"github.com/vokara/cellindex/internal/testing/verify/locks"
@@ -20,12 +23,14 @@ type Result struct {
 	FaultCounts map[faults.Kind]int `json:"fault_counts,omitempty"`
 	// LockCount is the number of acknowledged retentions and legal holds that have raced a deletion.
 	LockCount int `json:"lock_count,omitempty"`
+	// ChangeCount is the number of changes whose replay has been compared with an export.
+	ChangeCount int `json:"change_count,omitempty"`
 }
 
 // RunRandomFaults runs an experiment that injects kinds for at least duration.
 func RunRandomFaults(ctx context.Context, config Config, kinds []faults.Kind, duration time.Duration) (*Result, error) {
 	result := &Result{}
-	var lockViolations []check.Violation
+	var lockViolations, feedViolations []check.Violation
 	report, err := RunExperiment(ctx, config, func(ctx context.Context, e *Experiment) error {
 		connected, err := client.New(ctx, e.ClientConfig())
 		if err != nil {
@@ -37,16 +42,27 @@ func RunRandomFaults(ctx context.Context, config Config, kinds []faults.Kind, du
 			return err
 		}
 		defer lockLoad.Stop()
-		const lockedBucket = locks.Account + "/" + locks.Bucket
+		feedLoad, err := changes.Start(ctx, changes.Config{
+			Client: connected, Seed: config.Seed, HasRecoveries: slices.Contains(kinds, "recover-cell"),
+		})
+		if err != nil {
+			return err
+		}
+		defer feedLoad.Stop()
+		const lockedBucket, feedBucket = locks.Account + "/" + locks.Bucket, changes.Account + "/" + changes.Bucket
 		injector := faults.Injector{
 			Region:  e.Region,
 			Rules:   e.Rules,
-			Buckets: append(e.Load.Buckets(), lockedBucket),
+			Buckets: append(e.Load.Buckets(), lockedBucket, feedBucket),
 			ChooseKey: func(bucket string, random *rand.Rand) string {
-				if bucket == lockedBucket {
+				switch bucket {
+				case lockedBucket:
 					return locks.ChooseKey(random)
+				case feedBucket:
+					return changes.ChooseKey(random)
+				default:
+					return e.Load.ChooseKey(bucket, random)
 				}
-				return e.Load.ChooseKey(bucket, random)
 			},
 			CompareDigests: e.compareDigests,
 			DeclareOutage:  e.DeclareOutage,
@@ -58,12 +74,14 @@ func RunRandomFaults(ctx context.Context, config Config, kinds []faults.Kind, du
 		}
 		ctx, cancel := context.WithTimeout(ctx, AuditTimeout)
 		defer cancel()
+		var feedErr error
+		feedViolations, result.ChangeCount, feedErr = feedLoad.Finish(ctx)
 		lockViolations, result.LockCount, err = lockLoad.Finish(ctx)
-		return err
+		return errors.Join(feedErr, err)
 	})
 	if report == nil {
 		return nil, err
 	}
-	result.Report, report.Violations = report, append(report.Violations, lockViolations...)
+	result.Report, report.Violations = report, slices.Concat(report.Violations, lockViolations, feedViolations)
 	return result, err
 }
