@@ -125,6 +125,6 @@ bench-etcd bench-postgresql: bench-%: build
 	go -C benchmarks/$* build -o ../../bin/$@ .
 	@bin/$@ $(ARGS)
 
-bench-cpu-per-call bench-near-capacity: bench-%: build
+bench-change-feed bench-cpu-per-call bench-near-capacity: bench-%: build
 	go build -o bin/$@ ./benchmarks/$*
 	@bin/$@ $(ARGS)

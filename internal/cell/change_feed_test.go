@@ -104,6 +104,16 @@ func TestCursorSurvivesAPowerLossAndAMove(t *testing.T) {
 	})
 }
 
+func TestReaderOfASpanGetsTheChangesOfAnEarlierTerm(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		f.enableChangeFeed(bucketKey)
+		reader := f.startSpanReader(ownedSpan)
+		f.requireSuccess(f.newPut(bucketKey, "k"))
+		f.powerCycle(0)
+		require.Equal(t, []string{"k"}, reader.readKeys(f))
+	})
+}
+
 func TestWaitingReaderIsAnsweredByTheNextChangeOfItsBuckets(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		f.createBucket(otherBucketKey)

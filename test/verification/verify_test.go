@@ -40,6 +40,7 @@ func requireNoViolation(t *testing.T, faultNames []string, arguments ...string) 
 	for _, name := range faultNames {
 		require.Positive(t, result.FaultCounts[faults.Kind(name)], name)
 	}
+	require.Positive(t, result.ChangeCount)
 	t.Logf("faults: %v; calls: %+v", result.FaultCounts, result.Total)
 }
 

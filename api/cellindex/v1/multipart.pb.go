@@ -605,6 +605,8 @@ type CompleteMultipartUploadResponse struct {
 	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	Etag      string                 `protobuf:"bytes,2,opt,name=etag,proto3" json:"etag,omitempty"`
 	Size      int64                  `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	// As in Object. It is 0 for an upload that was completed before protocol version 5.
+	WriteId int64 `protobuf:"varint,4,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// The revision of GetBucketConfigurationResponse.
 	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -658,6 +660,13 @@ func (x *CompleteMultipartUploadResponse) GetEtag() string {
 func (x *CompleteMultipartUploadResponse) GetSize() int64 {
 	if x != nil {
 		return x.Size
+	}
+	return 0
+}
+
+func (x *CompleteMultipartUploadResponse) GetWriteId() int64 {
+	if x != nil {
+		return x.WriteId
 	}
 	return 0
 }
@@ -1313,12 +1322,13 @@ const file_api_cellindex_v1_multipart_proto_rawDesc = "" +
 	"\bif_match\x18\t \x01(\tR\aifMatch\x12\"\n" +
 	"\rif_none_match\x18\n" +
 	" \x01(\tR\vifNoneMatch\x12\x1a\n" +
-	"\bchecksum\x18\v \x01(\tR\bchecksum\"\x9f\x01\n" +
+	"\bchecksum\x18\v \x01(\tR\bchecksum\"\xba\x01\n" +
 	"\x1fCompleteMultipartUploadResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12\x12\n" +
 	"\x04etag\x18\x02 \x01(\tR\x04etag\x12\x12\n" +
-	"\x04size\x18\x03 \x01(\x03R\x04size\x125\n" +
+	"\x04size\x18\x03 \x01(\x03R\x04size\x12\x19\n" +
+	"\bwrite_id\x18\x04 \x01(\x03R\awriteId\x125\n" +
 	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\x82\x02\n" +
 	"\x1bAbortMultipartUploadRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +

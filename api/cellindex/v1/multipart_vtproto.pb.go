@@ -194,6 +194,7 @@ func (m *CompleteMultipartUploadResponse) CloneVT() *CompleteMultipartUploadResp
 	r.VersionId = m.VersionId
 	r.Etag = m.Etag
 	r.Size = m.Size
+	r.WriteId = m.WriteId
 	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -657,6 +658,9 @@ func (this *CompleteMultipartUploadResponse) EqualVT(that *CompleteMultipartUplo
 		return false
 	}
 	if this.Size != that.Size {
+		return false
+	}
+	if this.WriteId != that.WriteId {
 		return false
 	}
 	if this.ConfigurationRevision != that.ConfigurationRevision {
@@ -1494,6 +1498,11 @@ func (m *CompleteMultipartUploadResponse) MarshalToSizedBufferVT(dAtA []byte) (i
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.WriteId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteId))
+		i--
+		dAtA[i] = 0x20
+	}
 	if m.Size != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.Size))
 		i--
@@ -2269,6 +2278,9 @@ func (m *CompleteMultipartUploadResponse) SizeVT() (n int) {
 	}
 	if m.Size != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.Size))
+	}
+	if m.WriteId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteId))
 	}
 	if m.ConfigurationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
@@ -4248,6 +4260,25 @@ func (m *CompleteMultipartUploadResponse) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.Size |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteId", wireType)
+			}
+			m.WriteId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteId |= int64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -1447,6 +1447,8 @@ type DeleteObjectResponse struct {
 	VersionId string `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
 	// Whether a delete marker was added or removed.
 	DeleteMarker bool `protobuf:"varint,2,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
+	// That of the added delete marker, or else of the removed entry. 0 if nothing has changed.
+	WriteId int64 `protobuf:"varint,3,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// The revision of GetBucketConfigurationResponse.
 	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -1495,6 +1497,13 @@ func (x *DeleteObjectResponse) GetDeleteMarker() bool {
 		return x.DeleteMarker
 	}
 	return false
+}
+
+func (x *DeleteObjectResponse) GetWriteId() int64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
 }
 
 func (x *DeleteObjectResponse) GetConfigurationRevision() uint64 {
@@ -1815,7 +1824,9 @@ type DeleteResult struct {
 	DeleteMarker          bool   `protobuf:"varint,3,opt,name=delete_marker,json=deleteMarker,proto3" json:"delete_marker,omitempty"`
 	DeleteMarkerVersionId string `protobuf:"bytes,4,opt,name=delete_marker_version_id,json=deleteMarkerVersionId,proto3" json:"delete_marker_version_id,omitempty"`
 	// Set if the entry was rejected.
-	Error         *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
+	// As in DeleteObjectResponse.
+	WriteId       int64 `protobuf:"varint,6,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1883,6 +1894,13 @@ func (x *DeleteResult) GetError() *Error {
 		return x.Error
 	}
 	return nil
+}
+
+func (x *DeleteResult) GetWriteId() int64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
 }
 
 type PutObjectTaggingRequest struct {
@@ -1997,6 +2015,8 @@ func (x *PutObjectTaggingRequest) GetTags() []*Tag {
 type PutObjectTaggingResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// As in Object.
+	WriteId int64 `protobuf:"varint,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// The revision of GetBucketConfigurationResponse.
 	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -2038,6 +2058,13 @@ func (x *PutObjectTaggingResponse) GetVersionId() string {
 		return x.VersionId
 	}
 	return ""
+}
+
+func (x *PutObjectTaggingResponse) GetWriteId() int64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
 }
 
 func (x *PutObjectTaggingResponse) GetConfigurationRevision() uint64 {
@@ -2297,6 +2324,8 @@ func (x *PutFrontEndAttributesRequest) GetIfMatchWriteId() int64 {
 type PutFrontEndAttributesResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// As in Object.
+	WriteId int64 `protobuf:"varint,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// The revision of GetBucketConfigurationResponse.
 	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -2338,6 +2367,13 @@ func (x *PutFrontEndAttributesResponse) GetVersionId() string {
 		return x.VersionId
 	}
 	return ""
+}
+
+func (x *PutFrontEndAttributesResponse) GetWriteId() int64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
 }
 
 func (x *PutFrontEndAttributesResponse) GetConfigurationRevision() uint64 {
@@ -2489,6 +2525,8 @@ func (x *UpdateObjectLocationRequest) GetPartNumber() int32 {
 type UpdateObjectLocationResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// As in Object.
+	WriteId int64 `protobuf:"varint,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// The revision of GetBucketConfigurationResponse.
 	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -2530,6 +2568,13 @@ func (x *UpdateObjectLocationResponse) GetVersionId() string {
 		return x.VersionId
 	}
 	return ""
+}
+
+func (x *UpdateObjectLocationResponse) GetWriteId() int64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
 }
 
 func (x *UpdateObjectLocationResponse) GetConfigurationRevision() uint64 {
@@ -3121,11 +3166,12 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x0e_if_match_sizeB\x1c\n" +
 	"\x1a_if_match_last_modified_msB\x14\n" +
 	"\x12_if_match_write_idB\x1c\n" +
-	"\x1a_if_configuration_revision\"\x91\x01\n" +
+	"\x1a_if_configuration_revision\"\xac\x01\n" +
 	"\x14DeleteObjectResponse\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x01 \x01(\tR\tversionId\x12#\n" +
-	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\x125\n" +
+	"\rdelete_marker\x18\x02 \x01(\bR\fdeleteMarker\x12\x19\n" +
+	"\bwrite_id\x18\x03 \x01(\x03R\awriteId\x125\n" +
 	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xf9\x03\n" +
 	"\x14DeleteObjectsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
@@ -3159,14 +3205,15 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x15DeleteObjectsResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.cellindex.v1.DeleteResultR\aresults\x120\n" +
 	"\acovered\x18\x02 \x01(\v2\x16.cellindex.v1.KeyRangeR\acovered\x125\n" +
-	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xc8\x01\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xe3\x01\n" +
 	"\fDeleteResult\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\x02 \x01(\tR\tversionId\x12#\n" +
 	"\rdelete_marker\x18\x03 \x01(\bR\fdeleteMarker\x127\n" +
 	"\x18delete_marker_version_id\x18\x04 \x01(\tR\x15deleteMarkerVersionId\x12)\n" +
-	"\x05error\x18\x05 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\"\xa7\x02\n" +
+	"\x05error\x18\x05 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\x12\x19\n" +
+	"\bwrite_id\x18\x06 \x01(\x03R\awriteId\"\xa7\x02\n" +
 	"\x17PutObjectTaggingRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +
@@ -3179,10 +3226,11 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x03key\x18\x06 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
 	"version_id\x18\a \x01(\tR\tversionId\x12%\n" +
-	"\x04tags\x18\b \x03(\v2\x11.cellindex.v1.TagR\x04tags\"p\n" +
+	"\x04tags\x18\b \x03(\v2\x11.cellindex.v1.TagR\x04tags\"\x8b\x01\n" +
 	"\x18PutObjectTaggingResponse\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x01 \x01(\tR\tversionId\x125\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\x12\x19\n" +
+	"\bwrite_id\x18\x02 \x01(\x03R\awriteId\x125\n" +
 	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"|\n" +
 	"\x17GetObjectTaggingRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
@@ -3211,10 +3259,11 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x11if_match_write_id\x18\n" +
 	" \x01(\x03H\x01R\x0eifMatchWriteId\x88\x01\x01B\x16\n" +
 	"\x14_if_match_attributesB\x14\n" +
-	"\x12_if_match_write_id\"u\n" +
+	"\x12_if_match_write_id\"\x90\x01\n" +
 	"\x1dPutFrontEndAttributesResponse\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x01 \x01(\tR\tversionId\x125\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\x12\x19\n" +
+	"\bwrite_id\x18\x02 \x01(\x03R\awriteId\x125\n" +
 	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\x93\x03\n" +
 	"\x1bUpdateObjectLocationRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
@@ -3233,10 +3282,11 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\rstorage_class\x18\n" +
 	" \x01(\tR\fstorageClass\x12\x1f\n" +
 	"\vpart_number\x18\v \x01(\x05R\n" +
-	"partNumber\"t\n" +
+	"partNumber\"\x8f\x01\n" +
 	"\x1cUpdateObjectLocationResponse\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x01 \x01(\tR\tversionId\x125\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\x12\x19\n" +
+	"\bwrite_id\x18\x02 \x01(\x03R\awriteId\x125\n" +
 	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\x8d\x03\n" +
 	"\x12ListObjectsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +

@@ -632,6 +632,8 @@ func (x *PutObjectRetentionRequest) GetStandbyWriterId() uint64 {
 type PutObjectRetentionResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// As in Object.
+	WriteId int64 `protobuf:"varint,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// The revision of GetBucketConfigurationResponse.
 	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -673,6 +675,13 @@ func (x *PutObjectRetentionResponse) GetVersionId() string {
 		return x.VersionId
 	}
 	return ""
+}
+
+func (x *PutObjectRetentionResponse) GetWriteId() int64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
 }
 
 func (x *PutObjectRetentionResponse) GetConfigurationRevision() uint64 {
@@ -803,6 +812,8 @@ func (x *PutObjectLegalHoldRequest) GetStandbyWriterId() uint64 {
 type PutObjectLegalHoldResponse struct {
 	state     protoimpl.MessageState `protogen:"open.v1"`
 	VersionId string                 `protobuf:"bytes,1,opt,name=version_id,json=versionId,proto3" json:"version_id,omitempty"`
+	// As in Object.
+	WriteId int64 `protobuf:"varint,2,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
 	// The revision of GetBucketConfigurationResponse.
 	ConfigurationRevision uint64 `protobuf:"varint,15,opt,name=configuration_revision,json=configurationRevision,proto3" json:"configuration_revision,omitempty"`
 	unknownFields         protoimpl.UnknownFields
@@ -844,6 +855,13 @@ func (x *PutObjectLegalHoldResponse) GetVersionId() string {
 		return x.VersionId
 	}
 	return ""
+}
+
+func (x *PutObjectLegalHoldResponse) GetWriteId() int64 {
+	if x != nil {
+		return x.WriteId
+	}
+	return 0
 }
 
 func (x *PutObjectLegalHoldResponse) GetConfigurationRevision() uint64 {
@@ -909,10 +927,11 @@ const file_api_cellindex_v1_object_lock_proto_rawDesc = "" +
 	"\x0fretain_until_ms\x18\t \x01(\x03R\rretainUntilMs\x12+\n" +
 	"\x11bypass_governance\x18\n" +
 	" \x01(\bR\x10bypassGovernance\x12*\n" +
-	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"r\n" +
+	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"\x8d\x01\n" +
 	"\x1aPutObjectRetentionResponse\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x01 \x01(\tR\tversionId\x125\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\x12\x19\n" +
+	"\bwrite_id\x18\x02 \x01(\x03R\awriteId\x125\n" +
 	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xc8\x02\n" +
 	"\x19PutObjectLegalHoldRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
@@ -927,10 +946,11 @@ const file_api_cellindex_v1_object_lock_proto_rawDesc = "" +
 	"\n" +
 	"version_id\x18\a \x01(\tR\tversionId\x12\x18\n" +
 	"\aenabled\x18\b \x01(\bR\aenabled\x12*\n" +
-	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"r\n" +
+	"\x11standby_writer_id\x18\x1d \x01(\x06R\x0fstandbyWriterId\"\x8d\x01\n" +
 	"\x1aPutObjectLegalHoldResponse\x12\x1d\n" +
 	"\n" +
-	"version_id\x18\x01 \x01(\tR\tversionId\x125\n" +
+	"version_id\x18\x01 \x01(\tR\tversionId\x12\x19\n" +
+	"\bwrite_id\x18\x02 \x01(\x03R\awriteId\x125\n" +
 	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevisionB:Z8github.com/vokara/cellindex/api/cellindex/v1;cellindexv1b\x06proto3"
 
 var (

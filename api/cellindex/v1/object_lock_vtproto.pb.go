@@ -186,6 +186,7 @@ func (m *PutObjectRetentionResponse) CloneVT() *PutObjectRetentionResponse {
 	}
 	r := new(PutObjectRetentionResponse)
 	r.VersionId = m.VersionId
+	r.WriteId = m.WriteId
 	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -230,6 +231,7 @@ func (m *PutObjectLegalHoldResponse) CloneVT() *PutObjectLegalHoldResponse {
 	}
 	r := new(PutObjectLegalHoldResponse)
 	r.VersionId = m.VersionId
+	r.WriteId = m.WriteId
 	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -475,6 +477,9 @@ func (this *PutObjectRetentionResponse) EqualVT(that *PutObjectRetentionResponse
 	if this.VersionId != that.VersionId {
 		return false
 	}
+	if this.WriteId != that.WriteId {
+		return false
+	}
 	if this.ConfigurationRevision != that.ConfigurationRevision {
 		return false
 	}
@@ -541,6 +546,9 @@ func (this *PutObjectLegalHoldResponse) EqualVT(that *PutObjectLegalHoldResponse
 		return false
 	}
 	if this.VersionId != that.VersionId {
+		return false
+	}
+	if this.WriteId != that.WriteId {
 		return false
 	}
 	if this.ConfigurationRevision != that.ConfigurationRevision {
@@ -1083,6 +1091,11 @@ func (m *PutObjectRetentionResponse) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.WriteId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteId))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.VersionId) > 0 {
 		i -= len(m.VersionId)
 		copy(dAtA[i:], m.VersionId)
@@ -1233,6 +1246,11 @@ func (m *PutObjectLegalHoldResponse) MarshalToSizedBufferVT(dAtA []byte) (int, e
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.WriteId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteId))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.VersionId) > 0 {
 		i -= len(m.VersionId)
@@ -1445,6 +1463,9 @@ func (m *PutObjectRetentionResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WriteId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteId))
+	}
 	if m.ConfigurationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
 	}
@@ -1507,6 +1528,9 @@ func (m *PutObjectLegalHoldResponse) SizeVT() (n int) {
 	l = len(m.VersionId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WriteId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteId))
 	}
 	if m.ConfigurationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
@@ -2776,6 +2800,25 @@ func (m *PutObjectRetentionResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteId", wireType)
+			}
+			m.WriteId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
@@ -3180,6 +3223,25 @@ func (m *PutObjectLegalHoldResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteId", wireType)
+			}
+			m.WriteId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)

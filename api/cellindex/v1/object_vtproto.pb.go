@@ -444,6 +444,7 @@ func (m *DeleteObjectResponse) CloneVT() *DeleteObjectResponse {
 	r := new(DeleteObjectResponse)
 	r.VersionId = m.VersionId
 	r.DeleteMarker = m.DeleteMarker
+	r.WriteId = m.WriteId
 	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -561,6 +562,7 @@ func (m *DeleteResult) CloneVT() *DeleteResult {
 	r.DeleteMarker = m.DeleteMarker
 	r.DeleteMarkerVersionId = m.DeleteMarkerVersionId
 	r.Error = m.Error.CloneVT()
+	r.WriteId = m.WriteId
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -609,6 +611,7 @@ func (m *PutObjectTaggingResponse) CloneVT() *PutObjectTaggingResponse {
 	}
 	r := new(PutObjectTaggingResponse)
 	r.VersionId = m.VersionId
+	r.WriteId = m.WriteId
 	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -709,6 +712,7 @@ func (m *PutFrontEndAttributesResponse) CloneVT() *PutFrontEndAttributesResponse
 	}
 	r := new(PutFrontEndAttributesResponse)
 	r.VersionId = m.VersionId
+	r.WriteId = m.WriteId
 	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -763,6 +767,7 @@ func (m *UpdateObjectLocationResponse) CloneVT() *UpdateObjectLocationResponse {
 	}
 	r := new(UpdateObjectLocationResponse)
 	r.VersionId = m.VersionId
+	r.WriteId = m.WriteId
 	r.ConfigurationRevision = m.ConfigurationRevision
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -1546,6 +1551,9 @@ func (this *DeleteObjectResponse) EqualVT(that *DeleteObjectResponse) bool {
 	if this.DeleteMarker != that.DeleteMarker {
 		return false
 	}
+	if this.WriteId != that.WriteId {
+		return false
+	}
 	if this.ConfigurationRevision != that.ConfigurationRevision {
 		return false
 	}
@@ -1725,6 +1733,9 @@ func (this *DeleteResult) EqualVT(that *DeleteResult) bool {
 	if !this.Error.EqualVT(that.Error) {
 		return false
 	}
+	if this.WriteId != that.WriteId {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1799,6 +1810,9 @@ func (this *PutObjectTaggingResponse) EqualVT(that *PutObjectTaggingResponse) bo
 		return false
 	}
 	if this.VersionId != that.VersionId {
+		return false
+	}
+	if this.WriteId != that.WriteId {
 		return false
 	}
 	if this.ConfigurationRevision != that.ConfigurationRevision {
@@ -1936,6 +1950,9 @@ func (this *PutFrontEndAttributesResponse) EqualVT(that *PutFrontEndAttributesRe
 	if this.VersionId != that.VersionId {
 		return false
 	}
+	if this.WriteId != that.WriteId {
+		return false
+	}
 	if this.ConfigurationRevision != that.ConfigurationRevision {
 		return false
 	}
@@ -2008,6 +2025,9 @@ func (this *UpdateObjectLocationResponse) EqualVT(that *UpdateObjectLocationResp
 		return false
 	}
 	if this.VersionId != that.VersionId {
+		return false
+	}
+	if this.WriteId != that.WriteId {
 		return false
 	}
 	if this.ConfigurationRevision != that.ConfigurationRevision {
@@ -3546,6 +3566,11 @@ func (m *DeleteObjectResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.WriteId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteId))
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.DeleteMarker {
 		i--
 		if m.DeleteMarker {
@@ -3873,6 +3898,11 @@ func (m *DeleteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.WriteId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteId))
+		i--
+		dAtA[i] = 0x30
+	}
 	if m.Error != nil {
 		size, err := m.Error.MarshalToSizedBufferVT(dAtA[:i])
 		if err != nil {
@@ -4051,6 +4081,11 @@ func (m *PutObjectTaggingResponse) MarshalToSizedBufferVT(dAtA []byte) (int, err
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.WriteId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteId))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.VersionId) > 0 {
 		i -= len(m.VersionId)
@@ -4317,6 +4352,11 @@ func (m *PutFrontEndAttributesResponse) MarshalToSizedBufferVT(dAtA []byte) (int
 		i--
 		dAtA[i] = 0x78
 	}
+	if m.WriteId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteId))
+		i--
+		dAtA[i] = 0x10
+	}
 	if len(m.VersionId) > 0 {
 		i -= len(m.VersionId)
 		copy(dAtA[i:], m.VersionId)
@@ -4475,6 +4515,11 @@ func (m *UpdateObjectLocationResponse) MarshalToSizedBufferVT(dAtA []byte) (int,
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfigurationRevision))
 		i--
 		dAtA[i] = 0x78
+	}
+	if m.WriteId != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteId))
+		i--
+		dAtA[i] = 0x10
 	}
 	if len(m.VersionId) > 0 {
 		i -= len(m.VersionId)
@@ -5435,6 +5480,9 @@ func (m *DeleteObjectResponse) SizeVT() (n int) {
 	if m.DeleteMarker {
 		n += 2
 	}
+	if m.WriteId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteId))
+	}
 	if m.ConfigurationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
 	}
@@ -5582,6 +5630,9 @@ func (m *DeleteResult) SizeVT() (n int) {
 		l = m.Error.SizeVT()
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WriteId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteId))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -5641,6 +5692,9 @@ func (m *PutObjectTaggingResponse) SizeVT() (n int) {
 	l = len(m.VersionId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WriteId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteId))
 	}
 	if m.ConfigurationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
@@ -5756,6 +5810,9 @@ func (m *PutFrontEndAttributesResponse) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.WriteId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteId))
+	}
 	if m.ConfigurationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
 	}
@@ -5827,6 +5884,9 @@ func (m *UpdateObjectLocationResponse) SizeVT() (n int) {
 	l = len(m.VersionId)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.WriteId != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteId))
 	}
 	if m.ConfigurationRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfigurationRevision))
@@ -10007,6 +10067,25 @@ func (m *DeleteObjectResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.DeleteMarker = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteId", wireType)
+			}
+			m.WriteId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
@@ -10976,6 +11055,25 @@ func (m *DeleteResult) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 6:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteId", wireType)
+			}
+			m.WriteId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -11365,6 +11463,25 @@ func (m *PutObjectTaggingResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteId", wireType)
+			}
+			m.WriteId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
@@ -12123,6 +12240,25 @@ func (m *PutFrontEndAttributesResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteId", wireType)
+			}
+			m.WriteId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)
@@ -12616,6 +12752,25 @@ func (m *UpdateObjectLocationResponse) UnmarshalVT(dAtA []byte) error {
 			}
 			m.VersionId = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriteId", wireType)
+			}
+			m.WriteId = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriteId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 15:
 			if wireType != 0 {
 				return fmt.Errorf("proto: wrong wireType = %d for field ConfigurationRevision", wireType)

@@ -32,7 +32,7 @@ func TestChangesDescribeEachMutation(t *testing.T) {
 	f.executeRequest(newCompletion(f.uploadParts(parts), parts))
 	marker := f.deleteObject("k", "")
 	f.deleteObject("k", "null")
-	f.deleteObject("absent", "null")
+	require.Zero(t, f.deleteObject("absent", "null").WriteId)
 
 	read := f.newBucketReader().catchUp()
 	var actual []string
@@ -54,6 +54,34 @@ func TestChangesDescribeEachMutation(t *testing.T) {
 	require.Equal(t, "part", string(read[5].Version.Parts[0].Location))
 	require.Equal(t, marker.VersionId, read[6].VersionId)
 	require.Equal(t, first.WriteId, read[7].WriteId)
+}
+
+func TestReplyOfEachMutationHasTheWriteIDOfItsChange(t *testing.T) {
+	f := newFeedFixture(t)
+	f.enableVersioning()
+	f.setMajorityTime(f.scope.WallTime.UnixMilli())
+	f.executeRequest(&pb.PutObjectLockConfigurationRequest{Enabled: true})
+	reader, parts := startReader(f.newBucketReader()), map[int32]string{1: "part"}
+	completion := newCompletion(f.uploadParts(parts), parts)
+	requireChangeWith := func(actual int64) {
+		read := reader.catchUp()
+		require.Len(t, read, 1)
+		require.Positive(t, actual)
+		require.Equal(t, read[0].WriteId, actual)
+	}
+	completed := f.executeRequest(completion).GetCompleteMultipartUpload()
+	requireChangeWith(completed.WriteId)
+	requireEqualMessages(t, completed, f.executeRequest(completion).GetCompleteMultipartUpload())
+	requireChangeWith(f.executeRequest(newPut("k", "A")).GetPutObject().WriteId)
+	requireChangeWith(f.executeRequest(&pb.PutObjectTaggingRequest{Key: "k"}).GetPutObjectTagging().WriteId)
+	requireChangeWith(f.executeRequest(&pb.PutFrontEndAttributesRequest{Key: "k"}).GetPutFrontEndAttributes().WriteId)
+	requireChangeWith(f.executeRequest(&pb.PutObjectRetentionRequest{Key: "k"}).GetPutObjectRetention().WriteId)
+	requireChangeWith(f.executeRequest(&pb.PutObjectLegalHoldRequest{Key: "k"}).GetPutObjectLegalHold().WriteId)
+	relocation := &pb.UpdateObjectLocationRequest{Key: "k", ExpectedLocation: []byte("A"), Location: []byte("B")}
+	requireChangeWith(f.executeRequest(relocation).GetUpdateObjectLocation().WriteId)
+	requireChangeWith(f.deleteObject("k", "").WriteId)
+	batch := &pb.DeleteObjectsRequest{Objects: []*pb.ObjectIdentifier{{Key: "k", VersionId: completed.VersionId}}}
+	requireChangeWith(f.executeRequest(batch).GetDeleteObjects().Results[0].WriteId)
 }
 
 func TestBucketWithoutAFeedStoresNothingForIt(t *testing.T) {
@@ -210,7 +238,9 @@ func TestTrimFailsOnlyTheReadersThatAreBehindIt(t *testing.T) {
 	f.scope.Time += time.Hour
 	f.putKeys("recent")
 	require.Nil(t, f.planTrim("", 2*time.Hour, math.MaxInt64))
-	f.applyTrim(f.planTrim("", time.Hour, math.MaxInt64))
+	trim := f.planTrim("", time.Hour, math.MaxInt64)
+	f.applyTrim(trim)
+	f.applyTrim(trim)
 
 	require.Len(t, f.cells[0].readRecords()["change chunk"], 1)
 	current.requireChanges("PUT recent")
@@ -236,6 +266,30 @@ func TestMergeKeepsTheFloorOfEachSide(t *testing.T) {
 	reader.requireChanges("PUT a, PUT y")
 	_, err := behind.readSpan(f.spans[2])
 	require.ErrorIs(t, err, pb.Error_CHANGES_LOST)
+}
+
+func TestReaderMergesBothStreamsOfATransfer(t *testing.T) {
+	f := newFeedFixture(t)
+	during, after := startReader(f.newBucketReader()), startReader(f.newBucketReader())
+	f.putKeys("z", "a", "z")
+	split, err := f.beginSplit("m")
+	require.NoError(t, err)
+	require.NoError(t, f.countRecords(split))
+	for step := f.planTransfer("", split); len(step.changeChunks) > 0 || !step.IsLast; step = f.planTransfer("", split) {
+		f.applyTransfer(step)
+	}
+	during.requireChanges("PUT z, PUT a, PUT z")
+	f.putKeys("y")
+	require.NoError(t, f.finishSplit(split))
+	after.requireChanges("PUT a, PUT z, PUT z, PUT y")
+}
+
+func TestDeletedPartitionNamesTheUnreadKeys(t *testing.T) {
+	f := newFeedFixture(t)
+	f.splitAt("m")
+	f.executeRequest(&pb.DeleteBucketRequest{})
+	page := f.executeRequest(&pb.ReadChangesRequest{Keys: &pb.KeyRange{Start: "a"}}).GetReadChanges()
+	require.Equal(t, "m", page.Unread.GetStartKey())
 }
 
 func TestPageDoesNotEndBetweenChangesWithOnePosition(t *testing.T) {

@@ -62,6 +62,9 @@ func (b *bucketWriter) completeMultipartUpload(
 		Etag:      assembled.etag,
 		Size:      assembled.size,
 	}
+	if b.protocolVersion >= completionWriteIDProtocolVersion {
+		response.WriteId = int64(next.writeID())
+	}
 	if err := b.recordCompletion(upload.sequence, request, response); err != nil {
 		return nil, err
 	}

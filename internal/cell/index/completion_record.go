@@ -8,6 +8,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/kv"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 )
 
 const (
@@ -15,6 +16,8 @@ const (
 	completionRetention = 24 * time.Hour
 	// maxExpiredPerCompletion is above 1 so that expiry outpaces insertion.
 	maxExpiredPerCompletion = 8
+	// completionWriteIDProtocolVersion is the first that decodes a record with a write ID.
+	completionWriteIDProtocolVersion = peerpb.ProtocolV5
 )
 
 // completionRecord lets a completion be repeated under a new request ID, as S3
@@ -27,7 +30,11 @@ type completionRecord struct {
 
 func (c *completionRecord) encode(buffer []byte) []byte {
 	buffer = appendField(appendInteger(buffer, c.expiry), c.requestDigest)
-	return appendInteger(appendField(appendField(buffer, c.response.VersionId), c.response.Etag), c.response.Size)
+	buffer = appendInteger(appendField(appendField(buffer, c.response.VersionId), c.response.Etag), c.response.Size)
+	if c.response.WriteId == 0 {
+		return buffer
+	}
+	return appendInteger(buffer, c.response.WriteId)
 }
 
 func decodeCompletion(encoded []byte) (completionRecord, error) {
@@ -40,6 +47,9 @@ func decodeCompletion(encoded []byte) (completionRecord, error) {
 			Etag:      d.readString(),
 			Size:      d.readInteger(),
 		},
+	}
+	if d.hasMore() {
+		completion.response.WriteId = d.readInteger()
 	}
 	return completion, d.finish("completion", encoded)
 }

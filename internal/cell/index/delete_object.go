@@ -33,13 +33,13 @@ func convertDeleteEntry(batch *cellindexv1.DeleteObjectsRequest, m *cellindexv1.
 }
 
 func (b *bucketWriter) deleteObject(request *cellindexv1.DeleteObjectRequest) (*cellindexv1.Response, error) {
-	markerID, err := b.applyDeletion(convertDeleteRequest(request))
+	deleted, err := b.applyDeletion(convertDeleteRequest(request))
 	if err != nil {
 		return nil, err
 	}
-	response := &cellindexv1.DeleteObjectResponse{VersionId: request.VersionId}
-	if markerID != "" {
-		response.VersionId, response.DeleteMarker = markerID, true
+	response := &cellindexv1.DeleteObjectResponse{VersionId: request.VersionId, WriteId: int64(deleted.writeID)}
+	if deleted.markerID != "" {
+		response.VersionId, response.DeleteMarker = deleted.markerID, true
 	}
 	return response.Envelope(), nil
 }
@@ -76,7 +76,7 @@ func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) 
 		response.Results = make([]*cellindexv1.DeleteResult, 0, count)
 	}
 	for _, object := range request.Objects {
-		markerID, err := b.applyDeletion(convertDeleteEntry(request, object))
+		deleted, err := b.applyDeletion(convertDeleteEntry(request, object))
 		rejection, rejected := errors.AsType[*cellindexv1.Error](err)
 		if err != nil && !rejected {
 			return nil, err
@@ -85,8 +85,9 @@ func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) 
 			results = append(results, cellindexv1.DeleteResult{
 				Key:                   object.Key,
 				VersionId:             object.VersionId,
-				DeleteMarker:          markerID != "",
-				DeleteMarkerVersionId: markerID,
+				DeleteMarker:          deleted.markerID != "",
+				DeleteMarkerVersionId: deleted.markerID,
+				WriteId:               int64(deleted.writeID),
 				Error:                 rejection,
 			})
 			response.Results = append(response.Results, &results[len(results)-1])
@@ -95,36 +96,45 @@ func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) 
 	return response.Envelope(), nil
 }
 
-// applyDeletion returns the ID of the delete marker that it added or removed, if any.
-func (b *bucketWriter) applyDeletion(requested deletion) (markerID string, err error) {
+// deletionResult describes the entry that a deletion has added or removed, and is zero if there is none.
+type deletionResult struct {
+	// markerID is empty unless the entry is a delete marker.
+	markerID string
+	writeID  sequence
+}
+
+func (b *bucketWriter) applyDeletion(requested deletion) (result deletionResult, _ error) {
 	key, versionID := requested.key, requested.versionID
 	if !b.isVersioned() && versionID != "" && versionID != nullVersionID {
-		return "", newInvalidArgument(
+		return result, newInvalidArgument(
 			`version_id is %s, expected "null" because bucket %q is unversioned`,
 			quoteValue(versionID),
 			b.name,
 		)
 	}
 	if err := b.checkRevision("if_configuration_revision", requested.ifRevision); err != nil {
-		return "", err
+		return result, err
 	}
 	target, err := b.findEntry(key, versionID)
 	if err != nil {
-		return "", err
+		return result, err
 	}
 	if err := target.checkDeleteConditions(&requested); err != nil {
-		return "", err
+		return result, err
 	}
 	if b.isVersioned() && versionID == "" {
 		marker := entry{version: version{isDeleteMarker: true}}
 		err := b.addVersion(causeDelete, key, &target, &marker)
-		return marker.formatID(), err
+		return deletionResult{marker.formatID(), marker.writeID()}, err
 	}
 	if !target.found {
-		return "", nil
+		return result, nil
 	}
 	if target.isDeleteMarker {
-		markerID = versionID
+		result.markerID = versionID
 	}
-	return markerID, b.removeVersion(&requested, &target)
+	if err = b.removeVersion(&requested, &target); err == nil {
+		result.writeID = target.writeID()
+	}
+	return result, err
 }

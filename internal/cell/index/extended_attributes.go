@@ -59,7 +59,7 @@ func (b *bucketWriter) putFrontEndAttributes(
 	request *cellindexv1.PutFrontEndAttributesRequest,
 ) (*cellindexv1.Response, error) {
 	key, expected, change := request.Key, request.IfMatchAttributes, versionChange{cause: causeTagging}
-	versionID, err := b.updateAttributes(key, request.VersionId, change, func(target *entry, next *attributes) error {
+	updated, err := b.updateAttributes(key, request.VersionId, change, func(target *entry, next *attributes) error {
 		if expected != nil && !bytes.Equal(next.extended.GetFrontEndAttributes(), expected) {
 			return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
 				"key %s has other front_end_attributes than if_match_attributes", quoteValue(key))
@@ -72,5 +72,7 @@ func (b *bucketWriter) putFrontEndAttributes(
 	if err != nil {
 		return nil, err
 	}
-	return (&cellindexv1.PutFrontEndAttributesResponse{VersionId: versionID}).Envelope(), nil
+	return (&cellindexv1.PutFrontEndAttributesResponse{
+		VersionId: updated.versionID, WriteId: updated.writeID,
+	}).Envelope(), nil
 }

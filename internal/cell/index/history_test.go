@@ -105,14 +105,15 @@ func TestVersionHistories(t *testing.T) {
 
 func TestDeleteObjectReportsMarkers(t *testing.T) {
 	h := buildHistory(t, "put:A")
-	requireEqualMessages(t, &pb.DeleteObjectResponse{}, h.deleteObject("k", ""))
+	requireEqualMessages(t, &pb.DeleteObjectResponse{WriteId: h.getObject("k", "").WriteId}, h.deleteObject("k", ""))
 	h.requireRejection(pb.Error_INVALID_ARGUMENT, &pb.DeleteObjectRequest{Key: "k", VersionId: sequence(1).String()})
 
 	h.applySteps("enable put:B")
 	added := h.deleteObject("k", "")
 	require.True(t, added.DeleteMarker)
 	requireEqualMessages(t, added, h.deleteObject("k", added.VersionId))
-	requireEqualMessages(t, &pb.DeleteObjectResponse{VersionId: h.ids["v1"]}, h.deleteObject("k", h.ids["v1"]))
+	expected := &pb.DeleteObjectResponse{VersionId: h.ids["v1"], WriteId: h.getObject("k", h.ids["v1"]).WriteId}
+	requireEqualMessages(t, expected, h.deleteObject("k", h.ids["v1"]))
 }
 
 func TestGetObjectOnDeleteMarker(t *testing.T) {

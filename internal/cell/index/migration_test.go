@@ -105,6 +105,12 @@ func TestMigratedBucketHasTheRowsOfANewOne(t *testing.T) {
 	actual := migrated.readRecords()
 	delete(expected, "bucket")
 	delete(actual, "bucket")
+	for key, encoded := range expected["completion"] { // Protocol version 4 has stored no write ID.
+		completion, err := decodeCompletion([]byte(encoded))
+		require.NoError(t, err)
+		completion.response.WriteId = 0
+		expected["completion"][key] = string(completion.encode(nil))
+	}
 	require.Equal(t, expected, actual)
 }
 

@@ -137,13 +137,15 @@ func (b *bucketWriter) prepareBatchLockChecks(request *cellindexv1.DeleteObjects
 func (b *bucketWriter) putObjectRetention(
 	request *cellindexv1.PutObjectRetentionRequest,
 ) (*cellindexv1.Response, error) {
-	versionID, err := b.updateLock(request, request.BypassGovernance, func(next *cellindexv1.ExtendedAttributes) {
+	updated, err := b.updateLock(request, request.BypassGovernance, func(next *cellindexv1.ExtendedAttributes) {
 		next.Retention = getRequestedRetention(request)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return (&cellindexv1.PutObjectRetentionResponse{VersionId: versionID}).Envelope(), nil
+	return (&cellindexv1.PutObjectRetentionResponse{
+		VersionId: updated.versionID, WriteId: updated.writeID,
+	}).Envelope(), nil
 }
 
 // getRequestedRetention returns nil for a removal.
@@ -158,20 +160,22 @@ func (b *bucketWriter) putObjectLegalHold(
 	request *cellindexv1.PutObjectLegalHoldRequest,
 ) (*cellindexv1.Response, error) {
 	const bypassesGovernance = false
-	versionID, err := b.updateLock(request, bypassesGovernance, func(next *cellindexv1.ExtendedAttributes) {
+	updated, err := b.updateLock(request, bypassesGovernance, func(next *cellindexv1.ExtendedAttributes) {
 		next.LegalHold = request.Enabled
 	})
 	if err != nil {
 		return nil, err
 	}
-	return (&cellindexv1.PutObjectLegalHoldResponse{VersionId: versionID}).Envelope(), nil
+	return (&cellindexv1.PutObjectLegalHoldResponse{
+		VersionId: updated.versionID, WriteId: updated.writeID,
+	}).Envelope(), nil
 }
 
 func (b *bucketWriter) updateLock(
 	request versionRequest, bypassesGovernance bool, update func(*cellindexv1.ExtendedAttributes),
-) (versionID string, _ error) {
+) (versionIDs, error) {
 	if err := b.checkHasObjectLock(); err != nil {
-		return "", err
+		return versionIDs{}, err
 	}
 	change := versionChange{cause: causeLockChange, bypassesGovernance: bypassesGovernance}
 	return b.updateAttributes(request.GetKey(), request.GetVersionId(), change, func(_ *entry, next *attributes) error {

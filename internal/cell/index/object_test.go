@@ -151,15 +151,15 @@ func TestDeleteObjectsAppliesEntriesInOrderAndReportsMarkers(t *testing.T) {
 		Objects: []*pb.ObjectIdentifier{{Key: "x"}, {Key: "x"}},
 	}).GetDeleteObjects().Results
 	markerID := added[0].DeleteMarkerVersionId
-	requireEqualMessages(t, &pb.DeleteResult{Key: "x", DeleteMarker: true, DeleteMarkerVersionId: markerID}, added[0])
+	writeID, _ := parseSequence(markerID)
+	expected := &pb.DeleteResult{Key: "x", DeleteMarker: true, DeleteMarkerVersionId: markerID, WriteId: int64(writeID)}
+	requireEqualMessages(t, expected, added[0])
 	require.Equal(t, added[1].DeleteMarkerVersionId, f.getRejection(&pb.GetObjectRequest{Key: "x"}).VersionId)
 	require.EqualValues(t, 2, f.getUsage().DeleteMarkerCount)
 
 	removed := f.executeRequest(&pb.DeleteObjectsRequest{
 		Objects: []*pb.ObjectIdentifier{{Key: "x", VersionId: markerID}},
 	}).GetDeleteObjects().Results
-	requireEqualMessages(t,
-		&pb.DeleteResult{Key: "x", VersionId: markerID, DeleteMarker: true, DeleteMarkerVersionId: markerID},
-		removed[0],
-	)
+	expected.VersionId = markerID
+	requireEqualMessages(t, expected, removed[0])
 }

@@ -251,10 +251,10 @@ func (c *comparison) compareDelete(t *rapid.T) {
 		c.recordEntry(&modelEntry{key: key, id: actual.VersionId, isDeleteMarker: true})
 	default:
 		removed := c.findEntry(key, id)
-		requireEqualMessages(t,
-			&pb.DeleteObjectResponse{VersionId: id, DeleteMarker: removed != nil && removed.isDeleteMarker},
-			actual,
-		)
+		require.Equal(t, removed != nil, actual.WriteId != 0)
+		requireEqualMessages(t, &pb.DeleteObjectResponse{
+			VersionId: id, DeleteMarker: removed != nil && removed.isDeleteMarker, WriteId: actual.WriteId,
+		}, actual)
 		c.removeEntry(key, id)
 	}
 }

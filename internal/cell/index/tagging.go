@@ -24,29 +24,35 @@ func (b *bucketReader) getObjectTagging(request *cellindexv1.GetObjectTaggingReq
 
 func (b *bucketWriter) putObjectTagging(request *cellindexv1.PutObjectTaggingRequest) (*cellindexv1.Response, error) {
 	key, change := request.Key, versionChange{cause: causeTagging}
-	versionID, err := b.updateAttributes(key, request.VersionId, change, func(_ *entry, next *attributes) error {
+	updated, err := b.updateAttributes(key, request.VersionId, change, func(_ *entry, next *attributes) error {
 		next.tags = request.Tags
 		return nil
 	})
 	if err != nil {
 		return nil, err
 	}
-	return (&cellindexv1.PutObjectTaggingResponse{VersionId: versionID}).Envelope(), nil
+	return (&cellindexv1.PutObjectTaggingResponse{VersionId: updated.versionID, WriteId: updated.writeID}).Envelope(), nil
 }
 
-// updateAttributes applies change, whose entries it sets, to the addressed version. It returns that version's ID.
+// versionIDs identifies a version in a response.
+type versionIDs struct {
+	versionID string
+	writeID   int64
+}
+
+// updateAttributes applies change, whose entries it sets, to the addressed version.
 func (b *bucketWriter) updateAttributes(
 	key, versionID string, change versionChange, update func(*entry, *attributes) error,
-) (string, error) {
+) (versionIDs, error) {
 	target, decoded, err := b.findAttributes(key, versionID)
 	if err == nil {
 		err = update(&target, &decoded)
 	}
 	if err != nil {
-		return "", err
+		return versionIDs{}, err
 	}
 	updated := target
 	updated.attributes = decoded.encode(nil)
 	change.before, change.after = &target, &updated
-	return target.formatID(), b.applyVersionChanges(key, change)
+	return versionIDs{target.formatID(), int64(target.writeID())}, b.applyVersionChanges(key, change)
 }

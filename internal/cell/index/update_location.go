@@ -30,7 +30,9 @@ func (b *bucketWriter) updateObjectLocation(
 	if err := b.applyVersionChanges(request.Key, change); err != nil {
 		return nil, err
 	}
-	return (&cellindexv1.UpdateObjectLocationResponse{VersionId: target.formatID()}).Envelope(), nil
+	return (&cellindexv1.UpdateObjectLocationResponse{
+		VersionId: target.formatID(), WriteId: int64(target.writeID()),
+	}).Envelope(), nil
 }
 
 // partSearch is the result of a search for expected_location among the parts of upload.

@@ -106,6 +106,7 @@ func TestCompletedObjectHasMultipartETagAndManifest(t *testing.T) {
 			VersionId: "null",
 			Etag:      "e5a8c5272b26fc10581a21089559b006-2",
 			Size:      5_242_881,
+			WriteId:   f.getObject("k", "").WriteId,
 		},
 		actual,
 	)

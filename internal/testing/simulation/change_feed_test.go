@@ -213,6 +213,37 @@ func TestReadersOfASplitBucketWaitPageAndEndWithIt(t *testing.T) {
 	})
 }
 
+func TestGreedyReadersOfAnAccountFailNoneOfItsWrites(t *testing.T) {
+	const readerCount = 1500
+	Run(t, Config{}, func(t *testing.T, region *Region) {
+		region.enableChangeFeedsByDefault()
+		b := splitBucket{newInjector(region, nil)}
+		ctx, cancel := context.WithCancel(t.Context())
+		var readers sync.WaitGroup
+		defer readers.Wait()
+		defer cancel()
+		// A router would share its client like this. The keys of the readers never change.
+		request := &cellindexv1.ReadChangesRequest{
+			Account: bulkName, Bucket: "idle", WaitMs: 2000, StartAtEnd: true,
+		}
+		_, err := b.writer.client.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{Account: bulkName, Bucket: "idle"})
+		require.NoError(t, err)
+		for range readerCount {
+			readers.Go(func() {
+				for ; ctx.Err() == nil; time.Sleep(time.Millisecond) {
+					_, _ = b.writer.client.ReadChanges(ctx, request)
+				}
+			})
+		}
+		for range 10 {
+			time.Sleep(70 * time.Millisecond)
+			startTime := time.Now()
+			require.NoError(t, putKey(ctx, b.writer.client, "k"))
+			require.Less(t, time.Since(startTime), 20*time.Millisecond)
+		}
+	})
+}
+
 func TestRecoveryEndsTheCursorsOfItsCell(t *testing.T) {
 	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
 		region.enableChangeFeedsByDefault()
