@@ -19,26 +19,26 @@ import (
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
+// The nodes are idle once they use at most maxIdleCPUSeconds in idleInterval.
+const idleInterval, maxIdleCPUSeconds = 500 * time.Millisecond, 0.1
+
 type experiment struct {
 	options
 	nodes  []*devcluster.Process
 	client *client.Client
-	// putCount numbers the keys, and feedPutCount is the part of it in feedBucket.
-	putCount, feedPutCount atomic.Int64
+	// putCount numbers the keys.
+	putCount atomic.Int64
 	// recordPut, if set, gets the times of each PUT.
 	recordPut func(key string, startTime, replyTime time.Time)
 }
 
 // putObject writes a new key at a random position, with the usual metadata.
-func (e *experiment) putObject(ctx context.Context, bucket string) error {
+func (e *experiment) putObject(ctx context.Context) error {
 	digest := md5.Sum(fmt.Append(nil, e.putCount.Add(1)))
 	request := &cellindexv1.PutObjectRequest{
 		Account: account, Bucket: bucket, Key: fmt.Sprintf("photos/2027/%x/%x.jpg", digest[:2], digest[2:]),
 		Size: 1 << 20, Etag: fmt.Sprintf("%x", digest), Location: fmt.Appendf(nil, "volume-%x", digest[:8]),
 		ContentType: "image/jpeg",
-	}
-	if bucket == feedBucket {
-		e.feedPutCount.Add(1)
 	}
 	startTime := time.Now()
 	_, err := e.client.PutObject(ctx, request)
@@ -48,42 +48,61 @@ func (e *experiment) putObject(ctx context.Context, bucket string) error {
 	return err
 }
 
-func (e *experiment) putAtRate(ctx context.Context, bucket string) (count int, _ error) {
+func (e *experiment) putAtRate(ctx context.Context) error {
 	var calls errgroup.Group
-	for startTime := time.Now(); count < e.rate*int(e.duration/time.Second); count++ {
-		concurrent.SleepUntil(ctx, startTime.Add(time.Duration(count)*time.Second/time.Duration(e.rate)))
-		calls.Go(func() error { return e.putObject(ctx, bucket) })
+	startTime := time.Now()
+	for i := range e.lightCount {
+		concurrent.SleepUntil(ctx, startTime.Add(time.Duration(i)*time.Second/time.Duration(e.rate)))
+		calls.Go(func() error { return e.putObject(ctx) })
 	}
-	return count, calls.Wait()
+	return calls.Wait()
 }
 
-func (e *experiment) putAtPeak(ctx context.Context, bucket string) (count int, _ error) {
+// putAtPeak includes the flushes and compactions that follow the load.
+func (e *experiment) putAtPeak(ctx context.Context) error {
 	var writers errgroup.Group
-	previousCount, endTime := e.putCount.Load(), time.Now().Add(e.duration)
+	var startedCount atomic.Int64
 	for range e.concurrency {
 		writers.Go(func() (err error) {
-			for err == nil && time.Now().Before(endTime) {
-				err = e.putObject(ctx, bucket)
+			for err == nil && startedCount.Add(1) <= int64(e.peakCount) {
+				err = e.putObject(ctx)
 			}
 			return err
 		})
 	}
 	err := writers.Wait()
-	return int(e.putCount.Load() - previousCount), err
+	for cpuSeconds := 1.0; err == nil && cpuSeconds > maxIdleCPUSeconds; {
+		cpuSeconds, err = e.measureCPU(func() error {
+			concurrent.Sleep(ctx, idleInterval)
+			return ctx.Err()
+		})
+	}
+	return err
 }
 
-// measureCPU returns the result of run, and the CPU time of all data nodes meanwhile.
-func (e *experiment) measureCPU(run func() (int, error)) (count int, cpuSeconds float64, _ error) {
+// measureCPU returns the CPU time of all data nodes during run.
+func (e *experiment) measureCPU(run func() error) (seconds float64, _ error) {
 	before, beforeErr := devcluster.SumCPUSeconds(e.nodes)
-	count, err := run()
+	err := run()
 	after, afterErr := devcluster.SumCPUSeconds(e.nodes)
-	return count, after - before, errors.Join(beforeErr, err, afterErr)
+	return after - before, errors.Join(beforeErr, err, afterErr)
+}
+
+func (e *experiment) measurePuts(ctx context.Context, costs *putCosts) error {
+	peakSeconds, err := e.measureCPU(func() error { return e.putAtPeak(ctx) })
+	if err != nil {
+		return err
+	}
+	lightSeconds, err := e.measureCPU(func() error { return e.putAtRate(ctx) })
+	costs.Peak = append(costs.Peak, roundToTenths(1e6*peakSeconds/float64(e.peakCount)))
+	costs.Light = append(costs.Light, roundToTenths(1e6*lightSeconds/float64(e.lightCount)))
+	return err
 }
 
 var errHasAllChanges = errors.New("the reader has every change of the load")
 
 func (e *experiment) measureDelay(ctx context.Context, measured *result) error {
-	request := &cellindexv1.ReadChangesRequest{Account: account, Bucket: feedBucket, StartAtEnd: true}
+	request := &cellindexv1.ReadChangesRequest{Account: account, Bucket: bucket, StartAtEnd: true}
 	first, err := e.client.ReadChanges(ctx, request)
 	if err != nil {
 		return err
@@ -97,18 +116,15 @@ func (e *experiment) measureDelay(ctx context.Context, measured *result) error {
 		putTimes[key] = [2]time.Time{startTime, replyTime}
 	}
 	defer func() { e.recordPut = nil }()
-	ctx, cancel := context.WithTimeout(ctx, e.duration+client.DefaultCallTimeout)
+	ctx, cancel := context.WithTimeout(ctx, time.Duration(e.lightCount/e.rate)*time.Second+client.DefaultCallTimeout)
 	defer cancel()
 	var writer errgroup.Group
-	writer.Go(func() error {
-		_, err := e.putAtRate(ctx, feedBucket)
-		return err
-	})
+	writer.Go(func() error { return e.putAtRate(ctx) })
 	err = e.client.FollowChanges(ctx, request, func(page *cellindexv1.ReadChangesResponse) error {
 		for _, change := range page.Changes {
 			readTimes[change.Key] = time.Now()
 		}
-		if len(readTimes) == e.rate*int(e.duration/time.Second) {
+		if len(readTimes) == e.lightCount {
 			return errHasAllChanges
 		}
 		return nil
@@ -121,27 +137,28 @@ func (e *experiment) measureDelay(ctx context.Context, measured *result) error {
 		for key, times := range putTimes {
 			delays = append(delays, 1000*readTimes[key].Sub(times[i]).Seconds())
 		}
-		*quantiles = append(*quantiles, roundToHundredths(computeQuantile(delays, 0.99)))
+		*quantiles = append(*quantiles, roundToTenths(computeQuantile(delays, 0.99)))
 	}
 	return nil
 }
 
 // measureCatchUp reads the whole feed, which must have every PUT.
 func (e *experiment) measureCatchUp(ctx context.Context, measured *result) error {
-	startTime := time.Now()
-	count, cpuSeconds, err := e.measureCPU(func() (count int, _ error) {
-		for request := (&cellindexv1.ReadChangesRequest{Account: account, Bucket: feedBucket}); ; {
+	startTime, count := time.Now(), 0
+	cpuSeconds, err := e.measureCPU(func() error {
+		for request := (&cellindexv1.ReadChangesRequest{Account: account, Bucket: bucket}); ; {
 			page, err := e.client.ReadChanges(ctx, request)
 			if count += len(page.GetChanges()); !page.GetHasMore() {
-				return count, err
+				return err
 			}
 			request.Cursor = page.NextCursor
 		}
 	})
-	if expected := 1 + int(e.feedPutCount.Load()); err == nil && count != expected {
+	if expected := 1 + int(e.putCount.Load()); err == nil && count != expected {
 		return fmt.Errorf("the feed has %d changes, expected %d", count, expected)
 	}
-	measured.ChangesPerSecond = append(measured.ChangesPerSecond, math.Round(float64(count)/time.Since(startTime).Seconds()))
+	seconds := time.Since(startTime).Seconds()
+	measured.ChangesPerSecond = append(measured.ChangesPerSecond, math.Round(float64(count)/seconds))
 	measured.ChangesPerNodeCPUSecond = append(measured.ChangesPerNodeCPUSecond, math.Round(float64(count)/cpuSeconds))
 	return err
 }
@@ -152,4 +169,4 @@ func computeQuantile(values []float64, fraction float64) float64 {
 	return values[int(fraction*float64(len(values)))]
 }
 
-func roundToHundredths(value float64) float64 { return math.Round(value*100) / 100 }
+func roundToTenths(value float64) float64 { return math.Round(value*10) / 10 }

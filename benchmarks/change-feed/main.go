@@ -1,6 +1,6 @@
 // Command change-feed measures what a change feed costs a PUT, how soon a reader gets a change, and how fast it
-// catches up. It runs one cell on three nodes with cores of their own, and alternates between a bucket with a feed
-// and one without. The last line of the output is the result as JSON. It requires Linux and taskset.
+// catches up. Each run starts one cell on three nodes with cores of their own. Runs with and without a feed
+// alternate. The last line of the output is the result as JSON. It requires Linux and taskset.
 package main
 
 import (
@@ -11,35 +11,35 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
-	"path/filepath"
-	"slices"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
 	"github.com/vokara/cellindex/internal/testing/bench"
+	"github.com/vokara/cellindex/internal/testing/bench/harness"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
 const (
-	nodeCount                        = 3
-	account, plainBucket, feedBucket = "bench", "plain", "feed"
-	startTimeout                     = 2 * time.Minute
+	nodeCount       = 3
+	account, bucket = "bench", "photos"
+	startTimeout    = 2 * time.Minute
 )
 
 type options struct {
-	binary, dataDirectory string
-	coresPerNode          int
-	roundCount            int
-	duration              time.Duration
-	// rate is that of the light load, and concurrency that of the peak.
-	rate, concurrency int
+	binary, dataDirectory    string
+	coresPerNode, roundCount int
+	// The light load has lightCount PUTs at rate, and the peak has peakCount with concurrency in flight.
+	rate, lightCount, concurrency, peakCount int
+	cores                                    devcluster.CoreAssignment
 }
 
-// result has one element per round in each list.
+// result has one element per round in each list. Each ratio is that of the medians.
 type result struct {
-	Light cpuComparison `json:"light"`
-	Peak  cpuComparison `json:"peak"`
+	WithoutFeed putCosts `json:"without_feed"`
+	WithFeed    putCosts `json:"with_feed"`
+	LightRatio  float64  `json:"light_ratio"`
+	PeakRatio   float64  `json:"peak_ratio"`
 	// These are measured under the light load, from the start and from the reply of each PUT.
 	CallToReaderP99Ms  []float64 `json:"call_to_reader_p99_ms"`
 	ReplyToReaderP99Ms []float64 `json:"reply_to_reader_p99_ms"`
@@ -48,12 +48,10 @@ type result struct {
 	ChangesPerNodeCPUSecond []float64 `json:"changes_per_node_cpu_second"`
 }
 
-// cpuComparison has the CPU time of all nodes per PUT, in microseconds.
-type cpuComparison struct {
-	WithoutFeed []float64 `json:"without_feed_us"`
-	WithFeed    []float64 `json:"with_feed_us"`
-	// Ratio is the median of those of the rounds.
-	Ratio float64 `json:"ratio"`
+// putCosts has the CPU time of all nodes per PUT, in microseconds.
+type putCosts struct {
+	Light []float64 `json:"light_us"`
+	Peak  []float64 `json:"peak_us"`
 }
 
 func main() {
@@ -61,115 +59,83 @@ func main() {
 	flag.StringVar(&o.binary, "binary", "bin/cellindex", "Path of the cellindex executable")
 	flag.StringVar(&o.dataDirectory, "data-dir", devcluster.DefaultScratchParent, "Parent of the data directory")
 	flag.IntVar(&o.coresPerNode, "cores", 2, "Cores of each data node; the client gets the remaining ones")
-	flag.IntVar(&o.roundCount, "rounds", 3, "Repetitions of each measurement")
-	flag.DurationVar(&o.duration, "duration", 3*time.Second, "Time of each load")
+	flag.IntVar(&o.roundCount, "rounds", 3, "Runs with a feed, and without one")
 	flag.IntVar(&o.rate, "rate", 1000, "PUTs per second of the light load, which hardly shares log entries")
-	flag.IntVar(&o.concurrency, "concurrency", 256, "PUTs in flight at the peak")
+	flag.IntVar(&o.lightCount, "light-puts", 3000, "PUTs of the light load")
+	flag.IntVar(&o.concurrency, "concurrency", 512, "PUTs in flight at the peak")
+	flag.IntVar(&o.peakCount, "peak-puts", 1_000_000, "PUTs at the peak")
 	flag.Parse()
-	bench.RunMain(func(ctx context.Context) error {
-		if min(o.coresPerNode, o.roundCount, o.rate, o.concurrency) < 1 || o.duration < time.Second {
-			return errors.New("-cores, -rounds, -rate and -concurrency must be at least 1, and -duration at least 1s")
+	bench.RunMain(func(ctx context.Context) (err error) {
+		if min(o.coresPerNode, o.roundCount, o.rate, o.lightCount, o.concurrency, o.peakCount) < 1 {
+			return errors.New("each count and rate must be at least 1")
 		}
-		return o.runBenchmark(ctx)
+		if o.cores, err = devcluster.AssignCores(nodeCount, o.coresPerNode); err != nil {
+			return err
+		}
+		var measured result
+		err = o.cores.PinGenerators()
+		for i := 0; i < 2*o.roundCount && err == nil; i++ {
+			err = o.measureRun(ctx, i%2 == 1, &measured)
+		}
+		if err != nil {
+			return err
+		}
+		measured.LightRatio = harness.DivideMedians(measured.WithFeed.Light, measured.WithoutFeed.Light)
+		measured.PeakRatio = harness.DivideMedians(measured.WithFeed.Peak, measured.WithoutFeed.Peak)
+		return json.NewEncoder(os.Stdout).Encode(measured)
 	})
 }
 
-func (o options) runBenchmark(ctx context.Context) error {
+func (o options) measureRun(ctx context.Context, hasFeed bool, measured *result) error {
 	directory, err := devcluster.CreateScratchDirectory(o.dataDirectory)
 	if err != nil {
 		return err
 	}
 	defer os.RemoveAll(directory)
-	region, err := o.startRegion(ctx, filepath.Join(directory, "region"))
+	region, err := o.startRegion(ctx, directory)
 	if err != nil {
 		return err
 	}
 	defer region.Stop()
+	defer devcluster.KillAll(region.Processes()...) // The nodes need not transfer their leaderships.
 	connected, err := client.New(ctx, region.ClientConfig())
 	if err != nil {
 		return err
 	}
 	defer connected.Close()
-	for _, body := range []cellindexv1.RequestBody{
-		&cellindexv1.CreateBucketRequest{Account: account, Bucket: plainBucket},
-		&cellindexv1.CreateBucketRequest{Account: account, Bucket: feedBucket},
-		&cellindexv1.PutBucketChangeFeedRequest{Account: account, Bucket: feedBucket, Enabled: true},
-	} {
-		if _, err := connected.Do(ctx, body.Envelope()); err != nil {
-			return err
-		}
+	_, err = connected.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{Account: account, Bucket: bucket})
+	if err == nil && hasFeed {
+		_, err = connected.PutBucketChangeFeed(ctx,
+			&cellindexv1.PutBucketChangeFeedRequest{Account: account, Bucket: bucket, Enabled: true})
+	}
+	if err != nil {
+		return fmt.Errorf("create the bucket: %w", err)
 	}
 	e := &experiment{options: o, nodes: region.ListDataNodes(), client: connected}
-	measured, err := e.measureAll(ctx)
-	if err != nil {
+	if !hasFeed {
+		return e.measurePuts(ctx, &measured.WithoutFeed)
+	}
+	if err := e.measurePuts(ctx, &measured.WithFeed); err != nil {
 		return err
 	}
-	return json.NewEncoder(os.Stdout).Encode(measured)
+	if err := e.measureCatchUp(ctx, measured); err != nil {
+		return fmt.Errorf("catch up: %w", err)
+	}
+	return e.measureDelay(ctx, measured)
 }
 
 func (o options) startRegion(ctx context.Context, directory string) (*devcluster.Region, error) {
-	cores, err := devcluster.AssignCores(nodeCount, o.coresPerNode)
-	if err = errors.Join(err, cores.PinGenerators()); err != nil {
-		return nil, err
-	}
-	pinnedCount := 0
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
+	layout := devcluster.Layout{NodeCount: nodeCount, RackCount: nodeCount, CellCount: 1, GarbageGracePeriod: time.Hour}
 	return devcluster.Start(ctx, devcluster.Config{
-		Layout: devcluster.Layout{NodeCount: nodeCount, RackCount: nodeCount, CellCount: 1, GarbageGracePeriod: time.Hour},
-		Binary: o.binary, DataDirectory: directory, TLS: true, Logger: slog.Default(),
+		Layout: layout, Binary: o.binary, DataDirectory: directory, TLS: true, Logger: slog.Default(),
 		PrepareNode: func(node *devcluster.Process) error {
-			if !node.ControlOnly {
-				cores.PinServer(pinnedCount, node)
-				pinnedCount++
+			var number int
+			if _, err := fmt.Sscanf(node.Name, "node-%d", &number); err == nil {
+				o.cores.PinServer(number-1, node)
 			}
 			return nil
 		},
 	})
-}
-
-func (e *experiment) measureAll(ctx context.Context) (measured result, err error) {
-	if _, err := e.putAtPeak(ctx, plainBucket); err != nil { // It warms the nodes up.
-		return measured, err
-	}
-	if measured.Light, err = e.compareBuckets(ctx, e.putAtRate); err != nil {
-		return measured, err
-	}
-	for range e.roundCount {
-		if err := e.measureDelay(ctx, &measured); err != nil {
-			return measured, fmt.Errorf("follow the feed: %w", err)
-		}
-	}
-	if measured.Peak, err = e.compareBuckets(ctx, e.putAtPeak); err != nil {
-		return measured, err
-	}
-	for range e.roundCount {
-		if err := e.measureCatchUp(ctx, &measured); err != nil {
-			return measured, fmt.Errorf("catch up: %w", err)
-		}
-	}
-	return measured, nil
-}
-
-// compareBuckets reverses the order in every other round, because a load leaves compactions to the next.
-func (e *experiment) compareBuckets(
-	ctx context.Context, putObjects func(context.Context, string) (count int, _ error),
-) (compared cpuComparison, _ error) {
-	buckets, ratios := []string{plainBucket, feedBucket}, []float64{}
-	for range e.roundCount {
-		costs := map[string]float64{}
-		for _, bucket := range buckets {
-			count, cpuSeconds, err := e.measureCPU(func() (int, error) { return putObjects(ctx, bucket) })
-			if err != nil {
-				return compared, fmt.Errorf("write to bucket %q: %w", bucket, err)
-			}
-			costs[bucket] = roundToHundredths(1e6 * cpuSeconds / float64(count))
-		}
-		compared.WithoutFeed = append(compared.WithoutFeed, costs[plainBucket])
-		compared.WithFeed = append(compared.WithFeed, costs[feedBucket])
-		ratios = append(ratios, costs[feedBucket]/costs[plainBucket])
-		slices.Reverse(buckets)
-	}
-	compared.Ratio = roundToHundredths(computeQuantile(ratios, 0.5))
-	return compared, nil
 }
