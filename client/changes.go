@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"sync"
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -21,7 +22,36 @@ const (
 	longDelayInterval = 64
 	// maxChangeCallCount bounds the concurrent calls of one ReadChanges.
 	maxChangeCallCount = 256
+	// maxChangeWaitCount keeps the calls that wait in one cell from filling the window of their account.
+	// Further readers poll.
+	maxChangeWaitCount = maxAccountWindow / 8
+	changePollInterval = 200 * time.Millisecond
 )
+
+// changeWaits counts the calls that wait for a change, by cell. It is safe for concurrent use.
+type changeWaits struct {
+	mutex  sync.Mutex
+	counts map[CellID]int
+}
+
+func (w *changeWaits) tryAdd(cell CellID) bool {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	if w.counts == nil {
+		w.counts = map[CellID]int{}
+	}
+	isAdded := w.counts[cell] < maxChangeWaitCount
+	if isAdded {
+		w.counts[cell]++
+	}
+	return isAdded
+}
+
+func (w *changeWaits) remove(cell CellID) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	w.counts[cell]--
+}
 
 // changeReader divides a cursor among cells, and joins their answers. One goroutine uses it.
 //
@@ -81,8 +111,16 @@ func (r *changeReader) startCall(ctx context.Context, started changeCall) {
 		request.Keys = &cellindexv1.KeyRange{Start: started.span.StartKey, End: started.span.EndKey}
 	}
 	go func(answers chan<- changeAnswer) {
-		if started.delay > 0 {
-			concurrent.Sleep(ctx, started.delay)
+		delay := started.delay
+		if cell := r.client.getMap().Lookup(started.span.Start()).Cell; request.WaitMs > 0 {
+			if r.client.changeWaits.tryAdd(cell) {
+				defer r.client.changeWaits.remove(cell)
+			} else {
+				delay, request.WaitMs = min(started.wait, addJitter(changePollInterval)), 0
+			}
+		}
+		if delay > 0 {
+			concurrent.Sleep(ctx, delay)
 		}
 		response, err := r.client.executeCall(ctx, request.Envelope(), false)
 		answers <- changeAnswer{started, response.GetReadChanges(), err}

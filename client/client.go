@@ -19,18 +19,19 @@ type CellID = cellindexv1.CellID
 
 // Client calls a region. It is safe for concurrent use, and one per process is enough.
 type Client struct {
-	config    Config
-	startTime time.Time
-	maps      *mapPoller
-	routes    *routeTable
-	streams   *transport.Mesh
-	nodes     *nodeTable
-	stalls    stallCounter
-	pings     pingTable
-	counters  counters
-	latency   recentLatency
-	hedges    hedgePolicy
-	bulk      bulkConnections
+	config      Config
+	startTime   time.Time
+	maps        *mapPoller
+	routes      *routeTable
+	streams     *transport.Mesh
+	nodes       *nodeTable
+	stalls      stallCounter
+	pings       pingTable
+	counters    counters
+	latency     recentLatency
+	hedges      hedgePolicy
+	bulk        bulkConnections
+	changeWaits changeWaits
 	// callCount is the sum of callTable.publishedLength over the sessions.
 	callCount atomic.Int64
 

@@ -275,8 +275,10 @@ func TestReaderMergesBothStreamsOfATransfer(t *testing.T) {
 	split, err := f.beginSplit("m")
 	require.NoError(t, err)
 	require.NoError(t, f.countRecords(split))
-	for step := f.planTransfer("", split); len(step.changeChunks) > 0 || !step.IsLast; step = f.planTransfer("", split) {
+	for isLast := false; !isLast; {
+		step := f.planTransfer("", split)
 		f.applyTransfer(step)
+		isLast = step.IsLast
 	}
 	during.requireChanges("PUT z, PUT a, PUT z")
 	f.putKeys("y")

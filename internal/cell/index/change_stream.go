@@ -45,7 +45,8 @@ func (f *feedState) encode(buffer []byte) []byte {
 }
 
 func (f *feedState) readPositions(d *decoder) {
-	f.last, f.size, f.secondSize, f.encodedFloors = d.readChangePosition(), d.readInteger(), d.readInteger(), d.readField()
+	f.last, f.size, f.secondSize = d.readChangePosition(), d.readInteger(), d.readInteger()
+	f.encodedFloors = d.readField()
 }
 
 func (d *decoder) readChangePosition() (position changePosition) {

@@ -31,7 +31,9 @@ func (b *bucketWriter) putObjectTagging(request *cellindexv1.PutObjectTaggingReq
 	if err != nil {
 		return nil, err
 	}
-	return (&cellindexv1.PutObjectTaggingResponse{VersionId: updated.versionID, WriteId: updated.writeID}).Envelope(), nil
+	return (&cellindexv1.PutObjectTaggingResponse{
+		VersionId: updated.versionID, WriteId: updated.writeID,
+	}).Envelope(), nil
 }
 
 // versionIDs identifies a version in a response.

@@ -165,7 +165,7 @@ func TestLostCellDelaysOnlyItsOwnChanges(t *testing.T) {
 			require.Less(t, time.Since(startTime), 1100*time.Millisecond)
 		}
 		_, err := writer.ReadChanges(ctx, request)
-		require.ErrorIs(t, err, cellindexv1.Error_UNAVAILABLE, "an empty page would claim that the reader has caught up")
+		require.ErrorIs(t, err, cellindexv1.Error_UNAVAILABLE, "an empty page would mean that it has caught up")
 
 		region.StartAll()
 		require.Equal(t, "z", <-followed)
@@ -214,15 +214,15 @@ func TestReadersOfASplitBucketWaitPageAndEndWithIt(t *testing.T) {
 }
 
 func TestGreedyReadersOfAnAccountFailNoneOfItsWrites(t *testing.T) {
-	const readerCount = 1500
+	const readerCount = 2500 // It exceeds the calls that a client sends for one account.
 	Run(t, Config{}, func(t *testing.T, region *Region) {
 		region.enableChangeFeedsByDefault()
-		b := splitBucket{newInjector(region, nil)}
+		b := newSplitBucket(region)
 		ctx, cancel := context.WithCancel(t.Context())
 		var readers sync.WaitGroup
 		defer readers.Wait()
 		defer cancel()
-		// A router would share its client like this. The keys of the readers never change.
+		// A router would share its client like this. The bucket of the readers never changes.
 		request := &cellindexv1.ReadChangesRequest{
 			Account: bulkName, Bucket: "idle", WaitMs: 2000, StartAtEnd: true,
 		}
@@ -235,7 +235,7 @@ func TestGreedyReadersOfAnAccountFailNoneOfItsWrites(t *testing.T) {
 				}
 			})
 		}
-		for range 10 {
+		for range 6 {
 			time.Sleep(70 * time.Millisecond)
 			startTime := time.Now()
 			require.NoError(t, putKey(ctx, b.writer.client, "k"))

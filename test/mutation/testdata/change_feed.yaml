@@ -165,3 +165,10 @@ VerifyMissesAnOmittedChange:
   replacement: 'case causeSupersession, causePromotion, causeDelete: //'
   verify: --faults=move
   violation: change-feed
+
+WaitingReadersFillTheWindowOfTheirAccount:
+  package: client
+  original: 'isAdded := w.counts[cell] < maxChangeWaitCount'
+  replacement: 'isAdded := true'
+  test_package: internal/testing/simulation
+  tests: TestGreedyReadersOfAnAccountFailNoneOfItsWrites
