@@ -44,7 +44,7 @@ Change of node CPU per call in µs, one value per run. The standard error is 1.3
 | The second follower gets its appends every 6 ms, and the leader syncs at once | −2.6 | −5.1 | High: writes take 0.2 ms longer on the leader, and 5.2% instead of 2.3% over 4 ms | Dropped |
 | At least 250 µs between two waits | −3.9 | +18.9 | High: writes take 0.8 ms longer | Dropped |
 | A leader's sync always waits up to 8 ms | +0.8 | −7.3 | A slow follower would delay a write by as much | Replaced by the next row |
-| It waits 6 ms once the entry is committed | +0.2 | +0.4 | Writes take 0.04 to 0.09 ms longer | Removed |
+| It waits 6 ms once the entry is committed (52f23d56) | +0.2 | +0.4 | Writes take 0.04 to 0.09 ms longer | Removed |
 | That, with 1 ms before the commit | +1.5 | +1.5 | | Dropped |
 | A leader's sync never waits | +1.0 | −7.3 | [10% more bytes](log-journal.md#how-long-to-wait) on the disk. Low: writes take 0.07 ms less | Dropped, for the bytes |
 | The loop never adds a goroutine | −5.8 | −0.5 | Limits a node to one core | Dropped |
