@@ -225,9 +225,6 @@ func (l *Loop) pollLocked(now time.Duration) {
 	}
 	l.isPolling, l.needsInterrupt = true, mayWait
 	l.mutex.Unlock()
-	if mayWait {
-		l.timers.postponeAlarm(now)
-	}
 	handlers := l.poller.poll(mayWait)
 	l.mutex.Lock()
 	l.isPolling, l.needsInterrupt, l.pollTime = false, false, l.readClock()

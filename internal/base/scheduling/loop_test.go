@@ -150,29 +150,3 @@ func TestTimer_ExpiresOnceAtItsLatestSetting(t *testing.T) {
 		require.Empty(t, expirations)
 	})
 }
-
-func TestTimerSet_PostponesOnlyAnImminentAlarmThatNoTimerNeeds(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		loop := NewLoop()
-		defer loop.Close()
-		expired := make(chan struct{})
-		stopped := loop.NewTimer(func() { t.Error("the stopped timer expired") })
-		later := loop.NewTimer(func() { close(expired) })
-		stopped.Reset(2 * imminentAlarmDelay)
-		later.Reset(time.Second)
-		getAlarmTime := func() time.Duration {
-			loop.timers.postponeAlarm(loop.readClock())
-			return loop.timers.alarmTime
-		}
-		stopped.Stop()
-		require.Equal(t, 2*imminentAlarmDelay, getAlarmTime())
-
-		time.Sleep(imminentAlarmDelay + 1)
-		stopped.Reset(imminentAlarmDelay - 1)
-		require.Equal(t, 2*imminentAlarmDelay, getAlarmTime())
-		stopped.Stop()
-		require.Equal(t, time.Second, getAlarmTime())
-		<-expired
-		require.Equal(t, time.Second, loop.readClock())
-	})
-}

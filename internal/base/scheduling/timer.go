@@ -6,9 +6,6 @@ import (
 	"time"
 )
 
-// imminentAlarmDelay exceeds most waits of a loop that has calls.
-const imminentAlarmDelay = 3 * time.Millisecond
-
 // alarm is a *time.Timer, or a timer of the kernel that behaves like one.
 type alarm interface {
 	Reset(time.Duration) bool
@@ -61,7 +58,7 @@ type timerSet struct {
 	// alarm is nil once the loop is closed.
 	alarm alarm
 	// Invariant: if a timer is pending, isArmed is true and alarmTime is at most its dueTime.
-	// The alarm may be earlier, because postponing it costs a system call.
+	// The alarm may be earlier, because postponing it would cost a system call.
 	isArmed   bool
 	alarmTime time.Duration
 }
@@ -76,16 +73,6 @@ func (s *timerSet) armLocked(now time.Duration) {
 	if s.alarm != nil && len(s.pending) > 0 && (!s.isArmed || s.pending[0].dueTime < s.alarmTime) {
 		s.isArmed, s.alarmTime = true, s.pending[0].dueTime
 		s.alarm.Reset(s.alarmTime - now)
-	}
-}
-
-// postponeAlarm precedes a wait. It replaces an imminent wake-up for a timer that is no longer due by a system call.
-func (s *timerSet) postponeAlarm(now time.Duration) {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	if s.isArmed && s.alarmTime-now < imminentAlarmDelay && len(s.pending) > 0 && s.pending[0].dueTime > s.alarmTime {
-		s.isArmed = false
-		s.armLocked(now)
 	}
 }
 
