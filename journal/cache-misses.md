@@ -3,17 +3,17 @@
 **Problem.** With 384 clients a call cost the nodes 0.86 of what it did at 6d4c551, and the target is 0.5. [The profile](cpu-budget.md#the-profile-at-a925eb3)
 is flat, and functions of one line take 1 µs per call in it.
 
-**Decision.** The loop loads a connection's objects together, and three smaller costs are removed. **Together that is about 4%. Every change
-of the protocol or of the scheduler that was tried saved under 3%, or cost latency.**
+**Decision.** The loop loads a connection's objects together, and two smaller costs are removed. **The first saves about 2%, and the others 1% by the
+profile. No change of the protocol or of the scheduler that was tried saved over 3%.**
 
 ## The method
 
 Three runs of two builds cannot tell 3% from 0. So one build had all variants behind switches, which every node set from a hash of the wall clock every
 200 ms. Each process recorded its CPU time and its calls per interval, and a regression gave each switch's effect, with the highest 8% of the intervals clamped.
-The standard error is 0.7 to 1.2% after 30 s. The method misses effects that outlast an interval, such as the size of the heap.
+The standard error is 0.7 to 1.2% after 30 s. Where the generators recorded their CPU time too, it served as a control for the host's noise. The method misses effects that outlast an interval, such as the size of the heap.
 
 All runs had 3 nodes of 2 cores, 384 clients with TLS and 500,000 objects, on ten reserved cores of a busy VM. *High* is 4,000 calls/s and 8 replicas per node,
-which cost 209 to 214 µs per call. *Low* is 1,300 calls/s and 25 replicas, which cost 350 to 375 µs.
+which cost 209 to 249 µs per call. *Low* is 1,300 calls/s and 25 replicas, which cost 350 to 393 µs.
 
 ## A miss costs 650 ns
 
@@ -33,22 +33,26 @@ memory about 5%, which includes the page faults that it made unnecessary. The ke
 
 ## Each change alone
 
-Change of node CPU per call in µs, one value per run. The standard error is 1.3 to 1.8 for *high*, and 2.8 to 4.1 for *low*.
+Change of node CPU per call in µs, one value per run. The standard error is 1.3 to 1.8 for *high*, and 2.7 to 4.1 for *low*.
 
 | Change | High | Low | Cost elsewhere | Decision |
 |---|---|---|---|---|
 | Load a connection's objects together | −3.3, −5.5 | −9.2, −4.5 | None measured | **Kept** |
 | Also its current buffers | −1.5 | +5.2 | | Dropped |
-| Also a replica's and the Raft library's objects | 0.0 | −7.3 | | Dropped |
-| Postpone the loop's alarm once its timer is stopped | +0.9, +0.3 | −2.1, −4.7 | None measured | **Kept** |
+| Also a replica's and the Raft library's objects | 0.0, −0.8 | −7.3, +0.4 | | Dropped |
+| Postpone the loop's alarm once its timer is stopped (c51c8146) | +0.9, +0.3 | −2.1, −4.7 | The control fell as much in the last run. Context switches did not fall | Removed |
 | The second follower gets its appends every 6 ms, and the leader syncs at once | −2.6 | −5.1 | High: writes take 0.2 ms longer on the leader, and 5.2% instead of 2.3% over 4 ms | Dropped |
 | At least 250 µs between two waits | −3.9 | +18.9 | High: writes take 0.8 ms longer | Dropped |
 | A leader's sync always waits up to 8 ms | +0.8 | −7.3 | A slow follower would delay a write by as much | Replaced by the next row |
 | It waits 6 ms once the entry is committed (52f23d56) | +0.2 | +0.4 | Writes take 0.04 to 0.09 ms longer | Removed |
 | That, with 1 ms before the commit | +1.5 | +1.5 | | Dropped |
-| A leader's sync never waits | +1.0 | −7.3 | [10% more bytes](log-journal.md#how-long-to-wait) on the disk. Low: writes take 0.07 ms less | Dropped, for the bytes |
+| A leader's sync never waits | +1.0, −1.1 | −7.3, −1.4 | [10% more bytes](log-journal.md#how-long-to-wait) on the disk. Low: writes take 0.07 to 0.08 ms less | Dropped, for the bytes |
 | The loop never adds a goroutine | −5.8 | −0.5 | Limits a node to one core | Dropped |
+| It adds one after 2 ms instead of 1 | −5.5 | −4.6 | High: 8.6% instead of 8.1% of the reads take over 2 ms, ±0.6. [3 ms raised the p50](event-loops.md) on real machines | Dropped, for the p99 |
+| Deferred tasks add none | −0.8, −2.0 | −6.0, −1.4 | | Dropped |
 | It adds one after 0.4 ms instead of 1 | +5.9 | +6.9 | High: 1.1% instead of 1.7% of the reads take over 2 ms | Dropped |
+| The loop yields its processor every 2 ms, instead of before each wait | +1.9 | −4.4 | A goroutine that a task resumes can wait 9 ms | Dropped |
+| No marker after a sync, as a bound | 0.0 | −4.6 | A damaged last record passes for torn | Dropped |
 | Idle goroutines of the loop wait in a futex, and so skip Go's scheduler | +1.4 | +6.8 | | Dropped |
 
 Two changes were not timed alone. In the profiles of *high* and *low*, the maps of the clients' reported results took 1.4 and 2.8 µs, and are now updated once per 64 results.
@@ -71,8 +75,17 @@ The zeros of spare segments took 2.3 µs in the first, mostly to allocate and co
 | Raft: 22, and 4.5 of the allocation | The library builds a message for each local step | Another library. Half of it would be 5% |
 | Storage, cell and call server: 67 | Their caches are cold too. At 6d4c551, a saturated node needed 41 | Less work per call |
 
-No read of a socket returns `EAGAIN`. The garbage collector takes under 1%, and no allocation site over 0.3%.
+No read of a socket returns `EAGAIN`. The garbage collector takes under 1%, and no allocation site over 0.3%. The Raft library makes about 120 allocations
+per write, and the driver about 20.
 At *low*, receivers also send 1.4 immediate TCP acknowledgements per call, because their connections were idle. Delaying them would mostly move their cost to a timer, and was not tried.
+
+Nodes that share only one cell would spend about 5% of their packets on heartbeats at *low*, by arithmetic. Appends could replace those, but they carry the round trips and
+stall reports that move leaderships. The benchmark's nodes share many cells, and so cannot show that gain.
+
+## The nodes' share of the p99
+
+At *high*, 1,285 tasks of three nodes took over 0.4 ms in 20 s, which was 2.8% of the time. They were of every kind, about in proportion to each kind's CPU time: socket writes had as many
+as reads of the store. That points to a thread that loses its core, and not to a long task. `io_submit` had 70 and the marker 6, so the disk hardly blocks the loop.
 
 ## The idle node
 

@@ -100,36 +100,40 @@ void, with a send lag of 112, 236 and 25 ms at the p99, where 6d4c551 had 12, 10
 
 ## The profile at a925eb3
 
-`perf record -e cpu-clock` with the kernel, on 3 nodes of 2 reserved cores of a busy VM, with 384 TLS clients and 500,000 objects. The profile itself adds
-about a quarter to the CPU time. A sample belongs to the innermost stage on its stack. [cache-misses](cache-misses.md) has what was tried.
+`perf record -e cpu-clock` with the kernel, on 3 nodes of 2 reserved cores of a busy VM, with 384 TLS clients and 500,000 objects. *High* is 4,000 calls/s and 8 replicas
+per node, and *low* 1,300 calls/s and 25 replicas. A sample belongs to the innermost stage on its stack. Each column is one run, and profiling adds about a quarter.
+The two commits ran 50 minutes apart, so compare shares. [cache-misses](cache-misses.md) has what was tried between them.
 
-| Node CPU per call, µs | 4,000 calls/s, 8 replicas | 1,300 calls/s, 25 replicas |
-|---|---|---|
-| Kernel: send, with the delivery on loopback | 58.4 | 92.5 |
-| Kernel: receive | 9.2 | 12.6 |
-| Kernel: `epoll` | 10.9 | 43.0 |
-| Kernel: log syncs, their marker, and the rest | 24.8 | 48.8 |
-| Page faults | 9.3 | 17.5 |
-| TLS | 17.4 | 23.3 |
-| Transport | 18.1 | 24.8 |
-| Event loop | 7.9 | 14.3 |
-| Go's scheduler | 11.3 | 14.4 |
-| Call server, admission and codec | 18.0 | 28.7 |
-| Cell logic | 21.2 | 29.8 |
-| Storage | 28.1 | 41.8 |
-| Raft driver | 14.0 | 26.7 |
-| Raft library | 8.0 | 14.7 |
-| Log, in user space | 8.1 | 15.1 |
-| Allocation | 12.1 | 19.5 |
-| Garbage collector | 2.1 | 3.0 |
-| Other | 2.0 | 4.5 |
-| **Total** | **281** | **475** |
+| Node CPU per call, µs | High, a925eb3 | High, 7901b86d | Low, a925eb3 | Low, 7901b86d |
+|---|---|---|---|---|
+| Kernel: send, with the delivery on loopback | 58.4 | 58.6 | 92.5 | 95.3 |
+| Kernel: receive | 9.2 | 8.4 | 12.6 | 13.6 |
+| Kernel: `epoll` | 10.9 | 13.1 | 43.0 | 50.4 |
+| Kernel: log syncs, their marker, and the rest | 24.8 | 24.3 | 48.8 | 51.2 |
+| Page faults | 9.3 | 3.9 | 17.5 | 6.9 |
+| TLS | 17.4 | 10.9 | 23.3 | 17.4 |
+| Transport | 18.1 | 12.6 | 24.8 | 17.8 |
+| Event loop, later with its prefetches | 7.9 | 11.8 | 14.3 | 19.4 |
+| Go's scheduler | 11.3 | 9.4 | 14.4 | 17.0 |
+| Call server, admission and codec | 18.0 | 16.2 | 28.7 | 27.1 |
+| Cell logic | 21.2 | 19.7 | 29.8 | 31.2 |
+| Storage | 28.1 | 24.2 | 41.8 | 39.7 |
+| Raft driver | 14.0 | 12.9 | 26.7 | 29.4 |
+| Raft library | 8.0 | 7.6 | 14.7 | 15.6 |
+| Log, in user space | 8.1 | 7.8 | 15.1 | 15.2 |
+| Allocation | 12.1 | 11.0 | 19.5 | 19.7 |
+| Garbage collector | 2.1 | 2.8 | 3.0 | 0.0 |
+| Other | 2.0 | 2.0 | 4.5 | 4.3 |
+| **Total** | **281** | **257** | **475** | **471** |
 
-| Count per call | 4,000 calls/s, 8 replicas | 1,300 calls/s, 25 replicas |
-|---|---|---|
-| System calls | 7.6 | 11.4 |
-| Sends, and as many receives | 2.5 | 2.9 |
-| `epoll_pwait` | 1.3 | 2.9 |
-| Segments, with the acknowledgements that a send causes | 3.0 | 4.5 |
-| Syncs, each with three system calls | 0.32 | 0.51 |
-| Context switches | 0.49 | 1.8 |
+| Count per call | High, a925eb3 | High, 7901b86d | Low, a925eb3 | Low, 7901b86d |
+|---|---|---|---|---|
+| System calls | 7.6 | 7.7 | 11.4 | 11.5 |
+| Sends, and as many receives | 2.5 | 2.4 | 2.9 | 3.0 |
+| `epoll_pwait` | 1.3 | 1.3 | 2.9 | 2.8 |
+| Segments, with the acknowledgements that a send causes | 3.0 | 2.9 | 4.5 | 4.6 |
+| Syncs, each with three system calls | 0.32 | 0.32 | 0.51 | 0.53 |
+| Context switches | 0.49 | 0.59 | 1.8 | 1.7 |
+| Allocations, from the sampled profile | 51 | 41 |  |  |
+
+Raft messages were not counted. A write has four, and its entry is rarely shared at these rates.
