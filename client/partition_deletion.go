@@ -121,8 +121,10 @@ func (d *splitDeletion) recordSuccess(part *deletionPart) {
 // mergeResults gives the entries of a failed part its error. It fails only if every part has.
 func (d *splitDeletion) mergeResults() (*cellindexv1.Response, error) {
 	merged, hasSuccess := &cellindexv1.DeleteObjectsResponse{}, false
+	entryCounts := map[*deletionPart]uint32{}
 	for i, entry := range d.request.Objects {
 		part := d.parts[i]
+		entryCounts[part]++
 		if part.err != nil {
 			merged.Results = append(merged.Results, &cellindexv1.DeleteResult{
 				Key: entry.GetKey(), VersionId: entry.GetVersionId(), Error: cellindexv1.AsError(d.getError(part)),
@@ -132,7 +134,9 @@ func (d *splitDeletion) mergeResults() (*cellindexv1.Response, error) {
 		hasSuccess, merged.ConfigurationRevision = true, part.response.GetConfigurationRevision()
 		// A quiet response lacks the entries that have succeeded.
 		results := part.response.GetResults()
-		if len(results) > 0 && results[0].Key == entry.GetKey() && results[0].VersionId == entry.GetVersionId() {
+		if len(results) > 0 && results[0].Key == entry.GetKey() && results[0].VersionId == entry.GetVersionId() &&
+			results[0].EntryNumber <= entryCounts[part] {
+			results[0].EntryNumber = 0
 			merged.Results, part.response.Results = append(merged.Results, results[0]), results[1:]
 		}
 	}

@@ -2,7 +2,6 @@ package client
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -10,7 +9,6 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/rpc/callpb"
-	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // runWithSplitBucket runs test once with a map that has the partitions, and once with a map that lacks them.
@@ -228,9 +226,8 @@ func TestPartitions_QuietDeletionKeepsTheOrderOfARepeatedEntry(t *testing.T) {
 		request.Quiet = true
 		response, err := c.DeleteObjects(t.Context(), request)
 		require.NoError(t, err)
-		expected, actual := []string{"x NO_SUCH_KEY", "a NO_SUCH_KEY"}, describeDeletions(response)
-		require.ElementsMatch(t, expected, actual)
-		knownissue.ExpectFailure(t, "quiet-deletion-order", !slices.Equal(expected, actual))
+		require.Equal(t, []string{"x NO_SUCH_KEY", "a NO_SUCH_KEY"}, describeDeletions(response))
+		require.Zero(t, response.Results[1].EntryNumber)
 	})
 }
 

@@ -131,11 +131,15 @@ func (b *fakeSplitBucket) deleteKeys(
 		}
 	}
 	response := &cellindexv1.DeleteObjectsResponse{Covered: covered}
+	var entryCount uint32
 	for _, entry := range request.GetDeleteObjects().Objects {
 		if !covered.Contains(entry.Key) {
 			continue
 		}
 		result := &cellindexv1.DeleteResult{Key: entry.Key}
+		if entryCount++; request.GetDeleteObjects().Quiet {
+			result.EntryNumber = entryCount
+		}
 		if !slices.Contains(b.objectKeys, entry.Key) {
 			result.Error = cellindexv1.NewError(cellindexv1.Error_NO_SUCH_KEY, "no such key")
 		}

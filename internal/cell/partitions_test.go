@@ -132,6 +132,21 @@ func TestRetryGetsItsResultAfterASplitAndAMerge(t *testing.T) {
 	})
 }
 
+func TestQuietDeleteObjectsNumbersTheFailedEntriesOfAPartition(t *testing.T) {
+	runInCell(t, func(t *testing.T, f *fixture) {
+		f.splitAt("m")
+		call := f.newKeyedCall(&cellindexv1.DeleteObjectsRequest{
+			Account: account, Bucket: bucket, Quiet: true, PartitionKey: "a",
+			Objects: []*cellindexv1.ObjectIdentifier{{Key: "z"}, {Key: "a"}, {Key: "a", VersionId: "invalid"}},
+		})
+		for range 2 {
+			results := f.requireSuccess(call).GetDeleteObjects().Results
+			require.Len(t, results, 1)
+			require.EqualValues(t, 2, results[0].EntryNumber)
+		}
+	})
+}
+
 func TestRetriedDeleteObjectsAppliesEachEntryOnce(t *testing.T) {
 	runInCell(t, func(t *testing.T, f *fixture) {
 		request := &cellindexv1.DeleteObjectsRequest{Account: account, Bucket: bucket}

@@ -1826,7 +1826,10 @@ type DeleteResult struct {
 	// Set if the entry was rejected.
 	Error *Error `protobuf:"bytes,5,opt,name=error,proto3" json:"error,omitempty"`
 	// As in DeleteObjectResponse.
-	WriteId       int64 `protobuf:"varint,6,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	WriteId int64 `protobuf:"varint,6,opt,name=write_id,json=writeId,proto3" json:"write_id,omitempty"`
+	// In a quiet response with covered: the position of the entry among the covered ones, from 1.
+	// The Go client and the router never return it.
+	EntryNumber   uint32 `protobuf:"varint,7,opt,name=entry_number,json=entryNumber,proto3" json:"entry_number,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1899,6 +1902,13 @@ func (x *DeleteResult) GetError() *Error {
 func (x *DeleteResult) GetWriteId() int64 {
 	if x != nil {
 		return x.WriteId
+	}
+	return 0
+}
+
+func (x *DeleteResult) GetEntryNumber() uint32 {
+	if x != nil {
+		return x.EntryNumber
 	}
 	return 0
 }
@@ -3205,7 +3215,7 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\x15DeleteObjectsResponse\x124\n" +
 	"\aresults\x18\x01 \x03(\v2\x1a.cellindex.v1.DeleteResultR\aresults\x120\n" +
 	"\acovered\x18\x02 \x01(\v2\x16.cellindex.v1.KeyRangeR\acovered\x125\n" +
-	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\xe3\x01\n" +
+	"\x16configuration_revision\x18\x0f \x01(\x04R\x15configurationRevision\"\x86\x02\n" +
 	"\fDeleteResult\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x1d\n" +
 	"\n" +
@@ -3213,7 +3223,8 @@ const file_api_cellindex_v1_object_proto_rawDesc = "" +
 	"\rdelete_marker\x18\x03 \x01(\bR\fdeleteMarker\x127\n" +
 	"\x18delete_marker_version_id\x18\x04 \x01(\tR\x15deleteMarkerVersionId\x12)\n" +
 	"\x05error\x18\x05 \x01(\v2\x13.cellindex.v1.ErrorR\x05error\x12\x19\n" +
-	"\bwrite_id\x18\x06 \x01(\x03R\awriteId\"\xa7\x02\n" +
+	"\bwrite_id\x18\x06 \x01(\x03R\awriteId\x12!\n" +
+	"\fentry_number\x18\a \x01(\rR\ventryNumber\"\xa7\x02\n" +
 	"\x17PutObjectTaggingRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
 	"\x06bucket\x18\x02 \x01(\tR\x06bucket\x12\x1d\n" +

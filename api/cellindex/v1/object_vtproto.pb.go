@@ -563,6 +563,7 @@ func (m *DeleteResult) CloneVT() *DeleteResult {
 	r.DeleteMarkerVersionId = m.DeleteMarkerVersionId
 	r.Error = m.Error.CloneVT()
 	r.WriteId = m.WriteId
+	r.EntryNumber = m.EntryNumber
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -1734,6 +1735,9 @@ func (this *DeleteResult) EqualVT(that *DeleteResult) bool {
 		return false
 	}
 	if this.WriteId != that.WriteId {
+		return false
+	}
+	if this.EntryNumber != that.EntryNumber {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3898,6 +3902,11 @@ func (m *DeleteResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.EntryNumber != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EntryNumber))
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.WriteId != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriteId))
 		i--
@@ -5632,6 +5641,9 @@ func (m *DeleteResult) SizeVT() (n int) {
 	}
 	if m.WriteId != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriteId))
+	}
+	if m.EntryNumber != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EntryNumber))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -11070,6 +11082,25 @@ func (m *DeleteResult) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.WriteId |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EntryNumber", wireType)
+			}
+			m.EntryNumber = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EntryNumber |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -62,7 +62,21 @@ func selectDeletions(request *cellindexv1.Request, scope *Scope) (*cellindexv1.R
 	subset.Objects = slices.DeleteFunc(subset.Objects, func(object *cellindexv1.ObjectIdentifier) bool {
 		return !covered.Contains(object.Key)
 	})
+	subset.Quiet = false // describeCoverage needs the position of each result.
 	return subset.Envelope(), covered
+}
+
+// describeCoverage completes the response to the result of selectDeletions.
+func describeCoverage(response *cellindexv1.DeleteObjectsResponse, covered *cellindexv1.KeyRange, isQuiet bool) {
+	if response.Covered = covered; !isQuiet {
+		return
+	}
+	for i, result := range response.Results {
+		result.EntryNumber = uint32(i + 1)
+	}
+	response.Results = slices.DeleteFunc(response.Results, func(result *cellindexv1.DeleteResult) bool {
+		return result.Error == nil
+	})
 }
 
 func (b *bucketWriter) deleteObjects(request *cellindexv1.DeleteObjectsRequest) (*cellindexv1.Response, error) {

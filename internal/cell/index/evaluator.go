@@ -53,6 +53,7 @@ func (e *Evaluator) Evaluate(
 		return nil, err
 	}
 	var covered *cellindexv1.KeyRange
+	isQuiet := request.GetDeleteObjects().GetQuiet()
 	if bucket.hasBeenSplit {
 		if err := bucket.checkAcceptsRequest(scope.HistoryID, request); err != nil && scope.Rejection == nil {
 			return nil, err
@@ -92,7 +93,7 @@ func (e *Evaluator) Evaluate(
 	bucket.flushReleases()
 	e.pendingGarbageSize += len(bucket.pendingGarbage) - previousGarbageSize
 	if covered != nil && err == nil {
-		response.GetDeleteObjects().Covered = covered
+		describeCoverage(response.GetDeleteObjects(), covered, isQuiet)
 	}
 	return response, err
 }
