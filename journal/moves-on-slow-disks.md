@@ -24,5 +24,13 @@ and the known issue `move-on-slow-disks` has its own expected failure in `intern
 gives its client the destination's time, and its own. That refusal now needs no commit, unless the write meets the activation: see [slow-network](slow-network.md#rare-failures-of-the-test).
 It was first rejected, because a retry after a failover no longer gets its retained result at the first attempt. The second one gets it, and the commit deadline cannot change in between.
 
+**The activation.** A write that met the activation still took a commit for its refusal: 5.0 s in the simulated test, against 4.0 s without a clock.
+Refusing it when the activation is evaluated gained nothing, because that evaluation itself waits for the entry in flight. The span's time now continues from the
+moment at which the leader first sees the proof, so it knows the clock at once, and the retry shares the activation's commit: 4.0 s in 10 of 10 runs.
+
+**The redirect.** With writes that keep the destination busy too, 13 of 200 runs of the step after the handoff took 5.0 s: a new write passed the source's log for a
+redirect that its applied state already had. While the source holds the proof of a handoff, it now answers at once.
+
 A table still stops its destination's writes for three syncs, and for more if it overlaps unflushed writes. A move stops sending tables once
 a replica of the destination is behind, so this needs disks that become slow while a table is on its way.
+The known issue now covers only this, and a range under 128 KiB is never a table.

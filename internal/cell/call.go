@@ -115,7 +115,7 @@ func (c *Cell) Submit(calls ...*Call) {
 		call.cell = c
 		switch {
 		case call.HandoffProof != nil && leader.activateFor(call):
-		case call.Request.IsMutation() && leader.refuseOtherClock(call):
+		case call.Request.IsMutation() && leader.refuseWithoutCommit(call):
 		case call.Request.IsMutation():
 			mutations = append(mutations, newCommand(call))
 			leader.load.sampleCall(call, callCounts{writes: 1})

@@ -48,7 +48,8 @@ type Leader struct {
 	// isRecovering is true until finishRecovery has succeeded.
 	isRecovering atomic.Bool
 	// unfence is the last removal of a fence, until it completes.
-	unfence atomic.Pointer[Proposal]
+	unfence         atomic.Pointer[Proposal]
+	activationTimes activationTimes
 	// needsTimeJump means that the term began with recoveryKey.
 	needsTimeJump bool
 

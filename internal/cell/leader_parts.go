@@ -55,6 +55,7 @@ func newLeaderParts(l *Leader, settings *peerpb.CellSettings, loggedTime time.Du
 		Transitions: Transitions{
 			config: &l.cell.config, proposeEntry: l.proposeEntry, getReplica: l.getReplica,
 			getReleasedTime: l.GetReleasedTime, proposeUnfence: l.proposeUnfence,
+			getActivationTime: l.getActivationTime,
 		},
 		Restorer: BucketRestorer{
 			cell: l.cell, clocks: clocks, proposeEntry: l.proposeEntry, partitions: partitions,

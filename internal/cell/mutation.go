@@ -29,7 +29,7 @@ var errExpiredInQueue = cellindexv1.NewError(cellindexv1.Error_OVERLOADED,
 
 // mutation is a Call as a replica.Command.
 //
-// Every mutation but that of refuseOtherClock passes through the log, also one that is refused or is a
+// Every mutation but those of refuseWithoutCommit passes through the log, also one that is refused or is a
 // duplicate. Its entry then proves that the state which decided it is committed.
 type mutation Call
 

@@ -32,8 +32,8 @@ func (d AttemptDeadline) permitsExecution(clock ClockID, spanTime time.Duration)
 // refuseOtherClock completes a mutation whose attempt derives from another clock, as each client's first one does
 // after a move or an election. The refusal needs no commit: it says nothing of earlier attempts, and its time
 // binds only attempts that name this clock.
-func (l *Leader) refuseOtherClock(call *Call) bool {
-	record := l.applied.Load().FindOwned(call.getPosition())
+func (l *Leader) refuseOtherClock(state *ownership.State, call *Call) bool {
+	record := state.FindOwned(call.getPosition())
 	if record == nil || call.AttemptDeadline.Clock == 0 || call.AttemptDeadline.Clock == l.getClockID(record) {
 		return false
 	}

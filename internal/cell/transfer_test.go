@@ -180,19 +180,28 @@ func TestRedirectedWriteActivatesTheDestination(t *testing.T) {
 	})
 }
 
-// The attempt is submitted before the destination owns the span, so only its evaluation can refuse it.
+// The attempts are submitted before the destination owns the span. Only its evaluation can refuse one without a proof.
 func TestAttemptThatFollowsAnActivationNeedsTheNewClock(t *testing.T) {
 	runInTransfer(t, func(t *testing.T, m *transfer) {
 		put, observed := m.source.newPut(bucketKey, "a"), m.source.Do(m.source.newGet(bucketKey, "a"))
 		put.AttemptDeadline = cell.AttemptDeadline{Clock: observed.Clock, Time: observed.SpanTime + commitTimeout}
 		m.fenceSource()
-		put.HandoffProof = m.handOff()
+		proof := m.handOff()
 		// The activation is not applied while the syncs stall.
 		for _, node := range m.destination.Nodes() {
 			time.AfterFunc(100*time.Millisecond, node.Disk().Stall())
 		}
+		m.destination.leader.Load().Transitions.Activate(testMove, proof)
+		proven, startTime := put, time.Now()
+		proven.HandoffProof = proof
+		refusal := m.destination.Do(proven)
+		require.Equal(t, cellindexv1.Error_UNAVAILABLE, refusal.Error.GetReason())
+		require.Zero(t, time.Since(startTime), "with the proof, the refusal needs no commit")
+
 		m.destination.requireFailure(put, cellindexv1.Error_UNAVAILABLE)
 		require.Zero(t, m.destination.countVersions())
+		put.AttemptDeadline = cell.AttemptDeadline{Clock: refusal.Clock, Time: refusal.SpanTime + commitTimeout}
+		m.destination.requireSuccess(put)
 	})
 }
 

@@ -13,11 +13,12 @@ import (
 
 // Transitions proposes the changes of a cell's ownership during one term.
 type Transitions struct {
-	config          *Config
-	proposeEntry    proposeFunc
-	proposeUnfence  proposeFunc
-	getReplica      func() *replica.Replica
-	getReleasedTime func() time.Duration
+	config            *Config
+	proposeEntry      proposeFunc
+	proposeUnfence    proposeFunc
+	getReplica        func() *replica.Replica
+	getReleasedTime   func() time.Duration
+	getActivationTime func(_ ownership.Move, proof []byte) time.Duration
 }
 
 // StartMove proposes ownership.State.StartMove.
@@ -65,8 +66,9 @@ func (t Transitions) Discard(move ownership.Move) *Proposal {
 
 // Activate proposes ownership.State.Activate.
 func (t Transitions) Activate(move ownership.Move, proof []byte) *Proposal {
+	activationTime := t.getActivationTime(move, proof)
 	return t.proposeWithReceipt(move, func(e *entry, receipt ownership.Receipt) (*ownership.State, error) {
-		return e.state.Activate(move, proof, receipt, e.time)
+		return e.state.Activate(move, proof, receipt, min(activationTime, e.time))
 	})
 }
 

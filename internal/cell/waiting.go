@@ -35,21 +35,6 @@ func (l *Leader) proposeUnfence(evaluate func(kv.Transaction, *entry) error) *Pr
 	return proposal
 }
 
-// activateFor activates the span of an incoming move if call proves its handoff. It reports
-// whether call waits for that, which a mutation need not: it is evaluated after the activation.
-func (l *Leader) activateFor(call *Call) bool {
-	move, found := l.applied.Load().FindIncoming(call.getPosition())
-	if !found || ownership.CheckProof(move, call.HandoffProof) != nil {
-		return false
-	}
-	l.Transitions.Activate(move, call.HandoffProof)
-	if call.Request.IsMutation() {
-		return false
-	}
-	l.waitWhile(call, func(state *ownership.State) bool { return state.CheckIncoming(move) == nil })
-	return true
-}
-
 func (l *Leader) waitWhile(call *Call, isBlocked func(*ownership.State) bool) {
 	call.Completer.SuspendCall()
 	l.mutex.Lock()
@@ -98,4 +83,16 @@ func (l *Leader) replaceWaitingCalls(replacement waitingCalls) (calls []*Call, c
 	defer l.mutex.Unlock()
 	calls, l.waiting = l.waiting.calls, replacement
 	return calls, l.changed
+}
+
+// refuseWithoutCommit completes a mutation that the applied state refuses, which saves it a commit during a cutover.
+func (l *Leader) refuseWithoutCommit(call *Call) bool {
+	state := l.applied.Load()
+	if len(state.Outgoing) == 0 || state.FindProof(call.getPosition()) == nil ||
+		state.FindOwned(call.getPosition()) != nil {
+		return l.refuseOtherClock(state, call)
+	}
+	call.result = l.cell.newRedirect(state, call.getPosition())
+	call.complete()
+	return true
 }

@@ -2,6 +2,7 @@ package move
 
 import (
 	"bytes"
+	"fmt"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -176,17 +177,51 @@ func (r *region) replaceInValues(table []byte, original, replacement string) []b
 	return encoder.TakeOutput()
 }
 
-// cutOverOnSlowDisks makes each log write take 1 s from step on, and returns the longest delay of a write.
-func cutOverOnSlowDisks(r *region, step string, bindsClock bool) (longestDelay time.Duration) {
-	// The writes to other buckets keep an entry in flight in the source.
-	writers := []*writer{r.startWriter(bucketKey), r.startWriter(routing.Key{2}), r.startWriter(routing.Key{3})}
+// startUntilTable is startUntil for the arrival of the first table.
+func (r *region) startUntilTable(move ownership.Move) (resume func()) {
+	reached, resumed := make(chan struct{}), make(chan struct{})
+	r.inspectBatch.Store(new(func(batch *peerpb.TransferBatch) {
+		if len(batch.TableChunk) > 0 && r.inspectBatch.Swap(nil) != nil {
+			close(reached)
+			<-resumed
+		}
+	}))
+	r.reconcileMove(move, "")
+	select {
+	case <-reached:
+	case <-time.After(time.Minute):
+		require.Fail(r.t, "the move has sent no table")
+	}
+	return func() { close(resumed) }
+}
+
+const tableStep = "sending a table"
+
+// cutOverOnSlowDisks makes each log write take 1 s from step on, once a disk has done fastOperationCount further
+// file operations. It returns the longest delay of a write.
+func cutOverOnSlowDisks(r *region, step string, bindsClock bool, fastOperationCount int64) (longestDelay time.Duration) {
+	// The writes to other buckets keep an entry in flight in both cells.
+	var writers []*writer
+	for _, key := range []routing.Key{bucketKey, {2}, {3}, {4}, {5}} {
+		writers = append(writers, r.startWriter(key))
+	}
+	neighbors := routing.Span{First: routing.Key{4}, Last: routing.Key{5}}
+	r.requireOutcome(newMove(neighbors, 1, 2), peerpb.TransferStatus_FINISHED)
 	writers[0].bindsClock.Store(bindsClock)
-	resume := r.startUntil(bucketMove, "move is "+step)
+	var resume func()
+	if step == tableStep {
+		resume = r.startUntilTable(bucketMove)
+	} else {
+		resume = r.startUntil(bucketMove, "move is "+step)
+	}
 	nodes := append(r.cells[1].Nodes(), r.cells[2].Nodes()...)
 	for _, node := range nodes {
 		// A log write is three file operations.
+		var operationCount atomic.Int64
 		node.Disk().SetHook(func() error {
-			time.Sleep(time.Second / 3)
+			if operationCount.Add(1) > fastOperationCount {
+				time.Sleep(time.Second / 3)
+			}
 			return nil
 		})
 	}
@@ -197,7 +232,7 @@ func cutOverOnSlowDisks(r *region, step string, bindsClock bool) (longestDelay t
 		node.Disk().SetHook(nil)
 	}
 	r.requireOutcome(bucketMove, peerpb.TransferStatus_FINISHED)
-	for i, owner := range []routing.CellID{2, 1, 1} {
+	for i, owner := range []routing.CellID{2, 1, 1, 2, 2} {
 		writers[i].finish(owner)
 		longestDelay = max(longestDelay, writers[i].longestDelay)
 	}
@@ -208,18 +243,22 @@ const maxSlowWriteDelay = 4500 * time.Millisecond
 
 func TestWritesMeetTheirTimeoutWhenAllDisksSlowDownAtEachStep(t *testing.T) {
 	for _, step := range []string{"verified", "fenced", "prepared", "handed off"} {
-		t.Run(step, func(t *testing.T) {
-			runInRegion(t, func(t *testing.T, r *region) {
-				require.Less(t, cutOverOnSlowDisks(r, step, false), maxSlowWriteDelay)
+		for _, bindsClock := range []bool{false, true} {
+			t.Run(fmt.Sprintf("%s, bindsClock=%t", step, bindsClock), func(t *testing.T) {
+				runInRegion(t, func(t *testing.T, r *region) {
+					require.Less(t, cutOverOnSlowDisks(r, step, bindsClock, 0), maxSlowWriteDelay)
+				})
 			})
-		})
+		}
 	}
 }
 
-func TestKnownIssueWriteWaitsForTheDestinationsClockOnSlowDisks(t *testing.T) {
+func TestKnownIssueTableStopsTheDestinationsWritesOnSlowDisks(t *testing.T) {
 	runInRegion(t, func(t *testing.T, r *region) {
-		delay := cutOverOnSlowDisks(r, "prepared", true)
-		isLate := delay >= maxSlowWriteDelay && delay < 7*time.Second
+		// In some runs, the replicas store the table with these operations, and ingest it with the slow ones.
+		const fastOperationCount = 10
+		delay := cutOverOnSlowDisks(r, tableStep, true, fastOperationCount)
+		isLate := delay >= maxSlowWriteDelay && delay < 10*time.Second
 		knownissue.ExpectIntermittentFailure(t, "move-on-slow-disks", isLate, delay < maxSlowWriteDelay)
 	})
 }
