@@ -28,15 +28,16 @@ const (
 type event func(e *experiment, ctx context.Context, name string) error
 
 var events = map[string]event{
-	"move":      measureOperation((*experiment).moveBucket),
-	"restart":   measureOperation((*experiment).restartNodes),
-	"rack-loss": measureOperation((*experiment).interruptRack),
-	"rebuild":   measureOperation((*experiment).rebuildNode),
-	"drain":     measureOperation((*experiment).drainRack),
-	"overload":  (*experiment).measureOverload,
-	"split":     (*experiment).measureSplit,
-	"ramp":      (*experiment).measureRamp,
-	"flood":     (*experiment).measureFlood,
+	"move":       measureOperation((*experiment).moveBucket),
+	"restart":    measureOperation((*experiment).restartNodes),
+	"rack-loss":  measureOperation((*experiment).interruptRack),
+	"rebuild":    measureOperation((*experiment).rebuildNode),
+	"drain":      measureOperation((*experiment).drainRack),
+	"overload":   (*experiment).measureOverload,
+	"split":      (*experiment).measureSplit,
+	"ramp":       (*experiment).measureRamp,
+	"one-bucket": (*experiment).measureOneBucket,
+	"flood":      (*experiment).measureFlood,
 }
 
 func (e *experiment) runEvents(ctx context.Context) error {

@@ -43,7 +43,7 @@ func parseOptions() (o options, _ error) {
 	flag.IntVar(&o.cellCount, "cells", 12, "Data cells")
 	flag.IntVar(&o.clientCount, "clients", 48, "Clients, each with its own connections")
 	flag.IntVar(&o.objectCount, "objects", 4_000_000, "Preloaded objects, of which the moved bucket has a fifth")
-	flag.IntVar(&o.splitObjectCount, "split-objects", 500_000, "Objects in the bucket of the events split and ramp")
+	flag.IntVar(&o.splitObjectCount, "split-objects", 500_000, "Objects in the bucket of split, ramp and one-bucket")
 	flag.Float64Var(&o.saturationRate, "saturation-rate", 0, "Calls per second at saturation (default: measured)")
 	flag.Float64Var(&o.loadFraction, "load", 0.65, "Offered rate, as a fraction of the saturation rate")
 	flag.DurationVar(&o.overloadDuration, "overload-duration", 30*time.Second, "Duration of the event overload")

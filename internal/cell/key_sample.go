@@ -23,18 +23,21 @@ const (
 	minShareFraction = 0.4
 	// minSavedSize is what a choice of parts must save to justify a further boundary and its count.
 	minSavedSize = 8 << 20
+	// A tail has at most 1/tailSizeDivisor of the data of its partition.
+	tailSizeDivisor = 16
 )
 
 // keySample collects the object keys of the calls on one partition.
 type keySample struct {
-	partition routing.Span
+	partition  routing.Span
+	omitsReads bool
 
 	mutex sync.Mutex
 	keys  []string
 }
 
 func (s *keySample) addCall(call *Call) {
-	if !s.partition.TouchesBucket(call.Key) {
+	if !s.partition.TouchesBucket(call.Key) || (s.omitsReads && !call.Request.IsMutation()) {
 		return
 	}
 	position := call.getPosition()
@@ -52,28 +55,49 @@ func (s *keySample) takeKeys() (keys []string) {
 	return keys
 }
 
-// DivideLoad samples the calls on partition, and returns the parts whose moves would divide them between at most
-// cellCount cells. It returns none for one hot key, or for keys that ascend or descend.
-func (l *Leader) DivideLoad(ctx context.Context, partition routing.Span, cellCount int) ([]routing.Span, error) {
-	sample := &keySample{partition: partition}
+func (l *Leader) sampleLoad(ctx context.Context, sample *keySample) (loadSample, error) {
 	l.load.keySample.Store(sample)
 	defer l.load.keySample.CompareAndSwap(sample, nil)
 	var periods [2][]string
 	for i := range periods {
 		if !concurrent.Sleep(ctx, keySamplePeriod) {
-			return nil, ctx.Err()
+			return loadSample{}, ctx.Err()
 		}
 		periods[i] = sample.takeKeys()
 		slices.Sort(periods[i])
 	}
-	estimateSize := func(span routing.Span) (size uint64, err error) {
-		err = l.Partitions.readView(ctx, scheduling.ReliefWork, func(*storage.View) (err error) {
+	return loadSample{sample.partition, periods[0], periods[1]}, nil
+}
+
+func (l *Leader) newSizeEstimator(ctx context.Context) spanSizeEstimator {
+	return func(span routing.Span) (size uint64, err error) {
+		err = l.Partitions.readView(ctx, scheduling.MoveWork, func(*storage.View) (err error) {
 			size, err = l.Contents.estimateSize(span)
 			return err
 		})
 		return size, err
 	}
-	return loadSample{partition, periods[0], periods[1]}.chooseParts(cellCount, estimateSize)
+}
+
+type spanSizeEstimator func(routing.Span) (diskBytes uint64, _ error)
+
+// DivideLoad samples the calls on partition, and returns the parts whose moves would divide them between at most
+// cellCount cells. It returns none for one hot key, or for keys that ascend or descend.
+func (l *Leader) DivideLoad(ctx context.Context, partition routing.Span, cellCount int) ([]routing.Span, error) {
+	sample, err := l.sampleLoad(ctx, &keySample{partition: partition})
+	if err != nil {
+		return nil, err
+	}
+	return sample.chooseParts(cellCount, l.newSizeEstimator(ctx))
+}
+
+// FindTail samples the writes to partition. If they ascend at the end of its data, it returns a boundary there.
+func (l *Leader) FindTail(ctx context.Context, partition routing.Span) (boundary string, _ error) {
+	sample, err := l.sampleLoad(ctx, &keySample{partition: partition, omitsReads: true})
+	if err != nil {
+		return "", err
+	}
+	return sample.chooseTail(l.newSizeEstimator(ctx))
 }
 
 // loadSample has the sorted keys of two periods. The earlier ones choose the boundaries, and the later ones test them.
@@ -82,9 +106,28 @@ type loadSample struct {
 	earlierKeys, laterKeys []string
 }
 
+// chooseTail returns "" unless three quarters of the later keys follow three quarters of the earlier ones.
+func (s loadSample) chooseTail(estimateSize spanSizeEstimator) (boundary string, _ error) {
+	if min(len(s.earlierKeys), len(s.laterKeys)) < minPeriodKeyCount {
+		return "", nil
+	}
+	earlier, later := s.earlierKeys[len(s.earlierKeys)*3/4], s.laterKeys[len(s.laterKeys)/4]
+	if later <= earlier {
+		return "", nil
+	}
+	tail := s.partition
+	tail.StartKey = routing.ShortenBoundary(earlier, later)
+	totalSize, totalErr := estimateSize(s.partition)
+	tailSize, tailErr := estimateSize(tail)
+	if tailSize > totalSize/tailSizeDivisor || routing.CheckBoundary(tail.StartKey) != nil {
+		tail.StartKey = ""
+	}
+	return tail.StartKey, cmp.Or(totalErr, tailErr)
+}
+
 // chooseParts returns as many parts as divide the calls, and prefers those with the least data.
 func (s loadSample) chooseParts(
-	cellCount int, estimateSize func(routing.Span) (uint64, error),
+	cellCount int, estimateSize spanSizeEstimator,
 ) (best []routing.Span, _ error) {
 	if min(len(s.earlierKeys), len(s.laterKeys)) < minPeriodKeyCount {
 		return nil, nil

@@ -56,3 +56,26 @@ func TestLoadSample_ChooseParts(t *testing.T) {
 		})
 	}
 }
+
+func TestLoadSample_ChooseTail(t *testing.T) {
+	lower, upper := slices.Repeat([]string{"a"}, 20), slices.Repeat([]string{"b"}, 20)
+	for name, test := range map[string]struct {
+		laterKeys []string
+		tailSize  uint64
+		expected  string
+	}{
+		"ascending at the end":    {upper, 1, "b"},
+		"ascending in the middle": {upper, 50, ""},
+		"the same keys":           {lower, 1, ""},
+	} {
+		sample := loadSample{routing.SingleKeySpan(routing.Key{1}), lower, test.laterKeys}
+		actual, err := sample.chooseTail(func(span routing.Span) (uint64, error) {
+			if span.IsPartial() {
+				return test.tailSize, nil
+			}
+			return 100, nil
+		})
+		require.NoError(t, err)
+		require.Equal(t, test.expected, actual, name)
+	}
+}

@@ -67,8 +67,10 @@ func (s *statistics) measureLoad(calls callCounts, interval time.Duration) error
 	for _, bucket := range buckets[:min(len(buckets), reportedBucketCount)] {
 		partition, _ := state.FindPartition(bucket.start)
 		err := index.ScanBuckets(view, partition.Span, func(summary index.BucketSummary) {
+			size := describeBucket(summary, partition.Span)
+			size.EndKey = partition.Span.EndKey
 			load.BusiestBuckets = append(load.BusiestBuckets, &peerpb.BucketLoad{
-				Bucket:          describeBucket(summary, partition.Span),
+				Bucket:          size,
 				ReadsPerSecond:  toRate(bucket.reads),
 				WritesPerSecond: toRate(bucket.writes),
 				ReadCores:       float64(bucket.readTime) / float64(interval),

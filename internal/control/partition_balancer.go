@@ -43,11 +43,13 @@ type partitionBalancer struct {
 	*bucketBalancer
 	partitioner *partitioner
 	// The partitions of a successful split have new spans, and so no delay.
-	oversizedSpans conditionTimer[routing.Span]
-	splitAttempts  backoff[routing.Span]
-	splitFailures  map[routing.Span]error
-	coldBoundaries conditionTimer[routing.Position]
-	mergeAttempts  backoff[routing.Position]
+	oversizedSpans     conditionTimer[routing.Span]
+	splitAttempts      backoff[routing.Span]
+	splitFailures      map[routing.Span]error
+	tailSamples        backoff[routing.Span]
+	lastTailSampleTime time.Time
+	coldBoundaries     conditionTimer[routing.Position]
+	mergeAttempts      backoff[routing.Position]
 }
 
 func newPartitionBalancer(buckets *bucketBalancer, partitioner *partitioner) *partitionBalancer {
@@ -55,12 +57,13 @@ func newPartitionBalancer(buckets *bucketBalancer, partitioner *partitioner) *pa
 		bucketBalancer: buckets,
 		partitioner:    partitioner,
 		splitAttempts:  newBackoff[routing.Span](minSplitDelay, maxSourceDelay),
+		tailSamples:    newBackoff[routing.Span](tailSampleInterval, maxTailSampleDelay),
 		mergeAttempts:  newBackoff[routing.Position](mergePeriod, bucketCooldown),
 	}
 }
 
 func (b *partitionBalancer) balancePartitions(ctx context.Context) error {
-	return runSteps(ctx, b.splitOversizedBuckets, b.mergeColdPartitions)
+	return runSteps(ctx, b.splitOversizedBuckets, b.cutAscendingTail, b.mergeColdPartitions)
 }
 
 // describeSettledCells returns the serving cells whose counts describe the spans that they own now.
@@ -159,7 +162,7 @@ func (b *partitionBalancer) startSplit(ctx context.Context, source balancer.Cell
 	var err error
 	if excess.Resource == balancer.Records {
 		operation.Destination = destinations[0].String()
-		operation.Boundary, err = b.findBoundary(ctx, partition)
+		operation.Boundary, err = b.findBoundary(ctx, partition, false)
 	} else {
 		err = b.chooseParts(ctx, operation, partition, destinations)
 	}

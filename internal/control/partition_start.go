@@ -65,7 +65,7 @@ func (p *partitioner) checkSplit(ctx context.Context, operation *cellindexv1.Ope
 	}
 	partition := candidates[slices.Index(sizes, size)]
 	if operation.Boundary == "" {
-		if operation.Boundary, err = p.findBoundary(ctx, partition); err != nil {
+		if operation.Boundary, err = p.findBoundary(ctx, partition, false); err != nil {
 			return err
 		}
 	}
@@ -79,12 +79,12 @@ func (p *partitioner) checkSplit(ctx context.Context, operation *cellindexv1.Ope
 	return err
 }
 
-// findBoundary divides the data of partition.
-func (r *region) findBoundary(ctx context.Context, partition routing.Route) (string, error) {
+// findBoundary divides the data of partition. With atTail, it returns "" unless writes ascend at its end.
+func (r *region) findBoundary(ctx context.Context, partition routing.Route, atTail bool) (string, error) {
 	response, err := callDataCell(ctx, r, partition.Cell,
 		func(ctx context.Context, owner peerpb.TransferServiceClient) (*peerpb.FindBoundaryResponse, error) {
 			return owner.FindBoundary(ctx, &peerpb.FindBoundaryRequest{
-				Cell: uint32(partition.Cell), Partition: partition.Span.Proto(),
+				Cell: uint32(partition.Cell), Partition: partition.Span.Proto(), AtTail: atTail,
 			})
 		},
 	)

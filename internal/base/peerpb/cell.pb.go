@@ -1532,7 +1532,9 @@ type BucketSize struct {
 	ObjectCount int64                  `protobuf:"varint,4,opt,name=object_count,json=objectCount,proto3" json:"object_count,omitempty"`
 	RecordCount int64                  `protobuf:"varint,5,opt,name=record_count,json=recordCount,proto3" json:"record_count,omitempty"`
 	// The first object key of the partition that the counts describe.
-	StartKey      string `protobuf:"bytes,6,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	StartKey string `protobuf:"bytes,6,opt,name=start_key,json=startKey,proto3" json:"start_key,omitempty"`
+	// Its end is set only for the busiest buckets.
+	EndKey        string `protobuf:"bytes,7,opt,name=end_key,json=endKey,proto3" json:"end_key,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1605,6 +1607,13 @@ func (x *BucketSize) GetRecordCount() int64 {
 func (x *BucketSize) GetStartKey() string {
 	if x != nil {
 		return x.StartKey
+	}
+	return ""
+}
+
+func (x *BucketSize) GetEndKey() string {
+	if x != nil {
+		return x.EndKey
 	}
 	return ""
 }
@@ -1754,7 +1763,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x06routes\x18\x1e \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x12=\n" +
 	"\n" +
 	"partitions\x18  \x03(\v2\x1d.cellindex.peer.v1.BucketSizeR\n" +
-	"partitions\"\xbe\x01\n" +
+	"partitions\"\xd7\x01\n" +
 	"\n" +
 	"BucketSize\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +
@@ -1763,7 +1772,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x04name\x18\x03 \x01(\tR\x04name\x12!\n" +
 	"\fobject_count\x18\x04 \x01(\x03R\vobjectCount\x12!\n" +
 	"\frecord_count\x18\x05 \x01(\x03R\vrecordCount\x12\x1b\n" +
-	"\tstart_key\x18\x06 \x01(\tR\bstartKeyB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
+	"\tstart_key\x18\x06 \x01(\tR\bstartKey\x12\x17\n" +
+	"\aend_key\x18\a \x01(\tR\x06endKeyB2Z0github.com/vokara/cellindex/internal/base/peerpbb\x06proto3"
 
 var (
 	file_internal_base_peerpb_cell_proto_rawDescOnce sync.Once

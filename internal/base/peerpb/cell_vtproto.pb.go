@@ -566,6 +566,7 @@ func (m *BucketSize) CloneVT() *BucketSize {
 	r.ObjectCount = m.ObjectCount
 	r.RecordCount = m.RecordCount
 	r.StartKey = m.StartKey
+	r.EndKey = m.EndKey
 	if rhs := m.RoutingKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1458,6 +1459,9 @@ func (this *BucketSize) EqualVT(that *BucketSize) bool {
 		return false
 	}
 	if this.StartKey != that.StartKey {
+		return false
+	}
+	if this.EndKey != that.EndKey {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2944,6 +2948,13 @@ func (m *BucketSize) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.EndKey) > 0 {
+		i -= len(m.EndKey)
+		copy(dAtA[i:], m.EndKey)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.EndKey)))
+		i--
+		dAtA[i] = 0x3a
+	}
 	if len(m.StartKey) > 0 {
 		i -= len(m.StartKey)
 		copy(dAtA[i:], m.StartKey)
@@ -3606,6 +3617,10 @@ func (m *BucketSize) SizeVT() (n int) {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.RecordCount))
 	}
 	l = len(m.StartKey)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.EndKey)
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
@@ -7188,6 +7203,38 @@ func (m *BucketSize) UnmarshalVT(dAtA []byte) error {
 				return io.ErrUnexpectedEOF
 			}
 			m.StartKey = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 7:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EndKey", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.EndKey = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex

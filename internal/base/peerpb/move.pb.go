@@ -1042,9 +1042,11 @@ func (*AssignSpanResponse) Descriptor() ([]byte, []int) {
 }
 
 type FindBoundaryRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Cell          uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
-	Partition     *v1.Span               `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	Cell      uint32                 `protobuf:"varint,1,opt,name=cell,proto3" json:"cell,omitempty"`
+	Partition *v1.Span               `protobuf:"bytes,2,opt,name=partition,proto3" json:"partition,omitempty"`
+	// Asks for the end of the data instead of its middle. The boundary is empty unless the writes ascend there.
+	AtTail        bool `protobuf:"varint,3,opt,name=at_tail,json=atTail,proto3" json:"at_tail,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1091,6 +1093,13 @@ func (x *FindBoundaryRequest) GetPartition() *v1.Span {
 		return x.Partition
 	}
 	return nil
+}
+
+func (x *FindBoundaryRequest) GetAtTail() bool {
+	if x != nil {
+		return x.AtTail
+	}
+	return false
 }
 
 type DivideLoadRequest struct {
@@ -1527,10 +1536,11 @@ const file_internal_base_peerpb_move_proto_rawDesc = "" +
 	"\trecipient\x18\x01 \x01(\rR\trecipient\x12)\n" +
 	"\x05route\x18\x02 \x01(\v2\x13.cellindex.v1.RouteR\x05route\x12<\n" +
 	"\x0fexpected_claims\x18\x03 \x03(\v2\x13.cellindex.v1.RouteR\x0eexpectedClaims\"\x14\n" +
-	"\x12AssignSpanResponse\"[\n" +
+	"\x12AssignSpanResponse\"t\n" +
 	"\x13FindBoundaryRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x120\n" +
-	"\tpartition\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\tpartition\"x\n" +
+	"\tpartition\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\tpartition\x12\x17\n" +
+	"\aat_tail\x18\x03 \x01(\bR\x06atTail\"x\n" +
 	"\x11DivideLoadRequest\x12\x12\n" +
 	"\x04cell\x18\x01 \x01(\rR\x04cell\x120\n" +
 	"\tpartition\x18\x02 \x01(\v2\x12.cellindex.v1.SpanR\tpartition\x12\x1d\n" +

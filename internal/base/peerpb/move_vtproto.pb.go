@@ -408,6 +408,7 @@ func (m *FindBoundaryRequest) CloneVT() *FindBoundaryRequest {
 	}
 	r := new(FindBoundaryRequest)
 	r.Cell = m.Cell
+	r.AtTail = m.AtTail
 	if rhs := m.Partition; rhs != nil {
 		if vtpb, ok := interface{}(rhs).(interface{ CloneVT() *v1.Span }); ok {
 			r.Partition = vtpb.CloneVT()
@@ -1114,6 +1115,9 @@ func (this *FindBoundaryRequest) EqualVT(that *FindBoundaryRequest) bool {
 			return false
 		}
 	} else if !proto.Equal(this.Partition, that.Partition) {
+		return false
+	}
+	if this.AtTail != that.AtTail {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2258,6 +2262,16 @@ func (m *FindBoundaryRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.AtTail {
+		i--
+		if m.AtTail {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
 	if m.Partition != nil {
 		if vtmsg, ok := interface{}(m.Partition).(interface {
 			MarshalToSizedBufferVT([]byte) (int, error)
@@ -3024,6 +3038,9 @@ func (m *FindBoundaryRequest) SizeVT() (n int) {
 			l = proto.Size(m.Partition)
 		}
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.AtTail {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5254,6 +5271,26 @@ func (m *FindBoundaryRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			iNdEx = postIndex
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AtTail", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AtTail = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -44,6 +44,10 @@ func (s *Service) FindBoundary(
 		return nil, status.Error(codes.InvalidArgument, err.Error())
 	}
 	handler := func(ctx context.Context, t *term) (*peerpb.FindBoundaryResponse, error) {
+		if request.AtTail {
+			boundary, err := t.leader.FindTail(ctx, partition)
+			return &peerpb.FindBoundaryResponse{Boundary: boundary}, err
+		}
 		boundary, err := t.leader.Partitions.FindSplitKey(ctx, partition.Start())
 		return &peerpb.FindBoundaryResponse{Boundary: boundary}, err
 	}

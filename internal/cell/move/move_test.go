@@ -199,7 +199,9 @@ const tableStep = "sending a table"
 
 // cutOverOnSlowDisks makes each log write take 1 s from step on, once a disk has done fastOperationCount further
 // file operations. It returns the longest delay of a write.
-func cutOverOnSlowDisks(r *region, step string, bindsClock bool, fastOperationCount int64) (longestDelay time.Duration) {
+func cutOverOnSlowDisks(
+	r *region, step string, bindsClock bool, fastOperationCount int64,
+) (longestDelay time.Duration) {
 	// The writes to other buckets keep an entry in flight in both cells.
 	var writers []*writer
 	for _, key := range []routing.Key{bucketKey, {2}, {3}, {4}, {5}} {

@@ -44,15 +44,12 @@ func (r *reliefMoves) hasMember(id string) bool {
 	return r.ids[id]
 }
 
-// acquireCopySlot returns at once for a move that is no member. release may be called repeatedly.
-func (r *reliefMoves) acquireCopySlot(ctx context.Context, id string) (release func()) {
-	if r.hasMember(id) {
-		select {
-		case r.copySlots <- struct{}{}:
-			return sync.OnceFunc(func() { <-r.copySlots })
-		case <-time.After(maxSlotWait):
-		case <-ctx.Done():
-		}
+func (r *reliefMoves) acquireCopySlot(ctx context.Context) (release func()) {
+	select {
+	case r.copySlots <- struct{}{}:
+		return func() { <-r.copySlots }
+	case <-time.After(maxSlotWait):
+	case <-ctx.Done():
 	}
 	return func() {}
 }

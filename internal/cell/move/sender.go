@@ -59,8 +59,6 @@ func (s *source) transferSpan(ctx context.Context) error {
 	if err := cmp.Or(s.checkDestinationFormats(ctx), s.leader.CheckCanHandOff()); err != nil {
 		return err
 	}
-	releaseSlot := s.relief.acquireCopySlot(ctx, s.move.ID)
-	defer releaseSlot()
 	view := s.leader.Moves.OpenView(s.move)
 	checkpoint, err := view.ReadProgress()
 	view.Close()
@@ -93,7 +91,6 @@ func (s *source) transferSpan(ctx context.Context) error {
 	if err := attempt.copyAndVerify(); err != nil {
 		return err
 	}
-	releaseSlot()
 	if err := attempt.catchUp(); err != nil {
 		return err
 	}
@@ -111,7 +108,13 @@ func newLimiter(bytesPerSecond int64) *rate.Limiter {
 }
 
 func (s *sender) copyAndVerify() error {
+	hasWaited := false
 	for s.verifier.verified.Cursor != ownership.EndCursor {
+		// A new leader learns of the membership only during the copy.
+		if !hasWaited && s.relief.hasMember(s.move.ID) {
+			hasWaited = true
+			defer s.relief.acquireCopySlot(s.stream.ctx)()
+		}
 		if s.stream.sent.Cursor == ownership.EndCursor {
 			concurrent.Sleep(s.stream.ctx, idleInterval)
 		}
@@ -248,6 +251,9 @@ func (s *sender) paceCopy(batch cell.Batch) error {
 	s.exemptSize -= exempted
 	size := batch.CopiedResultSize + batch.CopiedSize - exempted
 	concurrent.Sleep(s.stream.ctx, s.limiter.ReserveN(time.Now(), min(size, s.limiter.Burst())).Delay())
+	if len(batch.TableChunk) > 0 {
+		size = min(size, len(batch.TableChunk)) // The node pays for the compressed bytes.
+	}
 	return s.config.WaitForBandwidth(s.stream.ctx, scheduling.GetMoveClass(s.stream.relievesLoad), size)
 }
 

@@ -14,6 +14,8 @@ const (
 	// Partitions are merged only below maxMergedFraction of every limit. The halves of a split have
 	// twice that each, and the result of a merge must grow fourfold before it is split.
 	maxMergedFraction = 0.25
+	// nearlyFullFraction leaves a bucket of ascending keys minutes before it reaches the default limit.
+	nearlyFullFraction = 0.8
 )
 
 // Excess is a bucket or partition that alone exceeds a limit of its cell.
@@ -45,6 +47,12 @@ func (c CellLoad) FindExcess(demand float64) (_ Excess, found bool) {
 		}
 	}
 	return Excess{}, false
+}
+
+// IsNearlyFilledBy reports whether bucket alone is just within the limit of records of c.
+func (c CellLoad) IsNearlyFilledBy(bucket Bucket) bool {
+	fraction := bucket.Usage[Records] / c.Limits[Records]
+	return fraction >= nearlyFullFraction && fraction <= 1
 }
 
 // Describe names the exceeded limit, without a value that changes from one report to the next.

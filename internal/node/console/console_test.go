@@ -72,6 +72,7 @@ func newLargeSnapshot(context.Context) (status.Snapshot, error) {
 	load := &peerpb.CellLoad{
 		BusiestBuckets: []*peerpb.BucketLoad{
 			{Bucket: &peerpb.BucketSize{Account: markupName, Name: "photos"}, ReadsPerSecond: 12345},
+			{Bucket: &peerpb.BucketSize{Account: "acme", Name: "logs", StartKey: "2026/", EndKey: markupName}},
 		},
 	}
 	move := &cellindexv1.Move{Account: markupName, Bucket: "photos", CopiedRecordCount: 2, RecordCount: 5}
@@ -139,7 +140,8 @@ func TestPageInBrowser(t *testing.T) {
 		"cell-153 and 472 more":               1,
 		"<dd>unknown</dd>":                    1,
 		"<img":                                0,
-		"&lt;img src=x":                       2,
+		"&lt;img src=x":                       3,
+		`from "2026/", below`:                 1,
 		`title="cell-`:                        8192,
 		`title="node-`:                        1000,
 		"<dd>960 / 1000</dd>":                 1,

@@ -71,6 +71,20 @@ type bucketRow struct {
 	Cell routing.CellID
 }
 
+// DescribeKeys returns the range of a partition. Quoting escapes the characters that change the direction of text.
+func (r bucketRow) DescribeKeys() string {
+	switch start, end := r.Bucket.GetStartKey(), r.Bucket.GetEndKey(); {
+	case start == "" && end == "":
+		return "all"
+	case start == "":
+		return fmt.Sprintf("below %.80q", end)
+	case end == "":
+		return fmt.Sprintf("from %.80q", start)
+	default:
+		return fmt.Sprintf("from %.80q, below %.80q", start, end)
+	}
+}
+
 // nameList prints at most maxRowCount names.
 type nameList []string
 

@@ -150,7 +150,7 @@ func TestBusyBucketIsDividedBetweenSeveralCellsInOneOperation(t *testing.T) {
 	t.Parallel()
 	Run(t, Config{CellCount: 3}, func(t *testing.T, region *Region) {
 		b := newSplitBucket(region)
-		b.updateAutomation(&cellindexv1.Automation{MaxCellCallsPerSecond: 90})
+		b.updateAutomation(&cellindexv1.Automation{MaxCellCallsPerSecond: 25})
 		stop := b.startWrites(func(index int) string { return fmt.Sprint("k-", index%9) })
 		region.WaitUntil("a split has ended", func(*cellindexv1.RegionStatus) bool {
 			return region.countSucceededOperations(cellindexv1.Operation_SPLIT_BUCKET) > 0
@@ -166,6 +166,31 @@ func TestBusyBucketIsDividedBetweenSeveralCellsInOneOperation(t *testing.T) {
 			&cellindexv1.GetBucketUsageRequest{Account: bulkName, Bucket: bulkName})
 		require.NoError(t, err)
 		require.EqualValues(t, 9, usage.ObjectCount)
+	})
+}
+
+func TestAscendingBucketIsCutAtItsTail(t *testing.T) {
+	t.Parallel()
+	Run(t, Config{CellCount: 2}, func(t *testing.T, region *Region) {
+		const storedCount = 1000
+		b := newSplitBucket(region)
+		b.updateAutomation(&cellindexv1.Automation{MaxCellRecordCount: storedCount * 5 / 4})
+		var writers sync.WaitGroup
+		for index := range storedCount {
+			writers.Go(func() { assert.NoError(t, putKey(t.Context(), b.writer.client, fmt.Sprintf("a-%06d", index))) })
+		}
+		writers.Wait()
+		// These ascend as well, but add no record.
+		defer b.startCalls(func(index int) {
+			_, err := b.writer.client.DeleteObject(t.Context(), &cellindexv1.DeleteObjectRequest{
+				Account: bulkName, Bucket: bulkName, Key: fmt.Sprintf("b-%06d", index),
+			})
+			assert.NoError(t, err)
+		})()
+		region.WaitUntil("the bucket is split", func(*cellindexv1.RegionStatus) bool {
+			return len(b.listPartitions()) > 1
+		})
+		require.Regexp(t, "^b-", b.listPartitions()[1].Span.StartKey)
 	})
 }
 

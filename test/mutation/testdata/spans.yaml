@@ -57,8 +57,8 @@ RestoreReadsOneEarlierPartition:
 
 AscendingKeysAreSplit:
   package: internal/cell
-  original: 'loadSample{partition, periods[0], periods[1]}'
-  replacement: 'loadSample{partition, periods[0], periods[0]}'
+  original: 'loadSample{sample.partition, periods[0], periods[1]}'
+  replacement: 'loadSample{sample.partition, periods[0], periods[0]}'
   test_package: internal/testing/simulation
   tests: TestBusyBucketIsSplitOnlyWhereItsLoadDivides
 
