@@ -79,3 +79,19 @@ Twice PostgreSQL's rate needs 55% less. Free GETs and LISTs would give 29%. The 
 block number, so that the seeks of all runs and the lookups of a batch can overlap. It might save 7%, and was not built.
 
 With 128 independent clients a call took 96 µs, of which socket calls and epoll took 31%, and GET and LIST 15%. That row needs fewer packets.
+
+## Against PostgreSQL
+
+`make bench-postgresql` with a million objects, on ten reserved cores of the busy machine, in rounds that alternate with PostgreSQL's. a925eb3c had two rounds of 6 s.
+c7334d6c had three of 5 s, an hour later. It also has the changes to writes, the request path and the client. Neither was repeated on an idle VM.
+
+| | a925eb3c | PostgreSQL | c7334d6c | PostgreSQL | Ratio now | Minimum |
+|---|---|---|---|---|---|---|
+| Batching clients, thousand calls/s | 57.0, 49.1 | 62.4, 60.5 | 75.2, 67.9, 74.5 | 65.7, 69.4, 65.3 | **1.13** | 1.2, missed |
+| 128 independent clients, thousand calls/s | 29.2, 34.0 | 12.6, 12.3 | 42.7, 35.6, 28.8 | 13.7, 12.6, 12.9 | **2.77** | 3.5, missed |
+| GET p99 at 10,000 calls/s, ms | 2.28, 6.19 | 1.44, 1.79 | 1.44, 1.53, 1.22 | 1.41, 1.56, 1.27 | 1.02 | 1.5 |
+| LIST p99 at 10,000 calls/s, ms | 2.89, 6.57 | 1.75, 2.14 | 1.83, 1.79, 1.65 | 1.59, 1.79, 1.56 | 1.13 | 1.5 |
+
+With independent clients, a call took 60, 73 and then 96 µs in the three rounds. **That rise is not explained.** The replica may have become hot, or compactions may have begun.
+At 10,000 calls/s, system calls take half of the CPU, and GET and LIST 8%. The leader then uses 0.85 cores, so the queue of its event loop is the likely
+cause of the remaining p99. An earlier second goroutine was not measured at this load.
