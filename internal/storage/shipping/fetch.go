@@ -16,6 +16,9 @@ import (
 // idleTimeout frees the slot that a silent source holds.
 const idleTimeout = 15 * time.Second
 
+// defaultProgressInterval is the time between two calls of reportProgress for one file.
+const defaultProgressInterval = 2 * time.Second
+
 var (
 	errSourceIdle       = fmt.Errorf("the source sent nothing for %v", idleTimeout)
 	errChecksumMismatch = errors.New("the copy differs from its source")
@@ -83,8 +86,12 @@ func (s *Service) receiveChunks(
 		return err
 	}
 	var chunk peerpb.FileChunk
-	for output.size < request.Size {
+	for reportTime := time.Now(); output.size < request.Size; {
 		idleTimer.Reset(idleTimeout)
+		if time.Since(reportTime) >= s.progressInterval {
+			reportProgress(ctx, client, request)
+			reportTime = time.Now()
+		}
 		if err := stream.RecvMsg(&chunk); err != nil {
 			return err
 		}
@@ -101,4 +108,13 @@ func (s *Service) receiveChunks(
 		}
 	}
 	return nil
+}
+
+// reportProgress makes the source read one byte of the file and send nothing. A source takes its reads for the
+// receiver's progress, but a slow receiver can spend longer than the source's timeout on the chunks in its buffers.
+func reportProgress(ctx context.Context, client peerpb.ShippingServiceClient, file *peerpb.ReadFileRequest) {
+	stream, err := client.ReadFile(ctx, &peerpb.ReadFileRequest{Share: file.Share, Name: file.Name, Size: 1, Offset: 1})
+	if err == nil {
+		_, _ = stream.Recv() // The stream of the chunks reports any lasting error.
+	}
 }

@@ -11,6 +11,7 @@ package shipping
 
 import (
 	"hash/crc32"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/semaphore"
@@ -69,6 +70,8 @@ type Service struct {
 
 	incomingBandwidth, outgoingBandwidth *bandwidth
 	fetchSlots, readSlots                *semaphore.Weighted
+	// progressInterval is shorter in tests.
+	progressInterval time.Duration
 }
 
 // NewService returns a Service that the caller must register with its gRPC server, and close.
@@ -79,6 +82,7 @@ func NewService(config Config) *Service {
 		incomingBandwidth: newBandwidth(config),
 		outgoingBandwidth: newBandwidth(config),
 		fetchSlots:        semaphore.NewWeighted(maxConcurrentFetchCount),
+		progressInterval:  defaultProgressInterval,
 		readSlots:         semaphore.NewWeighted(maxConcurrentReadCount),
 	}
 }

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -86,6 +87,16 @@ func TestFetchReceivesOnlyWhatAnInterruptedFetchLacks(t *testing.T) {
 	f.incomingBandwidth.limiter = rate.NewLimiter(1, 3*chunkSize)
 	require.NoError(t, f.fetchFile(ctx))
 	f.requireCopy(t)
+}
+
+func TestSourceObservesTheProgressOfASlowReceiver(t *testing.T) {
+	const chunkCount = 3
+	f := newFixture(t, chunkCount*chunkSize)
+	var readCount atomic.Int64
+	f.shares.Load(shareName).ObserveRead = func(error) { readCount.Add(1) }
+	f.progressInterval = 0
+	f.requireCopy(t)
+	require.EqualValues(t, 2*chunkCount, readCount.Load())
 }
 
 func TestFetchReplacesADamagedPartialFile(t *testing.T) {
