@@ -1,5 +1,7 @@
 # A memtable and lookups of our own
 
+[write-cost](write-cost.md) has later memtable sizes, the sort, and the table bytes of a full cell.
+
 **Problem.** With batching clients, one cell served 0.8 to 0.9 times the rate of PostgreSQL, and the target is 2. That needs
 about 26 µs per call, and [storage alone took 35 of 63](cpu-budget.md).
 
