@@ -63,7 +63,8 @@ type lineReader struct {
 }
 
 // readRun returns the whole lines of one run.
-func (r *lineReader) readRun() (text []byte) {
+func (r *lineReader) readRun() []byte {
+	text := make([]byte, 0, runSize) // Only the pages that it fills take memory.
 	for lastNumber := r.lineCount + maxRunLineCount; len(text) < runSize && r.lineCount < lastNumber; {
 		next, isTooLong, err := r.input.ReadLine()
 		if isTooLong {

@@ -21,7 +21,7 @@ type line = cellindexv1.ObjectVersion
 
 func parseLine(encoded []byte, number int64) (*line, error) {
 	parsed := &line{}
-	if err := apijson.Unmarshal(encoded, parsed); err != nil {
+	if err := apijson.UnmarshalVersion(encoded, parsed); err != nil {
 		message := jsonPosition.ReplaceAllString(err.Error(), "column $2")
 		if !json.Valid(encoded) || bytes.TrimSpace(encoded)[0] != '{' {
 			message += "; expected one complete JSON object on each line"

@@ -2,6 +2,7 @@ package apijson
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -158,4 +159,25 @@ func TestVersionIsDecodedToAnEqualOne(t *testing.T) {
 		require.NoError(t, Unmarshal(encoded, &actual))
 		require.True(t, proto.Equal(&expected, &actual), "%s", encoded)
 	})
+}
+
+func TestFlatVersionIsParsedAsByProtoJSON(t *testing.T) {
+	for _, line := range []string{
+		`{"key":"é","versionId":"v","size":"15","etag":"e","location":"QQ==","lastModifiedMs":"7","contentType":"t",` +
+			`"writeId":"9223372036854775807","isLatest":true}`,
+		`{"key":"k","location":"+/8=","deleteMarker":true,"newerVersionCount":4294967295}`,
+	} {
+		require.True(t, parseFlatVersion([]byte(line), &cellindexv1.ObjectVersion{}), line)
+		for offset := range len(line) + 1 {
+			for _, inserted := range append(strings.Split("09R-+_= \"\\,}\r\xff", ""), "") {
+				for _, remainder := range []string{line[offset:], line[min(offset+1, len(line)):], ""} {
+					var expected, actual cellindexv1.ObjectVersion
+					if edited := []byte(line[:offset] + inserted + remainder); parseFlatVersion(edited, &actual) {
+						require.NoError(t, Unmarshal(edited, &expected), "%s", edited)
+						require.True(t, proto.Equal(&expected, &actual), "%s", edited)
+					}
+				}
+			}
+		}
+	}
 }
