@@ -3,6 +3,7 @@ package replication
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -138,7 +139,10 @@ func (r *replicator) applyWrite(ctx context.Context, applied *write) error {
 			err = r.replaceEntry(ctx, applied)
 		}
 	}
-	return err
+	if err != nil {
+		return fmt.Errorf("write version %q of key %q to the standby: %w", applied.versionID, applied.key, err)
+	}
+	return nil
 }
 
 func (r *replicator) replaceEntry(ctx context.Context, applied *write) error {

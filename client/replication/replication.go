@@ -85,8 +85,9 @@ type replicator struct {
 	destinationID string
 	// hasSeenSource is set once the source has existed.
 	hasSeenSource bool
-	// isCheckpointStored is false after each change of checkpoint, or of the source's settings.
+	// isCheckpointStored is false once checkpoint has progressed beyond encodedCheckpoint.
 	isCheckpointStored bool
+	encodedCheckpoint  []byte
 	// The standby has all changes before synchronizedTime.
 	storeTime, progressTime, synchronizedTime, demotionTime time.Time
 	lockRetry                                               lockRetry

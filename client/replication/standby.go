@@ -149,7 +149,7 @@ func (r *replicator) claimStandby(ctx context.Context) (isComplete bool, _ error
 		r.checkpoint.HistoryIDs = historyIDs
 	}
 	previousID := destination.Standby.GetWriterId()
-	r.writerID, r.destinationID = drawWriterID(), destination.BucketId
+	r.writerID, r.destinationID, r.isCheckpointStored = drawWriterID(), destination.BucketId, false
 	r.ownWriterIDs = append(r.ownWriterIDs, previousID, r.writerID)
 	if err := r.putStandby(ctx, previousID, nil); err != nil {
 		return false, err
@@ -207,7 +207,7 @@ func (r *replicator) confirmEmptyStandby(ctx context.Context) error {
 	if errors.Is(err, ErrRefused) {
 		return cmp.Or(r.promoteDestination(ctx), err)
 	}
-	r.checkpoint.MustBeEmpty = err != nil
+	r.checkpoint.MustBeEmpty, r.isCheckpointStored = err != nil, false
 	return err
 }
 
@@ -225,10 +225,14 @@ func (r *replicator) restartCopy(reason string) {
 func (r *replicator) putStandby(
 	ctx context.Context, ifWriterID uint64, configuration *cellindexv1.BucketConfiguration,
 ) error {
+	// The cursor of an idle source advances, but the stored one stays valid, and a new one would be a new revision.
+	if !r.isCheckpointStored {
+		r.encodedCheckpoint = r.checkpoint.encode()
+	}
 	err := r.replaceStandby(ctx, r.Destination, &cellindexv1.PutBucketStandbyRequest{
 		BucketId: r.destinationID, IfWriterId: ifWriterID, Configuration: configuration,
 		Standby: &cellindexv1.BucketStandby{
-			WriterId: r.writerID, Source: r.nameSource(), Checkpoint: r.checkpoint.encode(),
+			WriterId: r.writerID, Source: r.nameSource(), Checkpoint: r.encodedCheckpoint,
 		},
 	})
 	r.storeTime, r.isCheckpointStored = time.Now(), err == nil

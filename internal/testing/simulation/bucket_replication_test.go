@@ -227,8 +227,14 @@ func TestFollowerResynchronizesAfterLostChangesAndAnImport(t *testing.T) {
 		p.callSource(&pb.PutBucketConfigurationRequest{Name: "policy", Value: []byte("p")})
 		p.putLocation("replaced", "D")
 		stop := p.follow()
-		time.Sleep(time.Second)
+		time.Sleep(3 * time.Second)
 		p.requireEqualBuckets()
+		getRevision := func() uint64 {
+			return p.reverse().callSource(&pb.GetBucketRequest{}).GetGetBucket().ConfigurationRevision
+		}
+		idleRevision := getRevision()
+		time.Sleep(7 * time.Second)
+		require.Equal(t, idleRevision, getRevision())
 
 		p.callSource(&pb.DeleteObjectRequest{Key: "replaced", VersionId: "null"})
 		p.callSource(&pb.DeleteObjectRequest{Key: "tagged", VersionId: taggedID})
