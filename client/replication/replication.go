@@ -83,8 +83,8 @@ type replicator struct {
 	writerID      uint64
 	ownWriterIDs  []uint64
 	destinationID string
-	// hasSeenSource is set once the source has existed.
-	hasSeenSource bool
+	// hasSeenSource is set once the source has existed, and hasClaimed once the standby has had writerID.
+	hasSeenSource, hasClaimed bool
 	// isCheckpointStored is false once checkpoint has progressed beyond encodedCheckpoint.
 	isCheckpointStored bool
 	encodedCheckpoint  []byte

@@ -12,6 +12,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -98,19 +99,24 @@ func (r *replicator) openDestination(ctx context.Context) (*cellindexv1.GetBucke
 }
 
 // fetchHistoryIDs returns those of the destination's partitions. A recovery, which can lose writes, replaces one.
-func (r *replicator) fetchHistoryIDs(ctx context.Context) (ids []uint64, _ error) {
+func (r *replicator) fetchHistoryIDs(ctx context.Context) ([]uint64, error) {
 	routes := routing.MustParseMap(r.Destination.Map())
-	for _, route := range routes.ListPartitions(routes.Hasher().Key(r.Account, r.Bucket)) {
-		response, err := r.Destination.GetBucket(ctx, &cellindexv1.GetBucketRequest{
-			Account: r.Account, Bucket: r.Bucket, Key: route.Span.StartKey, OmitSpanTime: true,
-		})
-		if err != nil {
-			return nil, err
-		}
-		ids = append(ids, response.HistoryId)
-	}
+	partitions := routes.ListPartitions(routes.Hasher().Key(r.Account, r.Bucket))
+	ids := make([]uint64, len(partitions))
+	err := concurrent.ForEach(
+		ctx,
+		maxCallCount,
+		partitions,
+		func(ctx context.Context, i int, route routing.Route) error {
+			response, err := r.Destination.GetBucket(ctx, &cellindexv1.GetBucketRequest{
+				Account: r.Account, Bucket: r.Bucket, Key: route.Span.StartKey, OmitSpanTime: true,
+			})
+			ids[i] = response.GetHistoryId()
+			return err
+		},
+	)
 	slices.Sort(ids)
-	return slices.Compact(ids), nil
+	return slices.Compact(ids), err
 }
 
 func (c *checkpoint) hasHistories(ids []uint64) bool {
@@ -154,7 +160,7 @@ func (r *replicator) claimStandby(ctx context.Context) (isComplete bool, _ error
 	if err := r.putStandby(ctx, previousID, nil); err != nil {
 		return false, err
 	}
-	r.ownWriterIDs = []uint64{r.writerID}
+	r.ownWriterIDs, r.hasClaimed = []uint64{r.writerID}, true
 	if r.checkpoint.MustBeEmpty {
 		if err := r.confirmEmptyStandby(ctx); err != nil {
 			return false, err
@@ -174,7 +180,7 @@ func (r *replicator) loadCheckpoint(
 	case isUnrecovered && slices.Contains(r.ownWriterIDs, standby.GetWriterId()):
 	case isUnrecovered && standby == nil:
 		return fmt.Errorf("%w: %s has been promoted", ErrRefused, r.nameDestination())
-	case isUnrecovered && r.Mode != CutOver:
+	case isUnrecovered && r.hasClaimed && r.Mode != CutOver: // Earlier, it can be the delayed claim of a killed run.
 		return fmt.Errorf("another replicator has taken over %s", r.nameDestination())
 	default:
 		r.checkpoint = decodeCheckpoint(standby)

@@ -143,9 +143,9 @@ func (p *regionPair) superviseFollower(ctx context.Context, kills <-chan struct{
 		command.Cancel = func() error { return command.Process.Kill() }
 		output, err := command.CombinedOutput()
 		p.t.Logf("the follower has ended with %v:\n%s", err, output)
-		// It can start during an outage, or meet the delayed claim of its predecessor.
-		if command.ProcessState.ExitCode() == devcluster.RefusalExitCode {
-			p.t.Error("the follower has refused")
+		// It fails only if it starts while a whole region is down.
+		if runContext.Err() == nil && !strings.Contains(string(output), "routing map") {
+			p.t.Error("the follower has exited")
 		}
 		kill()
 	}

@@ -23,10 +23,8 @@ func (p regionPair) followWithRestarts(ctx context.Context, random *rand.Rand) {
 	for ctx.Err() == nil {
 		runContext, cancel := context.WithCancel(ctx)
 		timer := time.AfterFunc(time.Duration(random.ExpFloat64()*float64(3*time.Second)), cancel)
-		// The claim of an earlier run can commit late, and then looks like another replicator's.
-		if err := p.run(runContext, replication.Follow); runContext.Err() == nil {
-			assert.ErrorContains(p.t, err, "another replicator has taken over")
-		}
+		err := p.run(runContext, replication.Follow)
+		assert.Error(p.t, runContext.Err(), "the follower has ended with: %v", err)
 		timer.Stop()
 		cancel()
 	}

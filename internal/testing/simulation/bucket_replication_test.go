@@ -119,7 +119,7 @@ func TestEachLocationIsFreedByOneRegionAcrossTwoCutovers(t *testing.T) {
 		}
 		forward.requireEqualBuckets()
 		require.ErrorIs(t, putKey(t.Context(), forward.Source, "k"), pb.Error_INVALID_BUCKET_STATE)
-		require.ErrorIs(t, forward.run(t.Context(), replication.Follow), replication.ErrRefused)
+		require.ErrorIs(t, forward.run(t.Context(), replication.CatchUp), replication.ErrRefused)
 
 		backward.putLocation("k", "third")
 		require.NoError(t, backward.run(t.Context(), replication.CutOver))
@@ -209,7 +209,7 @@ func TestReplicatorRefusesOtherDataAndEndsAfterATakeover(t *testing.T) {
 		p.callSource(&pb.DeleteObjectRequest{Key: "k"})
 		p.callSource(&pb.DeleteBucketRequest{})
 		p.callSource(&pb.CreateBucketRequest{})
-		require.ErrorIs(t, p.run(t.Context(), replication.Follow), replication.ErrRefused)
+		require.ErrorIs(t, p.run(t.Context(), replication.CatchUp), replication.ErrRefused)
 		require.Equal(t, expected, p.exportLines(p.Destination))
 	})
 }

@@ -111,8 +111,8 @@ ReplicatorEmptiesTheCopyOfALostSource:
 
 ReplicatorTrustsARecoveredStandby:
   package: client/replication
-  original: 'ids = append(ids, response.HistoryId)'
-  replacement: 'ids = append(ids, min(response.HistoryId, 0))'
+  original: 'ids[i] = response.GetHistoryId()'
+  replacement: 'ids[i] = min(response.GetHistoryId(), 0)'
   test_package: internal/testing/simulation
   tests: TestRecoveryOfOnePartitionOfTheStandbyIsRepaired
 
