@@ -259,19 +259,20 @@ func (r *replicator) replaceStandby(
 // storeCheckpoint also copies the source's settings, and checks that neither bucket has been replaced or recovered.
 func (r *replicator) storeCheckpoint(ctx context.Context) error {
 	source, err := r.fetchState(ctx, r.Source)
-	if err != nil {
+	// The feed of a deleted source can still have its last removals, and ends the attempt after them.
+	if err != nil && !errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) {
 		return err
 	}
 	historyIDs, err := r.fetchHistoryIDs(ctx)
 	switch {
 	case err != nil:
 		return err
-	case source.BucketId != r.checkpoint.SourceBucketID:
+	case source != nil && source.BucketId != r.checkpoint.SourceBucketID:
 		return errSourceReplaced
 	case !r.checkpoint.hasHistories(historyIDs):
 		return fmt.Errorf("%w: a cell of the standby has been recovered", errNewAttempt)
 	default:
-		return r.putStandby(ctx, r.writerID, source.Configuration)
+		return r.putStandby(ctx, r.writerID, source.GetConfiguration())
 	}
 }
 
