@@ -36,6 +36,7 @@ func (w *writer) writeFields(message proto.Message) bool {
 	case *cellindexv1.DeleteObjectResponse:
 		w.writeString("versionId", message.VersionId)
 		w.writeBool("deleteMarker", message.DeleteMarker)
+		w.writeInt64("writeId", message.WriteId)
 		w.writeUint64("configurationRevision", message.ConfigurationRevision)
 	case *cellindexv1.ObjectSummary:
 		w.writeSummary(message)
