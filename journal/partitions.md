@@ -53,7 +53,7 @@ of the next. The counts add up, and a truncation at a boundary is detected.
   fifth of the next 250 ms on each side. That one test rejects both a hot key and ascending keys.
 - A merge needs both partitions together below a quarter of each limit for 30 minutes. A stall is shorter, and the result must grow fourfold to be split again.
 - A split takes precedence over a dedicated cell, because it copies half as much.
-- Not built: a cut at the tail of an ascending bucket, which would copy nothing, and splits into more than two parts. A bucket doubles its cells per round.
+- [Split relief](split-relief.md) added splits into several parts, the cut at the tail of an ascending bucket, and a faster detection. The runs of the event `split` below precede it.
 
 ## What the tests found
 
@@ -84,3 +84,21 @@ map shows two cells, which is the calls' timeout. The cell was saturated before 
 
 `BenchmarkLookup`, with 100,000 moved buckets, alternately: 538, 474 and 527 ns before, and 634, 499 and 625 ns after. An entry of the map grew from 32 to 48
 bytes. A client looks up the map only for a key without a confirmed route. The CPU per call on unsplit buckets was not compared for this change alone.
+
+## The targets, on one machine
+
+Single runs on ten reserved cores of a busy machine, with six nodes of one core, unless a row says otherwise. `near-capacity -events one-bucket` gave the
+closed-loop rates, without a failed call.
+
+| Measure | Target | Result |
+|---|---|---|
+| One bucket from idle to 200,000 calls/s in 2 minutes, on 4-core nodes | No failed call; 2x the region's p99 | From 0 to 64,000 in 30 s, half of them PUTs: no failed call. The p99 was 956 ms, so that part is **missed** here. |
+| Random PUTs over 16 cells | 12x one cell | 69,352/s over two cells against 30,626: 2.3x. More cells need more cores |
+| Ascending PUTs, on 4-core nodes | 35,000/s | 35,150/s on 1-core nodes |
+| GETs of one key, on 4-core nodes | 100,000/s | 275,739/s on 1-core nodes, from 48 clients |
+| A billion objects | 1.1x the p99 | Not measured: its three copies need 255 GB |
+| Relief of a saturated 1-core cell | 10 s | 10.5 s from the first call to the handoff, with 449,000 keys to copy. The backlog failed calls for 5 s more |
+| A move of 50 million objects | 30 s; 100 ms | **Missed:** 44 and 50 s for 20 million. See [whole files](move-whole-files.md) |
+| The first page behind 100 empty partitions | 50 ms | 15 ms for a new client, then a median of 3.3 ms and a p99 of 11 ms (`BenchmarkFirstPageBehindEmptyPartitions`, three shared cores) |
+| The map with 10,000 partitions whose keys have 1 KiB | 2 MiB more | 122 kB with one long prefix, 243 kB with 100, and 140 kB for random keys, whose boundaries are short. 10.3 MB if an operator chooses 10,000 unrelated boundaries of 1 KiB |
+| Cost to unsplit buckets | None measurable | Within the noise of `BenchmarkCalls`: see [partition records](partition-records.md#cost). Not measured on real processes |
