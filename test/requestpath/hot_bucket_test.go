@@ -24,8 +24,10 @@ const (
 	hotClientCount, hotKeyCount = 96, 2000
 	callsPerPut                 = 20
 	// The bursts of listings cause the delay that makes the replicas hot.
-	listingInterval    = 3 * time.Second
-	warmUpListingCount = 1500
+	listingInterval       = 3 * time.Second
+	warmUpListingCount    = 1500
+	warmUpListingInterval = 1800 * time.Millisecond
+	warmUpDuration        = 16*warmUpListingInterval - 100*time.Millisecond
 )
 
 // hotBucket is the only bucket of a cell among nine 1-core nodes, six of which can be its proxies.
@@ -35,6 +37,7 @@ type hotBucket struct {
 	clients []*client.Client
 	// callRate is in calls per second. listingCount listings start together once per listingInterval.
 	callRate, listingCount int
+	listingInterval        time.Duration
 }
 
 func startHotBucket(b *testing.B, nodeArguments ...string) *hotBucket {
@@ -45,7 +48,7 @@ func startHotBucket(b *testing.B, nodeArguments ...string) *hotBucket {
 	region.PinDataNodes(1)
 	region.RequireCLI("automation", "pause")
 	region.RequireCLI("bucket", "create", hotAccount+"/"+hotBucketName)
-	h := &hotBucket{Region: region, b: b, callRate: 9000, listingCount: 300}
+	h := &hotBucket{Region: region, b: b, callRate: 9000, listingCount: 300, listingInterval: listingInterval}
 	for range hotClientCount {
 		h.clients = append(h.clients, region.NewClient())
 	}
@@ -103,7 +106,7 @@ func (h *hotBucket) offerLoad(ctx context.Context) map[string]*bench.Latencies {
 			startCall(drawHotRequest())
 		}
 		if listingTime.Before(callTime) {
-			listingTime = listingTime.Add(listingInterval)
+			listingTime = listingTime.Add(h.listingInterval)
 			for range h.listingCount {
 				startCall(listing)
 			}
@@ -124,12 +127,13 @@ func (h *hotBucket) sumClientStats() map[string]uint64 {
 	return sums
 }
 
+// warmUp makes the replicas hot again each time that they have cooled down, until they stay hot for a minute.
 func (h *hotBucket) warmUp() {
-	ctx, cancel := context.WithTimeout(h.b.Context(), 2*listingInterval-100*time.Millisecond)
+	ctx, cancel := context.WithTimeout(h.b.Context(), warmUpDuration)
 	defer cancel()
-	defer func(measuredCount int) { h.listingCount = measuredCount }(h.listingCount)
-	h.listingCount = max(h.listingCount, warmUpListingCount)
-	h.offerLoad(ctx)
+	bursts := *h
+	bursts.listingCount, bursts.listingInterval = max(h.listingCount, warmUpListingCount), warmUpListingInterval
+	bursts.offerLoad(ctx)
 	require.NotZero(h.b, h.sumClientStats()["proxied-calls"], "expected a hot replica")
 }
 

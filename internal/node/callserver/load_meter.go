@@ -11,10 +11,14 @@ const (
 	// in lookups per core. The allowance for a burst ignores the calls that a stall has delayed.
 	hotCostPerCore  = 1000
 	maxBurstPerCore = 200
-	// A busy replica becomes hot when its calls spend hotCallDelay on the node. The remedies remove the
-	// delay but not its cause, so it stays hot until it has not been busy for coolDownDuration.
+	// A busy replica is hot while its calls spend hotCallDelay on the node, and for coolDownDuration afterwards.
 	hotCallDelay     = 40 * time.Millisecond
 	coolDownDuration = time.Second
+	// The remedies cost round trips, and hide whether they are still needed. If a replica becomes hot again
+	// within coolDownDuration, they are. It then stays hot while it is busy, for holdFactor times as long as the
+	// time before, up to maxHoldDuration. See journal/hot-replica-hold.md.
+	holdFactor      = 4
+	maxHoldDuration = 64 * time.Second
 	// delayWindow is the number of calls per core over which the delay is averaged.
 	delayWindow = 128
 )
@@ -31,6 +35,9 @@ type loadMeter struct {
 	// excessCost is the level of a leaky bucket at arrivalTime.
 	excessCost  float64
 	arrivalTime time.Time
+	// holdDuration counts from hotStartTime.
+	hotStartTime time.Time
+	holdDuration time.Duration
 }
 
 func (m *loadMeter) isHot(now time.Time) bool {
@@ -45,9 +52,24 @@ func (m *loadMeter) recordArrival(cost int, now time.Time) {
 	leakedCost := hotCostPerCore * now.Sub(m.arrivalTime).Seconds()
 	m.excessCost = min(max(m.excessCost-leakedCost, 0)+float64(cost)/float64(m.coreCount), maxBurstPerCore)
 	m.arrivalTime = now
-	if m.excessCost == maxBurstPerCore && (time.Duration(m.meanDelay.Load()) > hotCallDelay || m.isHot(now)) {
-		m.hotEndTime.Store(new(now.Add(coolDownDuration)))
+	isSlow := time.Duration(m.meanDelay.Load()) > hotCallDelay
+	switch isHot := m.isHot(now); {
+	case m.excessCost < maxBurstPerCore:
+		return
+	case isSlow && !isHot:
+		m.startHoldLocked(now)
+	case !isSlow && (!isHot || now.Sub(m.hotStartTime) >= m.holdDuration-coolDownDuration):
+		return
 	}
+	m.hotEndTime.Store(new(now.Add(coolDownDuration)))
+}
+
+func (m *loadMeter) startHoldLocked(now time.Time) {
+	holdDuration := coolDownDuration
+	if wasJustHot := m.isHot(now.Add(-coolDownDuration)); wasJustHot {
+		holdDuration = min(holdFactor*m.holdDuration, maxHoldDuration)
+	}
+	m.hotStartTime, m.holdDuration = now, holdDuration
 }
 
 // recordDelay takes the time from the arrival of a call to its reply.

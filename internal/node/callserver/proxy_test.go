@@ -260,6 +260,50 @@ func TestLoadMeter_IgnoresTheBurstAfterAStall(t *testing.T) {
 	require.False(t, meter.isHot(now.Add(coolDownDuration)))
 }
 
+// listHotDurations offers calls at twice the busy rate for duration, and returns how long each hot period lasted.
+func listHotDurations(duration time.Duration, isSlow func(elapsed time.Duration, isHot bool) bool) []time.Duration {
+	const interval = 10 * time.Millisecond
+	meter, startTime := &loadMeter{coreCount: 1}, time.Now()
+	var durations []time.Duration
+	for elapsed, wasHot := time.Duration(0), false; elapsed < duration; elapsed += interval {
+		now := startTime.Add(elapsed)
+		isHot := meter.isHot(now)
+		if isHot && !wasHot {
+			durations = append(durations, 0)
+		}
+		if wasHot = isHot; isHot {
+			durations[len(durations)-1] += interval
+		}
+		meter.meanDelay.Store(0)
+		if isSlow(elapsed, isHot) {
+			meter.meanDelay.Store(int64(2 * hotCallDelay))
+		}
+		meter.recordArrival(int(2*hotCostPerCore*interval.Seconds()), now)
+	}
+	for i := range durations {
+		durations[i] = durations[i].Round(time.Second)
+	}
+	return durations
+}
+
+func TestLoadMeter_BusyReplicaThatKeepsUpIsHotOnlyAfterEachStall(t *testing.T) {
+	actual := listHotDurations(30*time.Second, func(elapsed time.Duration, _ bool) bool {
+		return elapsed%(10*time.Second) == time.Second
+	})
+	require.Equal(t, []time.Duration{time.Second, time.Second, time.Second}, actual)
+}
+
+func TestLoadMeter_ReplicaThatNeedsTheRemediesStaysHotEverLonger(t *testing.T) {
+	const overloadDuration = 100 * time.Second
+	actual := listHotDurations(5*time.Minute, func(elapsed time.Duration, isHot bool) bool {
+		return elapsed < overloadDuration && !isHot || elapsed == 2*overloadDuration
+	})
+	expected := []time.Duration{
+		time.Second, 4 * time.Second, 16 * time.Second, maxHoldDuration, maxHoldDuration, time.Second,
+	}
+	require.Equal(t, expected, actual)
+}
+
 func TestRefusalOfAHotReplicaReportsItsLoad(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		node, replies := startTestNodeOn(t, transporttest.NewNetwork(), nil), make(replyChannel, 1)
