@@ -73,6 +73,7 @@ type Node struct {
 	host      *replicahost.Host
 	gossip    *gossip.Agent
 	calls     *callserver.Server
+	unary     *indexservice.AdmissionQueue
 	callStats *callstats.NodeStats
 	delay     scheduling.DelayMeter
 	budget    *scheduling.Budget
@@ -229,13 +230,14 @@ func (n *Node) openNetwork() error {
 	if err != nil {
 		return fmt.Errorf("open audit log: %w", err)
 	}
+	n.unary = indexservice.NewAdmissionQueue()
 	n.server, err = transport.Listen(transport.ServerConfig{
 		Loop:    n.loop,
 		Network: n.config.Network,
 		Address: n.config.ListenAddress,
 		TLS:     n.config.Credentials.ServerConfig("h2"),
 		GRPCOptions: slices.Concat(
-			security.ServerOptions(security.NewAuditLog(auditOutput)),
+			security.ServerOptions(security.NewAuditLog(auditOutput), n.unary.CheckHeaders),
 			indexservice.GRPCOptions(),
 			n.newDuplicateFilters(),
 		),

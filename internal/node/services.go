@@ -59,7 +59,7 @@ func (n *Node) registerServices() error {
 	n.server.Handle(replicahost.V4RaftProtocol, n.acceptV4RaftStream)
 
 	server := n.server.GRPC()
-	cellindexv1.RegisterIndexServiceServer(server, indexservice.New(n.calls.Do))
+	cellindexv1.RegisterIndexServiceServer(server, indexservice.New(n.unary.LimitExecution(n.calls.Do)))
 	cellindexv1.RegisterBulkServiceServer(server, bulk.NewService(n.maps.Current, n.cells.Load))
 	cellindexv1.RegisterRoutingServiceServer(server, n.maps)
 	cellindexv1.RegisterStatusServiceServer(server, n.status)

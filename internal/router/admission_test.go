@@ -17,6 +17,7 @@ import (
 	healthpb "google.golang.org/grpc/health/grpc_health_v1"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/rpc/indexservice"
 	"github.com/vokara/cellindex/internal/rpc/transport/transporttest"
 )
 
@@ -30,8 +31,8 @@ func runWithSlowRouter(t *testing.T, test func(*testing.T, simulatedRouter)) {
 		network := transporttest.NewNetwork()
 		listener, err := network.Listen("router")
 		require.NoError(t, err)
-		queue := &admissionQueue{
-			roundSize: roundSize, yield: func() { time.Sleep(roundSize * time.Second / slowRouterRate) },
+		queue := &indexservice.AdmissionQueue{
+			RoundSize: roundSize, Yield: func() { time.Sleep(roundSize * time.Second / slowRouterRate) },
 		}
 		config, result := Config{Execute: executeStub, Logger: slog.New(slog.DiscardHandler)}, make(chan error)
 		go func() { result <- serveWithQueue(t.Context(), listener, config, queue) }()
@@ -99,12 +100,14 @@ func TestBurstWaitsButALastingBacklogIsRefusedByItsHeaders(t *testing.T) {
 		for range burstSize {
 			load.startCall(&successCount)
 		}
-		time.Sleep(maxBurstDelay - maxOverloadDelay)
+		time.Sleep(900 * time.Millisecond)
 		load.startCall(&successCount)
-		time.Sleep(2 * maxOverloadDelay)
+		time.Sleep(200 * time.Millisecond)
 
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
 		description := &grpc.StreamDesc{ClientStreams: true}
-		stream, err := conn.NewStream(t.Context(), description, cellindexv1.IndexService_GetObject_FullMethodName)
+		stream, err := conn.NewStream(ctx, description, cellindexv1.IndexService_GetObject_FullMethodName)
 		require.NoError(t, err)
 		assertRefusal(t, stream.RecvMsg(&cellindexv1.GetObjectResponse{}))
 		jsonCall := router.sendJSONHeader(len("{}"))
@@ -126,7 +129,7 @@ func TestBacklogOfCallsYieldsToOtherGoroutines(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
 	synctest.Test(t, func(t *testing.T) {
 		var executedCount atomic.Int64
-		execute := newAdmissionQueue().limitExecution(
+		execute := indexservice.NewAdmissionQueue().LimitExecution(
 			func(context.Context, *cellindexv1.Request) (*cellindexv1.Response, error) {
 				executedCount.Add(1)
 				return &cellindexv1.Response{}, nil

@@ -19,6 +19,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/router/apijson"
+	"github.com/vokara/cellindex/internal/rpc/indexservice"
 	"github.com/vokara/cellindex/internal/rpc/requestlimit"
 	"github.com/vokara/cellindex/internal/rpc/security"
 )
@@ -48,7 +49,7 @@ func registerConnect(mux *http.ServeMux, limiter *requestlimit.Limiter, service 
 			"path is %q, expected /cellindex.v1.IndexService/METHOD with a method of that service", request.URL.Path))
 	})
 	for _, method := range cellindexv1.IndexService_ServiceDesc.Methods {
-		mux.Handle(indexServicePath+method.MethodName, connectMethod{service, method.Handler, limiter})
+		mux.Handle(indexservice.PathPrefix+method.MethodName, connectMethod{service, method.Handler, limiter})
 	}
 }
 

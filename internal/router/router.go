@@ -38,7 +38,6 @@ const (
 	idleTimeout     = 5 * time.Minute
 	shutdownTimeout = 10 * time.Second
 
-	indexServicePath = "/cellindex.v1.IndexService/"
 	// http2RequestLine is the part of the HTTP/2 preface that net/http parses as a request.
 	http2RequestLine = "PRI * HTTP/2.0\r\n\r\n"
 )
@@ -68,10 +67,12 @@ type router struct {
 // Serve serves listener until ctx is done, then waits for the calls in progress.
 // It closes listener.
 func Serve(ctx context.Context, listener net.Listener, config Config) error {
-	return serveWithQueue(ctx, listener, config, newAdmissionQueue())
+	return serveWithQueue(ctx, listener, config, indexservice.NewAdmissionQueue())
 }
 
-func serveWithQueue(ctx context.Context, listener net.Listener, config Config, admission *admissionQueue) error {
+func serveWithQueue(
+	ctx context.Context, listener net.Listener, config Config, admission *indexservice.AdmissionQueue,
+) error {
 	r := newRouter(listener.Addr(), config, admission)
 	connections := transport.NewConnectionLimiter()
 	connections.ReserveDescriptors(scheduling.LoopDescriptorCount)
@@ -94,9 +95,9 @@ func ignoreError(err, ignored error) error {
 	return err
 }
 
-func newRouter(address net.Addr, config Config, admission *admissionQueue) *router {
-	service := indexservice.New(admission.limitExecution(config.Execute))
-	options := append(security.ServerOptions(nil, admission.checkHeaders), indexservice.GRPCOptions()...)
+func newRouter(address net.Addr, config Config, admission *indexservice.AdmissionQueue) *router {
+	service := indexservice.New(admission.LimitExecution(config.Execute))
+	options := append(security.ServerOptions(nil, admission.CheckHeaders), indexservice.GRPCOptions()...)
 	r := &router{
 		grpc:   transport.NewAdoptingServer(address, options...),
 		health: health.NewServer(),

@@ -1,4 +1,4 @@
-package router
+package indexservice
 
 import (
 	"context"
@@ -11,8 +11,10 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/scheduling"
-	"github.com/vokara/cellindex/internal/rpc/indexservice"
 )
+
+// PathPrefix precedes the name of each method, in gRPC and in Connect.
+const PathPrefix = "/cellindex.v1.IndexService/"
 
 const (
 	// callsPerRoundAndCore is a few milliseconds of work.
@@ -26,23 +28,23 @@ const (
 )
 
 var (
-	errRouterOverloaded = cellindexv1.NewError(cellindexv1.Error_OVERLOADED, "the router has no CPU time for the call")
-	// errOverloadStatus is errRouterOverloaded with its detail already encoded.
-	errOverloadStatus = errRouterOverloaded.GRPCStatus().Err()
+	errOverloaded = cellindexv1.NewError(cellindexv1.Error_OVERLOADED, "the server has no CPU time for the call")
+	// errOverloadStatus is errOverloaded with its detail already encoded.
+	errOverloadStatus = errOverloaded.GRPCStatus().Err()
 )
 
-// admissionQueue holds the calls for which the router has no CPU time yet, and refuses those that would wait too long.
+// AdmissionQueue holds the calls for which the server has no CPU time yet, and refuses those that would wait too long.
 //
-// Without it, they would wait in the scheduler, in sockets and in their callers, where the router sees neither
+// Without it, they would wait in the scheduler, in sockets and in their callers, where the server sees neither
 // their age nor their cancellation. So calls start in rounds, between which every other runnable goroutine has a
 // turn. Connections are then read however many calls they bring. See journal/router-overload.md.
-type admissionQueue struct {
-	roundSize int
-	// yield is runtime.Gosched, except in tests.
-	yield func()
+type AdmissionQueue struct {
+	// RoundSize is the number of calls that start between two calls of Yield.
+	RoundSize int
+	Yield     func()
 
 	mutex sync.Mutex
-	// startedCount counts the calls of the current round. Invariant: waiting is empty unless it equals roundSize.
+	// startedCount counts the calls of the current round. Invariant: waiting is empty unless it equals RoundSize.
 	startedCount   int
 	waiting        []waitingCall
 	isEndingRounds bool
@@ -54,13 +56,14 @@ type waitingCall struct {
 	started     chan struct{}
 }
 
-func newAdmissionQueue() *admissionQueue {
-	return &admissionQueue{roundSize: callsPerRoundAndCore * scheduling.GetCoreCount(), yield: runtime.Gosched}
+// NewAdmissionQueue returns a queue that yields to the scheduler.
+func NewAdmissionQueue() *AdmissionQueue {
+	return &AdmissionQueue{RoundSize: callsPerRoundAndCore * scheduling.GetCoreCount(), Yield: runtime.Gosched}
 }
 
-// checkHeaders refuses a gRPC call before it has a goroutine, which costs a fraction of a later refusal.
-func (q *admissionQueue) checkHeaders(info *tap.Info) error {
-	if !strings.HasPrefix(info.FullMethodName, indexServicePath) {
+// CheckHeaders refuses a gRPC call before it has a goroutine, which costs a fraction of a later refusal.
+func (q *AdmissionQueue) CheckHeaders(info *tap.Info) error {
+	if !strings.HasPrefix(info.FullMethodName, PathPrefix) {
 		return nil
 	}
 	q.mutex.Lock()
@@ -71,7 +74,7 @@ func (q *admissionQueue) checkHeaders(info *tap.Info) error {
 	return nil
 }
 
-func (q *admissionQueue) mustRefuseLocked() bool {
+func (q *AdmissionQueue) mustRefuseLocked() bool {
 	if len(q.waiting) == 0 {
 		return false
 	}
@@ -86,8 +89,8 @@ func (q *admissionQueue) mustRefuseLocked() bool {
 	return isFull
 }
 
-// limitExecution returns execute behind the queue. execute must fail at once if its context has ended.
-func (q *admissionQueue) limitExecution(execute indexservice.ExecuteFunc) indexservice.ExecuteFunc {
+// LimitExecution returns execute behind the queue. execute must fail at once if its context has ended.
+func (q *AdmissionQueue) LimitExecution(execute ExecuteFunc) ExecuteFunc {
 	return func(ctx context.Context, request *cellindexv1.Request) (*cellindexv1.Response, error) {
 		started, err := q.addCall()
 		if err != nil {
@@ -101,31 +104,31 @@ func (q *admissionQueue) limitExecution(execute indexservice.ExecuteFunc) indexs
 }
 
 // addCall returns a nil channel if the call may start at once.
-func (q *admissionQueue) addCall() (started chan struct{}, _ error) {
+func (q *AdmissionQueue) addCall() (started chan struct{}, _ error) {
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
 	switch {
-	case q.startedCount < q.roundSize:
+	case q.startedCount < q.RoundSize:
 		q.startedCount++
 	case q.mustRefuseLocked():
-		return nil, errRouterOverloaded
+		return nil, errOverloaded
 	default:
 		started = make(chan struct{})
 		q.waiting = append(q.waiting, waitingCall{time.Now(), started})
 	}
-	// A router that keeps up ends the round before any call has to wait.
-	if !q.isEndingRounds && q.startedCount > q.roundSize/2 {
+	// A server that keeps up ends the round before any call has to wait.
+	if !q.isEndingRounds && q.startedCount > q.RoundSize/2 {
 		q.isEndingRounds = true
 		go q.endRounds()
 	}
 	return started, nil
 }
 
-func (q *admissionQueue) endRounds() {
+func (q *AdmissionQueue) endRounds() {
 	for isNeeded := true; isNeeded; {
-		q.yield()
+		q.Yield()
 		q.mutex.Lock()
-		q.startedCount = min(len(q.waiting), q.roundSize)
+		q.startedCount = min(len(q.waiting), q.RoundSize)
 		for _, call := range q.waiting[:q.startedCount] {
 			close(call.started)
 		}

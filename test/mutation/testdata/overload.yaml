@@ -1,0 +1,26 @@
+UnaryCallsAreNeverRefused:
+  package: internal/rpc/indexservice
+  original: return isFull
+  replacement: return false
+  test_package: internal/router
+  tests: TestThreefoldOverloadIsRefusedAndLeavesNoBacklog
+
+UnaryCallIsRefusedOnlyAfterItsRequest:
+  package: internal/rpc/indexservice
+  original: return errOverloadStatus
+  replacement: return nil
+  test_package: internal/router
+  tests: TestBurstWaitsButALastingBacklogIsRefusedByItsHeaders
+
+UnaryCallsStartWithoutRounds:
+  package: internal/rpc/indexservice
+  original: 'case q.startedCount < q.RoundSize:'
+  replacement: 'case true:'
+  test_package: internal/router
+  tests: TestBacklogOfCallsYieldsToOtherGoroutines
+
+BusyReplicaStaysHotAfterOneStall:
+  package: internal/node/callserver
+  original: '!isHot || now.Sub(m.hotStartTime) >= m.holdDuration-coolDownDuration'
+  replacement: '!isHot'
+  tests: TestLoadMeter_BusyReplicaThatKeepsUpIsHotOnlyAfterEachStall
