@@ -19,6 +19,8 @@ const (
 	// time before, up to maxHoldDuration. See journal/hot-replica-hold.md.
 	holdFactor      = 4
 	maxHoldDuration = 64 * time.Second
+	// A core needs them in any case from saturationFactor times hotCostPerCore, at about 160 µs per unbatched call.
+	saturationFactor = 6
 	// delayWindow is the number of calls per core over which the delay is averaged.
 	delayWindow = 128
 )
@@ -31,13 +33,20 @@ type loadMeter struct {
 	// meanDelay may lose concurrent samples.
 	meanDelay atomic.Int64
 
-	mutex sync.Mutex
-	// excessCost is the level of a leaky bucket at arrivalTime.
-	excessCost  float64
-	arrivalTime time.Time
+	mutex           sync.Mutex
+	busy, saturated leakyBucket
+	arrivalTime     time.Time
 	// holdDuration counts from hotStartTime.
 	hotStartTime time.Time
 	holdDuration time.Duration
+}
+
+// leakyBucket holds the cost per core beyond hotCostPerCore, up to maxBurstPerCore.
+type leakyBucket float64
+
+func (b *leakyBucket) addCost(costPerCore float64, elapsed time.Duration) (isFull bool) {
+	*b = leakyBucket(min(max(float64(*b)-hotCostPerCore*elapsed.Seconds(), 0)+costPerCore, maxBurstPerCore))
+	return *b == maxBurstPerCore
 }
 
 func (m *loadMeter) isHot(now time.Time) bool {
@@ -49,16 +58,18 @@ func (m *loadMeter) isHot(now time.Time) bool {
 func (m *loadMeter) recordArrival(cost int, now time.Time) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
-	leakedCost := hotCostPerCore * now.Sub(m.arrivalTime).Seconds()
-	m.excessCost = min(max(m.excessCost-leakedCost, 0)+float64(cost)/float64(m.coreCount), maxBurstPerCore)
+	costPerCore, elapsed := float64(cost)/float64(m.coreCount), now.Sub(m.arrivalTime)
+	isBusy := m.busy.addCost(costPerCore, elapsed)
+	isSaturated := m.saturated.addCost(costPerCore/saturationFactor, elapsed)
 	m.arrivalTime = now
 	isSlow := time.Duration(m.meanDelay.Load()) > hotCallDelay
+	isHeld := isSaturated || now.Sub(m.hotStartTime) < m.holdDuration-coolDownDuration
 	switch isHot := m.isHot(now); {
-	case m.excessCost < maxBurstPerCore:
+	case !isBusy:
 		return
 	case isSlow && !isHot:
 		m.startHoldLocked(now)
-	case !isSlow && (!isHot || now.Sub(m.hotStartTime) >= m.holdDuration-coolDownDuration):
+	case !isSlow && (!isHot || !isHeld):
 		return
 	}
 	m.hotEndTime.Store(new(now.Add(coolDownDuration)))

@@ -260,8 +260,10 @@ func TestLoadMeter_IgnoresTheBurstAfterAStall(t *testing.T) {
 	require.False(t, meter.isHot(now.Add(coolDownDuration)))
 }
 
-// listHotDurations offers calls at twice the busy rate for duration, and returns how long each hot period lasted.
-func listHotDurations(duration time.Duration, isSlow func(elapsed time.Duration, isHot bool) bool) []time.Duration {
+// listHotDurations offers calls at loadFactor times hotCostPerCore, and returns how long each hot period lasted.
+func listHotDurations(
+	loadFactor float64, duration time.Duration, isSlow func(elapsed time.Duration, isHot bool) bool,
+) []time.Duration {
 	const interval = 10 * time.Millisecond
 	meter, startTime := &loadMeter{coreCount: 1}, time.Now()
 	var durations []time.Duration
@@ -278,7 +280,7 @@ func listHotDurations(duration time.Duration, isSlow func(elapsed time.Duration,
 		if isSlow(elapsed, isHot) {
 			meter.meanDelay.Store(int64(2 * hotCallDelay))
 		}
-		meter.recordArrival(int(2*hotCostPerCore*interval.Seconds()), now)
+		meter.recordArrival(int(loadFactor*hotCostPerCore*interval.Seconds()), now)
 	}
 	for i := range durations {
 		durations[i] = durations[i].Round(time.Second)
@@ -287,15 +289,17 @@ func listHotDurations(duration time.Duration, isSlow func(elapsed time.Duration,
 }
 
 func TestLoadMeter_BusyReplicaThatKeepsUpIsHotOnlyAfterEachStall(t *testing.T) {
-	actual := listHotDurations(30*time.Second, func(elapsed time.Duration, _ bool) bool {
-		return elapsed%(10*time.Second) == time.Second
-	})
+	isStalled := func(elapsed time.Duration, _ bool) bool { return elapsed%(10*time.Second) == time.Second }
+	actual := listHotDurations(saturationFactor-1, 30*time.Second, isStalled)
 	require.Equal(t, []time.Duration{time.Second, time.Second, time.Second}, actual)
+
+	actual = listHotDurations(2*saturationFactor, 30*time.Second, isStalled)
+	require.Equal(t, []time.Duration{29 * time.Second}, actual, "no core could keep up with this cost")
 }
 
 func TestLoadMeter_ReplicaThatNeedsTheRemediesStaysHotEverLonger(t *testing.T) {
 	const overloadDuration = 100 * time.Second
-	actual := listHotDurations(5*time.Minute, func(elapsed time.Duration, isHot bool) bool {
+	actual := listHotDurations(2, 5*time.Minute, func(elapsed time.Duration, isHot bool) bool {
 		return elapsed < overloadDuration && !isHot || elapsed == 2*overloadDuration
 	})
 	expected := []time.Duration{

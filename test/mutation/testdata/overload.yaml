@@ -21,6 +21,6 @@ UnaryCallsStartWithoutRounds:
 
 BusyReplicaStaysHotAfterOneStall:
   package: internal/node/callserver
-  original: '!isHot || now.Sub(m.hotStartTime) >= m.holdDuration-coolDownDuration'
+  original: '!isHot || !isHeld'
   replacement: '!isHot'
   tests: TestLoadMeter_BusyReplicaThatKeepsUpIsHotOnlyAfterEachStall
