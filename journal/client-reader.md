@@ -33,9 +33,9 @@ every second read. Senders still write directly. The loop costs four file descri
 
 ## Results
 
-An idle 32-core VM, three alternating runs, 6d4c551 against c99e6c4e. That is a925eb3 with this loop, the [router's changes](router-overload.md) and two unrelated features.
+An idle 32-core VM, three alternating runs, 6d4c551 against this change. That was 486e5285 with the five commits that end at 69fcb874, which include the [router's changes](router-overload.md).
 
-| 6 nodes of 2 cores, 384 clients in 6 generators, 24,000 calls/s | 6d4c551 | c99e6c4e | Ratio of the medians |
+| 6 nodes of 2 cores, 384 clients in 6 generators, 24,000 calls/s | 6d4c551 | This change | Ratio of the medians |
 |---|---|---|---|
 | Client CPU per call, µs | 175, 166, 159 | 148, 140, 150 | **0.89** |
 | GET p50, ms | 1.18, 1.02, 0.96 | 0.70, 0.67, 0.71 | 0.68 |
@@ -44,7 +44,7 @@ An idle 32-core VM, three alternating runs, 6d4c551 against c99e6c4e. That is a9
 | Send lag p99, ms | 1.4, 1.4, 1.3 | 1.7, 1.4, 1.6 | 1.15 |
 | Node CPU per call, µs | 225, 213, 210 | 174, 170, 182 | 0.82 |
 
-| One client with 1,024 calls in flight, 3 nodes of 2 cores | 6d4c551 | c99e6c4e | Ratio of the medians |
+| One client with 1,024 calls in flight, 3 nodes of 2 cores | 6d4c551 | This change | Ratio of the medians |
 |---|---|---|---|
 | Thousand calls/s | 149, 170, 159 | 163, 181, 173 | 1.09 |
 | Client CPU per call, µs | 19.0, 16.7, 17.0 | 23.4, 20.0, 20.7 | **1.22** |

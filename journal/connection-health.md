@@ -1,5 +1,7 @@
 # One state per connection
 
+> **Superseded in part:** the reader per connection, by [client-reader](client-reader.md).
+
 **Problem.** Nine files judged a connection, each from its silence, a ping's age or its reader's idle time, with thresholds
 of their own. A proxy had four maps under three locks, and a follower three ways to report its leader.
 

@@ -96,7 +96,7 @@ At 4,000 calls/s the p99s are worse. They include the send lag, which rose by 2 
 brought the generators near their limit. That is a guess: no run gave the generators more processes. These runs are too short for the steady state of tables.
 
 A repetition at 24ea72fb with 12 generators was to test that guess, but the host delayed every run by 134 to 311 vCPU-seconds. All three runs of the new build were
-void, with a send lag of 112, 236 and 25 ms at the p99, where 6d4c551 had 12, 10 and 6 ms. **The new client may therefore suffer more from a lack of CPU.** That needs a profile.
+void, with a send lag of 112, 236 and 25 ms at the p99, where 6d4c551 had 12, 10 and 6 ms. **The new client may therefore suffer more from a lack of CPU.** [client-reader](client-reader.md) has the profile and the fix.
 
 ## The profile at a925eb3
 

@@ -22,5 +22,5 @@ UnaryCallsStartWithoutRounds:
 BusyReplicaStaysHotAfterOneStall:
   package: internal/node/callserver
   original: '!isHot || !isHeld'
-  replacement: '!isHot'
+  replacement: '!isHot || false && isHeld'
   tests: TestLoadMeter_BusyReplicaThatKeepsUpIsHotOnlyAfterEachStall
