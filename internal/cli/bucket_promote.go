@@ -56,5 +56,6 @@ func explainPromotion(address dataAddress, standby *cellindexv1.BucketStandby) e
 	return fmt.Errorf(`promotion refused: %s is a standby of %q. Nothing was changed.
 %s
 The source must never free a location again: stop its writers and its garbage collection first.
-Then pass --confirm`, address.formatBucket(), standby.Source, missing)
+Then pass --confirm. To remove a standby, use 'bucket delete-standby' instead`,
+		address.formatBucket(), standby.Source, missing)
 }

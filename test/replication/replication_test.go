@@ -6,6 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -234,4 +236,56 @@ func TestCommandsRefuseASecondOwner(t *testing.T) {
 	require.Equal(t, exports[1], exports[0])
 	require.Len(t, exports[0], 3)
 	require.Contains(t, destination.RequireCLI("bucket", "export", bucketName, t.TempDir()+"/file"), "Change cursor: ")
+
+	requireRefusal(source, "--confirm", "bucket", "delete-standby", bucketName)
+	requireRefusal(destination, "is no standby", "bucket", "delete-standby", bucketName, "--confirm")
+	source.RequireCLI("bucket", "delete-standby", bucketName, "--confirm")
+	require.Contains(t, source.RunCLI("object", "get", bucketName+"/k").Stderr, "does not exist")
+}
+
+// These are the steps of docs/bucket-replication.md.
+func TestMigrationFromAnotherIndexIntoASplitBucket(t *testing.T) {
+	t.Parallel()
+	region, ctx := devtest.Start(t, devcluster.Config{}), t.Context()
+	connected, path := region.NewClient(), filepath.Join(t.TempDir(), "snapshot.jsonl")
+	executeRequest := func(body cellindexv1.RequestBody) {
+		_, err := connected.Do(ctx, body.Envelope())
+		require.NoError(t, err)
+	}
+	const account, bucket, writerID = changes.Account, changes.Bucket, 7
+	region.RequireCLI("bucket", "create", bucketName)
+	region.RequireCLI("bucket", "split", bucketName, "--at", "m")
+	executeRequest(&cellindexv1.PutBucketStandbyRequest{
+		Account: account, Bucket: bucket, Standby: &cellindexv1.BucketStandby{WriterId: writerID, Source: "old index"},
+	})
+	require.NoError(t, os.WriteFile(path, []byte(`{"key":"a","versionId":"A1","writeId":10}
+{"key":"z","versionId":"Z1","writeId":11}
+`), 0o600))
+	region.RequireCLI("bucket", "import", bucketName, path, "--confirm-count=2")
+	for _, key := range []string{"a", "z"} {
+		require.Contains(t, region.RunCLI("object", "delete", bucketName+"/"+key).Stderr, "is a standby")
+	}
+
+	for id, writeID := range map[string]int64{"Z0": 5, "Z2": 12} {
+		executeRequest(&cellindexv1.PutVersionRequest{
+			Account: account, Bucket: bucket, StandbyWriterId: writerID,
+			Version: &cellindexv1.ObjectVersion{Key: "z", VersionId: id, WriteId: writeID},
+		})
+	}
+	executeRequest(&cellindexv1.DeleteObjectRequest{
+		Account: account, Bucket: bucket, StandbyWriterId: writerID, Key: "a", VersionId: "A1",
+	})
+	executeRequest(&cellindexv1.PutBucketStandbyRequest{Account: account, Bucket: bucket, IfWriterId: writerID})
+	written, err := connected.PutObject(ctx, &cellindexv1.PutObjectRequest{Account: account, Bucket: bucket, Key: "z"})
+	require.NoError(t, err)
+	listed, err := connected.ListObjectVersions(
+		ctx,
+		&cellindexv1.ListObjectVersionsRequest{Account: account, Bucket: bucket},
+	)
+	require.NoError(t, err)
+	var ids []string
+	for _, version := range listed.Versions {
+		ids = append(ids, version.VersionId)
+	}
+	require.Equal(t, []string{written.VersionId, "Z2", "Z1", "Z0"}, ids)
 }

@@ -125,6 +125,12 @@ func TestEachLocationIsFreedByOneRegionAcrossTwoCutovers(t *testing.T) {
 		require.NoError(t, backward.run(t.Context(), replication.CutOver))
 		forward.putLocation("k", "fourth")
 		forward.catchUp()
+		require.ErrorIs(
+			t,
+			replication.DeleteStandby(t.Context(), forward.Source, bulkName, bulkName),
+			replication.ErrRefused,
+		)
+		require.NoError(t, replication.DeleteStandby(t.Context(), forward.Destination, bulkName, bulkName))
 		require.Equal(t, []string{"first", "third"}, forward.collectSourceGarbage())
 		require.Equal(t, []string{"second"}, backward.collectSourceGarbage())
 	})

@@ -1,0 +1,44 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"github.com/spf13/cobra"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/client/replication"
+)
+
+func newBucketDeleteStandbyCommand(env *environment) *cobra.Command {
+	isConfirmed := false
+	deleteStandby := func(ctx context.Context, region *client.Client, address dataAddress) error {
+		if !isConfirmed {
+			return withExitCode(exitRefused, fmt.Errorf("deletion refused: %s can be the only copy of its versions. "+
+				"Check that its source serves them, and pass --confirm", address.formatBucket()))
+		}
+		switch err := replication.DeleteStandby(ctx, region, address.account, address.bucket); {
+		case errors.Is(err, replication.ErrRefused):
+			return withExitCode(exitRefused, err)
+		case err != nil:
+			return err
+		}
+		return printResult(env, &cellindexv1.DeleteBucketResponse{},
+			printLine("Deleted the standby "+address.formatBucket()))
+	}
+	command := &cobra.Command{
+		Use:   "delete-standby " + string(bucketAddress),
+		Short: "Delete a standby, and free none of its bytes",
+		Long: `Delete a standby with all its versions, such as the old source after a cutover. Their
+locations do not become garbage, because another region owns them. Only a compliance
+retention stops the command. Stop the standby's replicator first. If the command is
+interrupted, run it again.`,
+		Example: "  cellindex bucket delete-standby acme/photos --confirm",
+		Args:    cobra.ExactArgs(1),
+		RunE:    newDataRunner(env, bucketAddress, deleteStandby),
+	}
+	command.Flags().BoolVar(&isConfirmed, "confirm", false, "Delete every version of the standby")
+	return command
+}
