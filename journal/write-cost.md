@@ -2,7 +2,7 @@
 
 **Problem.** With batching clients a cell served 0.9 times the rate of PostgreSQL. Writes are a quarter of the calls, but three replicas
 pay for each. The aim was to halve a write's CPU time, and to bring its disk bytes in a full cell from 19,000 to 4,000.
-**Neither is fully met.** Compactions were the largest part of both, and most of this entry reduces them.
+**Neither is met:** they fell to 0.8 and to about 6,000. Compactions were the largest part of both, and most of this entry reduces them.
 
 ## Method
 
@@ -19,7 +19,7 @@ compactions, so its bytes depend on where it ends, probably by a tenth.
 
 ## Profile and roofline
 
-With only writes, a write cost the three nodes 118 µs there, and 56 on an idle VM. In a preload by PUT, the leader took 42 µs and each follower 10.
+With only writes, a write cost the three nodes 118 µs there, and at best 56 on an idle VM. In a preload by PUT, the leader took 42 µs and each follower 10.
 
 | Stage, at a925eb3c | Paid by | Share with only writes, % | In the standard mix, % | Roofline, µs per write (estimate) |
 |---|---|---|---|---|
@@ -87,8 +87,9 @@ In a model of 25 stores with even and uneven writes, flushes average 4.35 to 4.4
 
 | Change | Share of the standard mix before, % | After |
 |---|---|---|
-| A scan is checked against pending writes by prefixes of 16 bytes, instead of decoding each write | 3.0 | 1.2 |
-| The memtable sorts by digits of 4 bytes, and lists its keys in arrays. Building the flush's batch | 3.2 | 3.4 before the last pass got its prefetch |
+| A scan is checked against pending writes by prefixes of 16 bytes, instead of decoding each write | 3.3 | 1.3 |
+| The memtable sorts by digits of 4 bytes, and lists its keys in arrays. Building the flush's batch | 2.9 | 2.1. It was 3.4 while one pass lacked a prefetch |
+| Sorting and merging for scans, which a larger memtable makes dearer | 1.8 | **2.1** |
 
 A fresh page cost 2.5 to 3 µs, or 2.2 when populated in steps of 64 KiB. Huge pages cost 0.5 µs per 4 KiB if the host backed them, and 10 if not.
 Populating the arena on the event loop therefore gained nothing (1.1% before and after), and 913246ce removed it again. The index is populated on another goroutine.
@@ -121,7 +122,16 @@ a925eb3c against a925eb3c with only these changes, in three alternating pairs on
 | Client µs | 50.9, 25.5, 29.0 | 36.9, 37.1, 40.7 |
 
 Only the third run of writes has comparable clients, and gives **0.78**. The medians of the mix are worse, at 1.32, as are the clients', at 1.28,
-so these runs show neither a gain nor a loss for it. One pair of profiles of 35 s, whose later build also had a faster scan, gave 59.3 and 52.1 µs.
+so these runs show neither a gain nor a loss for it.
+
+The same two builds then ran **at the same time** on five reserved cores each of the overloaded VM, and again with the cores exchanged:
+
+| Node µs per call | a925eb3c | With the changes | Ratio | Client µs, before and after |
+|---|---|---|---|---|
+| Standard mix, 30 s | 52.1, 54.5 | 45.9, 44.6 | **0.85** | 24.8, 25.8; 24.3, 24.1 |
+| Only writes, 25 s | 93.9, 94.9 | 74.2, 77.4 | **0.80** | 18.3, 19.7; 17.9, 17.3 |
+
+Runs of that length favor the larger memtable: compactions fell from 6.6 to 1.1% of the mix, where the saturated replay saves about half of them.
 
 ## The preload did not become slower
 
