@@ -277,7 +277,8 @@ func (p *changePage) addAnswer(answer changeAnswer) error {
 	} else {
 		p.caughtUp = append(p.caughtUp, answer.span)
 	}
-	if len(p.unread)+p.runningCount > 0 && len(p.response.Changes) < p.MaxChangeCount {
+	// Only a page that can take further changes needs its size.
+	if len(changes) > 0 && len(p.unread)+p.runningCount > 0 && len(p.response.Changes) < p.MaxChangeCount {
 		p.size += answer.page.SizeVT()
 	}
 	return err

@@ -268,6 +268,21 @@ func TestMergeKeepsTheFloorOfEachSide(t *testing.T) {
 	require.ErrorIs(t, err, pb.Error_CHANGES_LOST)
 }
 
+func TestTrimDeletesTheChangesBelowAJoinedFloor(t *testing.T) {
+	f := newFeedFixture(t)
+	for i := range maxFloorCount + 1 {
+		f.splitAt(fmt.Sprint(i))
+	}
+	f.putKeys("!") // The floor of this key is joined with a later one.
+	for _, key := range f.listStartKeys()[1:] {
+		f.putKeys(key)
+		f.applyTrim(f.planTrim(key, time.Hour, 0))
+	}
+	f.mergeAll()
+	f.applyTrim(f.planTrim("", time.Hour, 0))
+	require.Empty(t, f.spans[0].cell.readRecords()["change chunk"])
+}
+
 func TestReaderMergesBothStreamsOfATransfer(t *testing.T) {
 	f := newFeedFixture(t)
 	during, after := startReader(f.newBucketReader()), startReader(f.newBucketReader())

@@ -34,18 +34,8 @@ func PlanChangeTrim(view kv.Reader, scope Scope, retention time.Duration, maxSiz
 		return nil, err
 	}
 	trim.encodedFloors = bytes.Clone(bucket.feed.encodedFloors)
-	floors, err := bucket.feed.decodeFloors()
-	if err != nil {
-		return nil, err
-	}
-	first := floors[0].position // The scan must not cross the tombstones of earlier trims.
-	for _, floor := range floors {
-		if floor.position.IsBefore(first) {
-			first = floor.position
-		}
-	}
 	dueTime := scope.Time - scope.SkippedTime - retention
-	err = scanChanges(view, first, bucket.listChangeStreams(), func(start changePosition, chunk *changeChunk) error {
+	visit := func(start changePosition, chunk *changeChunk) error {
 		isDue := chunk.elapsedTime <= dueTime || bucket.feed.size-trim.size > maxSize
 		if trim.HasMore = isDue && trim.size >= maxTrimSize; trim.HasMore || !isDue {
 			return kv.ErrStopScan
@@ -53,8 +43,9 @@ func PlanChangeTrim(view kv.Reader, scope Scope, retention time.Duration, maxSiz
 		trim.chunks, trim.size = append(trim.chunks, start), trim.size+chunk.sumItemSizes()
 		trim.lastChange = chunk.items[len(chunk.items)-1].getPosition(start)
 		return nil
-	})
-	if err != nil || len(trim.chunks) == 0 {
+	}
+	// A floor that encodeFloors has raised is above stored changes, so the scan cannot start there.
+	if err := scanChanges(view, changePosition{}, bucket.listChangeStreams(), visit); err != nil || trim.chunks == nil {
 		return nil, err
 	}
 	return trim, nil
