@@ -26,9 +26,8 @@ type ContentScanner struct {
 	recordChangeBytes func(int64)
 
 	latest atomic.Pointer[peerpb.CellContents]
-	// These are accessed only by scanIfDue.
+	// nextScanTime is accessed only by scanIfDue.
 	nextScanTime time.Time
-	changeBytes  int64
 }
 
 // scanIfDue scans before nextScanTime only if the owned spans have changed. Calls must not overlap.
@@ -45,7 +44,6 @@ func (s *ContentScanner) scanIfDue() error {
 func (s *ContentScanner) scanContents() error {
 	state := s.getOwnership()
 	contents := &peerpb.CellContents{Routes: state.ListOwnedRoutes()}
-	s.changeBytes = 0
 	for _, record := range state.Records {
 		if record.Cell != state.Cell {
 			continue
@@ -55,7 +53,7 @@ func (s *ContentScanner) scanContents() error {
 		}
 	}
 	s.latest.Store(contents)
-	s.recordChangeBytes(s.changeBytes)
+	s.recordChangeBytes(contents.ChangeBytes)
 	return nil
 }
 
@@ -76,7 +74,7 @@ func (s *ContentScanner) addSpanContents(contents *peerpb.CellContents, record o
 	}
 	return index.ScanBuckets(view, record.Span, func(bucket index.BucketSummary) {
 		addBucket(contents, bucket, record.Span.ClipToBucket(bucket.Key))
-		s.changeBytes += bucket.ChangeBytes
+		contents.ChangeBytes += bucket.ChangeBytes
 		if bucket.NeedsMaintenance {
 			s.requestMaintenance(bucket.Partition.Start())
 		}

@@ -4,6 +4,7 @@ import (
 	"bufio"
 	"bytes"
 	"context"
+	"encoding/base64"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -31,10 +32,8 @@ func newBucketChangesCommand(env *environment) *cobra.Command {
 	request, printer, follows := &cellindexv1.ReadChangesRequest{}, &changePrinter{}, false
 	runCommand := func(ctx context.Context, region *client.Client, address dataAddress) (err error) {
 		request.Account, request.Bucket, printer.output = address.account, address.bucket, bufio.NewWriter(env.stdout)
-		if printer.cursorPath != "" {
-			if request.Cursor, err = os.ReadFile(printer.cursorPath); err != nil && !errors.Is(err, fs.ErrNotExist) {
-				return fmt.Errorf("--cursor-file: %w", err)
-			}
+		if request.Cursor, err = printer.readCursor(); err != nil {
+			return fmt.Errorf("--cursor-file: %w", err)
 		}
 		env.hasResult = true // A failure must not add a line.
 		if !follows {
@@ -65,7 +64,7 @@ is no further one. The command exits 1 if changes after its cursor have been los
 	command.Flags().BoolVar(&follows, "follow", false, "Wait for further changes until interrupted")
 	command.Flags().BoolVar(&request.StartAtEnd, "start-at-end", false, "Without a cursor, omit the retained changes")
 	command.Flags().StringVar(&printer.cursorPath, "cursor-file", "",
-		"Continue from the cursor in this `FILE` if it exists, and replace it after each page")
+		"Continue from the Base64 cursor in this `FILE` if it exists, and replace it after each page")
 	return command
 }
 
@@ -99,5 +98,24 @@ func (p *changePrinter) printPage(page *cellindexv1.ReadChangesResponse) error {
 	if err := p.output.Flush(); err != nil || p.cursorPath == "" {
 		return err
 	}
-	return atomicfile.Write(vfs.Default, p.cursorPath, page.NextCursor)
+	text := base64.StdEncoding.EncodeToString(page.NextCursor) + "\n"
+	return atomicfile.Write(vfs.Default, p.cursorPath, []byte(text))
+}
+
+// readCursor returns nil without a file. An empty one is an error, because the oldest change may not be the next.
+func (p *changePrinter) readCursor() ([]byte, error) {
+	if p.cursorPath == "" {
+		return nil, nil
+	}
+	content, err := os.ReadFile(p.cursorPath)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	}
+	if content = bytes.TrimSpace(content); err == nil && len(content) == 0 {
+		err = fmt.Errorf("%s is empty, expected a cursor in Base64", p.cursorPath)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return base64.StdEncoding.AppendDecode(nil, content)
 }

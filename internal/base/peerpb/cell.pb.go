@@ -1419,7 +1419,9 @@ type CellContents struct {
 	// The spans that the cell owned at the time of the scan.
 	Routes []*v1.Route `protobuf:"bytes,30,rep,name=routes,proto3" json:"routes,omitempty"`
 	// Every owned partition of a split bucket, also of a deleted one.
-	Partitions    []*BucketSize `protobuf:"bytes,32,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	Partitions []*BucketSize `protobuf:"bytes,32,rep,name=partitions,proto3" json:"partitions,omitempty"`
+	// The size of the retained changes of all feeds.
+	ChangeBytes   int64 `protobuf:"varint,50,opt,name=change_bytes,json=changeBytes,proto3" json:"change_bytes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1522,6 +1524,13 @@ func (x *CellContents) GetPartitions() []*BucketSize {
 		return x.Partitions
 	}
 	return nil
+}
+
+func (x *CellContents) GetChangeBytes() int64 {
+	if x != nil {
+		return x.ChangeBytes
+	}
+	return 0
 }
 
 type BucketSize struct {
@@ -1750,7 +1759,7 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x10reads_per_second\x18\x02 \x01(\x01R\x0ereadsPerSecond\x12*\n" +
 	"\x11writes_per_second\x18\x03 \x01(\x01R\x0fwritesPerSecond\x12\x1d\n" +
 	"\n" +
-	"read_cores\x18\x04 \x01(\x01R\treadCores\"\xe8\x03\n" +
+	"read_cores\x18\x04 \x01(\x01R\treadCores\"\x8b\x04\n" +
 	"\fCellContents\x12!\n" +
 	"\fbucket_count\x18\x01 \x01(\x03R\vbucketCount\x12!\n" +
 	"\fobject_count\x18\x02 \x01(\x03R\vobjectCount\x12!\n" +
@@ -1763,7 +1772,8 @@ const file_internal_base_peerpb_cell_proto_rawDesc = "" +
 	"\x06routes\x18\x1e \x03(\v2\x13.cellindex.v1.RouteR\x06routes\x12=\n" +
 	"\n" +
 	"partitions\x18  \x03(\v2\x1d.cellindex.peer.v1.BucketSizeR\n" +
-	"partitions\"\xd7\x01\n" +
+	"partitions\x12!\n" +
+	"\fchange_bytes\x182 \x01(\x03R\vchangeBytes\"\xd7\x01\n" +
 	"\n" +
 	"BucketSize\x12\x1f\n" +
 	"\vrouting_key\x18\x01 \x01(\fR\n" +

@@ -520,6 +520,7 @@ func (m *CellContents) CloneVT() *CellContents {
 	r.GarbageBytes = m.GarbageBytes
 	r.OldestGarbageAge = m.OldestGarbageAge
 	r.UnmigratedBucketCount = m.UnmigratedBucketCount
+	r.ChangeBytes = m.ChangeBytes
 	if rhs := m.LargestBuckets; rhs != nil {
 		tmpContainer := make([]*BucketSize, len(rhs))
 		for k, v := range rhs {
@@ -1426,6 +1427,9 @@ func (this *CellContents) EqualVT(that *CellContents) bool {
 				return false
 			}
 		}
+	}
+	if this.ChangeBytes != that.ChangeBytes {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -2826,6 +2830,13 @@ func (m *CellContents) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.ChangeBytes != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ChangeBytes))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Partitions) > 0 {
 		for iNdEx := len(m.Partitions) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Partitions[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3587,6 +3598,9 @@ func (m *CellContents) SizeVT() (n int) {
 			l = e.SizeVT()
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ChangeBytes != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ChangeBytes))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -6985,6 +6999,25 @@ func (m *CellContents) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 50:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ChangeBytes", wireType)
+			}
+			m.ChangeBytes = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ChangeBytes |= int64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -109,8 +109,10 @@ func TestChangeFeedNeedsProtocolVersion5(t *testing.T) {
 }
 
 func TestFeedContinuesAcrossTheDeletionOfItsBucket(t *testing.T) {
-	f := newFeedFixture(t)
+	f := newSplitFixture(t)
+	f.timeStep = time.Microsecond
 	f.splitAt("m")
+	f.executeRequest(&pb.PutBucketChangeFeedRequest{Enabled: true})
 	reader := startReader(f.newBucketReader())
 	f.putKeys("z")
 	f.deleteObject("z", "")

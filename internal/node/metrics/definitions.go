@@ -110,6 +110,8 @@ var contentMetrics = []definition[*peerpb.CellContents]{
 		func(r *peerpb.CellContents) float64 { return float64(r.GarbageBytes) }},
 	{"cell_oldest_garbage_age_seconds", "Age of the oldest of those records.",
 		func(r *peerpb.CellContents) float64 { return float64(r.OldestGarbageAge) / 1e9 }},
+	{"cell_change_feed_bytes", "Size of the changes that the change feeds of the cell retain.",
+		func(r *peerpb.CellContents) float64 { return float64(r.ChangeBytes) }},
 	{"cell_unmigrated_buckets", "Buckets whose records are not yet all ordered by object key.",
 		func(r *peerpb.CellContents) float64 { return float64(r.UnmigratedBucketCount) }},
 }

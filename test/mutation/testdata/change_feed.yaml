@@ -157,7 +157,7 @@ EmptyPageOmitsALostCell:
   original: 'if len(p.response.Changes) == 0 && p.failure != nil {'
   replacement: 'if false {'
   test_package: internal/testing/simulation
-  tests: TestReadersOfASplitBucketWaitPageAndEndWithIt
+  tests: TestLostCellDelaysOnlyItsOwnChanges
 
 VerifyMissesAnOmittedChange:
   package: internal/cell/index

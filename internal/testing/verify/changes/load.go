@@ -24,7 +24,7 @@ const (
 	writerCount   = 2
 	keyCount      = 6
 	writeInterval = 100 * time.Millisecond
-	// The polling consumer lags by up to maxPollInterval, and so reads across several splits and merges.
+	// A polling consumer lags by up to maxPollInterval, and so reads across several splits and merges.
 	maxPollInterval = 4 * time.Second
 )
 
@@ -37,12 +37,13 @@ type Config struct {
 }
 
 // Load writes to a bucket with a change feed. One consumer follows the bucket, and one polls the whole region.
+// A third starts from an export during the writes.
 type Load struct {
 	Config
 	cancel context.CancelFunc
 	tasks  sync.WaitGroup
 	// Each consumer belongs to its goroutine until Stop.
-	consumers [2]*consumer
+	consumers [3]*consumer
 
 	mutex sync.Mutex
 	// acknowledgedLocations has that of each acknowledged PutObject.
@@ -79,6 +80,7 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 			return nil, fmt.Errorf("read the new change feed: %w", err)
 		}
 	}
+	l.consumers[2] = &consumer{request: &cellindexv1.ReadChangesRequest{Account: Account, Bucket: Bucket}}
 	ctx, l.cancel = context.WithCancel(ctx)
 	for i := range uint64(writerCount) {
 		w := &writer{Load: l, name: fmt.Sprint("writer-", i), random: rand.New(rand.NewPCG(config.Seed, i))}
@@ -89,12 +91,14 @@ func Start(ctx context.Context, config Config) (*Load, error) {
 		})
 	}
 	l.tasks.Go(func() { l.followBucket(ctx, l.consumers[0]) })
-	l.tasks.Go(func() {
-		random := rand.New(rand.NewPCG(config.Seed, writerCount))
-		for concurrent.Sleep(ctx, time.Duration(random.Int64N(int64(maxPollInterval)))) {
-			_, _ = l.catchUp(ctx, l.consumers[1]) // It keeps what it has read.
-		}
-	})
+	for i, c := range l.consumers[1:] {
+		random := rand.New(rand.NewPCG(config.Seed, uint64(writerCount+i)))
+		l.tasks.Go(func() {
+			for concurrent.Sleep(ctx, time.Duration(random.Int64N(int64(maxPollInterval)))) {
+				_, _ = l.catchUp(ctx, c) // It keeps what it has read.
+			}
+		})
+	}
 	return l, nil
 }
 
@@ -107,7 +111,7 @@ func (l *Load) Stop() {
 func (l *Load) addViolation(c *consumer, err error) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	name := "the consumer of the bucket: "
+	name := "a consumer of the bucket: "
 	if c.request.Span != nil {
 		name = "the consumer of the region: "
 	}
@@ -172,31 +176,39 @@ func (l *Load) checkFailure(c *consumer, err error) {
 	c.replica, c.putCounts = nil, nil
 }
 
-// resynchronize takes a cursor and then an export, to which the repeated changes make no lasting difference.
+// resynchronize starts from an export. The consumer of the region needs a cursor of all buckets, and takes it first.
 func (l *Load) resynchronize(ctx context.Context, c *consumer) error {
-	request := c.request.CloneVT()
-	request.Cursor, request.StartAtEnd = nil, true
-	page, err := l.Client.ReadChanges(ctx, request)
-	if err != nil {
-		return err
+	var regionCursor []byte
+	if c.request.Span != nil {
+		page, err := l.Client.ReadChanges(ctx, &cellindexv1.ReadChangesRequest{Span: c.request.Span, StartAtEnd: true})
+		if err != nil {
+			return err
+		}
+		regionCursor = page.NextCursor
 	}
-	exported, err := l.exportVersions(ctx)
+	exported, cursor, err := l.exportVersions(ctx)
+	if regionCursor != nil {
+		cursor = regionCursor
+	}
+	if err == nil && len(cursor) == 0 {
+		l.addViolation(c, errors.New("the export has no change_cursor"))
+	}
 	if err == nil {
-		c.request.Cursor, c.replica = page.NextCursor, replay.NewReplica(exported, false)
+		c.request.Cursor, c.replica = cursor, replay.NewReplica(exported, false)
 	}
 	return err
 }
 
-func (l *Load) exportVersions(ctx context.Context) (versions []*cellindexv1.ObjectVersion, _ error) {
+func (l *Load) exportVersions(ctx context.Context) (versions []*cellindexv1.ObjectVersion, cursor []byte, _ error) {
 	request := &cellindexv1.ExportBucketRequest{Account: Account, Bucket: Bucket}
 	err := l.Client.ExportBucket(ctx, request, func(page *cellindexv1.ExportBucketResponse) error {
-		versions = append(versions, page.Versions...)
+		versions, cursor = append(versions, page.Versions...), page.ChangeCursor
 		return nil
 	})
-	return versions, err
+	return versions, cursor, err
 }
 
-// Finish stops the load, and compares each replay with the export. changeCount is that of the shorter replay.
+// Finish stops the load, and compares each replay with the export. changeCount is that of the shorter complete replay.
 func (l *Load) Finish(ctx context.Context) (_ []check.Violation, changeCount int, _ error) {
 	l.Stop()
 	for _, c := range l.consumers {
@@ -216,7 +228,7 @@ func (l *Load) auditReplay(ctx context.Context, c *consumer) error {
 	if _, err := l.catchUp(ctx, c); err != nil {
 		return err
 	}
-	exported, err := l.exportVersions(ctx)
+	exported, _, err := l.exportVersions(ctx)
 	if err != nil {
 		return err
 	}
