@@ -83,9 +83,12 @@ func TestReplayOfAFeedEqualsTheExportUnderRandomFaults(t *testing.T) {
 		defer load.Stop()
 		i := newInjector(region, []string{changes.Account + "/" + changes.Bucket})
 		i.omitFaultKinds("write burst")
-		stopMoves := i.moveBucket(nil)
 		stopSplits := i.repartitionBuckets(map[string]keyChooser{i.buckets[0]: changes.ChooseKey})
-		time.Sleep(5 * time.Second) // Few operations succeed during faults.
+		// The faults can prevent every later operation, or make the control cell forget it.
+		region.WaitUntil("a merge has succeeded", func(*cellindexv1.RegionStatus) bool {
+			return region.countSucceededOperations(cellindexv1.Operation_MERGE_BUCKET) > 0
+		})
+		stopMoves := i.moveBucket(nil)
 		i.injectFaults(stepCount)
 		stopMoves()
 		stopSplits()
@@ -95,9 +98,7 @@ func TestReplayOfAFeedEqualsTheExportUnderRandomFaults(t *testing.T) {
 		violations, changeCount, err := load.Finish(ctx)
 		require.NoError(t, err)
 		region.requireNoViolation(violations)
-		require.Positive(t, region.countSucceededOperations(cellindexv1.Operation_SPLIT_BUCKET))
-		t.Logf("%d changes, %d merges",
-			changeCount, region.countSucceededOperations(cellindexv1.Operation_MERGE_BUCKET))
+		require.Positive(t, changeCount)
 		region.ScrubCells()
 		region.RequireEqualReplicas()
 	})
