@@ -123,6 +123,7 @@ func (s *session) buildMessageLocked(c *call, isForLeader bool) *callpb.Call {
 		SupportsPartitions:  true,
 		AllowFollower:       !isForLeader,
 	}
+	c.trace.describeCall(message)
 	if !isForLeader {
 		return message
 	}

@@ -79,6 +79,7 @@ func (c *Client) executeCall(
 // runCall starts a call that has no callback, and waits for its result.
 func (c *Client) runCall(ctx context.Context, started *call) (*cellindexv1.Response, error) {
 	done := make(chan struct{})
+	started.trace = newCallTrace(ctx)
 	started.callback = func(*cellindexv1.Response, error) { close(done) }
 	c.startCall(started)
 	select {
@@ -87,6 +88,7 @@ func (c *Client) runCall(ctx context.Context, started *call) (*cellindexv1.Respo
 		started.cancel()
 		<-done
 	}
+	started.trace.reportEnd(started, c.now())
 	if started.expired {
 		return nil, &contextError{started.failure, cmp.Or(ctx.Err(), context.DeadlineExceeded)}
 	}
@@ -124,6 +126,7 @@ func NewRequestID() string {
 type call struct {
 	request                  *cellindexv1.Request
 	callback                 Callback
+	trace                    *callTrace
 	position                 routing.Position
 	account                  string
 	method                   string

@@ -46,6 +46,7 @@ func (s *session) handleAttemptReplyLocked(reply *callpb.Reply) {
 	if c == nil {
 		return
 	}
+	c.trace.recordReply(reply)
 	sent, isResult := c.deliveries[deliveryIndex], isFinal(reply.Error)
 	if c.request.GetReadChanges().GetWaitMs() == 0 {
 		s.client.latency.add(s.now - sent.sendTime)

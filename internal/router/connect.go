@@ -131,7 +131,14 @@ func (m connectMethod) serveCall(ctx context.Context, writer http.ResponseWriter
 		return cellindexv1.Errorf(cellindexv1.Error_DEADLINE_PASSED,
 			"the call ended before the router had sent it: %v", ctx.Err())
 	}
+	var timing *indexservice.ServerTiming
+	if parent := request.Header.Get(indexservice.TraceParentHeader); parent != "" {
+		ctx, timing = indexservice.StartTrace(ctx, parent)
+	}
 	result, err := m.handler(m.service, requestlimit.WithReservation(ctx, &reservation), decode, nil)
+	if timing != nil {
+		writer.Header().Set(indexservice.ServerTimingHeader, timing.FormatHeader())
+	}
 	if err != nil {
 		return err
 	}

@@ -90,8 +90,14 @@ func (c *call) prepare(hasher routing.Hasher, size int, now time.Time) {
 // CompleteCall sends the cell's result.
 func (c *call) CompleteCall(result *cell.Result) {
 	c.executor.queue.Release(&c.ticket)
-	c.executor.statistics.RecordCall(c.message.Request, c.ticket.ArrivalTime, c.startTime)
+	c.executor.statistics.RecordCall(&c.message, c.ticket.ArrivalTime, c.startTime)
 	now := time.Now()
+	if c.message.ReportTiming {
+		c.reply.Timing = &callpb.Timing{
+			QueueNanoseconds:     int64(c.startTime.Sub(c.ticket.ArrivalTime)),
+			ExecutionNanoseconds: int64(now.Sub(c.startTime)),
+		}
+	}
 	c.executor.load.recordDelay(now.Sub(c.ticket.ArrivalTime))
 	c.reportLoad(now)
 	c.reply.Response, c.reply.Error, c.reply.SpanTime = result.Response, result.Error, int64(result.SpanTime)

@@ -63,17 +63,21 @@ func TestSlowCallLogHasOneLinePerInterval(t *testing.T) {
 		var output strings.Builder
 		node := NewNode(Config{Logger: slog.New(slog.NewTextHandler(&output, nil))})
 		node.RecordLogSync(7, 80*time.Millisecond)
-		request := (&cellindexv1.PutObjectRequest{Account: "acme", Bucket: "logs"}).Envelope()
+		call := &callpb.Call{
+			Request:     (&cellindexv1.PutObjectRequest{Account: "acme", Bucket: "logs", RequestId: "id"}).Envelope(),
+			TraceParent: []byte("\n" + strings.Repeat("a", 100)),
+		}
 		for i := range time.Duration(100) {
 			startTime := time.Now().Add(-i * time.Millisecond)
-			node.GetCell(7).RecordCall(request, startTime.Add(-time.Millisecond), startTime)
+			node.GetCell(7).RecordCall(call, startTime.Add(-time.Millisecond), startTime)
 		}
 		ctx, cancel := context.WithTimeout(t.Context(), 5*slowCallLogInterval)
 		defer cancel()
 		node.LogSlowCalls(ctx)
 
 		_, actual, _ := strings.Cut(output.String(), `msg="slow call" `)
-		require.Equal(t, "cell=cell-007 method=PutObject account=acme bucket=logs "+
+		require.Equal(t, "cell=cell-007 method=PutObject account=acme bucket=logs request_id=id "+
+			`traceparent="\n`+strings.Repeat("a", 54)+`" `+
 			"queue=1ms commit=99ms log_sync=80ms process_delay=0s slow_call_count=51\n", actual)
 	})
 }

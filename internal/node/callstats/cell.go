@@ -7,6 +7,7 @@ import (
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/base/latency"
 	"github.com/vokara/cellindex/internal/base/routing"
+	"github.com/vokara/cellindex/internal/rpc/callpb"
 )
 
 // CellStats holds the statistics of one cell on one node.
@@ -22,7 +23,8 @@ type CellStats struct {
 }
 
 // RecordCall counts a call that left the admission queue at startTime and has just ended.
-func (c *CellStats) RecordCall(request *cellindexv1.Request, arrivalTime, startTime time.Time) {
+func (c *CellStats) RecordCall(call *callpb.Call, arrivalTime, startTime time.Time) {
+	request := call.Request
 	queued, executed := startTime.Sub(arrivalTime), time.Since(startTime)
 	c.Queue.Add(queued)
 	phase, histogram := "read", &c.Read
@@ -36,6 +38,8 @@ func (c *CellStats) RecordCall(request *cellindexv1.Request, arrivalTime, startT
 			method:       request.Method(),
 			account:      request.Account(),
 			bucket:       request.Bucket(),
+			requestID:    request.RequestID(),
+			traceParent:  cellindexv1.TruncateTraceParent(string(call.TraceParent)),
 			phase:        phase,
 			queued:       queued,
 			executed:     executed,

@@ -17,6 +17,7 @@ const (
 type slowCall struct {
 	cell                    routing.CellID
 	method, account, bucket string
+	requestID, traceParent  string
 	// phase names what the call did during executed.
 	phase                                   string
 	queued, executed, logSync, processDelay time.Duration
@@ -57,6 +58,8 @@ func (n *NodeStats) LogSlowCalls(ctx context.Context) {
 			"method", call.method,
 			"account", call.account,
 			"bucket", call.bucket,
+			"request_id", call.requestID,
+			"traceparent", call.traceParent,
 			"queue", call.queued,
 			call.phase, call.executed,
 			"log_sync", call.logSync,

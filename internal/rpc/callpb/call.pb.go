@@ -104,6 +104,10 @@ type Call struct {
 	// The client routes by object key, and combines the answers of a bucket's partitions. A node refuses
 	// any other client's calls on a split bucket.
 	SupportsPartitions bool `protobuf:"varint,50,opt,name=supports_partitions,json=supportsPartitions,proto3" json:"supports_partitions,omitempty"`
+	// Asks for Reply.timing.
+	ReportTiming bool `protobuf:"varint,60,opt,name=report_timing,json=reportTiming,proto3" json:"report_timing,omitempty"`
+	// For the node's log of slow calls.
+	TraceParent []byte `protobuf:"bytes,61,opt,name=trace_parent,json=traceParent,proto3" json:"trace_parent,omitempty"`
 	// Asks for Reply.span.
 	ReportSpan bool `protobuf:"varint,9,opt,name=report_span,json=reportSpan,proto3" json:"report_span,omitempty"`
 	// The client's clock, for a read lease of protocol version 4. A proxy must clear it.
@@ -253,6 +257,20 @@ func (x *Call) GetSupportsPartitions() bool {
 		return x.SupportsPartitions
 	}
 	return false
+}
+
+func (x *Call) GetReportTiming() bool {
+	if x != nil {
+		return x.ReportTiming
+	}
+	return false
+}
+
+func (x *Call) GetTraceParent() []byte {
+	if x != nil {
+		return x.TraceParent
+	}
+	return nil
 }
 
 func (x *Call) GetReportSpan() bool {
@@ -416,6 +434,8 @@ type Reply struct {
 	SpareProxyRate uint32 `protobuf:"varint,15,opt,name=spare_proxy_rate,json=spareProxyRate,proto3" json:"spare_proxy_rate,omitempty"`
 	// How long the call waited in the cell's queue before it was executed.
 	QueueDelayMilliseconds uint32 `protobuf:"varint,11,opt,name=queue_delay_milliseconds,json=queueDelayMilliseconds,proto3" json:"queue_delay_milliseconds,omitempty"`
+	// With report_timing, for a call that was executed.
+	Timing *Timing `protobuf:"bytes,60,opt,name=timing,proto3" json:"timing,omitempty"`
 	// With RATE_LIMITED: the exceeded limit is that of the account, not that of the bucket.
 	AccountRateLimited bool `protobuf:"varint,17,opt,name=account_rate_limited,json=accountRateLimited,proto3" json:"account_rate_limited,omitempty"`
 	// Set in every reply to PROBE. It is empty if error is set.
@@ -555,6 +575,13 @@ func (x *Reply) GetQueueDelayMilliseconds() uint32 {
 	return 0
 }
 
+func (x *Reply) GetTiming() *Timing {
+	if x != nil {
+		return x.Timing
+	}
+	return nil
+}
+
 func (x *Reply) GetAccountRateLimited() bool {
 	if x != nil {
 		return x.AccountRateLimited
@@ -576,6 +603,58 @@ func (x *Reply) GetVoter() *VoterState {
 	return nil
 }
 
+type Timing struct {
+	state                protoimpl.MessageState `protogen:"open.v1"`
+	QueueNanoseconds     int64                  `protobuf:"varint,1,opt,name=queue_nanoseconds,json=queueNanoseconds,proto3" json:"queue_nanoseconds,omitempty"`
+	ExecutionNanoseconds int64                  `protobuf:"varint,2,opt,name=execution_nanoseconds,json=executionNanoseconds,proto3" json:"execution_nanoseconds,omitempty"`
+	unknownFields        protoimpl.UnknownFields
+	sizeCache            protoimpl.SizeCache
+}
+
+func (x *Timing) Reset() {
+	*x = Timing{}
+	mi := &file_internal_rpc_callpb_call_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Timing) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Timing) ProtoMessage() {}
+
+func (x *Timing) ProtoReflect() protoreflect.Message {
+	mi := &file_internal_rpc_callpb_call_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Timing.ProtoReflect.Descriptor instead.
+func (*Timing) Descriptor() ([]byte, []int) {
+	return file_internal_rpc_callpb_call_proto_rawDescGZIP(), []int{2}
+}
+
+func (x *Timing) GetQueueNanoseconds() int64 {
+	if x != nil {
+		return x.QueueNanoseconds
+	}
+	return 0
+}
+
+func (x *Timing) GetExecutionNanoseconds() int64 {
+	if x != nil {
+		return x.ExecutionNanoseconds
+	}
+	return 0
+}
+
 type ReplicaState struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Incarnation uint64                 `protobuf:"varint,1,opt,name=incarnation,proto3" json:"incarnation,omitempty"`
@@ -592,7 +671,7 @@ type ReplicaState struct {
 
 func (x *ReplicaState) Reset() {
 	*x = ReplicaState{}
-	mi := &file_internal_rpc_callpb_call_proto_msgTypes[2]
+	mi := &file_internal_rpc_callpb_call_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +683,7 @@ func (x *ReplicaState) String() string {
 func (*ReplicaState) ProtoMessage() {}
 
 func (x *ReplicaState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_callpb_call_proto_msgTypes[2]
+	mi := &file_internal_rpc_callpb_call_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +696,7 @@ func (x *ReplicaState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplicaState.ProtoReflect.Descriptor instead.
 func (*ReplicaState) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_callpb_call_proto_rawDescGZIP(), []int{2}
+	return file_internal_rpc_callpb_call_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *ReplicaState) GetIncarnation() uint64 {
@@ -677,7 +756,7 @@ type VoterState struct {
 
 func (x *VoterState) Reset() {
 	*x = VoterState{}
-	mi := &file_internal_rpc_callpb_call_proto_msgTypes[3]
+	mi := &file_internal_rpc_callpb_call_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -689,7 +768,7 @@ func (x *VoterState) String() string {
 func (*VoterState) ProtoMessage() {}
 
 func (x *VoterState) ProtoReflect() protoreflect.Message {
-	mi := &file_internal_rpc_callpb_call_proto_msgTypes[3]
+	mi := &file_internal_rpc_callpb_call_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -702,7 +781,7 @@ func (x *VoterState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use VoterState.ProtoReflect.Descriptor instead.
 func (*VoterState) Descriptor() ([]byte, []int) {
-	return file_internal_rpc_callpb_call_proto_rawDescGZIP(), []int{3}
+	return file_internal_rpc_callpb_call_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *VoterState) GetIncarnation() uint64 {
@@ -744,8 +823,7 @@ var File_internal_rpc_callpb_call_proto protoreflect.FileDescriptor
 
 const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\n" +
-	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\xbe\n" +
-	"\n" +
+	"\x1einternal/rpc/callpb/call.proto\x12\x11cellindex.call.v1\x1a\x1capi/cellindex/v1/error.proto\x1a\x1capi/cellindex/v1/index.proto\x1a\x1eapi/cellindex/v1/routing.proto\"\x86\v\n" +
 	"\x04Call\x120\n" +
 	"\x04kind\x18\x01 \x01(\x0e2\x1c.cellindex.call.v1.Call.KindR\x04kind\x12\x0e\n" +
 	"\x02id\x18\x02 \x01(\x04R\x02id\x12\x12\n" +
@@ -758,7 +836,9 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\bclock_id\x18\x15 \x01(\x06R\aclockId\x12)\n" +
 	"\x10attempt_deadline\x18\x16 \x01(\x03R\x0fattemptDeadline\x12#\n" +
 	"\rhandoff_proof\x18\b \x01(\fR\fhandoffProof\x12/\n" +
-	"\x13supports_partitions\x182 \x01(\bR\x12supportsPartitions\x12\x1f\n" +
+	"\x13supports_partitions\x182 \x01(\bR\x12supportsPartitions\x12#\n" +
+	"\rreport_timing\x18< \x01(\bR\freportTiming\x12!\n" +
+	"\ftrace_parent\x18= \x01(\fR\vtraceParent\x12\x1f\n" +
 	"\vreport_span\x18\t \x01(\bR\n" +
 	"reportSpan\x12\x1b\n" +
 	"\tsend_time\x18\x0e \x01(\x10R\bsendTime\x12%\n" +
@@ -787,7 +867,7 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"\x04PING\x10\x02\x12\x0e\n" +
 	"\n" +
 	"TERM_CHECK\x10\x03J\x04\b\n" +
-	"\x10\v\"\x96\x05\n" +
+	"\x10\v\"\xc9\x05\n" +
 	"\x05Reply\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x12\n" +
 	"\x04cell\x18\x02 \x01(\rR\x04cell\x122\n" +
@@ -804,11 +884,15 @@ const file_internal_rpc_callpb_call_proto_rawDesc = "" +
 	"leaveProxy\x12!\n" +
 	"\fproxy_failed\x18\x0e \x01(\bR\vproxyFailed\x12(\n" +
 	"\x10spare_proxy_rate\x18\x0f \x01(\rR\x0espareProxyRate\x128\n" +
-	"\x18queue_delay_milliseconds\x18\v \x01(\rR\x16queueDelayMilliseconds\x120\n" +
+	"\x18queue_delay_milliseconds\x18\v \x01(\rR\x16queueDelayMilliseconds\x121\n" +
+	"\x06timing\x18< \x01(\v2\x19.cellindex.call.v1.TimingR\x06timing\x120\n" +
 	"\x14account_rate_limited\x18\x11 \x01(\bR\x12accountRateLimited\x129\n" +
 	"\areplica\x18\b \x01(\v2\x1f.cellindex.call.v1.ReplicaStateR\areplica\x123\n" +
 	"\x05voter\x18\x1e \x01(\v2\x1d.cellindex.call.v1.VoterStateR\x05voterJ\x04\b\a\x10\bJ\x04\b\n" +
-	"\x10\v\"\xcb\x01\n" +
+	"\x10\v\"j\n" +
+	"\x06Timing\x12+\n" +
+	"\x11queue_nanoseconds\x18\x01 \x01(\x03R\x10queueNanoseconds\x123\n" +
+	"\x15execution_nanoseconds\x18\x02 \x01(\x03R\x14executionNanoseconds\"\xcb\x01\n" +
 	"\fReplicaState\x12 \n" +
 	"\vincarnation\x18\x01 \x01(\x04R\vincarnation\x12\x12\n" +
 	"\x04term\x18\x02 \x01(\x04R\x04term\x12\x1d\n" +
@@ -840,32 +924,34 @@ func file_internal_rpc_callpb_call_proto_rawDescGZIP() []byte {
 }
 
 var file_internal_rpc_callpb_call_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_internal_rpc_callpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 4)
+var file_internal_rpc_callpb_call_proto_msgTypes = make([]protoimpl.MessageInfo, 5)
 var file_internal_rpc_callpb_call_proto_goTypes = []any{
 	(Call_Kind)(0),       // 0: cellindex.call.v1.Call.Kind
 	(*Call)(nil),         // 1: cellindex.call.v1.Call
 	(*Reply)(nil),        // 2: cellindex.call.v1.Reply
-	(*ReplicaState)(nil), // 3: cellindex.call.v1.ReplicaState
-	(*VoterState)(nil),   // 4: cellindex.call.v1.VoterState
-	(*v1.Request)(nil),   // 5: cellindex.v1.Request
-	(*v1.Response)(nil),  // 6: cellindex.v1.Response
-	(*v1.Error)(nil),     // 7: cellindex.v1.Error
-	(*v1.Span)(nil),      // 8: cellindex.v1.Span
+	(*Timing)(nil),       // 3: cellindex.call.v1.Timing
+	(*ReplicaState)(nil), // 4: cellindex.call.v1.ReplicaState
+	(*VoterState)(nil),   // 5: cellindex.call.v1.VoterState
+	(*v1.Request)(nil),   // 6: cellindex.v1.Request
+	(*v1.Response)(nil),  // 7: cellindex.v1.Response
+	(*v1.Error)(nil),     // 8: cellindex.v1.Error
+	(*v1.Span)(nil),      // 9: cellindex.v1.Span
 }
 var file_internal_rpc_callpb_call_proto_depIdxs = []int32{
 	0, // 0: cellindex.call.v1.Call.kind:type_name -> cellindex.call.v1.Call.Kind
-	5, // 1: cellindex.call.v1.Call.request:type_name -> cellindex.v1.Request
-	3, // 2: cellindex.call.v1.Call.known_state:type_name -> cellindex.call.v1.ReplicaState
-	6, // 3: cellindex.call.v1.Reply.response:type_name -> cellindex.v1.Response
-	7, // 4: cellindex.call.v1.Reply.error:type_name -> cellindex.v1.Error
-	8, // 5: cellindex.call.v1.Reply.span:type_name -> cellindex.v1.Span
-	3, // 6: cellindex.call.v1.Reply.replica:type_name -> cellindex.call.v1.ReplicaState
-	4, // 7: cellindex.call.v1.Reply.voter:type_name -> cellindex.call.v1.VoterState
-	8, // [8:8] is the sub-list for method output_type
-	8, // [8:8] is the sub-list for method input_type
-	8, // [8:8] is the sub-list for extension type_name
-	8, // [8:8] is the sub-list for extension extendee
-	0, // [0:8] is the sub-list for field type_name
+	6, // 1: cellindex.call.v1.Call.request:type_name -> cellindex.v1.Request
+	4, // 2: cellindex.call.v1.Call.known_state:type_name -> cellindex.call.v1.ReplicaState
+	7, // 3: cellindex.call.v1.Reply.response:type_name -> cellindex.v1.Response
+	8, // 4: cellindex.call.v1.Reply.error:type_name -> cellindex.v1.Error
+	9, // 5: cellindex.call.v1.Reply.span:type_name -> cellindex.v1.Span
+	3, // 6: cellindex.call.v1.Reply.timing:type_name -> cellindex.call.v1.Timing
+	4, // 7: cellindex.call.v1.Reply.replica:type_name -> cellindex.call.v1.ReplicaState
+	5, // 8: cellindex.call.v1.Reply.voter:type_name -> cellindex.call.v1.VoterState
+	9, // [9:9] is the sub-list for method output_type
+	9, // [9:9] is the sub-list for method input_type
+	9, // [9:9] is the sub-list for extension type_name
+	9, // [9:9] is the sub-list for extension extendee
+	0, // [0:9] is the sub-list for field type_name
 }
 
 func init() { file_internal_rpc_callpb_call_proto_init() }
@@ -879,7 +965,7 @@ func file_internal_rpc_callpb_call_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_internal_rpc_callpb_call_proto_rawDesc), len(file_internal_rpc_callpb_call_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   4,
+			NumMessages:   5,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -6,6 +6,9 @@ import (
 	"context"
 	"errors"
 
+	"google.golang.org/grpc"
+	"google.golang.org/grpc/metadata"
+
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/rpc/security"
 )
@@ -27,6 +30,12 @@ func (s *server) serveRequest(ctx context.Context, request *cellindexv1.Request)
 	err := errors.Join(caller.Authorize(security.AccessData), caller.AuthorizeAccount(request.Account()))
 	if err != nil {
 		return nil, cellindexv1.NewError(cellindexv1.Error_PERMISSION_DENIED, err.Error())
+	}
+	if parents := metadata.ValueFromIncomingContext(ctx, traceParentKey); len(parents) > 0 {
+		var timing *ServerTiming
+		ctx, timing = StartTrace(ctx, parents[0])
+		// SetTrailer fails only if the caller is gone.
+		defer func() { _ = grpc.SetTrailer(ctx, metadata.Pairs(ServerTimingHeader, timing.FormatHeader())) }()
 	}
 	response, err := s.execute(ctx, request)
 	if err != nil {
