@@ -84,8 +84,8 @@ stall reports that move leaderships. The benchmark's nodes share many cells, and
 
 ## The nodes' share of the p99
 
-At *high*, 1,285 tasks of three nodes took over 0.4 ms in 20 s, which was 2.8% of the time. They were of every kind, about in proportion to each kind's CPU time: socket writes had as many
-as reads of the store. That points to a thread that loses its core, and not to a long task. `io_submit` had 70 and the marker 6, so the disk hardly blocks the loop.
+At *high*, 1,217 tasks of three nodes took over 0.4 ms in 20 s, which was 2.6% of the time. They were of every kind: 348 executed calls, and 286 only wrote to a socket.
+That points to a thread that loses its core, and not to one long task. `io_submit` had 70 and the marker 6, so the disk hardly blocks the loop.
 
 ## The idle node
 
