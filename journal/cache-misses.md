@@ -65,6 +65,9 @@ The zeros of spare segments took 2.3 µs in the first, mostly to allocate and co
 - That a second goroutine is expensive because Go wakes three threads for it. Each of the 0.8 additions per 100 calls costs 700 µs with or without that. The likely cause is the other core's cold cache.
 - That the wait of a leader's sync explains a higher PUT p50 on real links. With a round trip of 3 ms whose delays were 70% exponential, writes took 9.9 ms with and without it, ±0.1.
 
+One run each after the changes, on three busy cores, gave a slowest GET of 12 ms with a paused leader, and a slowest call of 0.12 s with a dead leader and 0.68 s with
+a hung one. No call failed. The last run was void for its send lag, and none had a baseline beside it.
+
 ## Why the rest stays
 
 | Cost, of 281 µs in the profile of *high* | Cause | What would remove it |

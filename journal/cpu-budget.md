@@ -137,3 +137,24 @@ The two commits ran 50 minutes apart, so compare shares. [cache-misses](cache-mi
 | Allocations, from the sampled profile | 51 | 41 |  |  |
 
 Raft messages were not counted. A write has four, and its entry is rarely shared at these rates.
+
+## At 051b2f6b
+
+An idle 32-core VM, 6 nodes of 2 cores, 384 clients with TLS, three alternating runs of 10 s. The machine's speed drifted: the pairs of the first row have
+ratios of 0.78, 0.70 and 0.91. **The first row is at its limit of 0.8, and no run shows it safely below.** The ratios include all changes since 6d4c551.
+
+| Load per node | Measure | 6d4c551 | 051b2f6b | Ratio of the medians |
+|---|---|---|---|---|
+| 4,000 calls/s | Node CPU per call, µs | 246, 237, 209 | 193, 166, 190 | 0.80 |
+| | Of that, in the kernel | 111, 102, 98 | 88, 81, 88 | 0.86 |
+| | Client CPU per call, µs | 199, 193, 153 | 165, 133, 167 | 0.86 |
+| | GET p50, ms | 1.38, 1.30, 0.98 | 0.82, 0.65, 0.85 | 0.63 |
+| | GET p99, ms | 6.2, 4.6, 3.5 | 3.6, 2.4, 4.3 | 0.79 |
+| | PUT p50, ms | 2.52, 2.42, 1.83 | 1.98, 1.53, 2.10 | 0.82 |
+| | PUT p99, ms | 11.5, 7.6, 7.3 | 6.8, 4.5, 8.5 | 0.90 |
+| 1,300 calls/s, 25 replicas | Node CPU per call, µs | 439, 403, 319 | 307, 327, 254 | 0.76 |
+| | Client CPU per call, µs | 275, 234, 182 | 185, 194, 151 | 0.79 |
+| | GET p99, ms | 4.0, 4.0, 2.3 | 2.9, 3.1, 2.1 | 0.73 |
+| | PUT p50, ms | 1.86, 1.62, 1.25 | 1.69, 1.72, 1.35 | **1.04** |
+| | PUT p99, ms | 5.9, 8.2, 11.7 | 5.8, 7.3, 5.5 | 0.71 |
+| None, 25 replicas | Cores per node, in 4 s that began 6 s after the start | 0.047, 0.041, 0.032 | 0.041, 0.039, 0.031 | 0.94 |
