@@ -22,7 +22,10 @@ The second run is slower although it is charged less, so the gain of that change
 | The source's charge for bandwidth (calculated) | 0.57, now 0.33 | |
 | The destination's leader reads back | 0.56 | Blocks 43%, the hash 10% |
 
-The source's two goroutines used a third of a core each, so they were waiting: for the budget, or for the destination.
+The source's two goroutines used a third of a core each. **Wrong guess:** that they waited for the budget. With an uncommitted patch that gave moves an
+unlimited share, the copy took 48 s. A table of 217,000 objects took about 530 ms under load and 290 ms without, of which the bandwidth took under 5 ms, and
+the stream and its window 20 to 90 ms. The two goroutines therefore wait inside the source, which is **open**. Two suspects were not tested: a pacer yields
+whenever all processors are active, and each block that is read from tmpfs takes the path of a disk read, which gives up its processor.
 
 ## Options
 
@@ -34,6 +37,6 @@ The source's two goroutines used a third of a core each, so they were waiting: f
 | A follower runs the copy, and the leader only the last rounds | Unchanged | Not built. The protocol allows any sender, but a follower's node is as busy as the leader's: it leads other cells, and answers a hot cell's reads |
 
 With the read-back, 0.6 µs needs a whole core on the destination's leader, and with whole files still two on the source. A busy node of four cores guarantees a move 0.4.
-The target therefore needs a larger share for moves, whatever is sent, and that costs the latency which [the budget](background-budget.md) protects. It is **missed**.
+Once that wait is gone, the target therefore still needs a larger share for moves, whatever is sent, and that costs the latency which [the budget](background-budget.md) protects. It is **missed**.
 
 Whole files would not help on [slow disks](moves-on-slow-disks.md) either, where the cause is the ingestion.
