@@ -13,11 +13,14 @@ import (
 
 // checkSourceRole takes the source's standby state, which can be nil.
 func (r *replicator) checkSourceRole(standby *cellindexv1.BucketStandby) error {
-	switch isDemoted := standby.GetSource() == r.nameDestination(); {
-	case isDemoted && r.Mode != CutOver:
+	switch isReversed := standby.GetSource() == r.nameDestination(); {
+	case isReversed && !decodeCheckpoint(standby).IsDemoted:
+		return fmt.Errorf("%w: the source is a standby of %s, and can lack its writes. Replicate in the other "+
+			"direction", ErrRefused, standby.Source)
+	case isReversed && r.Mode != CutOver:
 		return fmt.Errorf("%w: the source is a standby of %s. Replicate in the other direction, or finish "+
 			"an interrupted cutover with --cutover", ErrRefused, standby.Source)
-	case standby != nil && !isDemoted && r.Mode == CutOver:
+	case standby != nil && !isReversed && r.Mode == CutOver:
 		return fmt.Errorf("%w: the source is a standby of %q, which owns its locations", ErrRefused, standby.Source)
 	default:
 		return nil
@@ -83,7 +86,7 @@ func (r *replicator) demoteSource(ctx context.Context) error {
 	if r.demotionTime.IsZero() {
 		r.demotionTime = time.Now()
 	}
-	reversed := checkpoint{SourceBucketID: r.destinationID}
+	reversed := checkpoint{SourceBucketID: r.destinationID, IsDemoted: true}
 	return r.replaceStandby(ctx, r.Source, &cellindexv1.PutBucketStandbyRequest{
 		BucketId: r.checkpoint.SourceBucketID, IfWriterId: source.Standby.GetWriterId(),
 		Standby: &cellindexv1.BucketStandby{

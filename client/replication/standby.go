@@ -30,6 +30,9 @@ type checkpoint struct {
 	// MustBeEmpty means that the bucket has become a standby, and can have been written just before.
 	MustBeEmpty    bool   `json:"mustBeEmpty,omitempty"`
 	SourceBucketID string `json:"sourceBucketId,omitempty"`
+	// IsDemoted means that a cutover has made the bucket a standby, and that nothing has written to it since.
+	// Of two standbys, only such a one has every acknowledged write.
+	IsDemoted bool `json:"isDemoted,omitempty"`
 	// Cursor is empty until a copy begins.
 	Cursor []byte `json:"cursor,omitempty"`
 	// Until IsCopied, the keys below NextKey are copied.
@@ -86,16 +89,12 @@ func countVersions(usage *cellindexv1.GetBucketUsageResponse) int64 {
 	return usage.GetObjectCount() + usage.GetNoncurrentVersionCount() + usage.GetDeleteMarkerCount()
 }
 
-func (r *replicator) openDestination(ctx context.Context) (*cellindexv1.GetBucketStandbyResponse, error) {
-	state, err := r.fetchState(ctx, r.Destination)
-	if !errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) {
-		return state, err
+func (r *replicator) createDestination(ctx context.Context) error {
+	_, err := r.Destination.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{Account: r.Account, Bucket: r.Bucket})
+	if errors.Is(err, cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU) {
+		return nil
 	}
-	_, err = r.Destination.CreateBucket(ctx, &cellindexv1.CreateBucketRequest{Account: r.Account, Bucket: r.Bucket})
-	if err != nil && !errors.Is(err, cellindexv1.Error_BUCKET_ALREADY_OWNED_BY_YOU) {
-		return nil, err
-	}
-	return r.fetchState(ctx, r.Destination)
+	return err
 }
 
 // fetchHistoryIDs returns those of the destination's partitions. A recovery, which can lose writes, replaces one.
@@ -125,6 +124,11 @@ func (c *checkpoint) hasHistories(ids []uint64) bool {
 
 // claimStandby begins an attempt. isComplete means that an earlier one has finished the cutover.
 func (r *replicator) claimStandby(ctx context.Context) (isComplete bool, _ error) {
+	// A cutover changes the source first, so only a later read of the source explains the destination's role.
+	destination, err := r.fetchState(ctx, r.Destination)
+	if err != nil && !errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) {
+		return false, err
+	}
 	source, err := r.fetchState(ctx, r.Source)
 	if errors.Is(err, cellindexv1.Error_NO_SUCH_BUCKET) && r.Mode != Follow {
 		r.hasSeenSource = false
@@ -133,15 +137,18 @@ func (r *replicator) claimStandby(ctx context.Context) (isComplete bool, _ error
 		return false, err
 	}
 	r.hasSeenSource = true
+	isDestinationOwner := destination != nil && destination.Standby == nil
+	if r.Mode == CutOver && isDestinationOwner && source.Standby.GetSource() == r.nameDestination() {
+		return true, r.confirmCutover(source, destination)
+	}
 	if err := r.checkSourceRole(source.Standby); err != nil {
 		return false, err
 	}
-	destination, err := r.openDestination(ctx)
-	if err != nil {
-		return false, err
-	}
-	if source.Standby.GetSource() == r.nameDestination() && destination.Standby == nil {
-		return true, r.confirmCutover(source, destination)
+	if destination == nil {
+		if err := r.createDestination(ctx); err != nil {
+			return false, err
+		}
+		return r.claimStandby(ctx)
 	}
 	historyIDs, err := r.fetchHistoryIDs(ctx)
 	if err != nil {
@@ -184,6 +191,7 @@ func (r *replicator) loadCheckpoint(
 		return fmt.Errorf("another replicator has taken over %s", r.nameDestination())
 	default:
 		r.checkpoint = decodeCheckpoint(standby)
+		r.checkpoint.IsDemoted = false
 	}
 	if isCopy && r.checkpoint.SourceBucketID == sourceID {
 		return nil

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -146,6 +147,14 @@ func TestInterruptedAndOppositeCutoversNeverGiveTwoOwners(t *testing.T) {
 			require.NoError(t, err)
 			return state.Standby == nil
 		}
+		// Of two standbys, only the demoted one can be the source.
+		finishCutover := func() {
+			err := forward.run(t.Context(), replication.CutOver)
+			if errors.Is(err, replication.ErrRefused) {
+				err = forward.reverse().run(t.Context(), replication.CutOver)
+			}
+			require.NoError(t, err)
+		}
 		forward.catchUp()
 		ownerlessCount := 0
 		for round := range 40 {
@@ -167,7 +176,7 @@ func TestInterruptedAndOppositeCutoversNeverGiveTwoOwners(t *testing.T) {
 				if round%2 == 0 {
 					continue // The next two cutovers start from two standbys.
 				}
-				require.NoError(t, forward.run(t.Context(), replication.CutOver))
+				finishCutover()
 			}
 			if isOwner(forward.Destination) {
 				forward = forward.reverse()
@@ -176,7 +185,7 @@ func TestInterruptedAndOppositeCutoversNeverGiveTwoOwners(t *testing.T) {
 			forward.putLocation(fmt.Sprint("key-", round), "")
 		}
 		require.Positive(t, ownerlessCount)
-		require.NoError(t, forward.run(t.Context(), replication.CutOver))
+		finishCutover()
 		forward.requireEqualBuckets()
 	})
 }

@@ -129,3 +129,17 @@ RestoredVersionStaysSuperseded:
   replacement: '|| true {'
   test_package: internal/testing/simulation
   tests: TestStandbyFollowsARestoreAndARecoveryOfTheSource
+
+InterruptedCutoverIsReversed:
+  package: client/replication
+  original: 'case isReversed && !decodeCheckpoint(standby).IsDemoted:'
+  replacement: 'case false:'
+  test_package: internal/testing/simulation
+  tests: TestInterruptedCutoverCannotBeReversed
+
+FormerSourceStaysDemotedAsAFollower:
+  package: client/replication
+  original: 'r.checkpoint.IsDemoted = false'
+  replacement: ''
+  test_package: internal/testing/simulation
+  tests: TestInterruptedCutoverCannotBeReversed

@@ -1,0 +1,71 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/client/replication"
+	"github.com/vokara/cellindex/internal/testing/faultnet"
+)
+
+func (p regionPair) getSourceStandby() *pb.BucketStandby {
+	return p.callSource(&pb.GetBucketStandbyRequest{}).GetGetBucketStandby().Standby
+}
+
+// interruptCutoverAfterDemotion leaves two standbys, of which the destination lacks an acknowledged write.
+func (p regionPair) interruptCutoverAfterDemotion() {
+	for delay, writeCount := time.Duration(0), 0; p.getSourceStandby() == nil; delay += time.Millisecond {
+		ctx, cancel := context.WithTimeout(p.t.Context(), delay)
+		p.ReportProgress = func(replication.Progress) {
+			writeCount++
+			_ = putKey(p.t.Context(), p.Source, fmt.Sprint("key-", writeCount)) // It fails after the demotion.
+		}
+		require.Error(p.t, p.run(ctx, replication.CutOver))
+		cancel()
+		time.Sleep(100 * time.Millisecond) // An abandoned call can still commit.
+	}
+	require.NotEqual(p.t, p.exportLines(p.Source), p.exportLines(p.Destination))
+}
+
+func TestInterruptedCutoverCannotBeReversed(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		require.NoError(t, p.run(t.Context(), replication.CutOver)) // The next destination has been demoted before.
+		p = p.reverse()
+		p.catchUp()
+		p.interruptCutoverAfterDemotion()
+		acknowledged := p.exportLines(p.Source)
+		err := p.reverse().run(t.Context(), replication.CutOver)
+		require.Equal(t, acknowledged, p.exportLines(p.Source))
+		require.ErrorIs(t, err, replication.ErrRefused)
+
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		require.Equal(t, acknowledged, p.exportLines(p.Destination))
+	})
+}
+
+func TestDelayedFollowerDoesNotDemoteAPromotedBucket(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		p.catchUp()
+		delayed := p
+		delayed.Destination, delayed.Overwrite = p.destination.NewClient(ClientHosts[0]), true
+		for _, machine := range p.destination.Machines {
+			link := faultnet.Link{From: ClientHosts[0], To: machine.Name}
+			p.destination.Network.SetConditions(link, faultnet.Conditions{Blocked: true})
+		}
+		stop := delayed.follow()
+		time.Sleep(100 * time.Millisecond)
+		require.NoError(t, p.run(t.Context(), replication.CutOver))
+		p.reverse().putLocation("k", "after the cutover")
+		acknowledged := p.exportLines(p.Destination)
+
+		p.destination.Network.Heal()
+		time.Sleep(5 * time.Second)
+		require.Equal(t, acknowledged, p.exportLines(p.Destination))
+		require.ErrorIs(t, stop(), replication.ErrRefused)
+	})
+}
