@@ -11,7 +11,6 @@ import (
 	"log/slog"
 	"math"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -31,33 +30,28 @@ const (
 	ratePerGenerator = 4000
 	// peakGeneratorCount is the default for a closed loop.
 	peakGeneratorCount = 8
-	startTimeout       = 2 * time.Minute
 )
 
 type options struct {
-	binary, dataDirectory, profileDirectory  string
-	nodeFlags, generatorFlags                string
-	nodeCount, coresPerNode, replicasPerNode int
-	basePort, routerCoreCount                int
-	routerScheme                             string
-	ratePerNode                              float64
-	roundTrip, connectTime                   time.Duration
-	tls                                      bool
-	load                                     generators.Load
+	devcluster.PinnedConfig
+	profileDirectory, routerScheme string
+	nodeFlags, generatorFlags      string
+	replicasPerNode                int
+	ratePerNode                    float64
+	roundTrip, connectTime         time.Duration
+	load                           generators.Load
 }
 
 func parseOptions() (o options, _ error) {
-	flag.StringVar(&o.binary, "binary", "bin/cellindex", "Path of the cellindex executable")
+	o.NodeCount, o.CoresPerNode, o.RouterCoreCount = 6, 2, 2
+	o.RegisterFlags(flag.CommandLine)
 	flag.StringVar(&o.load.Binary, "generator-binary", "", "Path of the generators' executable (default: -binary)")
 	flag.StringVar(&o.routerScheme, "router", "", "Send the calls through the router, as grpc or json")
-	flag.IntVar(&o.routerCoreCount, "router-cores", 2, "Cores of the router, with -router")
-	flag.IntVar(&o.nodeCount, "nodes", 6, "Data nodes")
-	flag.IntVar(&o.coresPerNode, "cores", 2, "Cores of each data node; the generators get the remaining ones")
 	flag.IntVar(&o.replicasPerNode, "replicas-per-node", 8, "Replicas of data cells on each node")
 	flag.Float64Var(&o.ratePerNode, "rate-per-node", 4000,
 		"Calls per second and data node; 0 finds the peak, with -concurrency calls in flight")
 	flag.DurationVar(&o.roundTrip, "round-trip", 0, "Round trip to add to every connection of clients and nodes")
-	flag.BoolVar(&o.tls, "tls", true, "Use mutual TLS")
+	flag.BoolVar(&o.TLS, "tls", true, "Use mutual TLS")
 	flag.IntVar(&o.load.ClientCount, "clients", 384, "Clients, each with its own connections")
 	concurrency := flag.Int("concurrency", 1024, "Calls in flight of all clients together, with -rate-per-node 0")
 	flag.IntVar(&o.load.GeneratorCount, "generators", 0,
@@ -69,9 +63,6 @@ func parseOptions() (o options, _ error) {
 		"Time for all clients to connect; any excess shortens the warm-up")
 	flag.DurationVar(&o.load.Warmup, "warmup", 5*time.Second, "Unmeasured load before the run")
 	flag.DurationVar(&o.load.Duration, "duration", 20*time.Second, "Measured time")
-	flag.StringVar(&o.dataDirectory, "data-dir", devcluster.DefaultScratchParent,
-		"Parent of the temporary data directory")
-	flag.IntVar(&o.basePort, "base-port", 0, "First port of the region (default: free ports)")
 	flag.StringVar(&o.profileDirectory, "profile-dir", "",
 		"Save a CPU and an allocation profile of each server in this directory, which adds to the CPU time")
 	flag.StringVar(&o.nodeFlags, "node-flags", "", "More flags for \"cellindex node start\"")
@@ -81,19 +72,19 @@ func parseOptions() (o options, _ error) {
 	switch {
 	case flag.NArg() > 0:
 		return o, fmt.Errorf("unexpected argument %q; -binary selects the executable", flag.Arg(0))
-	case min(o.nodeCount, o.coresPerNode, o.replicasPerNode, o.load.ClientCount, *concurrency) < 1:
+	case min(o.NodeCount, o.CoresPerNode, o.replicasPerNode, o.load.ClientCount, *concurrency) < 1:
 		return o, errors.New("-nodes, -cores, -replicas-per-node, -clients and -concurrency must be at least 1")
-	case !slices.Contains([]string{"", unary.GRPCScheme, unary.JSONScheme}, o.routerScheme) || o.routerCoreCount < 1:
+	case !slices.Contains([]string{"", unary.GRPCScheme, unary.JSONScheme}, o.routerScheme) || o.RouterCoreCount < 1:
 		return o, fmt.Errorf("-router is %q and -router-cores is %d, expected grpc or json, and at least 1",
-			o.routerScheme, o.routerCoreCount)
+			o.routerScheme, o.RouterCoreCount)
 	case o.ratePerNode < 0 || o.roundTrip < 0 || o.load.GeneratorCount < 0:
 		return o, errors.New("-rate-per-node, -round-trip and -generators must not be negative")
-	case o.nodeCount*o.replicasPerNode%replicasPerCell != 0:
+	case o.NodeCount*o.replicasPerNode%replicasPerCell != 0:
 		return o, fmt.Errorf("-nodes times -replicas-per-node is %d, expected a multiple of %d",
-			o.nodeCount*o.replicasPerNode, replicasPerCell)
+			o.NodeCount*o.replicasPerNode, replicasPerCell)
 	}
 	load := &o.load
-	load.Rate, load.ExtraFlags = o.ratePerNode*float64(o.nodeCount), strings.Fields(o.generatorFlags)
+	load.Rate, load.ExtraFlags = o.ratePerNode*float64(o.NodeCount), strings.Fields(o.generatorFlags)
 	if load.GeneratorCount == 0 {
 		load.GeneratorCount = peakGeneratorCount
 		if load.Rate > 0 {
@@ -119,20 +110,25 @@ func main() {
 }
 
 func (o options) runBenchmark(ctx context.Context) error {
-	directory, err := devcluster.CreateScratchDirectory(o.dataDirectory)
-	if err != nil {
-		return err
-	}
-	defer os.RemoveAll(directory)
 	relays := &relayGroup{}
 	defer relays.killProcesses()
-	region, err := o.startRegion(ctx, filepath.Join(directory, "region"), relays)
-	if err != nil {
-		return err
+	o.CellCount, o.PinsRouter = o.NodeCount*o.replicasPerNode/replicasPerCell, o.routerScheme != ""
+	o.NodeArguments, o.Logger = strings.Fields(o.nodeFlags), slog.Default()
+	if o.roundTrip != 0 {
+		o.PrepareNode = func(node *devcluster.Process) error {
+			address, err := relays.addRelay(node.Address, o.roundTrip/2)
+			node.Command = append(node.Command, "--advertise", address)
+			return err
+		}
 	}
-	defer region.Stop()
-	// The data is discarded, so the nodes need not transfer their leaderships.
-	defer devcluster.KillAll(region.Processes()...)
+	return o.RunWithRegion(ctx, func(region *devcluster.Region, directory string) error {
+		return o.measureRegion(ctx, region, directory, relays)
+	})
+}
+
+func (o options) measureRegion(
+	ctx context.Context, region *devcluster.Region, directory string, relays *relayGroup,
+) error {
 	preloadArguments := append([]string{"bench", "preload"}, o.load.Dataset.FormatFlags()...)
 	if _, err := region.RunCommand(ctx, preloadArguments...); err != nil {
 		return err
@@ -173,47 +169,4 @@ func (o options) runBenchmark(ctx context.Context) error {
 	}
 	report := o.newReport(summary, usage, routerUsage, relayDelays)
 	return errors.Join(report.writeTo(os.Stdout), summary.CheckSendLag())
-}
-
-// startRegion leaves the control nodes, the generators and the relays on the cores that no data node has.
-func (o options) startRegion(ctx context.Context, directory string, relays *relayGroup) (*devcluster.Region, error) {
-	cores, err := devcluster.AssignCores(o.nodeCount, o.coresPerNode)
-	if err != nil {
-		return nil, err
-	}
-	var prepareRouter func(*devcluster.Process)
-	if o.routerScheme != "" {
-		prepareRouter = cores.ReserveCores(o.routerCoreCount)
-	}
-	if err := cores.PinGenerators(); err != nil {
-		return nil, err
-	}
-	pinnedCount := 0
-	prepareNode := func(node *devcluster.Process) error {
-		if !node.ControlOnly {
-			cores.PinServer(pinnedCount, node)
-			pinnedCount++
-		}
-		if o.roundTrip == 0 {
-			return nil
-		}
-		address, err := relays.addRelay(node.Address, o.roundTrip/2)
-		node.Command = append(node.Command, "--advertise", address)
-		return err
-	}
-	layout := devcluster.DefaultLayout
-	layout.NodeCount, layout.RackCount, layout.BasePort = o.nodeCount, o.nodeCount, o.basePort
-	layout.CellCount = o.nodeCount * o.replicasPerNode / replicasPerCell
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
-	return devcluster.Start(ctx, devcluster.Config{
-		Layout:        layout,
-		Binary:        o.binary,
-		DataDirectory: directory,
-		TLS:           o.tls,
-		NodeArguments: strings.Fields(o.nodeFlags),
-		PrepareNode:   prepareNode,
-		PrepareRouter: prepareRouter,
-		Logger:        slog.Default(),
-	})
 }

@@ -40,7 +40,7 @@ func (o options) newReport(
 	writeCount := puts.CallCount + summary.FindPercentiles(workload.Delete).CallCount
 	callCount := summary.Total.Region.CallCount
 	return report{
-		Binary:                 o.binary,
+		Binary:                 o.Binary,
 		Rate:                   math.Round(summary.AchievedRate),
 		NodeCPUMicroseconds:    divideByCount(usage.cpuSeconds*1e6, callCount),
 		NodeSystemMicroseconds: divideByCount(usage.systemSeconds*1e6, callCount),

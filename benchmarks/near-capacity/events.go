@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"slices"
 	"syscall"
 	"time"
 
@@ -28,16 +29,18 @@ const (
 type event func(e *experiment, ctx context.Context, name string) error
 
 var events = map[string]event{
-	"move":       measureOperation((*experiment).moveBucket),
-	"restart":    measureOperation((*experiment).restartNodes),
-	"rack-loss":  measureOperation((*experiment).interruptRack),
-	"rebuild":    measureOperation((*experiment).rebuildNode),
-	"drain":      measureOperation((*experiment).drainRack),
-	"overload":   (*experiment).measureOverload,
-	"split":      (*experiment).measureSplit,
-	"ramp":       (*experiment).measureRamp,
-	"one-bucket": (*experiment).measureOneBucket,
-	"flood":      (*experiment).measureFlood,
+	"move":         measureOperation((*experiment).moveBucket),
+	"manual-split": measureOperation((*experiment).splitBucket),
+	"zone-loss":    measureOperation((*experiment).interruptZone),
+	"restart":      measureOperation((*experiment).restartNodes),
+	"rack-loss":    measureOperation((*experiment).interruptRack),
+	"rebuild":      measureOperation((*experiment).rebuildNode),
+	"drain":        measureOperation((*experiment).drainRack),
+	"overload":     (*experiment).measureOverload,
+	"split":        (*experiment).measureSplit,
+	"ramp":         (*experiment).measureRamp,
+	"flood":        (*experiment).measureFlood,
+	"one-bucket":   (*experiment).measureOneBucket,
 }
 
 func (e *experiment) runEvents(ctx context.Context) error {
@@ -109,6 +112,12 @@ func (e *experiment) moveBucket(ctx context.Context) error {
 	return e.runCommand(ctx, "bucket", "move", largest.Account+"/"+largest.Name)
 }
 
+// splitBucket takes the second largest bucket, because moveBucket needs an unsplit one.
+func (e *experiment) splitBucket(ctx context.Context) error {
+	bucket := e.dataset.Buckets[min(1, len(e.dataset.Buckets)-1)]
+	return e.runCommand(ctx, "bucket", "split", bucket.Account+"/"+bucket.Name)
+}
+
 // restartNodes is a rolling restart of the data nodes.
 func (e *experiment) restartNodes(ctx context.Context) error {
 	for _, node := range e.region.ListDataNodes() {
@@ -127,12 +136,21 @@ func (e *experiment) restartNodes(ctx context.Context) error {
 }
 
 func (e *experiment) interruptRack(ctx context.Context) error {
-	node := e.region.ListDataNodes()[0]
-	node.Kill()
+	return e.interruptNodes(ctx, e.region.ListDataNodes()[0])
+}
+
+// interruptZone includes the zone's control node.
+func (e *experiment) interruptZone(ctx context.Context) error {
+	isInOtherZone := func(node *devcluster.Process) bool { return node.Zone != e.region.Nodes[0].Zone }
+	return e.interruptNodes(ctx, slices.DeleteFunc(slices.Clone(e.region.Nodes), isInOtherZone)...)
+}
+
+func (e *experiment) interruptNodes(ctx context.Context, nodes ...*devcluster.Process) error {
+	devcluster.KillAll(nodes...)
 	if err := waitFor(outageDuration)(ctx); err != nil {
 		return err
 	}
-	if err := node.Start(); err != nil {
+	if err := devcluster.StartAll(nodes...); err != nil {
 		return err
 	}
 	return e.waitUntilReplicated(ctx)
@@ -180,7 +198,7 @@ func (e *experiment) measureOverload(ctx context.Context, name string) error {
 
 // measureFlood reports the other cells and the other accounts of the flooded cell, before and during the flood.
 func (e *experiment) measureFlood(ctx context.Context, name string) error {
-	const floodObjectCount, floodClientCount = 100_000, 2 * generatorCount
+	const floodObjectCount = 100_000
 	flood := load{rate: e.saturationRate}
 	var err error
 	flood.dataset, err = e.preloadDataset(ctx, floodObjectCount, func(spec *workload.Spec) {
@@ -189,7 +207,7 @@ func (e *experiment) measureFlood(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	clients, err := e.connectClients(ctx, floodClientCount)
+	clients, err := e.connectClients(ctx, 2*len(e.targets))
 	if err != nil {
 		return err
 	}

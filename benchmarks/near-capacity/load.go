@@ -20,8 +20,6 @@ import (
 )
 
 const (
-	// generatorCount is the number of goroutines that send the calls of one load.
-	generatorCount = 4
 	// maxLoadDuration outlasts every event.
 	maxLoadDuration = 20 * time.Minute
 	warmupDuration  = time.Second
@@ -64,10 +62,11 @@ func (e *experiment) close() {
 	}
 }
 
-// listTargets divides clients between the generators, or replaces each by a caller of the router.
+// listTargets divides clients between one generator per data node, or replaces each by a caller of the router.
 func (e *experiment) listTargets(clients bench.ClientPool) (targets []bench.Target, _ error) {
+	generatorCount := e.regionConfig.NodeCount
 	for _, share := range slices.Collect(slices.Chunk(clients, len(clients)/generatorCount))[:generatorCount] {
-		if !e.usesRouter {
+		if !e.regionConfig.PinsRouter {
 			targets = append(targets, share)
 			continue
 		}
@@ -128,13 +127,14 @@ func (l load) measureDuring(
 	defer stopLoad()
 	startTime := time.Now().Add(warmup + setupDuration)
 	var generators errgroup.Group
+	generatorCount := len(l.targets)
 	results := make([]*bench.Result, generatorCount)
 	for i, target := range l.targets {
 		config := bench.RunConfig{
 			Dataset:      l.dataset,
 			Seed:         rand.Uint64(),
-			Rate:         l.rate / generatorCount,
-			FinalRate:    l.finalRate / generatorCount,
+			Rate:         l.rate / float64(generatorCount),
+			FinalRate:    l.finalRate / float64(generatorCount),
 			Concurrency:  saturationConcurrency / generatorCount,
 			StartTime:    startTime,
 			Warmup:       warmup,

@@ -31,7 +31,7 @@ func (e *experiment) measureOneBucket(ctx context.Context, name string) error {
 		func() error { return measureMix("random PUTs, one cell", putRandomKeys) },
 	}
 	address := dataset.Buckets[0].Account + "/" + dataset.Buckets[0].Name
-	for range e.cellCount - 1 {
+	for range e.regionConfig.CellCount - 1 {
 		steps = append(steps, func() error { return e.runCommand(ctx, "bucket", "split", address) })
 	}
 	steps = append(steps,

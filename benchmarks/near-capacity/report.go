@@ -44,6 +44,9 @@ func (r *report) addRow(event string, result *bench.Result) {
 			added.LastFailureSecond = i + 1
 		}
 	}
+	if added.LastFailureSecond > 0 {
+		fmt.Fprintf(os.Stderr, "errors of %s: %q\n", event, result.ErrorSamples)
+	}
 	if total.Watched.CallCount == 0 {
 		r.printRow(added, event, total.Other)
 		return

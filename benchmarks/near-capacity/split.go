@@ -53,7 +53,7 @@ func (e *experiment) measureRamp(ctx context.Context, name string) error {
 		return err
 	}
 	rising := hot
-	rising.rate, rising.finalRate, rising.duration = generatorCount, hot.rate, rampDuration
+	rising.rate, rising.finalRate, rising.duration = float64(len(hot.targets)), hot.rate, rampDuration
 	return cmp.Or(e.measureLoad(ctx, name, rising, 0, rampDuration),
 		e.measureLoad(ctx, "after "+name, hot, 0, recoveryDuration))
 }
