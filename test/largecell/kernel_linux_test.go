@@ -1,20 +1,48 @@
 package largecell_test
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"golang.org/x/sys/unix"
 
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 )
 
-// limitMemory makes node start in a new cgroup, whose limit includes the page cache.
+// evictionInterval bounds the page cache of a node to the blocks that it reads within that time.
+const evictionInterval = 100 * time.Millisecond
+
+// limitMemory applies limitBytes to the later starts of node and to the page cache of its tables.
+// Without -cgroup, the node's budget gets all of limitBytes, and its tables are evicted continuously.
 func limitMemory(b *testing.B, node *devcluster.Process, limitBytes uint64) {
+	node.Command = append(node.Command, "--cache-size=0") // The node derives its cache size from the limit.
+	if *parentCgroup != "" {
+		createCgroup(b, node, limitBytes)
+		return
+	}
+	node.Command = append(node.Command, fmt.Sprint("--memory-budget=", limitBytes))
+	ctx := b.Context()
+	var evictions errgroup.Group
+	evictions.Go(func() (err error) {
+		for err == nil && concurrent.Sleep(ctx, evictionInterval) {
+			err = evictFromPageCache(node.DataDirectory, ".sst")
+		}
+		return err
+	})
+	b.Cleanup(func() { require.NoError(b, evictions.Wait()) })
+}
+
+// createCgroup makes node start in a new cgroup, whose limit includes the page cache.
+func createCgroup(b *testing.B, node *devcluster.Process, limitBytes uint64) {
 	cgroup, err := os.MkdirTemp(*parentCgroup, "cellindex-")
 	require.NoError(b, err)
 	b.Cleanup(func() {
@@ -30,18 +58,26 @@ func limitMemory(b *testing.B, node *devcluster.Process, limitBytes uint64) {
 	node.Command = append(prefix, node.Command...)
 }
 
-func evictFromPageCache(b *testing.B, directory string) {
-	require.NoError(b, filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || entry.IsDir() {
-			return err
+// evictFromPageCache evicts the files in directory whose names end with suffix. It skips those deleted meanwhile.
+func evictFromPageCache(directory, suffix string) error {
+	return filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() && strings.HasSuffix(path, suffix) {
+			err = evictFile(path)
 		}
-		file, err := os.Open(path)
-		if err != nil {
-			return err
+		if errors.Is(err, fs.ErrNotExist) {
+			return nil
 		}
-		defer file.Close()
-		return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
-	}))
+		return err
+	})
+}
+
+func evictFile(path string) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	return unix.Fadvise(int(file.Fd()), 0, 0, unix.FADV_DONTNEED)
 }
 
 type diskCounters struct{ readCount, readBytes uint64 }
