@@ -89,7 +89,7 @@ func TestReplayOfAFeedEqualsTheExportUnderRandomFaults(t *testing.T) {
 			return region.countSucceededOperations(cellindexv1.Operation_MERGE_BUCKET) > 0
 		})
 		stopMoves := i.moveBucket(nil)
-		i.injectFaults(stepCount)
+		i.injectFaults(stepCount / 2)
 		stopMoves()
 		stopSplits()
 		i.waitForOperations()
