@@ -7,6 +7,7 @@ import (
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/cell/index"
 	"github.com/vokara/cellindex/internal/cell/ownership"
+	"github.com/vokara/cellindex/internal/storage"
 )
 
 // StartRead takes a read as far as loading the ownership. The returned function takes the remaining steps.
@@ -37,4 +38,13 @@ func (p *Partitions) BeginSplit(ctx context.Context, boundary routing.Position) 
 		_, err := e.evaluator.BeginSplit(transaction, scope, boundary.ObjectKey)
 		return err
 	})
+}
+
+// HasWritesBeforeBulkCommand reports whether the entry of a command that may ingest tables has a write before it.
+func (l *Leader) HasWritesBeforeBulkCommand(ctx context.Context) (hasWrites bool, _ error) {
+	err := l.proposeBulk(func(transaction *storage.Transaction, _ *entry) error {
+		hasWrites = len(transaction.GetEffects()) > 0
+		return nil
+	}).Wait(ctx)
+	return hasWrites, err
 }

@@ -20,6 +20,8 @@ type Proposal struct {
 	// evaluate must not write before it returns a *cellindexv1.Error or an error that wraps
 	// ownership.ErrRefused. Any other error fails the replica. It is nil for a tick.
 	evaluate func(kv.Transaction, *entry) error
+	// mayIngest means that no write may precede those of evaluate.
+	mayIngest bool
 
 	// Evaluate sets these. state is nil if the term had ended.
 	state   *ownership.State
@@ -44,6 +46,7 @@ func (l *Leader) proposeBulk(evaluate func(*storage.Transaction, *entry) error) 
 		}
 		return evaluate(stored, e)
 	})
+	proposal.mayIngest = true
 	l.getReplica().Propose(replica.BulkCommand{Command: (*proposalCommand)(proposal)})
 	return proposal
 }
@@ -93,7 +96,10 @@ func (p *proposalCommand) Evaluate(transaction kv.Transaction) error {
 		return nil
 	}
 	entry := p.leader.beginEntry()
-	err := entry.migrateState(transaction, p.leader.cell.getProtocolVersion())
+	var err error
+	if !p.mayIngest {
+		err = entry.migrateState(transaction, p.leader.cell.getProtocolVersion())
+	}
 	if err == nil && p.evaluate != nil {
 		err = p.evaluate(transaction, entry)
 	}

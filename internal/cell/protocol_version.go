@@ -29,8 +29,8 @@ func (c *Cell) getProtocolVersion() uint32 {
 // SupportsProtocol calls Cell.SupportsProtocol.
 func (l *Leader) SupportsProtocol(version uint32) bool { return l.cell.SupportsProtocol(version) }
 
-// migrations convert a state to a protocol version, in ascending order. They run in the first proposal after the
-// descriptor has the version, which is at the latest the next tick. A new cell runs all of them.
+// migrations convert a state to a protocol version, in ascending order. They run in the first proposal without
+// tables after the descriptor has the version, which is at the latest the next tick. A new cell runs all of them.
 var migrations = [...]struct {
 	protocol uint32
 	migrate  func(*entry, kv.Transaction) error

@@ -36,3 +36,16 @@ func TestFirstLeaderMigratesAStateOfProtocolV3BeforeItServes(t *testing.T) {
 		require.GreaterOrEqual(t, migrated.FindOwned(bucketKey.Start()).ResumeTime, ownership.MaxDeadlineRetention)
 	})
 }
+
+// A backup, and a replica that retains the tables of its log, see only those at the start of an entry.
+func TestMigrationOfTheStatePrecedesNoIngestion(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		f := startFixtureWithOptions(t, celltest.Options{ID: 1, ProtocolVersion: peerpb.ProtocolV4})
+		getVersion := func(string) uint32 { return peerpb.ProtocolV5 }
+		require.NoError(t, f.WaitForLeader().Replica().RaiseProtocol(t.Context(), getVersion))
+		hasWrites, err := f.leader.Load().HasWritesBeforeBulkCommand(t.Context())
+		require.NoError(t, err)
+		require.False(t, hasWrites)
+	})
+}

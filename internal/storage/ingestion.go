@@ -40,7 +40,12 @@ func (s *Store) SetIngestionBarrier() { s.ingestions.barrierIndex, _ = s.Applied
 // IngestTable adds the keys of a table in the store's TableFiles. It must precede every
 // other kind of write. The table must pass CheckTable and lie in one keyspace, and its
 // keys must be absent. Transactions see them only once the store has applied this one.
-func (t *Transaction) IngestTable(table kv.Table) { t.effects.IngestTable(table) }
+func (t *Transaction) IngestTable(table kv.Table) {
+	previousCount := len(t.effects.Tables())
+	if t.effects.IngestTable(table); len(t.effects.Tables()) == previousCount {
+		panic("an ingestion follows another write of its entry, so a backup would omit table " + table.FileName())
+	}
+}
 
 // HasTables reports whether IngestTable was called.
 func (t *Transaction) HasTables() bool { return len(t.effects.Tables()) > 0 }

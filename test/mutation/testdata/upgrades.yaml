@@ -43,3 +43,9 @@ ResumeTimeIsNotMigrated:
   original: return e.setState(transaction, restored)
   replacement: return nil
   tests: TestFirstLeaderMigratesAStateOfProtocolV3BeforeItServes
+
+MigrationPrecedesAnIngestion:
+  package: internal/cell
+  original: 'proposal.mayIngest = true'
+  replacement: ''
+  tests: TestMigrationOfTheStatePrecedesNoIngestion
