@@ -54,7 +54,7 @@ process made its successor exit as if it had been taken over.
 ## Measurements
 
 `BenchmarkCutover`: two regions of three nodes and four cells, the replicator and 256 writers share 10 reserved cores of a busy
-machine, on loopback. The bucket has 500,000 objects. A follower runs, and `--cutover` takes over from it. The pause is the
+machine, on loopback, at c7334d6c, before the benchmark used TLS. The bucket has 500,000 objects. A follower runs, and `--cutover` takes over from it. The pause is the
 longest write that began at the source and succeeded at the destination.
 
 | Partitions in each region | Writes/s | Write pause, ms (target 5,000) | Whole command, ms |

@@ -40,7 +40,7 @@ type regionPair struct {
 func startRegions(t testing.TB, cellCount int) *regionPair {
 	p, layout := &regionPair{t: t}, devcluster.Layout{CellCount: cellCount, GarbageGracePeriod: time.Millisecond}
 	for i := range p.regions {
-		p.regions[i] = devtest.Start(t, devcluster.Config{Layout: layout})
+		p.regions[i] = devtest.Start(t, devcluster.Config{Layout: layout, TLS: true})
 		p.clients[i] = p.regions[i].NewClient()
 	}
 	return p
@@ -48,7 +48,8 @@ func startRegions(t testing.TB, cellCount int) *regionPair {
 
 func (p *regionPair) buildCommand(flags ...string) []string {
 	endpoints := strings.Join(p.regions[1].Endpoints(), ",")
-	return append([]string{"bucket", "replicate", bucketName, "--to-endpoints", endpoints}, flags...)
+	flags = append(flags, "--to-endpoints", endpoints, "--to-certs-dir", p.regions[1].CertsDirectory)
+	return append([]string{"bucket", "replicate", bucketName}, flags...)
 }
 
 func (p *regionPair) exportBuckets() (exports [2][]string) {
@@ -212,6 +213,8 @@ func TestRegionsConvergeWhileBothAndTheReplicatorAreKilled(t *testing.T) {
 func TestCommandsRefuseASecondOwner(t *testing.T) {
 	t.Parallel()
 	p := startRegions(t, 1)
+	ctx, cancel := context.WithTimeout(t.Context(), devtest.Timeout)
+	defer cancel()
 	source, destination := p.regions[0], p.regions[1]
 	require.Contains(t, source.RunCLI(p.buildCommand()...).Stderr, "does not exist")
 	source.RequireCLI("bucket", "create", bucketName)
@@ -223,6 +226,15 @@ func TestCommandsRefuseASecondOwner(t *testing.T) {
 	}
 	requireRefusal(destination, "are both", p.buildCommand()...)
 	source.RequireCLI(p.buildCommand()...)
+	largest := &cellindexv1.ObjectVersion{Key: strings.Repeat("k", 1024)}
+	for number := range int32(10_000) {
+		location := fmt.Appendf(nil, "%0256d", number)
+		largest.Parts = append(largest.Parts, &cellindexv1.Part{PartNumber: number + 1, Location: location})
+	}
+	_, err := p.clients[0].PutVersion(ctx,
+		&cellindexv1.PutVersionRequest{Account: changes.Account, Bucket: changes.Bucket, Version: largest})
+	require.NoError(t, err)
+	source.RequireCLI(p.buildCommand()...)
 	require.Contains(t, destination.RunCLI("object", "delete", bucketName+"/k").Stderr, "is a standby")
 
 	requireRefusal(destination, "stop its writers", "bucket", "promote", bucketName)
@@ -231,10 +243,10 @@ func TestCommandsRefuseASecondOwner(t *testing.T) {
 	requireRefusal(source, "--overwrite", p.buildCommand()...)
 
 	slices.Reverse(p.regions[:])
-	destination.RequireCLI(p.buildCommand("--overwrite")...)
+	require.Contains(t, destination.RequireCLI(p.buildCommand("--overwrite")...), "after 1 writes")
 	exports := p.exportBuckets()
-	require.Equal(t, exports[1], exports[0])
-	require.Len(t, exports[0], 3)
+	require.True(t, slices.Equal(exports[1], exports[0]))
+	require.Equal(t, 4, len(exports[0]))
 	require.Contains(t, destination.RequireCLI("bucket", "export", bucketName, t.TempDir()+"/file"), "Change cursor: ")
 
 	requireRefusal(source, "--confirm", "bucket", "delete-standby", bucketName)
