@@ -34,6 +34,11 @@ The same state refuses the front ends' writes, so demoting the source is the cut
 free another region's bytes, and are closed: the offer of a refused PUT, `UNREFERENCED` for a write that was copied and then
 deleted with the old source, and a restore to a time before the change of owner.
 
+**A wrong guess:** that the records which the source wrote as an owner are always its own to deliver. A tester promoted a
+lagging standby, which still referenced a location that the source had released, and both regions freed it. They are the
+source's only once the new owner has every change. So a demotion drops them by default, and a cutover withholds them until
+its last changes are applied. Dropping them during that time would have leaked the records that fall due in each cutover.
+
 ## The replicator
 
 - **The checkpoint is in the standby.** A file would tie the command to a machine, and stay ahead of a recovered standby.
@@ -54,7 +59,8 @@ process made its successor exit as if it had been taken over.
 ## Measurements
 
 `BenchmarkCutover`: two regions of three nodes and four cells, the replicator and 256 writers share 10 reserved cores of a busy
-machine, on loopback, at c7334d6c, before the benchmark used TLS. The bucket has 500,000 objects. A follower runs, and `--cutover` takes over from it. The pause is the
+machine, on loopback, at c7334d6c, before the benchmark used TLS and the cutover
+released the source's garbage, which is one more call. The bucket has 500,000 objects. A follower runs, and `--cutover` takes over from it. The pause is the
 longest write that began at the source and succeeded at the destination.
 
 | Partitions in each region | Writes/s | Write pause, ms (target 5,000) | Whole command, ms |

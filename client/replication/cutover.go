@@ -52,7 +52,7 @@ func (r *replicator) cutOver(ctx context.Context) error {
 	}
 	for _, step := range []func(context.Context) error{
 		r.finishCatchingUp, r.applyLastChanges, r.demoteSource,
-		r.applyLastChanges, r.finishCatchingUp, r.compareUsage, r.promoteDestination,
+		r.applyLastChanges, r.finishCatchingUp, r.compareUsage, r.releaseSourceGarbage, r.promoteDestination,
 	} {
 		if err := step(ctx); err != nil {
 			return err
@@ -86,11 +86,26 @@ func (r *replicator) demoteSource(ctx context.Context) error {
 	if r.demotionTime.IsZero() {
 		r.demotionTime = time.Now()
 	}
+	r.sourceWriterID = drawWriterID()
+	return r.putSourceStandby(ctx, source.Standby.GetWriterId(), cellindexv1.BucketStandby_WITHHOLD)
+}
+
+// releaseSourceGarbage requires a destination with every change, which references none of those locations.
+func (r *replicator) releaseSourceGarbage(ctx context.Context) error {
+	return r.putSourceStandby(ctx, r.sourceWriterID, cellindexv1.BucketStandby_DELIVER)
+}
+
+func (r *replicator) putSourceStandby(
+	ctx context.Context, ifWriterID uint64, garbage cellindexv1.BucketStandby_EarlierGarbage,
+) error {
 	reversed := checkpoint{SourceBucketID: r.destinationID, IsDemoted: true}
 	return r.replaceStandby(ctx, r.Source, &cellindexv1.PutBucketStandbyRequest{
-		BucketId: r.checkpoint.SourceBucketID, IfWriterId: source.Standby.GetWriterId(),
+		BucketId: r.checkpoint.SourceBucketID, IfWriterId: ifWriterID,
 		Standby: &cellindexv1.BucketStandby{
-			WriterId: drawWriterID(), Source: r.nameDestination(), Checkpoint: reversed.encode(),
+			WriterId:       r.sourceWriterID,
+			Source:         r.nameDestination(),
+			Checkpoint:     reversed.encode(),
+			EarlierGarbage: garbage,
 		},
 	})
 }

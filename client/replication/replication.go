@@ -83,6 +83,8 @@ type replicator struct {
 	writerID      uint64
 	ownWriterIDs  []uint64
 	destinationID string
+	// sourceWriterID is the one with which a cutover has demoted the source.
+	sourceWriterID uint64
 	// hasSeenSource is set once the source has existed, and hasClaimed once the standby has had writerID.
 	hasSeenSource, hasClaimed bool
 	// isCheckpointStored is false once checkpoint has progressed beyond encodedCheckpoint.

@@ -70,6 +70,59 @@ func (Bucket_Versioning) EnumDescriptor() ([]byte, []int) {
 	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{0, 0}
 }
 
+// EarlierGarbage says what becomes of the garbage records that the bucket has written as an owner.
+type BucketStandby_EarlierGarbage int32
+
+const (
+	// They are never delivered, because the new owner can reference their locations. After DELIVER it has no effect.
+	BucketStandby_DROP BucketStandby_EarlierGarbage = 0
+	// FetchGarbage skips the bucket, until another value or a promotion.
+	BucketStandby_WITHHOLD BucketStandby_EarlierGarbage = 1
+	// They are delivered. The new owner must have every change of this bucket.
+	BucketStandby_DELIVER BucketStandby_EarlierGarbage = 2
+)
+
+// Enum value maps for BucketStandby_EarlierGarbage.
+var (
+	BucketStandby_EarlierGarbage_name = map[int32]string{
+		0: "DROP",
+		1: "WITHHOLD",
+		2: "DELIVER",
+	}
+	BucketStandby_EarlierGarbage_value = map[string]int32{
+		"DROP":     0,
+		"WITHHOLD": 1,
+		"DELIVER":  2,
+	}
+)
+
+func (x BucketStandby_EarlierGarbage) Enum() *BucketStandby_EarlierGarbage {
+	p := new(BucketStandby_EarlierGarbage)
+	*p = x
+	return p
+}
+
+func (x BucketStandby_EarlierGarbage) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (BucketStandby_EarlierGarbage) Descriptor() protoreflect.EnumDescriptor {
+	return file_api_cellindex_v1_bucket_proto_enumTypes[1].Descriptor()
+}
+
+func (BucketStandby_EarlierGarbage) Type() protoreflect.EnumType {
+	return &file_api_cellindex_v1_bucket_proto_enumTypes[1]
+}
+
+func (x BucketStandby_EarlierGarbage) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use BucketStandby_EarlierGarbage.Descriptor instead.
+func (BucketStandby_EarlierGarbage) EnumDescriptor() ([]byte, []int) {
+	return file_api_cellindex_v1_bucket_proto_rawDescGZIP(), []int{2, 0}
+}
+
 // Bucket is one creation of a bucket name.
 type Bucket struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -241,9 +294,10 @@ type BucketStandby struct {
 	// Names the owner, in up to 256 bytes.
 	Source string `protobuf:"bytes,2,opt,name=source,proto3" json:"source,omitempty"`
 	// Up to 1 MiB in which the writer records its progress.
-	Checkpoint    []byte `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Checkpoint     []byte                       `protobuf:"bytes,3,opt,name=checkpoint,proto3" json:"checkpoint,omitempty"`
+	EarlierGarbage BucketStandby_EarlierGarbage `protobuf:"varint,4,opt,name=earlier_garbage,json=earlierGarbage,proto3,enum=cellindex.v1.BucketStandby_EarlierGarbage" json:"earlier_garbage,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BucketStandby) Reset() {
@@ -295,6 +349,13 @@ func (x *BucketStandby) GetCheckpoint() []byte {
 		return x.Checkpoint
 	}
 	return nil
+}
+
+func (x *BucketStandby) GetEarlierGarbage() BucketStandby_EarlierGarbage {
+	if x != nil {
+		return x.EarlierGarbage
+	}
+	return BucketStandby_DROP
 }
 
 // BucketDocument is a setting that only the front end interprets.
@@ -1936,13 +1997,18 @@ const file_api_cellindex_v1_bucket_proto_rawDesc = "" +
 	"objectLock\x12:\n" +
 	"\tdocuments\x18\x04 \x03(\v2\x1c.cellindex.v1.BucketDocumentR\tdocuments\x12.\n" +
 	"\x13change_feed_enabled\x18\x05 \x01(\bR\x11changeFeedEnabled\x125\n" +
-	"\astandby\x18\b \x01(\v2\x1b.cellindex.v1.BucketStandbyR\astandby\"d\n" +
+	"\astandby\x18\b \x01(\v2\x1b.cellindex.v1.BucketStandbyR\astandby\"\xf0\x01\n" +
 	"\rBucketStandby\x12\x1b\n" +
 	"\twriter_id\x18\x01 \x01(\x06R\bwriterId\x12\x16\n" +
 	"\x06source\x18\x02 \x01(\tR\x06source\x12\x1e\n" +
 	"\n" +
 	"checkpoint\x18\x03 \x01(\fR\n" +
-	"checkpoint\":\n" +
+	"checkpoint\x12S\n" +
+	"\x0fearlier_garbage\x18\x04 \x01(\x0e2*.cellindex.v1.BucketStandby.EarlierGarbageR\x0eearlierGarbage\"5\n" +
+	"\x0eEarlierGarbage\x12\b\n" +
+	"\x04DROP\x10\x00\x12\f\n" +
+	"\bWITHHOLD\x10\x01\x12\v\n" +
+	"\aDELIVER\x10\x02\":\n" +
 	"\x0eBucketDocument\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\fR\x05value\"2\n" +
@@ -2094,59 +2160,61 @@ func file_api_cellindex_v1_bucket_proto_rawDescGZIP() []byte {
 	return file_api_cellindex_v1_bucket_proto_rawDescData
 }
 
-var file_api_cellindex_v1_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
+var file_api_cellindex_v1_bucket_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
 var file_api_cellindex_v1_bucket_proto_msgTypes = make([]protoimpl.MessageInfo, 25)
 var file_api_cellindex_v1_bucket_proto_goTypes = []any{
 	(Bucket_Versioning)(0),                 // 0: cellindex.v1.Bucket.Versioning
-	(*Bucket)(nil),                         // 1: cellindex.v1.Bucket
-	(*BucketConfiguration)(nil),            // 2: cellindex.v1.BucketConfiguration
-	(*BucketStandby)(nil),                  // 3: cellindex.v1.BucketStandby
-	(*BucketDocument)(nil),                 // 4: cellindex.v1.BucketDocument
-	(*KeyRange)(nil),                       // 5: cellindex.v1.KeyRange
-	(*CreateBucketRequest)(nil),            // 6: cellindex.v1.CreateBucketRequest
-	(*CreateBucketResponse)(nil),           // 7: cellindex.v1.CreateBucketResponse
-	(*DeleteBucketRequest)(nil),            // 8: cellindex.v1.DeleteBucketRequest
-	(*DeleteBucketResponse)(nil),           // 9: cellindex.v1.DeleteBucketResponse
-	(*GetBucketRequest)(nil),               // 10: cellindex.v1.GetBucketRequest
-	(*GetBucketResponse)(nil),              // 11: cellindex.v1.GetBucketResponse
-	(*PutBucketVersioningRequest)(nil),     // 12: cellindex.v1.PutBucketVersioningRequest
-	(*PutBucketVersioningResponse)(nil),    // 13: cellindex.v1.PutBucketVersioningResponse
-	(*PutBucketConfigurationRequest)(nil),  // 14: cellindex.v1.PutBucketConfigurationRequest
-	(*PutBucketConfigurationResponse)(nil), // 15: cellindex.v1.PutBucketConfigurationResponse
-	(*GetBucketConfigurationRequest)(nil),  // 16: cellindex.v1.GetBucketConfigurationRequest
-	(*GetBucketConfigurationResponse)(nil), // 17: cellindex.v1.GetBucketConfigurationResponse
-	(*GetBucketUsageRequest)(nil),          // 18: cellindex.v1.GetBucketUsageRequest
-	(*GetBucketUsageResponse)(nil),         // 19: cellindex.v1.GetBucketUsageResponse
-	(*StorageClassUsage)(nil),              // 20: cellindex.v1.StorageClassUsage
-	(*ListBucketsRequest)(nil),             // 21: cellindex.v1.ListBucketsRequest
-	(*ListBucketsResponse)(nil),            // 22: cellindex.v1.ListBucketsResponse
-	(*ScanBucketsRequest)(nil),             // 23: cellindex.v1.ScanBucketsRequest
-	(*ScanBucketsResponse)(nil),            // 24: cellindex.v1.ScanBucketsResponse
-	(*ScannedBucket)(nil),                  // 25: cellindex.v1.ScannedBucket
-	(*ObjectLockConfiguration)(nil),        // 26: cellindex.v1.ObjectLockConfiguration
-	(*Span)(nil),                           // 27: cellindex.v1.Span
+	(BucketStandby_EarlierGarbage)(0),      // 1: cellindex.v1.BucketStandby.EarlierGarbage
+	(*Bucket)(nil),                         // 2: cellindex.v1.Bucket
+	(*BucketConfiguration)(nil),            // 3: cellindex.v1.BucketConfiguration
+	(*BucketStandby)(nil),                  // 4: cellindex.v1.BucketStandby
+	(*BucketDocument)(nil),                 // 5: cellindex.v1.BucketDocument
+	(*KeyRange)(nil),                       // 6: cellindex.v1.KeyRange
+	(*CreateBucketRequest)(nil),            // 7: cellindex.v1.CreateBucketRequest
+	(*CreateBucketResponse)(nil),           // 8: cellindex.v1.CreateBucketResponse
+	(*DeleteBucketRequest)(nil),            // 9: cellindex.v1.DeleteBucketRequest
+	(*DeleteBucketResponse)(nil),           // 10: cellindex.v1.DeleteBucketResponse
+	(*GetBucketRequest)(nil),               // 11: cellindex.v1.GetBucketRequest
+	(*GetBucketResponse)(nil),              // 12: cellindex.v1.GetBucketResponse
+	(*PutBucketVersioningRequest)(nil),     // 13: cellindex.v1.PutBucketVersioningRequest
+	(*PutBucketVersioningResponse)(nil),    // 14: cellindex.v1.PutBucketVersioningResponse
+	(*PutBucketConfigurationRequest)(nil),  // 15: cellindex.v1.PutBucketConfigurationRequest
+	(*PutBucketConfigurationResponse)(nil), // 16: cellindex.v1.PutBucketConfigurationResponse
+	(*GetBucketConfigurationRequest)(nil),  // 17: cellindex.v1.GetBucketConfigurationRequest
+	(*GetBucketConfigurationResponse)(nil), // 18: cellindex.v1.GetBucketConfigurationResponse
+	(*GetBucketUsageRequest)(nil),          // 19: cellindex.v1.GetBucketUsageRequest
+	(*GetBucketUsageResponse)(nil),         // 20: cellindex.v1.GetBucketUsageResponse
+	(*StorageClassUsage)(nil),              // 21: cellindex.v1.StorageClassUsage
+	(*ListBucketsRequest)(nil),             // 22: cellindex.v1.ListBucketsRequest
+	(*ListBucketsResponse)(nil),            // 23: cellindex.v1.ListBucketsResponse
+	(*ScanBucketsRequest)(nil),             // 24: cellindex.v1.ScanBucketsRequest
+	(*ScanBucketsResponse)(nil),            // 25: cellindex.v1.ScanBucketsResponse
+	(*ScannedBucket)(nil),                  // 26: cellindex.v1.ScannedBucket
+	(*ObjectLockConfiguration)(nil),        // 27: cellindex.v1.ObjectLockConfiguration
+	(*Span)(nil),                           // 28: cellindex.v1.Span
 }
 var file_api_cellindex_v1_bucket_proto_depIdxs = []int32{
 	0,  // 0: cellindex.v1.Bucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
 	0,  // 1: cellindex.v1.BucketConfiguration.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	26, // 2: cellindex.v1.BucketConfiguration.object_lock:type_name -> cellindex.v1.ObjectLockConfiguration
-	4,  // 3: cellindex.v1.BucketConfiguration.documents:type_name -> cellindex.v1.BucketDocument
-	3,  // 4: cellindex.v1.BucketConfiguration.standby:type_name -> cellindex.v1.BucketStandby
-	1,  // 5: cellindex.v1.GetBucketResponse.bucket:type_name -> cellindex.v1.Bucket
-	5,  // 6: cellindex.v1.GetBucketUsageResponse.partition:type_name -> cellindex.v1.KeyRange
-	20, // 7: cellindex.v1.GetBucketUsageResponse.storage_classes:type_name -> cellindex.v1.StorageClassUsage
-	27, // 8: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
-	1,  // 9: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
-	27, // 10: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
-	27, // 11: cellindex.v1.ScanBucketsRequest.span:type_name -> cellindex.v1.Span
-	25, // 12: cellindex.v1.ScanBucketsResponse.buckets:type_name -> cellindex.v1.ScannedBucket
-	0,  // 13: cellindex.v1.ScannedBucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
-	19, // 14: cellindex.v1.ScannedBucket.usage:type_name -> cellindex.v1.GetBucketUsageResponse
-	15, // [15:15] is the sub-list for method output_type
-	15, // [15:15] is the sub-list for method input_type
-	15, // [15:15] is the sub-list for extension type_name
-	15, // [15:15] is the sub-list for extension extendee
-	0,  // [0:15] is the sub-list for field type_name
+	27, // 2: cellindex.v1.BucketConfiguration.object_lock:type_name -> cellindex.v1.ObjectLockConfiguration
+	5,  // 3: cellindex.v1.BucketConfiguration.documents:type_name -> cellindex.v1.BucketDocument
+	4,  // 4: cellindex.v1.BucketConfiguration.standby:type_name -> cellindex.v1.BucketStandby
+	1,  // 5: cellindex.v1.BucketStandby.earlier_garbage:type_name -> cellindex.v1.BucketStandby.EarlierGarbage
+	2,  // 6: cellindex.v1.GetBucketResponse.bucket:type_name -> cellindex.v1.Bucket
+	6,  // 7: cellindex.v1.GetBucketUsageResponse.partition:type_name -> cellindex.v1.KeyRange
+	21, // 8: cellindex.v1.GetBucketUsageResponse.storage_classes:type_name -> cellindex.v1.StorageClassUsage
+	28, // 9: cellindex.v1.ListBucketsRequest.span:type_name -> cellindex.v1.Span
+	2,  // 10: cellindex.v1.ListBucketsResponse.buckets:type_name -> cellindex.v1.Bucket
+	28, // 11: cellindex.v1.ListBucketsResponse.span:type_name -> cellindex.v1.Span
+	28, // 12: cellindex.v1.ScanBucketsRequest.span:type_name -> cellindex.v1.Span
+	26, // 13: cellindex.v1.ScanBucketsResponse.buckets:type_name -> cellindex.v1.ScannedBucket
+	0,  // 14: cellindex.v1.ScannedBucket.versioning:type_name -> cellindex.v1.Bucket.Versioning
+	20, // 15: cellindex.v1.ScannedBucket.usage:type_name -> cellindex.v1.GetBucketUsageResponse
+	16, // [16:16] is the sub-list for method output_type
+	16, // [16:16] is the sub-list for method input_type
+	16, // [16:16] is the sub-list for extension type_name
+	16, // [16:16] is the sub-list for extension extendee
+	0,  // [0:16] is the sub-list for field type_name
 }
 
 func init() { file_api_cellindex_v1_bucket_proto_init() }
@@ -2162,7 +2230,7 @@ func file_api_cellindex_v1_bucket_proto_init() {
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_api_cellindex_v1_bucket_proto_rawDesc), len(file_api_cellindex_v1_bucket_proto_rawDesc)),
-			NumEnums:      1,
+			NumEnums:      2,
 			NumMessages:   25,
 			NumExtensions: 0,
 			NumServices:   0,

@@ -75,6 +75,7 @@ func (m *BucketStandby) CloneVT() *BucketStandby {
 	r := new(BucketStandby)
 	r.WriterId = m.WriterId
 	r.Source = m.Source
+	r.EarlierGarbage = m.EarlierGarbage
 	if rhs := m.Checkpoint; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -669,6 +670,9 @@ func (this *BucketStandby) EqualVT(that *BucketStandby) bool {
 		return false
 	}
 	if string(this.Checkpoint) != string(that.Checkpoint) {
+		return false
+	}
+	if this.EarlierGarbage != that.EarlierGarbage {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1534,6 +1538,11 @@ func (m *BucketStandby) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.EarlierGarbage != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.EarlierGarbage))
+		i--
+		dAtA[i] = 0x20
 	}
 	if len(m.Checkpoint) > 0 {
 		i -= len(m.Checkpoint)
@@ -3032,6 +3041,9 @@ func (m *BucketStandby) SizeVT() (n int) {
 	if l > 0 {
 		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
+	if m.EarlierGarbage != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.EarlierGarbage))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -4077,6 +4089,25 @@ func (m *BucketStandby) UnmarshalVT(dAtA []byte) error {
 				m.Checkpoint = []byte{}
 			}
 			iNdEx = postIndex
+		case 4:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field EarlierGarbage", wireType)
+			}
+			m.EarlierGarbage = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.EarlierGarbage |= BucketStandby_EarlierGarbage(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

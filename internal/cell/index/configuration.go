@@ -73,7 +73,7 @@ func (r *bucketRecord) copySettings(source *cellindexv1.BucketConfiguration) {
 	r.versioning, r.hasObjectLock = source.GetVersioning(), source.GetObjectLock().GetEnabled()
 	r.defaultRetention = newRetentionRule(source.GetObjectLock().GetDefaultRetention())
 	r.documentRevision = getDocumentRevision(source)
-	r.setStandbyWriter(source.GetStandby().GetWriterId())
+	r.copyStandby(source.GetStandby())
 }
 
 func (b *bucketWriter) putBucketVersioning(

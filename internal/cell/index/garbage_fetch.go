@@ -189,7 +189,7 @@ func (f *garbageFetch) isChunkDue(routingKey routing.Key, encoded []byte) (bool,
 	}
 	partition := f.owned.ClipToBucket(routingKey)
 	err := f.bucket.loadRecord(f.view, partition.Start())
-	if err != nil || f.bucket.checkBounds(partition) != nil || f.bucket.transfer != nil {
+	if err != nil || f.bucket.checkBounds(partition) != nil || f.bucket.transfer != nil || f.bucket.withholdsGarbage {
 		return false, err
 	}
 	if isHeld, err := hasRestoreHold(f.view, partition.Start(), f.backupStartTime); isHeld || err != nil {
@@ -237,7 +237,7 @@ func (f *garbageFetch) addChunk(first garbageCursor, chunk *garbageChunk) error 
 				key:        key,
 				cursorKey:  cursorKey,
 				message:    message,
-				isObsolete: item.generation == unownedGeneration,
+				isObsolete: f.bucket.isDisowned(first.chunk, &item),
 			})
 		}
 		if item.upload == 0 {

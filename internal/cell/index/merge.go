@@ -71,6 +71,7 @@ func (b *bucketWriter) addRecord(upper *bucketRecord) {
 	b.end, b.modified = upper.end, true
 	b.hasLostAllRows = b.hasLostAllRows || upper.hasLostAllRows
 	b.lastSequence = max(b.lastSequence, upper.lastSequence)
+	b.lastDisownedChunk = max(b.lastDisownedChunk, upper.lastDisownedChunk)
 	b.identifierOffset = max(b.identifierOffset, upper.identifierOffset)
 	b.collectedTimeMs = max(b.getCollectedTimeMs(), upper.getCollectedTimeMs())
 	b.delivered.addRange(upper.delivered)

@@ -30,23 +30,38 @@ type standbyFields struct {
 	standbyWriterID uint64
 	// roleChangeCount counts how often the bucket name has become, or has ceased to be, a standby.
 	roleChangeCount uint64
+	// withholdsGarbage is a copy from the configuration.
+	withholdsGarbage bool
+	// FetchGarbage drops the chunks up to lastDisownedChunk, also after a promotion.
+	lastDisownedChunk sequence
 }
 
 func (f *standbyFields) encode(buffer []byte) []byte {
-	return appendInteger(appendInteger(buffer, f.standbyWriterID), f.roleChangeCount)
+	buffer = appendInteger(appendInteger(buffer, f.standbyWriterID), f.roleChangeCount)
+	return appendInteger(append(buffer, selectFlag(f.withholdsGarbage, 1)), f.lastDisownedChunk)
 }
 
 func (d *decoder) readStandbyFields() standbyFields {
-	return standbyFields{d.readUnsigned(), d.readUnsigned()}
+	return standbyFields{d.readUnsigned(), d.readUnsigned(), d.readByte() != 0, d.readSequence()}
 }
 
 func (f *standbyFields) isStandby() bool { return f.standbyWriterID != 0 }
 
-func (f *standbyFields) setStandbyWriter(writerID uint64) {
-	if f.isStandby() != (writerID != 0) {
-		f.roleChangeCount++
+// copyStandby takes nil for an owner.
+func (r *bucketRecord) copyStandby(next *cellindexv1.BucketStandby) {
+	if next != nil && next.EarlierGarbage == cellindexv1.BucketStandby_DROP && (!r.isStandby() || r.withholdsGarbage) {
+		r.lastDisownedChunk = r.lastSequence
 	}
-	f.standbyWriterID = writerID
+	if r.isStandby() != (next != nil) {
+		r.roleChangeCount++
+	}
+	r.standbyWriterID = next.GetWriterId()
+	r.withholdsGarbage = next.GetEarlierGarbage() == cellindexv1.BucketStandby_WITHHOLD
+}
+
+// isDisowned reports whether another region can reference the location of item.
+func (f *standbyFields) isDisowned(chunk sequence, item *garbageItem) bool {
+	return item.generation == unownedGeneration || chunk <= f.lastDisownedChunk
 }
 
 // getReleaseGeneration returns the generation for the garbage item of a version.
@@ -62,7 +77,15 @@ func (r *bucketRecord) checkStandbyWriter(request *cellindexv1.Request) error {
 	var writerID uint64
 	switch m := request.Message().(type) {
 	case *cellindexv1.PutObjectRequest: // The most frequent case needs no lookup of an interface.
-	case *cellindexv1.PutBucketStandbyRequest, *cellindexv1.CreateBucketRequest, *cellindexv1.DeleteBucketRequest,
+	case *cellindexv1.DeleteBucketRequest:
+		if r.withholdsGarbage { // A later bucket with the name would deliver it.
+			return newInvalidBucketState(
+				"bucket %q is a standby with earlier_garbage WITHHOLD, expected another value",
+				r.name,
+			)
+		}
+		return nil
+	case *cellindexv1.PutBucketStandbyRequest, *cellindexv1.CreateBucketRequest,
 		*cellindexv1.AbortMultipartUploadRequest, *cellindexv1.PutBucketChangeFeedRequest:
 		return nil
 	case interface{ GetStandbyWriterId() uint64 }:
@@ -111,6 +134,8 @@ func checkPutBucketStandby(m *cellindexv1.PutBucketStandbyRequest) error {
 	}
 	return cmp.Or(
 		checkNestedFields("standby", m.Standby),
+		checkRange("standby.earlier_garbage",
+			int64(m.Standby.GetEarlierGarbage()), 0, int64(cellindexv1.BucketStandby_DELIVER)),
 		checkText("standby.source", m.Standby.GetSource(), maxStandbySourceSize),
 		checkSize("standby.checkpoint", len(m.Standby.GetCheckpoint()), 0, maxCheckpointSize),
 		checkRange("configuration.versioning",

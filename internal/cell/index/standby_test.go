@@ -81,7 +81,8 @@ func TestStandbyFreesOnlyWhatItHasReleasedAsTheOwner(t *testing.T) {
 		sharedID := f.putObject("k", "shared")
 		completed := f.executeRequest(newCompletion(f.uploadParts(parts), parts)).GetCompleteMultipartUpload()
 		openID := f.uploadParts(map[int32]string{1: "open"})
-		f.executeRequest(newDemotion())
+		f.setEarlierGarbage(pb.BucketStandby_DELIVER)
+		f.setEarlierGarbage(pb.BucketStandby_DROP)
 
 		f.deleteInStandby("k", sharedID)
 		f.deleteInStandby("k", completed.VersionId)
@@ -177,4 +178,41 @@ func TestEveryPartitionOfAStandbyRefusesWritesAndFreesNothing(t *testing.T) {
 	f.executeRequest(newPromotion())
 	f.putObject("z", "C")
 	require.Empty(t, f.listGarbageLocations())
+}
+
+func (f *fixture) setEarlierGarbage(rule pb.BucketStandby_EarlierGarbage) {
+	request := newDemotion()
+	request.IfWriterId, request.Standby.EarlierGarbage = f.getStandby().Standby.GetWriterId(), rule
+	f.executeRequest(request)
+}
+
+func TestEarlierGarbageOfAStandbyIsDeliveredOnlyOnRequest(t *testing.T) {
+	const drop, withhold, deliver = pb.BucketStandby_DROP, pb.BucketStandby_WITHHOLD, pb.BucketStandby_DELIVER
+	for _, test := range []struct {
+		rules    []pb.BucketStandby_EarlierGarbage
+		expected []string
+	}{
+		{[]pb.BucketStandby_EarlierGarbage{drop}, nil},
+		{[]pb.BucketStandby_EarlierGarbage{drop, deliver}, nil},
+		{[]pb.BucketStandby_EarlierGarbage{withhold, drop}, nil},
+		{[]pb.BucketStandby_EarlierGarbage{withhold}, []string{"a", "z"}},
+		{[]pb.BucketStandby_EarlierGarbage{withhold, deliver, drop}, []string{"a", "z"}},
+	} {
+		f := newSplitFixture(t)
+		f.splitAt("m")
+		for _, key := range []string{"a", "z", "z", "z"} { // The upper partition gets the higher sequences.
+			f.putObject(key, key)
+			f.deleteObject(key, "")
+			f.getUsage()
+		}
+		for _, rule := range test.rules {
+			if f.setEarlierGarbage(rule); rule == withhold {
+				require.Empty(t, f.listGarbageLocations())
+				f.requireRejection(pb.Error_INVALID_BUCKET_STATE, &pb.DeleteBucketRequest{})
+			}
+		}
+		f.mergeAll()
+		f.executeRequest(newPromotion())
+		require.Equal(t, test.expected, f.listGarbageLocations(), "%v", test.rules)
+	}
 }

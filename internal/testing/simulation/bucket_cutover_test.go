@@ -38,6 +38,7 @@ func TestInterruptedCutoverCannotBeReversed(t *testing.T) {
 		p = p.reverse()
 		p.catchUp()
 		p.interruptCutoverAfterDemotion()
+		require.Equal(t, pb.BucketStandby_WITHHOLD, p.getSourceStandby().EarlierGarbage)
 		acknowledged := p.exportLines(p.Source)
 		err := p.reverse().run(t.Context(), replication.CutOver)
 		require.Equal(t, acknowledged, p.exportLines(p.Source))
@@ -67,5 +68,20 @@ func TestDelayedFollowerDoesNotDemoteAPromotedBucket(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.Equal(t, acknowledged, p.exportLines(p.Destination))
 		require.ErrorIs(t, stop(), replication.ErrRefused)
+	})
+}
+
+func TestFormerSourceFreesNothingThatThePromotedStandbyOwns(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		backward := p.reverse()
+		p.putLocation("k", "replicated")
+		p.catchUp()
+		p.putLocation("k", "lost in the lag")
+		backward.callSource(&pb.PutBucketStandbyRequest{IfWriterId: backward.getSourceStandby().WriterId})
+		backward.putLocation("k", "after the promotion")
+		backward.Overwrite = true
+		backward.catchUp()
+		require.Equal(t, []string{"replicated"}, backward.collectSourceGarbage())
+		require.Empty(t, p.collectSourceGarbage())
 	})
 }

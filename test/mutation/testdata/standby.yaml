@@ -143,3 +143,15 @@ FormerSourceStaysDemotedAsAFollower:
   replacement: ''
   test_package: internal/testing/simulation
   tests: TestInterruptedCutoverCannotBeReversed
+
+DemotedBucketFreesItsEarlierGarbage:
+  package: internal/cell/index
+  original: '|| chunk <= f.lastDisownedChunk'
+  replacement: ''
+  tests: TestEarlierGarbageOfAStandbyIsDeliveredOnlyOnRequest
+
+UnfinishedCutoverFreesEarlierGarbage:
+  package: internal/cell/index
+  original: '|| f.bucket.withholdsGarbage {'
+  replacement: '{'
+  tests: TestEarlierGarbageOfAStandbyIsDeliveredOnlyOnRequest
