@@ -57,9 +57,12 @@ The layout of the first table at fixed rates above its capacity without proxies.
 |---|---|---|---|
 | One key, 27,000/s | Hot until the cost falls | 1,850, 90, 43, 40, 18, 16, 11, 47, 35, 6 | 4 |
 | | Trials | 245, 12, **240**, 18, 23, 13, 4, 13, 16, **628** | 0 |
+| | **Trials below 6,000** | 3,174, failures, 591, 14, 43, 6, 83, 6, 13, 13 | **1,006** |
 | The mix, 9,000/s | Hot until the cost falls | 2,214, 331, 82, 13, 37, 31, 64, 12, 26, 22 | 48 |
 | | Trials | 2,085, 312, 152, 74, **514**, 171, **288**, 16, 60, 16 | 26 |
+| | **Trials below 6,000** | 28, 19, 25, 26, 8, 18, 16, 56, 23, 117 | 0 |
 
-The first seconds are slow under any rule, while 768 clients connect to their proxies. At 30,000 and 12,000 calls/s, 15,497 and 19,548 calls failed under the old rule, and 305 and 12,444 with trials.
+The first seconds vary widely from run to run, probably while 768 clients connect to their proxies. The last rule does not differ from the first until
+a leader at this cost has been fast for 1 s, but a follower can cool down earlier. At 30,000 and 12,000 calls/s, 15,497 and 19,548 calls failed under the old rule, and 305 and 12,444 with trials.
 
 A read on a hot replica or a follower still takes two round trips. A term check would add a packet where packets are the limit, and a hot leader's reads share its rounds.

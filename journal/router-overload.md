@@ -28,9 +28,11 @@ on a busy VM, one run each:
 | Saturation with 8,192 calls in flight: calls/s; p99 | 10,800; 2.5 s | 12,100; 0.85 s |
 | Overload of 12 and 10 s: successful calls/s | 740 | 4,990 |
 | The last failure after it | None succeeded in 13 s | In the first second |
+| Overload of 30 s, with 500,000 objects and a peak of 10,600: successful calls/s | | **2,660** |
+| The last failure after that | | Within 2 s |
 
 **The target of 90% is missed where the router's CPU is the limit.** If a refusal costs r calls, a threefold overload leaves (1 − 3r) / (1 − r) of the
-peak, so 90% needs r below 0.05. In gRPC's server, r is about 0.23. In the profile of the overload, parsing frames and headers took 43%, the garbage
+peak, so 90% needs r below 0.05. In gRPC's server, r is 0.23 to 0.27 by these runs. In the profile of the overload, parsing frames and headers took 43%, the garbage
 collector 20% and timers 9%. gRPC 1.85 does not cancel the context of a call that it refuses by its headers, so its timer stays until the deadline.
 A JSON call has a connection to itself, so its backlog is in the caller's pool, and a refusal saves little.
 
