@@ -68,5 +68,8 @@ longest write that began at the source and succeeded at the destination.
 | 1 | 17,800; 16,700; 17,700 | 65; 70; 52 | 826; 742; 677 |
 | 4 | 19,700; 19,800; 20,500 | 91; 67; 54 | 695; 631; 544 |
 
-The first copy, always of an unsplit bucket, wrote 49,600 to 53,300 versions per second in the six runs. The pause has about
+With TLS and that call, at 8ef06917, the pauses were 45, 57 and 44 ms with one partition, and 37, 50 and 52 ms with four,
+at 17,100 to 21,000 writes per second.
+
+The first copy, always of an unsplit bucket, wrote 49,600 to 64,200 versions per second in the twelve runs. The pause has about
 15 sequential calls, so it grows with the round trip between the regions. That was not measured.
