@@ -24,4 +24,5 @@ from 25 to 33 s after its loss. One run each.
   the peers change, and a round takes 3 µs for it.
 
 **The target of 0.01 cores is missed.** A profile of an idle node has no dominant part: a quarter each is the Go scheduler and the event
-loop's Raft traffic, 14% serving gRPC, 8% the load monitor and 5% starting gossip rounds. No region of 8,192 cells was run.
+loop's Raft traffic, 14% serving gRPC, 8% the load monitor and 5% starting gossip rounds. No region of 8,192 cells was run
+as processes; [capacity-evidence](capacity-evidence.md) has one in the simulation.
