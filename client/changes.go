@@ -62,6 +62,8 @@ type changeReader struct {
 	client  *Client
 	message *cellindexv1.ReadChangesRequest
 	answers chan changeAnswer
+	// startsAtEnd is set until readEnd has succeeded.
+	startsAtEnd bool
 }
 
 // changeCall reads the keys of span, or the leading part of them that one cell owns.
@@ -82,7 +84,22 @@ type changeAnswer struct {
 
 func (c *Client) newChangeReader(request *cellindexv1.ReadChangesRequest) (*changeReader, error) {
 	parsed, err := changecursor.ParseRequest(request, c.routes.hasher.Key(request.GetAccount(), request.GetBucket()))
-	return &changeReader{parsed, c, cmp.Or(request, &cellindexv1.ReadChangesRequest{}), nil}, err
+	return &changeReader{
+		Request: parsed, client: c, message: cmp.Or(request, &cellindexv1.ReadChangesRequest{}),
+		startsAtEnd: request.GetStartAtEnd() && len(request.Cursor) == 0,
+	}, err
+}
+
+// readEnd gives every span of the request a position, or none. A cursor that lacked one would let a reader
+// start there later, and miss the changes since its first page.
+func (r *changeReader) readEnd(ctx context.Context) (*cellindexv1.ReadChangesResponse, error) {
+	attempt := *r
+	attempt.Wait = 0
+	page, err := attempt.readPage(ctx)
+	if err == nil {
+		r.Cursor, r.startsAtEnd = attempt.Cursor, false
+	}
+	return page, err
 }
 
 // listSpans divides the request by the routing map, in random order.
@@ -97,13 +114,10 @@ func (r *changeReader) listSpans() (spans []routing.Span) {
 
 // startCall sends one value to answers, which must have the capacity for it or be drained.
 func (r *changeReader) startCall(ctx context.Context, started changeCall) {
-	cursor := r.Cursor.Clip(started.span)
 	request := &cellindexv1.ReadChangesRequest{
 		Account: r.message.Account, Bucket: r.message.Bucket, ReportGaps: r.message.ReportGaps,
-		Cursor: cursor.Encode(), MaxChanges: int32(started.maxChangeCount), WaitMs: int32(started.wait.Milliseconds()),
-	}
-	for _, segment := range cursor {
-		request.StartAtEnd = request.StartAtEnd || (r.message.StartAtEnd && !segment.HasStarted())
+		Cursor: r.Cursor.Clip(started.span).Encode(), StartAtEnd: r.startsAtEnd,
+		MaxChanges: int32(started.maxChangeCount), WaitMs: int32(started.wait.Milliseconds()),
 	}
 	if r.message.Span != nil {
 		request.Span = started.span.Proto()
@@ -169,7 +183,13 @@ func (c *Client) readChanges(
 		return nil, err
 	}
 	reader.Wait = min(reader.Wait, c.getTimeout(ctx)/2)
-	response, err := reader.readPage(ctx)
+	var response *cellindexv1.ReadChangesResponse
+	if reader.startsAtEnd {
+		response, err = reader.readEnd(ctx)
+	}
+	if err == nil && (response == nil || reader.Wait > 0) {
+		response, err = reader.readPage(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -202,7 +222,7 @@ func (r *changeReader) readPage(ctx context.Context) (*cellindexv1.ReadChangesRe
 		return nil, p.failure
 	}
 	p.response.HasMore = p.response.HasMore || len(p.unread) > 0 || p.runningCount > p.waitingCount || p.failure != nil
-	p.response.NextCursor = r.Cursor.Encode()
+	p.response.NextCursor = r.EncodeCursor()
 	return &p.response, nil
 }
 

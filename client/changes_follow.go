@@ -5,6 +5,7 @@ import (
 	"time"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/concurrent"
 )
 
 const (
@@ -24,6 +25,9 @@ func (c *Client) FollowChanges(
 	ctx context.Context, request *cellindexv1.ReadChangesRequest, handle ChangeHandler,
 ) error {
 	reader, err := c.newChangeReader(request)
+	if err == nil {
+		err = reader.waitForStart(ctx)
+	}
 	for err == nil {
 		var isRejected bool
 		if isRejected, err = reader.followSpans(ctx, handle); isRejected {
@@ -31,6 +35,20 @@ func (c *Client) FollowChanges(
 		}
 	}
 	return err
+}
+
+// waitForStart repeats readEnd while a cell is down.
+func (r *changeReader) waitForStart(ctx context.Context) error {
+	for r.startsAtEnd {
+		switch _, err := r.readEnd(ctx); {
+		case err == nil:
+		case isFinal(cellindexv1.AsError(err)) || r.client.closed.Load():
+			return err
+		case !concurrent.Sleep(ctx, addJitter(followRetryDelay)):
+			return checkContext(ctx, r.message.Envelope())
+		}
+	}
+	return nil
 }
 
 // confirmRejection reads all spans, so that the rejection by one ends the feed after the changes of the others.
@@ -92,7 +110,7 @@ func (r *changeReader) followSpans(ctx context.Context, handle ChangeHandler) (i
 			startCall(changeCall{span: span})
 		}
 		if page := answer.page; len(page.Changes) > 0 {
-			page.NextCursor, page.Unread = r.Cursor.Encode(), nil
+			page.NextCursor, page.Unread = r.EncodeCursor(), nil
 			if err := handle(page); err != nil {
 				return false, err
 			}
@@ -101,7 +119,7 @@ func (r *changeReader) followSpans(ctx context.Context, handle ChangeHandler) (i
 			continue
 		}
 		round, caughtUpCount = round+1, 0
-		if err := handle(&cellindexv1.ReadChangesResponse{NextCursor: r.Cursor.Encode()}); err != nil {
+		if err := handle(&cellindexv1.ReadChangesResponse{NextCursor: r.EncodeCursor()}); err != nil {
 			return false, err
 		}
 		if current := r.client.getMap(); current != dividedMap {

@@ -25,11 +25,6 @@ func (r *replicator) startCursor(ctx context.Context) error {
 			page, err = r.Source.ReadChanges(ctx, request)
 		}
 	}
-	// Until every partition has answered, the cursor lacks its position. The copy includes the changes of these pages.
-	for err == nil && page.HasMore {
-		request.Cursor = page.NextCursor
-		page, err = r.Source.ReadChanges(ctx, request)
-	}
 	r.checkpoint.Cursor, r.synchronizedTime = page.GetNextCursor(), time.Now()
 	return err
 }

@@ -3,10 +3,12 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/spf13/cobra"
+	"google.golang.org/protobuf/proto"
 	"google.golang.org/protobuf/types/known/durationpb"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
@@ -112,6 +114,11 @@ func updateChangeFeedSettings(ctx context.Context, env *environment, changed *ce
 		return err
 	}
 	settings := cell.GetChangeFeedSettings(response.Settings)
+	expected := settings.CloneVT()
+	if proto.Merge(expected, changed); !expected.EqualVT(settings) {
+		return errors.New("the control cell's leader has ignored the change, because its release has no " +
+			"change feed; upgrade its node")
+	}
 	return cmp.Or(printResult(env, settings, table{
 		{"NEW BUCKETS", "RETENTION", "SIZE PER CELL"},
 		{

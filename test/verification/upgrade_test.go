@@ -110,6 +110,15 @@ func (u *upgrade) requireValidHistories() {
 	}
 }
 
+// requireFeedSettingsRefused requires that the previous release leads the control cell.
+func (u *upgrade) requireFeedSettingsRefused() {
+	command := u.NewCommand(u.t.Context(), "change-feed", "--new-buckets=enable")
+	command.Path = devtest.GetBinary(u.t)
+	output, err := command.CombinedOutput()
+	require.Error(u.t, err, "%s", output)
+	require.Contains(u.t, string(output), "upgrade its node")
+}
+
 // requireSplitBucketRefused makes calls with the previous release, which must get no partial answer.
 func (u *upgrade) requireSplitBucketRefused() {
 	u.RequireCLI("bucket", "create", "acme/split")
@@ -135,6 +144,7 @@ func TestRollingUpgradeFailsNoCall(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			u := startUpgrade(t, binary)
+			u.requireFeedSettingsRefused()
 			u.RequireCLI("bucket", "move", u.load.Buckets()[0])
 			for node := range strings.FieldsSeq(halves[0]) {
 				u.upgradeNode(node)

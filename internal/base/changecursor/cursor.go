@@ -102,6 +102,10 @@ func Parse(encoded []byte) (parsed Cursor, _ error) {
 	}
 	for remaining := encoded; len(remaining) > 0; {
 		body, size := protowire.ConsumeBytes(remaining)
+		if isRegionMarker(body) {
+			remaining = remaining[size:]
+			continue
+		}
 		segment, err := decodeSegment(body)
 		if err != nil {
 			return nil, fmt.Errorf("cursor is %.32x, expected a next_cursor or change_cursor: %w", encoded, err)

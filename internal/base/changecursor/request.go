@@ -25,6 +25,8 @@ type Request struct {
 	Cursor         Cursor
 	MaxChangeCount int
 	Wait           time.Duration
+	// regionKey is nil in a request for a bucket.
+	regionKey *routing.Key
 }
 
 // ParseRequest checks everything in message except its names, whose routing key is bucketKey.
@@ -35,7 +37,10 @@ func ParseRequest(message *cellindexv1.ReadChangesRequest, bucketKey routing.Key
 	}
 	parsed.MaxChangeCount = min(int(cmp.Or(message.GetMaxChanges(), MaxChangeCount)), MaxChangeCount)
 	parsed.Wait = time.Duration(message.GetWaitMs()) * time.Millisecond
-	if parsed.Cursor, err = Open(message.GetCursor(), parsed.Span); err != nil {
+	if parsed.Cursor, err = Open(message.GetCursor(), parsed.Span); err == nil && message.GetSpan() != nil {
+		parsed.regionKey, err = new(bucketKey), checkRegionMarkers(message.Cursor, bucketKey)
+	}
+	if err != nil {
 		return Request{}, cellindexv1.NewError(cellindexv1.Error_INVALID_ARGUMENT, err.Error())
 	}
 	return parsed, nil

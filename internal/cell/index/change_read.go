@@ -19,6 +19,8 @@ const (
 	changeSeekCost    = 32
 	// changeMessageSize counts for the fields of a Change that its item does not store.
 	changeMessageSize = 128
+	// maxOwnedSegmentCount bounds the pages in which a cursor catches up, since each advanced segment copies it.
+	maxOwnedSegmentCount = 1024
 )
 
 // RecentBuckets spares a read of a span the records of its unchanged buckets.
@@ -115,6 +117,10 @@ func (b *bucketReader) checkHasFeed(request *cellindexv1.ReadChangesRequest) err
 // checkSegments gives each started segment in owned the current history, or fails.
 func (r *changeRead) checkSegments(owned routing.Span) error {
 	end, segments := changecursor.NewEndPosition(r.scope.Time), r.Cursor.Clip(owned)
+	if len(segments) > maxOwnedSegmentCount {
+		return newInvalidArgument("cursor has %d ranges with different positions in span %v, expected at most %d",
+			len(segments), owned, maxOwnedSegmentCount)
+	}
 	var err error
 	for i := 0; i < len(segments) && err == nil; i++ {
 		switch segment := &segments[i]; {

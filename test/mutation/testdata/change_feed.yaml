@@ -172,3 +172,17 @@ WaitingReadersFillTheWindowOfTheirAccount:
   replacement: 'isAdded := true'
   test_package: internal/testing/simulation
   tests: TestGreedyReadersOfAnAccountFailNoneOfItsWrites
+
+FollowerStartsWithoutALostCell:
+  package: client
+  original: 'err = reader.waitForStart(ctx)'
+  replacement: 'err = nil'
+  test_package: internal/testing/simulation
+  tests: TestCursorFromStartAtEndMissesNoLaterChangeOfALostCell
+
+SpanCursorIsValidInEveryRegion:
+  package: internal/base/changecursor
+  original: 'routing.Key(body[1:]) != regionKey {'
+  replacement: 'false {'
+  test_package: internal/testing/simulation
+  tests: TestSpanCursorOfAnotherRegionIsRejected

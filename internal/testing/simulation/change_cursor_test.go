@@ -1,0 +1,80 @@
+package simulation
+
+import (
+	"context"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/changecursor"
+	"github.com/vokara/cellindex/internal/base/routing"
+)
+
+// As `bucket changes --start-at-end --cursor-file` does, the reader keeps start_at_end beside its stored cursor.
+func TestCursorFromStartAtEndMissesNoLaterChangeOfALostCell(t *testing.T) {
+	Run(t, Config{NodeCount: 6, CellCount: 2}, func(t *testing.T, region *Region) {
+		b, request := newSplitFeed(region)
+		writer := b.writer.client
+		request.Cursor, request.StartAtEnd = nil, true
+		b.updateAutomation(&cellindexv1.Automation{Paused: new(true)})
+		PowerOff(region.WaitForVoters(writer.LocateKey(bulkName, bulkName, "z"))...)
+
+		reader := region.NewClient(ClientHosts[0])
+		ctx, cancel := context.WithCancel(t.Context())
+		defer cancel()
+		result := make(chan error, 1)
+		go func() {
+			result <- reader.FollowChanges(ctx, request.CloneVT(), func(page *cellindexv1.ReadChangesResponse) error {
+				request.Cursor = page.NextCursor
+				return context.Canceled
+			})
+		}()
+		time.Sleep(time.Second)
+		require.NoError(t, putKey(ctx, writer, "a"))
+		time.Sleep(20 * time.Second) // The first attempt fails.
+		region.StartAll()
+		require.ErrorIs(t, <-result, context.Canceled)
+
+		region.WaitUntilHealthy()
+		require.NoError(t, putKey(ctx, reader, "z"))
+		require.Equal(t, []string{"z"}, b.writer.readChangedKeys(t, request))
+	})
+}
+
+func TestSpanCursorOfAnotherRegionIsRejected(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		other := startRegion(t, Config{CellCount: 1, Seed: 1})
+		other.enableChangeFeedsByDefault()
+		writer := newBulkWriter(other)
+		require.NoError(t, putKey(t.Context(), writer.client, "missed"))
+		request := &cellindexv1.ReadChangesRequest{Span: routing.FullSpan.Proto()}
+		newBulkWriter(region).readChangedKeys(t, request)
+
+		time.Sleep(20 * time.Second) // The other region's span time passes that of the cursor.
+		require.NoError(t, putKey(t.Context(), writer.client, "later"))
+		_, err := writer.client.ReadChanges(t.Context(), request)
+		require.ErrorContains(t, err, "cursor is from another region")
+	})
+}
+
+func TestCursorWithTooManyRangesInOneSpanIsRejected(t *testing.T) {
+	Run(t, Config{CellCount: 1}, func(t *testing.T, region *Region) {
+		region.enableChangeFeedsByDefault()
+		writer := newBulkWriter(region)
+		request := &cellindexv1.ReadChangesRequest{Account: bulkName, Bucket: bulkName}
+		writer.readChangedKeys(t, request)
+		cursor, err := changecursor.Parse(request.Cursor)
+		require.NoError(t, err)
+		for i := range 1024 {
+			upper := cursor[i]
+			upper.Span.StartKey, upper.Position.Time = fmt.Sprintf("%04d", i), upper.Position.Time-1
+			cursor = cursor.Replace(upper)
+		}
+		request.Cursor = cursor.Encode()
+		_, err = writer.client.ReadChanges(t.Context(), request)
+		require.ErrorContains(t, err, "1025 ranges")
+	})
+}
