@@ -90,7 +90,7 @@ func Open(encoded []byte, span routing.Span) (Cursor, error) {
 		}
 	}
 	if next != span.End() {
-		return nil, fmt.Errorf("cursor has no position for %v, expected a cursor of the same bucket, keys or span", next)
+		return nil, fmt.Errorf("cursor has no position for %v, expected one of the same bucket, keys or span", next)
 	}
 	return clipped, nil
 }
