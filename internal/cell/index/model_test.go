@@ -19,6 +19,7 @@ type model struct {
 	garbage   map[string]int64
 	// ordinals gives the order of creation of every version ID, also of removed ones.
 	ordinals    map[string]int
+	keysByID    map[string]string
 	lastOrdinal int
 	lockModel
 }
@@ -43,7 +44,10 @@ type extent struct {
 const accepted = pb.Error_REASON_UNSPECIFIED
 
 func newModel() *model {
-	return &model{histories: map[string][]*modelEntry{}, garbage: map[string]int64{}, ordinals: map[string]int{}}
+	return &model{
+		histories: map[string][]*modelEntry{}, garbage: map[string]int64{},
+		ordinals: map[string]int{}, keysByID: map[string]string{},
+	}
 }
 
 func (e *modelEntry) sumSizes() (size int64) {
@@ -87,7 +91,7 @@ func (m *model) addEntry(added *modelEntry) {
 	}
 	added.ordinal = m.allocateOrdinal()
 	m.addDefaultRetention(added)
-	m.ordinals[added.id] = added.ordinal
+	m.ordinals[added.id], m.keysByID[added.id] = added.ordinal, added.key
 	m.histories[added.key] = slices.Insert(m.histories[added.key], 0, added)
 }
 

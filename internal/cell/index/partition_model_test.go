@@ -17,7 +17,7 @@ func TestSplitBucketMatchesModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		region := newSplitFixture(t)
 		c := &splitComparison{
-			comparison: &comparison{fixture: region.fixture, model: newModel()},
+			comparison: &comparison{fixture: region.fixture, model: newModel(), hasSequencePerPartition: true},
 			region:     region, delivered: map[string]*pb.GarbageRecord{},
 		}
 		c.keys = rapid.SliceOfN(generateText(1, 4), 2, 6).Draw(t, "keys")

@@ -49,6 +49,8 @@ type comparison struct {
 	locationCount int
 	// usesVersionPuts selects the runs that draw compareVersionPut.
 	usesVersionPuts bool
+	// hasSequencePerPartition is true for a bucket that can be split.
+	hasSequencePerPartition bool
 	// reusedLocationCount, unless it is 0, is the number of locations that each key uses.
 	reusedLocationCount int
 	// plannedSteps can be applied after any number of writes, and more than once.
@@ -411,7 +413,6 @@ func (c *comparison) compareListVersions(t *rapid.T) {
 	default:
 		markerOrdinal = c.ordinals[id]
 	}
-	expected := selectPage(c.listVersions(), query, func(e *modelEntry) bool { return e.ordinal < markerOrdinal })
 	actual := c.executeRequest(&pb.ListObjectVersionsRequest{
 		Prefix:          query.prefix,
 		Delimiter:       query.delimiter,
@@ -419,8 +420,19 @@ func (c *comparison) compareListVersions(t *rapid.T) {
 		VersionIdMarker: id,
 		MaxKeys:         new(int32(query.limit)),
 	}).GetListObjectVersions()
+	selectAfter := func(ordinal int) modelPage {
+		return selectPage(c.listVersions(), query, func(e *modelEntry) bool { return e.ordinal < ordinal })
+	}
+	expected := []modelPage{selectAfter(markerOrdinal)}
+	// The IDs of two partitions have no order of creation, so that of another key can lie anywhere among the versions.
+	if key := c.keysByID[id]; c.hasSequencePerPartition && id != "" && id != "null" && key != query.marker {
+		expected = []modelPage{selectAfter(0)}
+		for _, version := range c.histories[query.marker] {
+			expected = append(expected, selectAfter(version.ordinal+1))
+		}
+	}
 	last := [2]string{actual.NextKeyMarker, actual.NextVersionIdMarker}
-	require.Equal(t, expected, describePage(actual.Versions, actual.CommonPrefixes, actual.IsTruncated, last))
+	require.Contains(t, expected, describePage(actual.Versions, actual.CommonPrefixes, actual.IsTruncated, last))
 	for _, listed := range actual.Versions {
 		source := c.findEntry(listed.Key, listed.VersionId)
 		requireEqualMessages(t, &pb.ObjectSummary{
