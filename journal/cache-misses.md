@@ -116,3 +116,15 @@ Three nodes with 25 replicas each, four regions at once on three busy cores, two
 
 Only the last variant meets the target, and it detects failures four to five times later. None was kept. The first loses because the monitor thread
 restarts at intervals of 20 µs after each of its sleeps.
+
+## The prefetch was removed
+
+c51c8146 against its parent, on an idle 32-core VM at 4,000 calls/s per node, in five alternating runs of 12 s:
+
+| | Without | With |
+|---|---|---|
+| Node CPU per call, µs | 186.0, 176.4, 170.2, 169.5, 166.3 | 172.6, 169.6, 168.6, 165.9, 174.9 |
+| GET p99, ms | 2.7, 2.4, 2.1, 2.5, 2.5 | 2.7, 2.4, 2.3, 2.6, 2.7 |
+
+The ratio of the medians is 0.997, inside the parent's range. A gain of 2% would not show there, but neither would it pay for unsynchronized reads and for
+reflection on the unexported fields of `crypto/tls`. The commit is reverted.

@@ -13,8 +13,6 @@ const (
 	hangUpEvents = unix.EPOLLRDHUP | unix.EPOLLHUP | unix.EPOLLERR
 	// maxWaitMilliseconds ends a wait before the runtime preempts it, which would wake two more threads.
 	maxWaitMilliseconds = 9
-	// The working sets of more than maxPrefetchedWatchCount watches would leave the cache before their use.
-	maxPrefetchedWatchCount = 32
 )
 
 // poller is an epoll instance. One goroutine at a time may call poll.
@@ -120,9 +118,6 @@ func (p *poller) poll(mayWait bool) []func() {
 		watch := p.watches[event.Fd]
 		if event.Events&hangUpEvents != 0 {
 			watch.isHungUp.Store(true)
-		}
-		if len(p.handlers) < maxPrefetchedWatchCount {
-			watch.WorkingSet.Prefetch()
 		}
 		if watch.recordEvent() {
 			p.handlers = append(p.handlers, watch.task)

@@ -46,8 +46,6 @@ type Watch struct {
 	// eventCount counts the events that no completed run has covered. The task is queued or running unless it is 0.
 	eventCount atomic.Int64
 	isHungUp   atomic.Bool
-	// WorkingSet is loaded when an event arrives. Add to it only before Start.
-	WorkingSet WorkingSet
 }
 
 // NewWatch returns a watch that has not started. CanWatch must be true.
@@ -60,8 +58,6 @@ func (l *Loop) NewWatch(descriptor int, handler func()) *Watch {
 			l.Post(w.task)
 		}
 	}
-	w.WorkingSet.AddClosure(w.task)
-	w.WorkingSet.AddClosure(handler)
 	return w
 }
 

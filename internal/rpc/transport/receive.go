@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"time"
+
+	"github.com/vokara/cellindex/internal/base/scheduling"
 )
 
 // maxReadsPerTask keeps a peer that sends without a pause from occupying the loop.
@@ -42,38 +44,31 @@ func (s *Stream) startReading(established *socket) <-chan struct{} {
 }
 
 func (s *Stream) readOnLoop(established *socket, conn watchableConn, finish func(error)) {
-	readAvailable := s.readAvailable
-	watched, err := conn.moveToLoop(s.readLoop, readAvailable)
+	var watch *scheduling.Watch
+	isFinished := false
+	watched, err := conn.moveToLoop(s.readLoop, func() {
+		if isFinished {
+			return
+		}
+		var err error
+		for i := 0; i < maxReadsPerTask && err == nil; i++ {
+			err = s.readMessages()
+		}
+		if err == nil {
+			watch.Trigger()
+		} else if isFinished = !errors.Is(err, errWouldBlock); isFinished {
+			finish(err)
+		}
+	})
 	if err != nil {
 		finish(err)
 		return
 	}
-	watch := watched.getWatch()
-	established.output.wire, s.watch, s.finishReading = watched, watch, finish
-	watch.WorkingSet.AddClosure(readAvailable)
-	s.listObjects(&watch.WorkingSet, established)
+	established.output.wire, watch = watched, watched.getWatch()
 	if err := watch.Start(); err != nil {
 		s.fail(err)
 	}
 	watch.Trigger() // crypto/tls may have buffered input during the handshake.
-}
-
-// readAvailable is the handler of s.watch.
-func (s *Stream) readAvailable() {
-	if s.finishReading == nil {
-		return
-	}
-	var err error
-	for i := 0; i < maxReadsPerTask && err == nil; i++ {
-		err = s.readMessages()
-	}
-	if err == nil {
-		s.watch.Trigger()
-	} else if !errors.Is(err, errWouldBlock) {
-		finish := s.finishReading
-		s.finishReading = nil
-		finish(err)
-	}
 }
 
 // readMessages reads once, and handles the records that are then complete.

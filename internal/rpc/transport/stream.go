@@ -66,9 +66,6 @@ type Stream struct {
 	receiver Receiver
 	records  recordReader
 	messages [][]byte
-	// watch is nil unless a loop reads the stream. finishReading is nil once that has ended.
-	watch         *scheduling.Watch
-	finishReading func(error)
 
 	mutex sync.Mutex
 	err   error
