@@ -37,6 +37,11 @@ in the list of the bugs that were known at 2a452cb.
 | [term-checks](term-checks.md) | The client confirms a leader's read in the same round trip; the safety argument; the lease is deleted | |
 | [tls-records](tls-records.md) | Built, measured and removed: no CPU gain on an idle machine | |
 | [write-admission](write-admission.md) | Writes waited behind admission | |
+| [cache-misses](cache-misses.md) | A cache miss costs 650 ns, but prefetching a connection showed no gain. No change of replication, syncs or scheduling saved over 3%. Why an idle node misses 0.01 cores | |
+| [client-reader](client-reader.md) | One reader loop per client process; the regression by term checks; the preload | |
+| [hot-replica-hold](hot-replica-hold.md) | Each adaptive rule measured alone; when a replica stops being hot | |
+| [interface-gaps](interface-gaps.md) | The methods through each interface; the JSON transcoder | |
+| [router-overload](router-overload.md) | A router queues and refuses calls; its CPU per call, and why both targets are missed | |
 
 ## Data model
 
@@ -54,6 +59,7 @@ in the list of the bugs that were known at 2a452cb.
 | [object-lock](object-lock.md) | Locks live in the version; a majority of voters' clocks, read on demand, starts and ends a retention | |
 | [partition-records](partition-records.md) | Counters, garbage, bucket state, retries and import across splits and merges | |
 | [partitions](partitions.md) | A partition is an owned span clipped to a bucket; splits raise no epoch; wire, restore, export and automation | |
+| [change-feed](change-feed.md) | Positions in span time, a cursor per key range, and one stream per partition | |
 
 ## Replication
 
@@ -85,6 +91,8 @@ in the list of the bugs that were known at 2a452cb.
 | [slow-log-rotation](slow-log-rotation.md) | Changing log segments without stopping the writes | |
 | [log-journal](log-journal.md) | One group commit for the logs of a node; why only leaders wait for it | |
 | [memtable](memtable.md) | The store's own memtable, direct lookups, the cache of filters and indexes, and compactions | |
+| [direct-scans](direct-scans.md) | Scans without Pebble's iterator, which scans are cached, the roofline of GET and LIST, and the gaps to PostgreSQL | |
+| [write-cost](write-cost.md) | The profile and roofline of a write; flush sizes, the depth of L0, and why the encoding stayed | |
 
 ## Moves and copies
 
@@ -102,6 +110,10 @@ in the list of the bugs that were known at 2a452cb.
 | [store-contract](store-contract.md) | Listings, cut responses, deletions and credentials of the backup store | |
 | [unverified-imports](unverified-imports.md) | Why every import of locations needs a confirmation and a count; exports to a descriptor | |
 | [ordered-settings](ordered-settings.md) | The control cell orders every change of the backup and garbage settings except a pause | |
+| [bucket-file-speed](bucket-file-speed.md) | Resumable exports; the CPU time of `bucket export` and `bucket import` | |
+| [bucket-replication](bucket-replication.md) | The order of `PutVersion`, standby buckets, the replicator and its cutover | |
+| [move-whole-files](move-whole-files.md) | Not built: with the read-back kept, whole files save a quarter, and 30 s needs a larger share of the nodes | |
+| [slow-snapshot-receiver](slow-snapshot-receiver.md) | Why a receiver reports its progress by a read of one byte | |
 
 ## Restart and recovery
 
@@ -135,6 +147,7 @@ in the list of the bugs that were known at 2a452cb.
 | [replica-host-parts](replica-host-parts.md) | Splitting the replica host by job | |
 | [background-budget](background-budget.md) | One budget for background work | |
 | [region-size-costs](region-size-costs.md) | Costs that grow with the region | |
+| [split-relief](split-relief.md) | Splits follow the latest reports and rising load, make up to eight parts, and take up to 60% of the node | |
 
 ## Testing
 
@@ -170,6 +183,8 @@ in the list of the bugs that were known at 2a452cb.
 | [deep](deep.md) | A region with more data than memory, in which every node is saturated | The rule that defers appends and limits read rounds under congestion, by [quorum-reads](quorum-reads.md); the rate of copies, by [copy-pacing](copy-pacing.md) |
 | [where-time-goes](where-time-goes.md) | The phases of a call on real machines, beside their limits | |
 | [structure-cost](structure-cost.md) | What protocol version 5 costs the request path | |
+| [capacity-evidence](capacity-evidence.md) | Measuring the capacity requirements | |
+| [real-links](real-links.md) | The new request path and partitions on real machines | |
 
 ## Bugs
 

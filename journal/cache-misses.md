@@ -25,7 +25,7 @@ A C program slept for 100 µs, and then followed 20 pointers among 20,000 lines 
 | Huge pages | 403, 414 | 95, 89 |
 
 A client's connection is used every 55 to 170 ms, so none of its state is cached. The reader and `crypto/tls` reached about 20 objects, each through
-the previous one. A `WorkingSet` now lists them once, and the poller loads them when input arrives. It finds those of `crypto/tls` by reflection, and a test fails if their fields are renamed.
+the previous one. A `WorkingSet` listed them once, and the poller loaded them when input arrived. It found those of `crypto/tls` by reflection.
 In a profile of 290 µs, the loads take 6.4 µs, and TLS, the transport and the rest of the loop fell by 11.
 
 Huge pages were tried again, by collapsing the memory of one node of three during a run. The heap alone gained nothing against the other two nodes, and all
@@ -37,7 +37,7 @@ Change of node CPU per call in µs, one value per run. The standard error is 1.3
 
 | Change | High | Low | Cost elsewhere | Decision |
 |---|---|---|---|---|
-| Load a connection's objects together | −3.3, −5.5 | −9.2, −4.5 | None measured | **Kept** |
+| Load a connection's objects together | −3.3, −5.5 | −9.2, −4.5 | None measured | [Removed later](#the-prefetch-was-removed) |
 | Also its current buffers | −1.5 | +5.2 | | Dropped |
 | Also a replica's and the Raft library's objects | 0.0, −0.8 | −7.3, +0.4 | | Dropped |
 | Postpone the loop's alarm once its timer is stopped (c51c8146) | +0.9, +0.3 | −2.1, −4.7 | The control fell as much in the last run. Context switches did not fall | Removed |

@@ -111,3 +111,14 @@ part of that, the gateway's tests share the test binary, which saves three links
 Their gain is not measured: other processes took a quarter of the two cores during the next run, which passed in 21 min 16 s.
 
 A later cold run, with the new tests of scrubs and recoveries, passed in 15 min 0 s at a load average of 19 to 30. It did not compile the linter.
+
+## Shards on 32 cores
+
+At a925eb3c the run took 26.5 minutes of its 30. A profile of a simulation under the race detector is flat, with half of it in the detector's runtime, so the
+tests stayed as they were, and only their schedule changed:
+
+- `internal/node` and `internal/control` kept one core busy for 9 to 11 minutes each. `test/run-in-shards` now runs each package on simulated time in four processes.
+- Each of 192 simulation tests had its own `go test`, which linked the binary again. They now share one.
+- The longest package on real processes starts first, and the gateway's tests run beside them.
+
+`TestFailoverSucceedsWithLongRoundTripsBetweenNodes` had failed 2 of 360 runs. At a925eb3c it passed 900 of 900, 300 of them as repetitions in three processes. No cause was found.

@@ -51,3 +51,17 @@ different machines, whose speeds differ by up to 2x.
 | Calls through proxies; follower reads; hedges | 37%; 33%; 4% | 0; 25%; 4% |
 
 At 6d4c551, `wide` lost 1.8% of its calls for as long as it ran. With 40 clients, proxies only cost.
+
+## The same at 4a345583, with 40 and 384 clients
+
+A replica now [stops being hot](hot-replica-hold.md) soon after its delay. 16 core-hours, on other machines. **These hosts were far more overloaded:** the floor's
+GET p50 was 12 ms and its p99 201 ms, and every load is void for a send lag of 24 to 53 ms. The runs show counts, and no latency.
+
+| | 40 clients | 384 clients |
+|---|---|---|
+| Failed calls from a cold start | 0 | 31,294 with the warm-up, all in the hot cell, the last before second 55 |
+| The hot bucket's partitions | 3 | 4, and one more move |
+| Failed calls in the second load | 0 | 0 |
+| Calls through proxies; follower reads, in that load | 24%; 29% | 37%; 35% |
+
+The new rule was not confirmed: proxies still carry a quarter of the calls. On these hosts the delay may never have ended.
