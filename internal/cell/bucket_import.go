@@ -58,7 +58,7 @@ func (i *Importer) NewBatch(ctx context.Context) (*ImportBatch, error) {
 func (i *Importer) prepareImport(ctx context.Context, bucket *index.BucketImport) error {
 	start := bucket.GetPartition().Start()
 	return waitForImportStep(ctx, i.log.proposeEntry(func(transaction kv.Transaction, e *entry) error {
-		scope, err := i.findScope(e.state, start)
+		scope, err := i.findScope(e.state, e.time, start)
 		if err != nil {
 			return err
 		}
@@ -76,7 +76,7 @@ func (i *Importer) CancelImport(
 ) (bool, error) {
 	var isCanceled, isSplit bool
 	err := waitForImportStep(ctx, i.log.proposeEntry(func(transaction kv.Transaction, e *entry) (err error) {
-		scope, err := i.findScope(e.state, key.Start())
+		scope, err := i.findScope(e.state, e.time, key.Start())
 		if err != nil {
 			return err
 		}
@@ -92,8 +92,10 @@ func (i *Importer) CancelImport(
 }
 
 // findScope returns that of the partition with position. It makes an import wait for a move, whose journal
-// cannot carry tables.
-func (i *Importer) findScope(state *ownership.State, position routing.Position) (index.Scope, error) {
+// cannot carry tables. In a log entry, cellTime must be the entry's: readers of the change feed would miss a later one.
+func (i *Importer) findScope(
+	state *ownership.State, cellTime time.Duration, position routing.Position,
+) (index.Scope, error) {
 	partition, isOwned := state.FindPartition(position)
 	if !isOwned {
 		return index.Scope{}, i.newRedirect(state, position).Error
@@ -106,7 +108,7 @@ func (i *Importer) findScope(state *ownership.State, position routing.Position) 
 	}
 	scope := index.Scope{
 		Key: position.Key, Span: partition.Span, HistoryID: uint64(partition.HistoryID),
-		Time: i.readClock() + partition.TimeOffset, SkippedTime: partition.SkippedTime,
+		Time: cellTime + partition.TimeOffset, SkippedTime: partition.SkippedTime,
 	}
 	i.setWriteFields(&scope, i.config.WallClock())
 	return scope, nil

@@ -49,7 +49,7 @@ func (b *ImportBatch) beginBucket(key routing.Key, segment *cellindexv1.ImportSe
 	b.finishBucket()
 	b.currentKey = &key
 	start := routing.Position{Key: key, ObjectKey: segment.GetPartitionKey()}
-	scope, err := b.importer.findScope(b.importer.getOwnership(), start)
+	scope, err := b.importer.findScope(b.importer.getOwnership(), b.importer.readClock(), start)
 	if err != nil {
 		return err
 	}
@@ -128,7 +128,7 @@ func (b *ImportBatch) Commit(ctx context.Context) ([]*cellindexv1.ImportResult, 
 // checkImports returns the scope of each import.
 func (b *ImportBatch) checkImports(transaction kv.Transaction, e *entry) (scopes []index.Scope, _ error) {
 	for _, bucket := range b.imports {
-		scope, err := b.importer.findScope(e.state, bucket.GetPartition().Start())
+		scope, err := b.importer.findScope(e.state, e.time, bucket.GetPartition().Start())
 		if err != nil {
 			return nil, err
 		}

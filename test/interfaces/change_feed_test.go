@@ -1,6 +1,8 @@
 package interfaces
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,5 +38,31 @@ func TestEachProtocolReadsTheChangesOfASplitBucketAndOfTheRegion(t *testing.T) {
 			}
 			require.ElementsMatch(t, []string{"", "a", "z"}, keys, name)
 		}
+	}
+}
+
+// A simulated clock would not advance between the start of the import's log entry and its evaluation.
+func TestReaderOfASpanGetsAGapAfterAnImport(t *testing.T) {
+	t.Parallel()
+	r, path := startRegion(t), filepath.Join(t.TempDir(), "input.jsonl")
+	require.NoError(t, os.WriteFile(path, []byte(`{"key":"k"}`+"\n"), 0o600))
+	request := &cellindexv1.ReadChangesRequest{Span: routing.FullSpan.Proto(), ReportGaps: true}
+	readKinds := func() (kinds []cellindexv1.Change_Kind) {
+		for hasMore := true; hasMore; {
+			page, err := r.client.ReadChanges(t.Context(), request)
+			require.NoError(t, err)
+			for _, change := range page.Changes {
+				kinds = append(kinds, change.Kind)
+			}
+			request.Cursor, hasMore = page.NextCursor, page.HasMore
+		}
+		return kinds
+	}
+	for _, bucket := range []string{account + "/first", account + "/second", account + "/third"} {
+		r.RequireCLI("bucket", "create", bucket)
+		r.RequireCLI("bucket", "change-feed", bucket, "enable")
+		require.NotContains(t, readKinds(), cellindexv1.Change_GAP)
+		r.RequireCLI("bucket", "import", bucket, path, "--confirm-count=1")
+		require.Contains(t, readKinds(), cellindexv1.Change_GAP, bucket)
 	}
 }

@@ -18,6 +18,7 @@ func TestCursorFromStartAtEndMissesNoLaterChangeOfALostCell(t *testing.T) {
 	Run(t, Config{NodeCount: 6, CellCount: 2}, func(t *testing.T, region *Region) {
 		b, request := newSplitFeed(region)
 		writer := b.writer.client
+		require.NoError(t, putKey(t.Context(), writer, "y"))
 		request.Cursor, request.StartAtEnd = nil, true
 		b.updateAutomation(&cellindexv1.Automation{Paused: new(true)})
 		PowerOff(region.WaitForVoters(writer.LocateKey(bulkName, bulkName, "z"))...)

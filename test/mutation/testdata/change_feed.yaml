@@ -186,3 +186,11 @@ SpanCursorIsValidInEveryRegion:
   replacement: 'false {'
   test_package: internal/testing/simulation
   tests: TestSpanCursorOfAnotherRegionIsRejected
+
+ImportTakesItsPositionFromTheClock:
+  package: internal/cell
+  original: 'Time: cellTime + partition.TimeOffset'
+  replacement: 'Time: i.readClock() + partition.TimeOffset'
+  test_package: test/interfaces
+  tests: TestReaderOfASpanGetsAGapAfterAnImport
+  uses_processes: true

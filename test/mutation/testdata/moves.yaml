@@ -173,6 +173,6 @@ EntryIsAcknowledgedWithoutItsTable:
 
 ImportCommitsDuringAMove:
   package: internal/cell
-  original: b.importer.findScope(e.state, bucket.GetPartition().Start())
+  original: b.importer.findScope(e.state, e.time, bucket.GetPartition().Start())
   replacement: 'index.Scope{Key: bucket.GetPartition().First}, error(nil)'
   tests: TestImportBatchIsRefusedOnceAMoveHasStarted
