@@ -52,6 +52,8 @@ type Loop struct {
 	busyStartTime, pollTime time.Duration
 	// wasWaitLong is true if the latest wait for input outlasted a postponement of the watchdog.
 	wasWaitLong bool
+	// hasBacklog is true if the queue has not been empty since the last postponement of the watchdog.
+	hasBacklog bool
 	// watchdog calls recoverFromStall, unless tasks keep postponing it. They next do at postponeTime.
 	watchdog     alarm
 	postponeTime time.Duration
@@ -184,14 +186,22 @@ func (l *Loop) runTasks(generation uint64) {
 			l.mutex.Unlock()
 			return
 		case now >= l.postponeTime:
-			l.postponeTime, l.busyStartTime = now+stallTimeout/4, now
-			l.watchdog.Reset(stallTimeout)
+			l.postponeWatchdogLocked(now)
 			l.startGenerationLocked() // Other goroutines may have blocked.
 		default:
 			l.runNextTaskLocked(now)
 		}
 	}
 	l.mutex.Unlock()
+}
+
+// postponeWatchdogLocked lets the watchdog of the shared loop expire during a backlog. Its tasks run the
+// callbacks of applications, and many that each block for less than stallTimeout would otherwise add up.
+func (l *Loop) postponeWatchdogLocked(now time.Duration) {
+	if l.waitMode != waitInRuntime || l.postponeTime == 0 || !l.hasBacklog {
+		l.watchdog.Reset(stallTimeout)
+	}
+	l.postponeTime, l.busyStartTime, l.hasBacklog = now+stallTimeout/4, now, true
 }
 
 func (l *Loop) isPollDueLocked(now time.Duration) bool {
@@ -205,6 +215,7 @@ func (l *Loop) isPollDueLocked(now time.Duration) bool {
 // runNextTaskLocked releases the mutex during the task.
 func (l *Loop) runNextTaskLocked(now time.Duration) {
 	task := l.queue.takeTask(now)
+	l.hasBacklog = l.hasBacklog && l.queue.hasTasks()
 	if l.queue.hasTasks() && l.runnerCount < l.coreCount && now-l.busyStartTime >= busyTimeout {
 		l.addRunnerLocked()
 	}

@@ -101,6 +101,31 @@ func TestSharedLoop_AddsNoProcessorAndEndsWithItsLastUser(t *testing.T) {
 	require.NotSame(t, second, acquireSharedLoop(t))
 }
 
+// No single task reaches stallTimeout, as with callbacks that each write to a database.
+func TestSharedLoop_ShortBlockingTasksDoNotAddUp(t *testing.T) {
+	const taskCount = 1000
+	loop, lastStarted := acquireSharedLoop(t), make(chan struct{})
+	ticker := time.NewTicker(stallTimeout / 3)
+	defer ticker.Stop()
+	var tickCount atomic.Int32
+	for range taskCount {
+		loop.Post(func() {
+			select {
+			case <-ticker.C:
+				tickCount.Add(1)
+			case <-lastStarted:
+			}
+		})
+	}
+	var precedingCount int32
+	loop.Post(func() {
+		precedingCount = tickCount.Load()
+		close(lastStarted)
+	})
+	<-lastStarted
+	require.Less(t, precedingCount, int32(taskCount/2))
+}
+
 // A sparse client would otherwise pay a further wake-up for each reply.
 func TestSharedLoop_StopsItsWatchdogAfterARareEvent(t *testing.T) {
 	loop := acquireSharedLoop(t)
