@@ -1,12 +1,15 @@
 package simulation
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/client"
+	"github.com/vokara/cellindex/internal/testing/knownissue"
 )
 
 // sumTerms rises with each election of any cell.
@@ -35,6 +38,43 @@ func TestSlowDisksOnAllNodesFailNoCallAndCauseNoElection(t *testing.T) {
 		require.Equal(t, retryCount, writer.client.Stats().Retries)
 		requireNoFailedCall(t, load)
 		require.Equal(t, termSum, region.sumTerms())
+	})
+}
+
+// The merge changes the clock of one partition. A write that is evaluated before the merge has been applied takes
+// one commit for its refusal, and another for its retry.
+func TestKnownIssueMergeFailsWritesOnSlowDisks(t *testing.T) {
+	t.Parallel()
+	Run(t, Config{CellCount: 2}, func(t *testing.T, region *Region) {
+		const callsPerPut = 5
+		b := newSplitBucket(region)
+		b.runOperation(cellindexv1.Operation_SPLIT_BUCKET, "m")
+		_, err := cellindexv1.NewMoveServiceClient(b.ConnectToControl()).MoveBucket(t.Context(),
+			&cellindexv1.MoveBucketRequest{
+				Account: bulkName, Bucket: bulkName, Key: new("z"), Destination: b.listPartitions()[0].Cell.String(),
+			})
+		require.NoError(t, err)
+		b.waitForOperations()
+		var failedCount atomic.Int64
+		stop := b.startCalls(func(index int) {
+			if index%callsPerPut == 0 && putKey(t.Context(), b.writer.client, []string{"a", "z"}[index%2]) != nil {
+				failedCount.Add(1)
+			}
+		})
+		time.Sleep(time.Second)
+		for _, machine := range region.DataMachines() {
+			machine.SlowDownSyncs(time.Second)
+		}
+		time.Sleep(client.DefaultCallTimeout + time.Second)
+		require.Zero(t, failedCount.Load())
+
+		b.runOperation(cellindexv1.Operation_MERGE_BUCKET, "m")
+		stop()
+		region.SlowDownAllSyncs(0)
+		require.Len(t, b.listPartitions(), 1)
+		// The two partitions together get 200 writes within one timeout.
+		count := failedCount.Load()
+		knownissue.ExpectIntermittentFailure(t, "merge-on-slow-disks", count > 0 && count < 100, count == 0)
 	})
 }
 
