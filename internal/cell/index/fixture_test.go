@@ -185,9 +185,23 @@ func (f *fixture) deleteObject(key, versionID string) *pb.DeleteObjectResponse {
 func (f *fixture) enableVersioning()  { f.executeRequest(&pb.PutBucketVersioningRequest{Enabled: true}) }
 func (f *fixture) suspendVersioning() { f.executeRequest(&pb.PutBucketVersioningRequest{}) }
 
-// getUsage omits the storage classes, which class_usage_test.go covers.
+// getUsage omits the storage classes, after it has checked that they add up to the totals.
 func (f *fixture) getUsage() *pb.GetBucketUsageResponse {
 	usage := f.getUsageWithClasses()
+	if len(usage.StorageClasses) > 0 {
+		var sums [4]int64
+		for _, class := range usage.StorageClasses {
+			for i, count := range [...]int64{
+				class.ObjectCount, class.ObjectBytes, class.NoncurrentVersionCount, class.NoncurrentVersionBytes,
+			} {
+				require.GreaterOrEqual(f.t, count, int64(0), "usage: %v", usage)
+				sums[i] += count
+			}
+		}
+		require.Equal(f.t,
+			[...]int64{usage.ObjectCount, usage.ObjectBytes, usage.NoncurrentVersionCount, usage.NoncurrentVersionBytes},
+			sums, "usage: %v", usage)
+	}
 	usage.StorageClasses = nil
 	return usage
 }
