@@ -34,3 +34,17 @@ redirect that its applied state already had. While the source holds the proof of
 A table still stops its destination's writes for three syncs, and for more if it overlaps unflushed writes. A move stops sending tables once
 a replica of the destination is behind, so this needs disks that become slow while a table is on its way.
 The known issue now covers only this, and a range under 128 KiB is never a table.
+
+## A table that overlaps a large memtable
+
+Once a memtable could hold 76 MiB of effects, the flush inside such an ingestion became the longer wait. A bucket that returns to a busy cell
+meets the range deletion of its departure there. On three real processes with disks of 15 MiB/s and about 55 MiB unflushed, every replica stopped
+applying for 4 to 6 s, the leadership changed up to three times, and other buckets of the cell lost 380 and 7 calls in two moves.
+
+Each member now runs that flush while it stages the table, beside its writes, and confirms the table afterwards. The same two moves then failed no call,
+the slowest took 281 ms, and no leader changed.
+Up to 4 MiB the apply still flushes, as it does for any write that arrives in between. Writing the table's rows to the memtable instead was
+not built, because a table has up to 64 MiB.
+
+**A merge** remains open as `merge-on-slow-disks`. It changes the clock of one partition, so a write that is evaluated behind it takes a commit for
+its refusal and another for its retry. One run of `verify` showed it, and the simulated test in 10 of 12 runs.

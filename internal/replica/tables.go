@@ -26,9 +26,10 @@ type tableReplicator struct {
 	local    *localState
 	outbox   *outbox
 	network  Network
+	store    *storage.Store
 	files    *storage.TableFiles
 
-	// fetching lists the tables that this follower is copying from a leader.
+	// fetching lists the tables that this follower is copying from a leader, or preparing its store for.
 	fetching []kv.Table
 	// stagings holds the calls of StageTables on this leader.
 	stagings []*tableStaging
@@ -38,6 +39,8 @@ type tableReplicator struct {
 type tableStaging struct {
 	tables   []kv.Table
 	hasTable map[memberTable]bool
+	// isPreparing is true while the leader prepares its own store for tables.
+	isPreparing bool
 }
 
 type memberTable struct {
@@ -47,16 +50,32 @@ type memberTable struct {
 
 func (t *tableReplicator) stageTables(ctx context.Context, lead *leadership, tables []kv.Table) error {
 	staging := &tableStaging{tables: tables, hasTable: map[memberTable]bool{}}
-	t.executor.runEvent(func() { t.stagings = append(t.stagings, staging) })
+	t.executor.runEvent(func() {
+		t.stagings = append(t.stagings, staging)
+		t.startPreparationLocked(staging)
+	})
 	defer t.executor.runEvent(func() {
 		t.stagings = slices.DeleteFunc(t.stagings, func(s *tableStaging) bool { return s == staging })
 	})
 	return lead.waitUntil(ctx, func() bool { return t.advanceStagingLocked(&lead.peers, staging) })
 }
 
+func (t *tableReplicator) startPreparationLocked(staging *tableStaging) {
+	if staging.isPreparing = t.store.NeedsIngestionPreparation(); !staging.isPreparing {
+		return
+	}
+	t.executor.startWorker(func() error {
+		for _, table := range staging.tables {
+			t.store.PrepareIngestion(t.executor.ctx, table)
+		}
+		t.executor.runEvent(func() { staging.isPreparing = false })
+		return nil
+	})
+}
+
 // advanceStagingLocked asks each member that answers for the tables that it has not confirmed.
 func (t *tableReplicator) advanceStagingLocked(peers *peerSet, staging *tableStaging) (isComplete bool) {
-	isComplete = true
+	isComplete = !staging.isPreparing
 	for _, table := range staging.tables {
 		isComplete = t.files.Reserve(table) && isComplete
 		for id, peer := range peers.byID {
@@ -78,7 +97,7 @@ func (t *tableReplicator) sendMessageLocked(kind peerpb.RaftMessage_Type, recipi
 func (t *tableReplicator) receiveRequestLocked(request *peerpb.RaftMessage) {
 	for _, table := range kv.Batch(request.Context).Tables() {
 		isReserved := t.files.Reserve(table)
-		if isReserved {
+		if isReserved && !slices.Contains(t.fetching, table) {
 			t.sendMessageLocked(peerpb.RaftMessage_STAGE_TABLE_RESPONSE, request.From, table)
 		} else {
 			t.startFetchLocked(request.From, table)
@@ -108,6 +127,8 @@ func (t *tableReplicator) startFetchLocked(leaderID uint64, table kv.Table) {
 		if err != nil && ctx.Err() == nil {
 			t.local.logger.Warn("fetching a table failed", "error", err)
 			concurrent.Sleep(ctx, tableFetchRetryDelay)
+		} else if err == nil {
+			t.store.PrepareIngestion(ctx, table)
 		}
 		t.executor.runEvent(func() {
 			t.fetching = slices.DeleteFunc(t.fetching, func(other kv.Table) bool { return other == table })

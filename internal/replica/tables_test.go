@@ -82,6 +82,35 @@ func TestFollowerFetchesMissedTablesFromTheNextLeaderWithoutSnapshot(t *testing.
 	})
 }
 
+// Each replica would otherwise flush inside the ingestion's apply, which delays every write of the cell.
+func TestStagingFlushesALargeMemtableOnlyIfItOverlapsTheTable(t *testing.T) {
+	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
+		require.NoError(t, leader.Replica().Execute(newContext(t), func(transaction kv.Transaction) error {
+			transaction.Delete([]byte("overlapping"))
+			transaction.Set([]byte("padding"), make([]byte, 5<<20))
+			return nil
+		}))
+		time.Sleep(time.Second)
+		for _, n := range g.Nodes() {
+			// A flush then outlasts the leader's repetitions of its request.
+			delay := 20 * time.Millisecond
+			if n == g.ListOthers(leader)[0] {
+				delay *= 5
+			}
+			n.Disk().SetHook(func() error {
+				time.Sleep(delay)
+				return nil
+			})
+		}
+		for _, key := range []string{"disjoint", "overlapping"} {
+			stageTable(t, leader, key)
+			for _, n := range g.Nodes() {
+				require.Equal(t, key == "overlapping", n.Store().UnflushedSize() == 0, "after staging %q", key)
+			}
+		}
+	})
+}
+
 func TestEntryCommitsOnlyOnceAMajorityHasItsTable(t *testing.T) {
 	runGroup(t, replicatest.Options{}, func(t *testing.T, g *group, leader *node) {
 		followers := g.ListOthers(leader)

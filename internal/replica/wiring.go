@@ -100,6 +100,7 @@ func (r *Replica) connectLog() {
 		local:    &r.local,
 		outbox:   &r.outbox,
 		network:  config.Network,
+		store:    config.Store,
 		files:    config.Store.Tables(),
 	}
 	r.partSender = entryPartSender{local: &r.local, outbox: &r.outbox, sendAppend: r.sendAppendLocked}

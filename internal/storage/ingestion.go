@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/vokara/cellindex/internal/base/concurrent"
 	"github.com/vokara/cellindex/internal/base/kv"
 )
 
@@ -16,13 +18,20 @@ import (
 // which the log keeps their files. A flush for each table would multiply compactions.
 const ingestionFlushDelay = 5 * time.Second
 
+const (
+	// Apply may wait for a flush of up to maxAwaitedFlushSize, which is no longer than an ingestion's syncs.
+	maxAwaitedFlushSize = 4 << 20
+	// preparationTimeout leaves a flush that keeps failing to Apply, which reports it.
+	preparationTimeout = 30 * time.Second
+)
+
 // ingestionOrder relates ingestions to flushes. The write lock guards it.
 //
 // An ingestion can survive a crash that loses earlier writes. A replay then repeats
 // both in order.
 type ingestionOrder struct {
 	// barrierIndex is an entry that must be flushed before the next ingestion.
-	barrierIndex uint64
+	barrierIndex atomic.Uint64
 	// firstUnflushedTime is that of the first ingestion since a flush began, or zero.
 	firstUnflushedTime time.Time
 }
@@ -35,7 +44,31 @@ func (o *ingestionOrder) isFlushDue() bool {
 
 // SetIngestionBarrier ensures that a replay through the last applied entry finds
 // no table of a later entry in the store. It must not overlap Apply.
-func (s *Store) SetIngestionBarrier() { s.ingestions.barrierIndex, _ = s.Applied() }
+func (s *Store) SetIngestionBarrier() {
+	index, _ := s.Applied()
+	s.ingestions.barrierIndex.Store(index)
+}
+
+// mustFlushBeforeIngestion takes the bounds of a table. A memtable would hide its newer keys.
+func (s *Store) mustFlushBeforeIngestion(bounds kv.Range) bool {
+	return s.FlushedIndex() < s.ingestions.barrierIndex.Load() || s.hasUnflushedWrites(bounds)
+}
+
+// NeedsIngestionPreparation reports whether PrepareIngestion can have any effect. It does not block.
+func (s *Store) NeedsIngestionPreparation() bool { return s.UnflushedSize() > maxAwaitedFlushSize }
+
+// PrepareIngestion runs the flush for which the ingestion of a table in TableFiles would delay all later
+// entries. It does not delay Apply. It ignores errors, because the ingestion flushes whatever remains.
+func (s *Store) PrepareIngestion(ctx context.Context, table kv.Table) {
+	if !s.NeedsIngestionPreparation() {
+		return
+	}
+	if bounds, err := s.readFileBounds(s.tables.getPath(table)); err == nil && s.mustFlushBeforeIngestion(bounds) {
+		ctx, cancel := context.WithTimeout(ctx, preparationTimeout)
+		defer cancel()
+		_ = s.flushAppliedEntries(func(flushed <-chan struct{}) error { return concurrent.WaitForClose(ctx, flushed) })
+	}
+}
 
 // IngestTable adds the keys of a table in the store's TableFiles. It must precede every
 // other kind of write. The table must pass CheckTable and lie in one keyspace, and its
@@ -88,8 +121,7 @@ func (s *Store) ingestFile(state *storeState, path string) (bounds kv.Range, err
 	if bounds, err = s.readFileBounds(path); err != nil {
 		return bounds, err
 	}
-	// A memtable would hide the newer keys of the table.
-	if s.FlushedIndex() < order.barrierIndex || s.hasUnflushedWrites(bounds) {
+	if s.mustFlushBeforeIngestion(bounds) {
 		if err := s.flushWithWriteLock(); err != nil {
 			return bounds, err
 		}

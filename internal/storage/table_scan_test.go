@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
@@ -91,6 +93,35 @@ func requireEqualSteps(t *testing.T, expected, actual kv.Iterator, start []byte,
 		isValid = expected.Next()
 		require.True(t, isValid == actual.Next(), "step from %q", start)
 	}
+}
+
+// The ingestion leaves two tables that share one file, of which each may show only its own part.
+func TestScanMergesATableThatAnIngestionHasSplit(t *testing.T) {
+	t.Parallel()
+	store, model := openStoreIn(t, newEngineWithCache(t, vfs.NewMem(), largeCacheSize), storeDirectory), kvtest.NewStore()
+	for number := range 30 {
+		value := "ingested"
+		if number/10 != 1 {
+			value = "flushed"
+			applyNext(t, store, func(effects *kv.Batch) { effects.Set(makeKey(number), []byte(value)) })
+		}
+		model.Set(makeKey(number), []byte(value))
+	}
+	store.compactRange(testKeys)
+	table, err := store.Tables().Write(t.Context(), encodeTable(t, store, 10, 20, "ingested"))
+	require.NoError(t, err)
+	applyNext(t, store, func(effects *kv.Batch) { effects.IngestTable(table) })
+	levels, err := store.db.SSTables()
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(slices.Concat(levels...), func(t pebble.SSTableInfo) bool { return t.Virtual }))
+	store.warmTables(makeKey(0))
+
+	expected, expectedErr := model.NewIterator(testKeys)
+	actual, actualErr := openView(t, store).NewIterator(testKeys)
+	require.NoError(t, errors.Join(expectedErr, actualErr))
+	requireEqualSteps(t, expected, actual, testKeys.Start, 30)
+	require.False(t, usesPebbleIterator(actual))
+	require.NoError(t, errors.Join(expected.Close(), actual.Close()))
 }
 
 func TestScanReportsAnUnreadableBlockAfterItsFirstRows(t *testing.T) {

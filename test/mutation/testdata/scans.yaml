@@ -23,3 +23,9 @@ UnreadableBlockEndsItsRun:
   original: 'found.Handle) != nil: c.state = keyUndecided'
   replacement: 'found.Handle) != nil: c.state = keyUnwritten'
   tests: TestScanReportsAnUnreadableBlockAfterItsFirstRows
+
+ScanPassesTheEndOfASplitTable:
+  package: internal/storage
+  original: tableIndex, table, scanned.End
+  replacement: tableIndex, table, c.bounds.End
+  tests: TestScanMergesATableThatAnIngestionHasSplit

@@ -90,3 +90,15 @@ EachStoreKeepsTheOldEffectsOfANode:
   original: maxOldUnflushedSize/s.budget.storeCount.Load()
   replacement: maxOldUnflushedSize
   tests: TestActiveMemtablesStayWithinTheLimitOfTheNode
+
+StagingLeavesTheFlushToApply:
+  package: internal/replica
+  original: t.store.PrepareIngestion(ctx, table)
+  replacement: ''
+  tests: TestStagingFlushesALargeMemtableOnlyIfItOverlapsTheTable
+
+FollowerConfirmsATableDuringItsFlush:
+  package: internal/replica
+  original: 'isReserved && !slices.Contains(t.fetching, table)'
+  replacement: isReserved
+  tests: TestStagingFlushesALargeMemtableOnlyIfItOverlapsTheTable
