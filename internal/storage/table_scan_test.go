@@ -98,7 +98,8 @@ func requireEqualSteps(t *testing.T, expected, actual kv.Iterator, start []byte,
 // The ingestion leaves two tables that share one file, of which each may show only its own part.
 func TestScanMergesATableThatAnIngestionHasSplit(t *testing.T) {
 	t.Parallel()
-	store, model := openStoreIn(t, newEngineWithCache(t, vfs.NewMem(), largeCacheSize), storeDirectory), kvtest.NewStore()
+	store := openStoreIn(t, newEngineWithCache(t, vfs.NewMem(), largeCacheSize), storeDirectory)
+	model := kvtest.NewStore()
 	for number := range 30 {
 		value := "ingested"
 		if number/10 != 1 {

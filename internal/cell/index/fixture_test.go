@@ -198,9 +198,9 @@ func (f *fixture) getUsage() *pb.GetBucketUsageResponse {
 				sums[i] += count
 			}
 		}
-		require.Equal(f.t,
-			[...]int64{usage.ObjectCount, usage.ObjectBytes, usage.NoncurrentVersionCount, usage.NoncurrentVersionBytes},
-			sums, "usage: %v", usage)
+		require.Equal(f.t, [...]int64{
+			usage.ObjectCount, usage.ObjectBytes, usage.NoncurrentVersionCount, usage.NoncurrentVersionBytes,
+		}, sums, "usage: %v", usage)
 	}
 	usage.StorageClasses = nil
 	return usage
