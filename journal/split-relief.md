@@ -62,3 +62,14 @@ A copy there took 12 to 20 µs per key, against 5 µs here.
 
 A bucket above the limit of records is split in the middle, so a cut at the tail must come earlier: at 80%, if a sample of the writes ascends within the last
 sixteenth of the data. A sample delays the control round by 0.5 s, so the region takes one in 5 s at most.
+
+## Keys with an advancing prefix
+
+Keys such as `SECOND/RANDOM` pass both periods of a sample, and have left its boundaries when the parts arrive. Each result has a new span, and so no backoff: on real
+processes the load of `verify record` was split four times in 25 s, without relief. Merges start after 30 minutes, one at a time.
+
+| Option | Verdict |
+|---|---|
+| A longer sample | Not built. It delays every relief, and a longer prefix defeats it |
+| A backoff per bucket | Not built. It slows a bucket whose load is rising |
+| **No split for a minute after one whose other partitions have at most 5% of the calls of the busy one** | Kept. It needs no state. A prefix that changes just after a useful split waits for the rest of that minute |

@@ -132,6 +132,8 @@ func (b *partitionBalancer) splitOversizedBuckets(ctx context.Context) error {
 		source := cells[b.routingMap.Lookup(span.Start()).Cell]
 		if !b.state.Automation.GetSplitsBuckets() {
 			failure = errSplitsOff
+		} else if b.followsIneffectiveSplit(span, excess) {
+			failure = errNoBoundary
 		} else if !b.splitAttempts.isDelayed(span) && b.canStartMove() && !b.disputingCells[source.ID] &&
 			findRunningMove(b.state.Moves, span) == nil {
 			b.splitAttempts.recordAction(span)

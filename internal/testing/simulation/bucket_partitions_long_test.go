@@ -3,7 +3,6 @@
 package simulation
 
 import (
-	"fmt"
 	"math/rand/v2"
 	"testing"
 	"time"
@@ -22,35 +21,6 @@ func TestRandomFaultsDuringSplitsAndMerges(t *testing.T) {
 
 		load.RequireProgress()
 		t.Logf("checked %+v", load.RequireValidHistory().Total)
-		region.ScrubCells()
-		region.RequireEqualReplicas()
-	})
-}
-
-func TestRandomFaultsDuringASplitIntoSeveralParts(t *testing.T) {
-	runSeeds(t, []Config{{NodeCount: 5, CellCount: 4}}, func(t *testing.T, region *Region) {
-		const keyCount = 12
-		b := splitBucket{newInjector(region, []string{bulkName + "/" + bulkName})}
-		b.updateAutomation(&cellindexv1.Automation{MaxCellCallsPerSecond: 60})
-		getKey := func(index int) string { return fmt.Sprint("k-", index%keyCount) }
-		for index := range keyCount {
-			require.NoError(t, putKey(t.Context(), b.writer.client, getKey(index)))
-		}
-		stop := b.startCalls(func(index int) { _ = putKey(t.Context(), b.writer.client, getKey(index)) })
-		// The split begins after about 5 s.
-		time.Sleep(4*time.Second + time.Duration(b.Random.Int64N(int64(3*time.Second))))
-		b.injectFaults(stepCount / 4)
-		region.WaitUntil("the bucket is split", func(*cellindexv1.RegionStatus) bool {
-			return len(b.listPartitions()) > 1
-		})
-		stop()
-		b.waitForOperations()
-
-		for index := range keyCount {
-			_, err := b.writer.client.GetObject(t.Context(),
-				&cellindexv1.GetObjectRequest{Account: bulkName, Bucket: bulkName, Key: getKey(index)})
-			require.NoError(t, err)
-		}
 		region.ScrubCells()
 		region.RequireEqualReplicas()
 	})

@@ -74,3 +74,10 @@ RecoveredPartitionHidesItsUnfinishedRestore:
   replacement: 'case false:'
   test_package: internal/testing/simulation
   tests: TestPartitionThatLosesItsShareOfARestoreIsReported
+
+IneffectiveSplitIsRepeated:
+  package: internal/control
+  original: 'return isKnown && callRate <= maxCallRate'
+  replacement: 'return isKnown && callRate <= maxCallRate && false'
+  test_package: internal/testing/simulation
+  tests: TestKeysWithAnAdvancingPrefixAreNotSplitRepeatedly
