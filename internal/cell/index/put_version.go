@@ -171,7 +171,28 @@ func (p *versionPut) assignIdentity(isRepetition bool) (err error) {
 	if err != nil || isRepetition {
 		return err
 	}
+	if err := p.checkFollowsNullSlot(); err != nil {
+		return err
+	}
 	return p.checkWriteIDIsFree()
+}
+
+// checkFollowsNullSlot rejects an entry that would be newer than a null version with a higher write ID.
+// A reader of the change feed would order the two differently.
+func (p *versionPut) checkFollowsNullSlot() (err error) {
+	oldest := p.latest
+	if p.next.isNull || !oldest.found {
+		return nil
+	}
+	if oldest.sequence != nullSlot {
+		oldest, err = readEntry(p.reader, encodeHistoryKey(p.routingKey, p.key, nullSlot))
+	}
+	if err != nil || !oldest.found || oldest.isNullPointer || p.next.sequence > oldest.writeID() {
+		return err
+	}
+	return cellindexv1.Errorf(cellindexv1.Error_PRECONDITION_FAILED,
+		"version.write_id is %d, expected more than %d, that of the null version of key %s from before versioning",
+		p.next.writeID(), oldest.writeID(), quoteValue(p.key))
 }
 
 // precedesVersioning recognizes a null version that was superseded in format version 1; see hasImpliedWriteID.

@@ -110,7 +110,9 @@ func (c *comparison) compareVersionPut(t *rapid.T) {
 		request.Version.Parts = c.executeRequest(read).GetGetObject().Parts
 	}
 	isSuperseded := stored != nil && writeID < stored.getWriteID()
-	hasWriteID := func(other *modelEntry) bool { return other != stored && other.ordinal == writeID }
+	conflicts := func(other *modelEntry) bool {
+		return other != stored && (other.ordinal == writeID || (other.ordinal == 0 && writeID <= impliedWriteID))
+	}
 	expected := accepted
 	switch {
 	case c.scope.ProtocolVersion < peerpb.ProtocolV5:
@@ -119,7 +121,7 @@ func (c *comparison) compareVersionPut(t *rapid.T) {
 		!c.hasObjectLock && (next.hasLegalHold || next.retention != nil):
 		expected = pb.Error_INVALID_BUCKET_STATE
 	case isSuperseded:
-	case !isRepetition && slices.ContainsFunc(c.histories[next.key], hasWriteID):
+	case !isRepetition && slices.ContainsFunc(c.histories[next.key], conflicts):
 		expected = pb.Error_PRECONDITION_FAILED
 	case !keepsContent && c.isProtected(stored, false), keepsContent && c.weakensLock(stored, next):
 		expected = pb.Error_OBJECT_LOCKED

@@ -85,3 +85,16 @@ func TestFormerSourceFreesNothingThatThePromotedStandbyOwns(t *testing.T) {
 		require.Empty(t, p.collectSourceGarbage())
 	})
 }
+
+func TestVersionBelowANullVersionFromBeforeVersioningIsRejected(t *testing.T) {
+	runWithTwoRegions(t, func(t *testing.T, p regionPair) {
+		p.catchUp()
+		p.putLocation("k", "null")
+		p.callSource(&pb.PutBucketVersioningRequest{Enabled: true})
+		_, err := p.Source.PutVersion(t.Context(), &pb.PutVersionRequest{
+			Account: bulkName, Bucket: bulkName, Version: &pb.ObjectVersion{Key: "k", VersionId: "late", WriteId: 7},
+		})
+		p.catchUp()
+		require.ErrorIs(t, err, pb.Error_PRECONDITION_FAILED)
+	})
+}

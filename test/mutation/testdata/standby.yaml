@@ -155,3 +155,10 @@ UnfinishedCutoverFreesEarlierGarbage:
   original: '|| f.bucket.withholdsGarbage {'
   replacement: '{'
   tests: TestEarlierGarbageOfAStandbyIsDeliveredOnlyOnRequest
+
+LateVersionPassesAnOldNullVersion:
+  package: internal/cell/index
+  original: '|| p.next.sequence > oldest.writeID() {'
+  replacement: '|| true {'
+  test_package: internal/testing/simulation
+  tests: TestVersionBelowANullVersionFromBeforeVersioningIsRejected
