@@ -58,6 +58,19 @@ On 99 real machines of one core, with 75,000 calls/s and a bucket of 13,000, one
 
 A copy there took 12 to 20 µs per key, against 5 µs here.
 
+## A steady load below saturation
+
+The event `split` with a lower load factor and 4 cells, on ten reserved cores of a very busy machine, one run each. The load starts in one step, and the saturation rate is that of a closed loop.
+
+| Fraction of the saturation rate | Saturation, calls/s | Failed with automation paused | Failed with the split | Last failure |
+|---|---|---|---|---|
+| 0.85 | 46,515 | Not run | 13,793 in 45 s | 19 s |
+| 0.9 | 55,974 | 659 in 22 s | 292,849 in the following 25 s | 25 s, the end of the run |
+| 0.95 | 63,725 | Not run | 178,916 in 45 s | 19 s |
+
+So the split fails far more calls than the load alone. The cause was not isolated. The likely one is the last state of the share above: the copy causes the delay
+that then gives it 60% of the node.
+
 ## Ascending keys
 
 A bucket above the limit of records is split in the middle, so a cut at the tail must come earlier: at 80%, if a sample of the writes ascends within the last
