@@ -64,12 +64,13 @@ The event `split` with a lower load factor and 4 cells, on ten reserved cores of
 
 | Fraction of the saturation rate | Saturation, calls/s | Failed with automation paused | Failed with the split | Last failure |
 |---|---|---|---|---|
+| 0.8 | 70,761 | 0 in 22 s | 295,609 in the following 25 s | 25 s, the end of the run |
 | 0.85 | 46,515 | Not run | 13,793 in 45 s | 19 s |
 | 0.9 | 55,974 | 659 in 22 s | 292,849 in the following 25 s | 25 s, the end of the run |
 | 0.95 | 63,725 | Not run | 178,916 in 45 s | 19 s |
 
 So the split fails far more calls than the load alone. The cause was not isolated. The likely one is the last state of the share above: the copy causes the delay
-that then gives it 60% of the node.
+that then gives it 60% of the node. In both paired runs the moves started about 11 s after the split.
 
 ## Ascending keys
 
