@@ -98,7 +98,7 @@ closed-loop rates, without a failed call.
 | GETs of one key, on 4-core nodes | 100,000/s | 275,739/s on 1-core nodes, from 48 clients |
 | A billion objects | 1.1x the p99 | Not measured: its three copies need 255 GB |
 | Relief of a saturated 1-core cell | 10 s | 10.5 s from the first call to the handoff, with 449,000 keys to copy. The backlog failed calls for 5 s more |
-| A move of 50 million objects | 30 s; 100 ms | **Missed:** 44 and 50 s for 20 million. See [whole files](move-whole-files.md) |
+| A move of 50 million objects | 30 s; 100 ms | **Missed:** about 6 s for 5 million, on tmpfs. See [whole files](move-whole-files.md) |
 | The first page behind 100 empty partitions | 50 ms | 15 ms for a new client, then a median of 3.3 ms and a p99 of 11 ms (`BenchmarkFirstPageBehindEmptyPartitions`, three shared cores) |
 | The map with 10,000 partitions whose keys have 1 KiB | 2 MiB more | 122 kB with one long prefix, 243 kB with 100, and 140 kB for random keys, whose boundaries are short. 10.3 MB if an operator chooses 10,000 unrelated boundaries of 1 KiB |
 | Cost to unsplit buckets | None measurable | Within the noise of `BenchmarkCalls`: see [partition records](partition-records.md#cost). Not measured on real processes |

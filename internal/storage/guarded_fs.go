@@ -98,7 +98,8 @@ func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (_ vfs.File, er
 	if err != nil {
 		return nil, fs.store.health.recordReadError(err)
 	}
-	return readFile{file, fs.store, fs.store.engine.warmup.findTable(path)}, nil
+	isInMemory := fs.store.engine.config.FS == vfs.Default && isOnTmpfs(file)
+	return readFile{file, fs.store, fs.store.engine.warmup.findTable(path), isInMemory}, nil
 }
 
 func (fs guardedFS) OpenDir(path string) (vfs.File, error) {

@@ -24,6 +24,7 @@ var (
 	generatorCount = flag.Int("generator-count", 1, "client processes that share the load of the moved bucket")
 	callRate       = flag.Float64("call-rate", 20_000, "calls per second on the moved bucket")
 	objectCount    = flag.Int("object-count", 5_000_000, "objects in the moved bucket")
+	cacheSize      = flag.String("cache-size", "2GiB", "the cache of each node; a bucket beyond it is read from files")
 	rateLimit      = flag.String("rate-limit", "0", "bytes to copy per second")
 	loadDuration   = flag.Duration("load-duration", time.Minute, "duration of the load, which must outlast the move")
 	dataDirectory  = flag.String("data-directory", "", "keep the region in this directory")
@@ -132,7 +133,7 @@ func startBenchmarkRegion(b *testing.B) *benchtest.Region {
 	r := benchtest.Start(b, devcluster.Config{
 		Layout:        devcluster.Layout{NodeCount: dataNodeCount, RackCount: 3, CellCount: 2},
 		DataDirectory: *dataDirectory,
-		NodeArguments: []string{"--cache-size", "2GiB"},
+		NodeArguments: []string{"--cache-size", *cacheSize},
 	})
 	if *coresPerNode > 0 {
 		r.PinDataNodes(*coresPerNode)
