@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
@@ -24,6 +25,8 @@ const (
 	// minUptimeSeconds keeps a process that crashes after each start from passing.
 	minUptimeSeconds   = 3
 	healthCheckTimeout = 2 * time.Second
+	// leaderReturnTimeout bounds the wait for leaders, which a pause or uneven cells can keep from returning.
+	leaderReturnTimeout = 10 * time.Second
 )
 
 func newMaintenanceEndCommand(env *environment) *cobra.Command {
@@ -33,9 +36,10 @@ func newMaintenanceEndCommand(env *environment) *cobra.Command {
 		Use:   "end",
 		Short: "Release the permission to stop nodes",
 		Long: `Release the reservation of the selected nodes, and wait until they serve and their
-replicas have caught up. The command fails (exit code 1) if a node is down or
-unable to serve for 20s, so that a rollout stops. Such a node is treated as
-failed, and repaired.
+replicas have caught up. While other nodes have slow calls, also wait up to 10s
+until the selected ones have taken leaders back. The command fails (exit code 1)
+if a node is down or unable to serve for 20s, so that a rollout stops. Such a node
+is treated as failed, and repaired.
 
 Without --id, the command is refused (exit code 3) if the reservation may be
 another operator's: it was begun with --id, or another "maintenance begin" without
@@ -63,6 +67,8 @@ type releasedWave struct {
 	nodes []string
 	// lastServingTime is the release, or the last poll that found no failure.
 	lastServingTime time.Time
+	// caughtUpTime is the first poll that found neither a failure nor a lagging replica.
+	caughtUpTime time.Time
 }
 
 func (w *releasedWave) pollProgress(ctx context.Context) (progress string, isDone bool, err error) {
@@ -84,7 +90,13 @@ func (w *releasedWave) pollProgress(ctx context.Context) (progress string, isDon
 	}
 	if len(failures) == 0 {
 		w.lastServingTime = time.Now()
-		return fmt.Sprintf("%d replicas are catching up", laggingCount), laggingCount == 0, nil
+		if laggingCount > 0 {
+			return fmt.Sprintf("%d replicas are catching up", laggingCount), false, nil
+		}
+		if count := w.countNodesAwaitingLeaders(region, time.Now()); count > 0 {
+			return fmt.Sprintf("%d nodes are taking leaders back", count), false, nil
+		}
+		return "0 replicas are catching up", true, nil
 	}
 	var lines []string
 	for _, node := range slices.Sorted(maps.Keys(failures)) {
@@ -95,6 +107,17 @@ func (w *releasedWave) pollProgress(ctx context.Context) (progress string, isDon
 		err = fmt.Errorf("the reservation has ended, but after %s:\n%s", nodeStartTimeout, progress)
 	}
 	return progress, false, err
+}
+
+// countNodesAwaitingLeaders returns 0 from leaderReturnTimeout after its first call.
+func (w *releasedWave) countNodesAwaitingLeaders(region *cellindexv1.RegionStatus, now time.Time) (nodeCount int) {
+	w.caughtUpTime = cmp.Or(w.caughtUpTime, now)
+	for _, node := range region.Nodes {
+		if node.LacksLeaders && slices.Contains(w.nodes, node.Name) && now.Sub(w.caughtUpTime) < leaderReturnTimeout {
+			nodeCount++
+		}
+	}
+	return nodeCount
 }
 
 // findNodeFailures also calls each node from here, as a client would.

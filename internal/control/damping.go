@@ -31,6 +31,13 @@ func (b backoff[Key]) isDelayed(key Key) bool {
 	return time.Since(last.time) < last.delay
 }
 
+// clearActionBefore forgets the last action on key if it precedes limit.
+func (b backoff[Key]) clearActionBefore(key Key, limit time.Time) {
+	if b.lastActions[key].time.Before(limit) {
+		delete(b.lastActions, key)
+	}
+}
+
 func (b backoff[Key]) recordAction(key Key) {
 	maps.DeleteFunc(b.lastActions, func(_ Key, last delayedAction) bool {
 		return time.Since(last.time) > max(backoffResetFactor*last.delay, time.Minute)

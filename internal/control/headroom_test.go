@@ -8,6 +8,7 @@ import (
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
 	"github.com/vokara/cellindex/internal/control/controltest"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 var (
@@ -57,13 +58,13 @@ func TestReturningNodeGetsLeadersOnlyWhileItsCallsAreFast(t *testing.T) {
 		r.StopNodes(name)
 		// They have a third more leaders than the mean, which alone would cause no transfer.
 		busyMachine := linearMachine
-		busyMachine.ExcessDelay = 2 * ordinaryExcessDelay
+		busyMachine.ExcessDelay = 2 * status.OrdinaryExcessDelay
 		r.SetMachine(busyMachine, "node-01", "node-02", "node-03")
 		time.Sleep(5 * time.Second)
 		r.startNodes(name)
 		r.waitUntil(name+" leads a cell", func() bool { return countLeaders() > 0 })
 		firstCount, coldMachine := countLeaders(), linearMachine
-		coldMachine.ExcessDelay = 5 * ordinaryExcessDelay
+		coldMachine.ExcessDelay = 5 * status.OrdinaryExcessDelay
 		r.SetMachine(coldMachine, name)
 		time.Sleep(minLeadershipAge)
 		require.Equal(t, firstCount, countLeaders())

@@ -98,7 +98,7 @@ func TestStrongNodeLeadsAHotCellAsSoonAsItVotes(t *testing.T) {
 			r.ReelectLeaders()
 			return len(subtract(listVoterNodes(r.ListCells()[cells[0]]), strong)) < r.replicaCount
 		})
-		time.Sleep(minHotLeadershipAge + 2*minRoundInterval)
+		time.Sleep(minUrgentLeadershipAge + 2*minRoundInterval)
 		require.Contains(t, strong, r.ListCells()[cells[0]].Leader)
 	})
 }

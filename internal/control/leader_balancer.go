@@ -21,13 +21,15 @@ const (
 	// These bound the backoff of a node that a cell has left or refused.
 	minTransferDelay = 20 * time.Second
 	maxTransferDelay = 5 * time.Minute
+	// minRefusalDelay starts the backoff of one replica after a refusal, whose cause near capacity is often transient.
+	minRefusalDelay = 2 * time.Second
 	// minLeaderUptime keeps leaders off a node that restarts repeatedly, or to which
 	// clients may not have reconnected after a partition.
 	minLeaderUptime = 10 * time.Second
 	// minLeadershipAge lets clients find a new leader, and that leader work off its backlog and report its load.
 	minLeadershipAge = 10 * time.Second
-	// minHotLeadershipAge replaces it for a hot cell that has a stronger voter.
-	minHotLeadershipAge = 2 * time.Second
+	// minUrgentLeadershipAge replaces it for a hot cell that has a stronger voter, and for a returning node.
+	minUrgentLeadershipAge = 2 * time.Second
 	// maxDestinationDelay bounds the call delay of a new leader. A transfer stops the writes for several times that.
 	maxDestinationDelay = 250 * time.Millisecond
 	// destinationProbeTimeout is short, because commands wait for the round.
@@ -40,11 +42,15 @@ const (
 // leaderBalancer transfers the leadership of data cells.
 type leaderBalancer struct {
 	*region
-	terms conditionTimer[cellTerm]
-	ramp  leaderRamp
+	terms   conditionTimer[cellTerm]
+	ramp    leaderRamp
+	returns leaderReturn
 	// formerLeaders are the sources of transfers.
 	formerLeaders backoff[cellNode]
-	// refusedNodes are the destinations of failed transfers.
+	// refusedReplicas are the destinations of failed transfers.
+	refusedReplicas backoff[cellNode]
+	// refusedNodes get no leader of any cell. An evacuation or an early transfer adds none,
+	// because the next evacuation would then put all of its leaders on the few other nodes.
 	refusedNodes backoff[string]
 	// declinedNodes have declined the leadership, and have not answered a new connection since.
 	declinedNodes map[string]bool
@@ -62,11 +68,13 @@ type cellNode struct {
 
 func newLeaderBalancer(region *region) *leaderBalancer {
 	return &leaderBalancer{
-		region:        region,
-		ramp:          leaderRamp{region, map[string]rampStep{}},
-		formerLeaders: newBackoff[cellNode](minTransferDelay, maxTransferDelay),
-		refusedNodes:  newBackoff[string](minTransferDelay, maxTransferDelay),
-		declinedNodes: map[string]bool{},
+		region:          region,
+		ramp:            leaderRamp{region, map[string]rampStep{}},
+		formerLeaders:   newBackoff[cellNode](minTransferDelay, maxTransferDelay),
+		refusedNodes:    newBackoff[string](minTransferDelay, maxTransferDelay),
+		refusedReplicas: newBackoff[cellNode](minRefusalDelay, maxTransferDelay),
+		returns:         newLeaderReturn(region),
+		declinedNodes:   map[string]bool{},
 	}
 }
 
@@ -100,7 +108,10 @@ func (b *leaderBalancer) evacuateLeaders(ctx context.Context) error {
 // spreadLeaders evens out the load of the nodes.
 func (b *leaderBalancer) spreadLeaders(ctx context.Context) error {
 	b.recordTerms()
+	b.returns.recordCrashes()
 	for name, report := range b.reports {
+		// The uptime is rounded down.
+		b.refusedNodes.clearActionBefore(name, time.Now().Add(-b.getProcessUptime(name)-time.Second))
 		if declinesLeadership(report) {
 			b.declinedNodes[name] = true
 		}
@@ -113,8 +124,13 @@ func (b *leaderBalancer) spreadLeaders(ctx context.Context) error {
 	transfers = b.dropSilentDestinations(ctx, transfers)
 	for _, transfer := range transfers {
 		b.formerLeaders.recordAction(cellNode{transfer.Cell, transfer.From})
+		b.returns.recordTransfer(transfer)
 	}
-	b.transferLeaders(ctx, transfers)
+	for _, refused := range b.transferLeaders(ctx, transfers) {
+		if !b.returns.isEarly(refused) && !b.refusedNodes.isDelayed(refused.To) {
+			b.refusedNodes.recordAction(refused.To)
+		}
+	}
 	return nil
 }
 
@@ -163,7 +179,7 @@ func (b *leaderBalancer) describeLeaderships() (cells []placement.CellLeadership
 			continue
 		}
 		next := placement.CellLeadership{ID: cell.ID, Leader: cell.Status.Leader, Work: b.costs.GetCellWork(cell.ID)}
-		next.HasSlowCalls = b.getExcessDelay(next.Leader) > ordinaryExcessDelay
+		next.HasSlowCalls = b.reports.GetExcessDelay(next.Leader) > status.OrdinaryExcessDelay
 		// All replicas of a hot cell serve its reads, so other leaders leave all of its nodes.
 		isHot := slices.Contains(hotCells, cell.ID)
 		if isHot {
@@ -178,11 +194,11 @@ func (b *leaderBalancer) describeLeaderships() (cells []placement.CellLeadership
 			}
 		}
 		age := b.terms.getDuration(cellTerm{cell.ID, cell.Status.Term})
-		if isHot && age >= minHotLeadershipAge {
+		if isHot && age >= minUrgentLeadershipAge {
 			next.Candidates = b.listStrongerVoters(cell, reserved)
 		}
-		if len(next.Candidates) == 0 && age >= minLeadershipAge && isStable(cell) {
-			next.Candidates = b.listCandidates(cell, reserved, minLeaderUptime)
+		if len(next.Candidates) == 0 && isStable(cell) {
+			next.Candidates = b.listBalancingCandidates(cell, reserved, age)
 		}
 		next.Candidates = slices.DeleteFunc(next.Candidates, func(node string) bool {
 			return b.formerLeaders.isDelayed(cellNode{cell.ID, node}) || callDelays[node] > maxDestinationDelay
@@ -192,7 +208,22 @@ func (b *leaderBalancer) describeLeaderships() (cells []placement.CellLeadership
 	return cells
 }
 
-func (b *leaderBalancer) transferLeaders(ctx context.Context, transfers []placement.LeaderTransfer) {
+func (b *leaderBalancer) listBalancingCandidates(
+	cell *status.CellView, reserved reservations, leadershipAge time.Duration,
+) (nodes []string) {
+	if leadershipAge >= minLeadershipAge {
+		nodes = b.listCandidates(cell, reserved, minLeaderUptime)
+	}
+	if leadershipAge >= minUrgentLeadershipAge {
+		returning := b.returns.filterCandidates(cell, b.listCandidates(cell, reserved, minReturnUptime))
+		nodes = append(nodes, subtract(returning, slices.Sorted(slices.Values(nodes)))...)
+	}
+	return nodes
+}
+
+func (b *leaderBalancer) transferLeaders(
+	ctx context.Context, transfers []placement.LeaderTransfer,
+) (refused []placement.LeaderTransfer) {
 	refusals := make([]error, len(transfers))
 	var calls sync.WaitGroup
 	for i, transfer := range transfers {
@@ -203,10 +234,12 @@ func (b *leaderBalancer) transferLeaders(ctx context.Context, transfers []placem
 	for i, transfer := range transfers {
 		b.Logger.Info("ordered a leadership transfer",
 			"cell", transfer.Cell, "source", transfer.From, "destination", transfer.To, "refusal", refusals[i])
-		if refusals[i] != nil && !b.refusedNodes.isDelayed(transfer.To) {
-			b.refusedNodes.recordAction(transfer.To)
+		if refusals[i] != nil {
+			b.refusedReplicas.recordAction(cellNode{transfer.Cell, transfer.To})
+			refused = append(refused, transfer)
 		}
 	}
+	return refused
 }
 
 // sumIncomingWork returns, by destination, the work of the buckets that are moving.
@@ -243,11 +276,11 @@ func (b *leaderBalancer) listCandidates(
 ) []string {
 	var nodes []string
 	for _, member := range cell.Status.Replicas {
-		uptime := time.Duration(b.reports[member.Node].GetProcess().GetUptimeSeconds()) * time.Second
-		uptime = min(uptime, time.Since(b.failures.lastUnreachableAt[member.Node]))
+		uptime := min(b.getProcessUptime(member.Node), time.Since(b.failures.lastUnreachableAt[member.Node]))
 		isAvailable := member.Voter && reserved.explainUnavailable(member) == ""
 		isSlow := cell.FindProgress(member.Id).GetSlow() || declinesLeadership(b.reports[member.Node])
-		if isAvailable && !isSlow && uptime >= minUptime && !b.refusedNodes.isDelayed(member.Node) {
+		isRefused := b.refusedNodes.isDelayed(member.Node) || b.refusedReplicas.isDelayed(cellNode{cell.ID, member.Node})
+		if isAvailable && !isSlow && uptime >= minUptime && !isRefused {
 			nodes = append(nodes, member.Node)
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/vokara/cellindex/internal/control/placement"
+	"github.com/vokara/cellindex/internal/control/status"
 )
 
 const (
@@ -12,8 +13,6 @@ const (
 	rampInterval = 2 * time.Second
 	// In each rampInterval, a node gets one leader, and further ones up to maxRampWorkPerCore.
 	maxRampWorkPerCore = 0.1
-	// Up to ordinaryExcessDelay, the caches of a node carry its calls.
-	ordinaryExcessDelay = 20 * time.Millisecond
 )
 
 // leaderRamp gives a node leaders only as fast as its caches carry them. Those of a follower are cold, above all
@@ -27,10 +26,6 @@ type leaderRamp struct {
 type rampStep struct {
 	startTime time.Time
 	work      float64
-}
-
-func (r *region) getExcessDelay(node string) time.Duration {
-	return time.Duration(r.reports[node].GetExcessDelayNanoseconds())
 }
 
 // admitTransfers returns up to maxCount of transfers, and counts them. The relief of a hot cell cannot wait.
@@ -52,7 +47,7 @@ func (r *leaderRamp) admitTransfers(
 }
 
 func (r *leaderRamp) admitTransfer(transfer placement.LeaderTransfer) bool {
-	if r.getExcessDelay(transfer.To) > max(r.getExcessDelay(transfer.From), ordinaryExcessDelay) {
+	if r.reports.GetExcessDelay(transfer.To) > max(r.reports.GetExcessDelay(transfer.From), status.OrdinaryExcessDelay) {
 		return false
 	}
 	step, isStarted := r.steps[transfer.To]

@@ -941,7 +941,9 @@ type NodeStatus struct {
 	// The node has no replica and receives none, so it is safe to stop.
 	Drained bool `protobuf:"varint,21,opt,name=drained,proto3" json:"drained,omitempty"`
 	// The error of the node's latest periodic write to its disk. Empty if that has succeeded.
-	DiskFailure   string `protobuf:"bytes,22,opt,name=disk_failure,json=diskFailure,proto3" json:"disk_failure,omitempty"`
+	DiskFailure string `protobuf:"bytes,22,opt,name=disk_failure,json=diskFailure,proto3" json:"disk_failure,omitempty"`
+	// The node leads far fewer than its share of its cells, and one of their leaders has slow calls.
+	LacksLeaders  bool `protobuf:"varint,23,opt,name=lacks_leaders,json=lacksLeaders,proto3" json:"lacks_leaders,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1142,6 +1144,13 @@ func (x *NodeStatus) GetDiskFailure() string {
 		return x.DiskFailure
 	}
 	return ""
+}
+
+func (x *NodeStatus) GetLacksLeaders() bool {
+	if x != nil {
+		return x.LacksLeaders
+	}
+	return false
 }
 
 type NodeSlowness struct {
@@ -1354,7 +1363,7 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\rapplied_index\x18\a \x01(\x04R\fappliedIndex\x12\x1d\n" +
 	"\n" +
 	"disk_bytes\x18\b \x01(\x04R\tdiskBytes\x12'\n" +
-	"\x0funflushed_bytes\x18\t \x01(\x04R\x0eunflushedBytes\"\x84\a\n" +
+	"\x0funflushed_bytes\x18\t \x01(\x04R\x0eunflushedBytes\"\xa9\a\n" +
 	"\n" +
 	"NodeStatus\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x12\n" +
@@ -1382,7 +1391,8 @@ const file_api_cellindex_v1_status_proto_rawDesc = "" +
 	"\x16unreachable_by_clients\x18\x13 \x01(\bR\x14unreachableByClients\x126\n" +
 	"\bslowness\x18\x14 \x01(\v2\x1a.cellindex.v1.NodeSlownessR\bslowness\x12\x18\n" +
 	"\adrained\x18\x15 \x01(\bR\adrained\x12!\n" +
-	"\fdisk_failure\x18\x16 \x01(\tR\vdiskFailure\"\x9a\x01\n" +
+	"\fdisk_failure\x18\x16 \x01(\tR\vdiskFailure\x12#\n" +
+	"\rlacks_leaders\x18\x17 \x01(\bR\flacksLeaders\"\x9a\x01\n" +
 	"\fNodeSlowness\x12,\n" +
 	"\x12call_delay_seconds\x18\x01 \x01(\x01R\x10callDelaySeconds\x122\n" +
 	"\x15process_delay_seconds\x18\x02 \x01(\x01R\x13processDelaySeconds\x12(\n" +

@@ -308,6 +308,7 @@ func (m *NodeStatus) CloneVT() *NodeStatus {
 	r.Slowness = m.Slowness.CloneVT()
 	r.Drained = m.Drained
 	r.DiskFailure = m.DiskFailure
+	r.LacksLeaders = m.LacksLeaders
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -890,6 +891,9 @@ func (this *NodeStatus) EqualVT(that *NodeStatus) bool {
 		return false
 	}
 	if this.DiskFailure != that.DiskFailure {
+		return false
+	}
+	if this.LacksLeaders != that.LacksLeaders {
 		return false
 	}
 	if this.Zone != that.Zone {
@@ -1812,6 +1816,18 @@ func (m *NodeStatus) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xc2
 	}
+	if m.LacksLeaders {
+		i--
+		if m.LacksLeaders {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xb8
+	}
 	if len(m.DiskFailure) > 0 {
 		i -= len(m.DiskFailure)
 		copy(dAtA[i:], m.DiskFailure)
@@ -2508,6 +2524,9 @@ func (m *NodeStatus) SizeVT() (n int) {
 	l = len(m.DiskFailure)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.LacksLeaders {
+		n += 3
 	}
 	l = len(m.Zone)
 	if l > 0 {
@@ -5148,6 +5167,26 @@ func (m *NodeStatus) UnmarshalVT(dAtA []byte) error {
 			}
 			m.DiskFailure = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 23:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field LacksLeaders", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.LacksLeaders = bool(v != 0)
 		case 40:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Zone", wireType)

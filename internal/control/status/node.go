@@ -82,7 +82,7 @@ func evaluateNode(node routing.Node, report *peerpb.NodeReport, observed nodeObs
 func evaluateNodes(
 	routingMap *routing.Map, reports Reports, cells []*CellView, excludedNodes []string,
 ) (nodes []*cellindexv1.NodeStatus) {
-	observations := observeNodes(reports, cells)
+	observations, lacksLeaders := observeNodes(reports, cells), findNodesLackingLeaders(reports, cells)
 	// The map still lists a node whose replica a cell without a leader may need.
 	isMapped := map[string]bool{}
 	for _, cell := range cells {
@@ -93,6 +93,7 @@ func evaluateNodes(
 	for _, node := range routingMap.Nodes() {
 		status := evaluateNode(node, reports[node.Name], observations[node.Name])
 		status.Drained = status.ReplicaCount == 0 && !isMapped[node.Name] && slices.Contains(excludedNodes, node.Name)
+		status.LacksLeaders = lacksLeaders[node.Name] && !slices.Contains(excludedNodes, node.Name)
 		nodes = append(nodes, status)
 	}
 	return nodes
