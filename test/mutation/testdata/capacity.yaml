@@ -46,3 +46,34 @@ WitnessesIgnoreNewPeers:
   original: ' || !slices.Equal(cached.peers, peers)'
   replacement: ''
   tests: TestRoundAllocatesTheSameInARegionOfAnySize
+
+LeadersReturnEarlyToAnEquallySlowNode:
+  package: internal/control/status
+  original: max(OrdinaryExcessDelay, slowerNodeFactor*r.GetExcessDelay(other))
+  replacement: OrdinaryExcessDelay
+  test_package: internal/control
+  tests: TestLeadersNeitherReturnEarlyNorOscillateWhileAllNodesAreSlow
+
+LeadersNeverReturnEarly:
+  package: internal/control
+  original: b.listCandidates(cell, reserved, minReturnUptime)
+  replacement: b.listCandidates(cell, reserved, minLeaderUptime)
+  tests: TestRestartedNodeTakesLeadersEarlyFromSlowerNodes
+
+CrashingNodeGetsLeadersEarly:
+  package: internal/control
+  original: r.crashedNodes.recordAction(node)
+  replacement: ""
+  tests: TestNodeThatCrashesAfterAnEarlyTransferGetsNoSecondOne
+
+EveryRefusalExcludesTheNode:
+  package: internal/control
+  original: refused = append(refused, transfer)
+  replacement: b.refusedNodes.recordAction(transfer.To)
+  tests: TestRefusalInOneEvacuationDoesNotExcludeTheNodeFromTheNext
+
+RefusalOutlastsARestart:
+  package: internal/control
+  original: delete(b.lastActions, key)
+  replacement: ""
+  tests: TestRestartEndsTheBackoffOfARefusedNode
