@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 	"github.com/vokara/cellindex/internal/control/capacity"
 	"github.com/vokara/cellindex/internal/control/placement"
@@ -109,10 +108,10 @@ func (b *leaderBalancer) evacuateLeaders(ctx context.Context) error {
 func (b *leaderBalancer) spreadLeaders(ctx context.Context) error {
 	b.recordTerms()
 	b.returns.recordCrashes()
-	for name, report := range b.reports {
+	for name := range b.reports {
 		// The uptime is rounded down.
 		b.refusedNodes.clearActionBefore(name, time.Now().Add(-b.getProcessUptime(name)-time.Second))
-		if declinesLeadership(report) {
+		if b.reports.DeclinesLeadership(name) {
 			b.declinedNodes[name] = true
 		}
 	}
@@ -278,8 +277,9 @@ func (b *leaderBalancer) listCandidates(
 	for _, member := range cell.Status.Replicas {
 		uptime := min(b.getProcessUptime(member.Node), time.Since(b.failures.lastUnreachableAt[member.Node]))
 		isAvailable := member.Voter && reserved.explainUnavailable(member) == ""
-		isSlow := cell.FindProgress(member.Id).GetSlow() || declinesLeadership(b.reports[member.Node])
-		isRefused := b.refusedNodes.isDelayed(member.Node) || b.refusedReplicas.isDelayed(cellNode{cell.ID, member.Node})
+		isSlow := cell.FindProgress(member.Id).GetSlow() || b.reports.DeclinesLeadership(member.Node)
+		isRefused := b.refusedNodes.isDelayed(member.Node) ||
+			b.refusedReplicas.isDelayed(cellNode{cell.ID, member.Node})
 		if isAvailable && !isSlow && uptime >= minUptime && !isRefused {
 			nodes = append(nodes, member.Node)
 		}
@@ -299,11 +299,4 @@ func (b *leaderBalancer) listStrongerVoters(cell *status.CellView, reserved rese
 		}
 	}
 	return subtract(nodes, b.state.ExcludedNodes)
-}
-
-// declinesLeadership reports whether any cell has recently left the node for being slow.
-func declinesLeadership(node *peerpb.NodeReport) bool {
-	return slices.ContainsFunc(node.GetReplicas(), func(replica *peerpb.ReplicaReport) bool {
-		return replica.Status.GetDeclinesLeadership()
-	})
 }

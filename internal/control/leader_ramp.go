@@ -47,7 +47,8 @@ func (r *leaderRamp) admitTransfers(
 }
 
 func (r *leaderRamp) admitTransfer(transfer placement.LeaderTransfer) bool {
-	if r.reports.GetExcessDelay(transfer.To) > max(r.reports.GetExcessDelay(transfer.From), status.OrdinaryExcessDelay) {
+	sourceDelay, destinationDelay := r.reports.GetExcessDelay(transfer.From), r.reports.GetExcessDelay(transfer.To)
+	if destinationDelay > max(sourceDelay, status.OrdinaryExcessDelay) {
 		return false
 	}
 	step, isStarted := r.steps[transfer.To]

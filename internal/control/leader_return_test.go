@@ -67,9 +67,19 @@ func TestLeadersNeitherReturnEarlyNorOscillateWhileAllNodesAreSlow(t *testing.T)
 		time.Sleep(minLeaderUptime - time.Second)
 		require.Zero(t, r.countDataLeaders(returningNode))
 		require.Equal(t, []string{returningNode}, r.listNodesLackingLeaders())
-		transferCount, _ := r.countActions(2 * time.Minute)
+		transferCount, _ := r.countActions(time.Minute)
 		require.Positive(t, r.countDataLeaders(returningNode))
 		require.LessOrEqual(t, transferCount, r.cellCount/2)
+	})
+}
+
+func TestNodeLacksLeadersOnlyWhileAnotherLeaderIsSlow(t *testing.T) {
+	runInRegion(t, twelveCellTopology, func(t *testing.T, r *testRegion) {
+		r.restartInMaintenance(returningNode)
+		time.Sleep(minReturnUptime)
+		require.Empty(t, r.listNodesLackingLeaders())
+		r.SetMachine(controltest.Machine{DeclinesLeadership: true}, "node-01", "node-02", "node-03")
+		require.Equal(t, []string{returningNode}, r.listNodesLackingLeaders())
 	})
 }
 

@@ -1,8 +1,10 @@
 package status
 
 import (
+	"slices"
 	"time"
 
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/base/routing"
 )
 
@@ -26,6 +28,13 @@ func (r Reports) HasSlowerCalls(node, other string) bool {
 	return r.GetExcessDelay(node) > max(OrdinaryExcessDelay, slowerNodeFactor*r.GetExcessDelay(other))
 }
 
+// DeclinesLeadership reports whether node has a hot replica, or a cell has recently left it for being slow.
+func (r Reports) DeclinesLeadership(node string) bool {
+	return slices.ContainsFunc(r[node].GetReplicas(), func(replica *peerpb.ReplicaReport) bool {
+		return replica.Status.GetDeclinesLeadership()
+	})
+}
+
 // findNodesLackingLeaders returns the nodes that lead few of their data cells, of which one has a slow leader.
 // A node that is slow itself counts too: it is still catching up, and could not take the leaders of another node.
 func findNodesLackingLeaders(reports Reports, cells []*CellView) map[string]bool {
@@ -34,10 +43,13 @@ func findNodesLackingLeaders(reports Reports, cells []*CellView) map[string]bool
 		if cell.ID == routing.ControlCell {
 			continue
 		}
-		leaderCounts[cell.Status.Leader]++
+		leader := cell.Status.Leader
+		leaderCounts[leader]++
+		// Follower reads can keep the excess delay of a node with a hot replica low.
+		isLeaderSlow := reports.GetExcessDelay(leader) > OrdinaryExcessDelay || reports.DeclinesLeadership(leader)
 		for _, voter := range cell.Status.Voters {
 			evenShares[voter] += 1 / float64(len(cell.Status.Voters))
-			if reports.GetExcessDelay(cell.Status.Leader) > OrdinaryExcessDelay {
+			if isLeaderSlow {
 				hasSlowLeader[voter] = true
 			}
 		}

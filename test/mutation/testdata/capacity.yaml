@@ -37,7 +37,7 @@ RepairHasNoGuarantee:
 
 ColdNodeGetsEveryLeader:
   package: internal/control
-  original: if r.getExcessDelay(transfer.To) > max(r.getExcessDelay(transfer.From), ordinaryExcessDelay) {
+  original: if destinationDelay > max(sourceDelay, status.OrdinaryExcessDelay) {
   replacement: if false {
   tests: TestReturningNodeGetsLeadersOnlyWhileItsCallsAreFast
 
