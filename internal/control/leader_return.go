@@ -39,7 +39,9 @@ func (r *leaderReturn) isReturning(node string) bool {
 // filterCandidates keeps the returning nodes whose calls are much faster than those of the leader of cell.
 func (r *leaderReturn) filterCandidates(cell *status.CellView, candidates []string) []string {
 	return slices.DeleteFunc(candidates, func(node string) bool {
-		return !r.isReturning(node) || !r.reports.HasSlowerCalls(cell.Status.Leader, node)
+		// After the start of a whole region, no node is returning.
+		hasStartedLater := r.getProcessUptime(node)+minReturnUptime <= r.getProcessUptime(cell.Status.Leader)
+		return !hasStartedLater || !r.isReturning(node) || !r.reports.HasSlowerCalls(cell.Status.Leader, node)
 	})
 }
 
