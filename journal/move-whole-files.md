@@ -73,3 +73,5 @@ With the read-back, 0.6 µs needs a whole core on the destination's leader, and 
 The target therefore still needs a larger share for moves, whatever is sent, and that costs the latency which [the budget](background-budget.md) protects. It is **missed**.
 
 Whole files would not help on [slow disks](moves-on-slow-disks.md) either, where the cause is the ingestion.
+
+The handling of tmpfs (33162f3b) was removed again. No region keeps its data there, and it took the path of a disk read out of every test that does. Time moves on a disk.

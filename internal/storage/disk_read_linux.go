@@ -10,20 +10,9 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// isOnTmpfs reports whether file exists only in the page cache.
-func isOnTmpfs(file vfs.File) bool {
-	var filesystem unix.Statfs_t
-	return unix.Fstatfs(int(file.Fd()), &filesystem) == nil && filesystem.Type == unix.TMPFS_MAGIC
-}
-
 // readFromPageCache reports whether it has filled buffer. It does not wait for the disk.
-// isInMemory is the result of isOnTmpfs, because tmpfs rejects RWF_NOWAIT.
-func readFromPageCache(file vfs.File, isInMemory bool, buffer []byte, offset int64) bool {
-	flags := unix.RWF_NOWAIT
-	if isInMemory {
-		flags = 0
-	}
-	count, err := unix.Preadv2(int(file.Fd()), [][]byte{buffer}, offset, flags)
+func readFromPageCache(file vfs.File, buffer []byte, offset int64) bool {
+	count, err := unix.Preadv2(int(file.Fd()), [][]byte{buffer}, offset, unix.RWF_NOWAIT)
 	return err == nil && count == len(buffer)
 }
 

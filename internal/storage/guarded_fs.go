@@ -98,8 +98,7 @@ func (fs guardedFS) Open(path string, options ...vfs.OpenOption) (_ vfs.File, er
 	if err != nil {
 		return nil, fs.store.health.recordReadError(err)
 	}
-	isInMemory := fs.store.engine.config.FS == vfs.Default && isOnTmpfs(file)
-	return readFile{file, fs.store, fs.store.engine.warmup.findTable(path), isInMemory}, nil
+	return readFile{file, fs.store, fs.store.engine.warmup.findTable(path)}, nil
 }
 
 func (fs guardedFS) OpenDir(path string) (vfs.File, error) {

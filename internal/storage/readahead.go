@@ -11,8 +11,6 @@ type readFile struct {
 	store *Store
 	// cold is nil unless the whole table is to be fetched.
 	cold *coldTable
-	// isInMemory means that no read waits for a disk.
-	isInMemory bool
 }
 
 func (f readFile) Stat() (vfs.FileInfo, error) {
@@ -24,7 +22,7 @@ func (f readFile) ReadAt(buffer []byte, offset int64) (count int, err error) {
 	defer f.store.health.containPanic(&err)
 	// A wrapper of the file system may inject faults, which its descriptor would bypass.
 	usesDescriptor := f.store.engine.config.FS == vfs.Default
-	if usesDescriptor && readFromPageCache(f.File, f.isInMemory, buffer, offset) {
+	if usesDescriptor && readFromPageCache(f.File, buffer, offset) {
 		return len(buffer), nil
 	}
 	f.store.beginDiskRead()
