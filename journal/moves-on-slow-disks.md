@@ -48,3 +48,13 @@ not built, because a table has up to 64 MiB.
 
 **A merge** remains open as `merge-on-slow-disks`. It changes the clock of one partition, so a write that is evaluated behind it takes a commit for
 its refusal and another for its retry. One run of `verify` showed it, and the simulated test in 10 of 12 runs.
+
+## The span time of a slow reply
+
+`TestSlowDisksOnAllNodesFailNoCallAndCauseNoElection` failed 13 of 150 runs at a925eb3c, unnoticed. A reply had the span time of its call's evaluation, and the client took
+it for the time of the reply. After a commit of 4 s its deadlines were 4 s early, so a write that waited for 1 s was refused, and its retry timed out.
+
+| Change | Failed runs |
+|---|---|
+| The replies of mutations have the time of their completion | 20 of 200. `FetchGarbage` and `GetBucket` wait for commits too |
+| Every reply has it | 0 of 120 |

@@ -96,6 +96,10 @@ type Result struct {
 	// UncheckedTerm, unless it is nil, is the leader's state at a time after Submit. The result may be stale
 	// unless a majority of its voters had no later term when the read began.
 	UncheckedTerm *replica.TermState
+
+	// SpanTime is the time of clockOwner plus timeOffset, first at the evaluation and then at the completion.
+	clockOwner *Leader
+	timeOffset time.Duration
 }
 
 // Submit starts calls. It performs reads on the calling goroutine, so it can
@@ -135,6 +139,10 @@ func (c *Cell) Submit(calls ...*Call) {
 }
 
 func (call *Call) complete() {
+	if result := &call.result; result.clockOwner != nil {
+		// The client takes it for the time of the reply, and would shorten its deadlines by the duration of a commit.
+		result.SpanTime = result.clockOwner.readClock() + result.timeOffset
+	}
 	call.Completer.CompleteCall(&call.result)
 }
 

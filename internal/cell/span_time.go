@@ -54,6 +54,9 @@ func (l *Leader) newResult(record *ownership.Record, cellTime time.Duration) Res
 		SpanTime:  cellTime + record.TimeOffset,
 		Clock:     l.getClockID(record),
 		HistoryID: record.HistoryID,
+
+		clockOwner: l,
+		timeOffset: record.TimeOffset,
 	}
 }
 
