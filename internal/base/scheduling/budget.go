@@ -84,8 +84,7 @@ type Budget struct {
 	mutex       sync.Mutex
 	excessDelay time.Duration
 	updateTime  time.Time
-	// overloadStartTime is zero unless the calls are overloaded.
-	overloadStartTime time.Time
+	overload    overloadDetector
 	// paidTimes holds the time at which each class will have earned the work that it has been charged.
 	paidTimes [workClassCount]time.Time
 }
@@ -145,8 +144,10 @@ func (b *Budget) chargeWork(
 		b.updateShareLocked(now)*guaranteedShare/activeShare,
 		guaranteedShare*math.Pow(urgentShare/guaranteedShare, urgency),
 	)
-	if class == ReliefWork {
-		share = max(share, b.getReliefShareLocked(now))
+	if class == ReliefWork && b.excessDelay > toleratedReliefDelay {
+		share = b.getReliefShareLocked()
+	} else if class == ReliefWork {
+		share = max(share, maxReliefShare)
 	}
 	paidTime := &b.paidTimes[class]
 	if earliest := now.Add(-creditDuration); paidTime.Before(earliest) {
@@ -162,7 +163,7 @@ func (b *Budget) updateShareLocked(now time.Time) float64 {
 		decay := math.Exp2(-float64(elapsed) / float64(2*budgetUpdateInterval))
 		b.excessDelay = max(b.measureExcessDelay(), time.Duration(float64(b.excessDelay)*decay))
 		b.updateTime = now
-		b.updateOverloadLocked(now)
+		b.overload.observeDelay(b.excessDelay, now)
 	}
 	return float64(toleratedDelay) / float64(max(b.excessDelay, toleratedDelay/maxBudgetShare))
 }
