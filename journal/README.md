@@ -112,7 +112,7 @@ in the list of the bugs that were known at 2a452cb.
 | [ordered-settings](ordered-settings.md) | The control cell orders every change of the backup and garbage settings except a pause | |
 | [bucket-file-speed](bucket-file-speed.md) | Resumable exports; the CPU time of `bucket export` and `bucket import` | |
 | [bucket-replication](bucket-replication.md) | The order of `PutVersion`, standby buckets, the replicator and its cutover | |
-| [move-whole-files](move-whole-files.md) | Not built: with the read-back kept, whole files save a quarter, and 30 s needs a larger share of the nodes | |
+| [move-whole-files](move-whole-files.md) | Whole files are not built. The source's unexplained wait was a read from tmpfs; the serial encoder remains | |
 | [slow-snapshot-receiver](slow-snapshot-receiver.md) | Why a receiver reports its progress by a read of one byte | |
 
 ## Restart and recovery
@@ -148,6 +148,7 @@ in the list of the bugs that were known at 2a452cb.
 | [background-budget](background-budget.md) | One budget for background work | |
 | [region-size-costs](region-size-costs.md) | Costs that grow with the region | |
 | [split-relief](split-relief.md) | Splits follow the latest reports and rising load, make up to eight parts, and take up to 60% of the node | |
+| [leader-return](leader-return.md) | Leaders in a rolling restart near capacity | |
 
 ## Testing
 

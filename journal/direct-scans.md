@@ -95,3 +95,17 @@ c7334d6c had three of 5 s, an hour later. It also has the changes to writes, the
 With independent clients, a call took 60, 73 and then 96 µs in the three rounds. **That rise is not explained.** The replica may have become hot, or compactions may have begun.
 At 10,000 calls/s, system calls take half of the CPU, and GET and LIST 8%. The leader then uses 0.85 cores, so the queue of its event loop is the likely
 cause of the remaining p99. An earlier second goroutine was not measured at this load.
+
+## The three rows on an idle machine
+
+d5d0eb8e on an idle 32-core VM, 1 million objects, three runs of one round of 5 s. The host delayed the second and third run by 104 and 163 vCPU-seconds.
+The runs of 6d4c551 did not start, because the benchmark looks for its workload in the working directory.
+
+| Against PostgreSQL | Runs | Median | At least |
+|---|---|---|---|
+| Peak with batching clients | 1.04, 1.02, 0.95 | 1.02 | 1.2 |
+| Peak with 128 independent clients | 1.85, 2.00, 1.74 | 1.85 | 3.5 |
+| GET p99 at 10,000 calls/s | 1.47, 1.72, 1.19 | 1.47 | At most 1.5 |
+| LIST p99 | 1.37, 2.04, 1.35 | 1.37 | At most 1.5 |
+
+All four are worse than on the reserved cores of the busy machine. In the first run the independent clients left a fifth of the nodes' cores idle, at 58 µs per call.

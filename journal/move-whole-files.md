@@ -75,3 +75,4 @@ The target therefore still needs a larger share for moves, whatever is sent, and
 Whole files would not help on [slow disks](moves-on-slow-disks.md) either, where the cause is the ingestion.
 
 The handling of tmpfs (33162f3b) was removed again. No region keeps its data there, and it took the path of a disk read out of every test that does. Time moves on a disk.
+The encoder on a goroutine of its own is 306c78fe, which was removed too.

@@ -72,6 +72,22 @@ The event `split` with a lower load factor and 4 cells, on ten reserved cores of
 So the split fails far more calls than the load alone. The cause was not isolated. The likely one is the last state of the share above: the copy causes the delay
 that then gives it 60% of the node. In both paired runs the moves started about 11 s after the split.
 
+### Yielding first did not help
+
+76bb2228 gave the split 1% from a delay of 100 ms on, and 60% only if that delay had not fallen by a tenth within 2 s. In a model of the node as one queue, the
+old rule overloaded a node whose calls take 70%, and the new one kept the delay under 500 ms up to 95%. Real processes did not follow the model. These are failed calls
+in 42 s on an idle 32-core VM, in three alternating runs with both loads at once. `near-capacity -events split` was patched to offer `-load` of the saturation rate.
+
+| Load | 8a25a2e1 | 76bb2228 |
+|---|---|---|
+| 0.65 | 46,988; 22,300; 0 | 51,112; 35,658; 0 |
+| 0.75 | 79,747; 37,220; 54,483 | 71,941; 22,661; 65,998 |
+| The last second with a failure | 16 to 19 | 22 to 36 |
+
+It was removed again. **So the automatic split also fails calls at 65%, and its share is not the only cause.** The saturation rate is that of 6 s on a new store, which
+overstates the lasting one: with automation paused, 0.8 failed 2,131 and 5,786 calls in 22 s, and 0.68 none in four runs. These runs have no such control. Next: a profile
+of the source's three replicas during the failures, for work that the budget does not charge, and for a flush of a memtable of 128 MiB in the same seconds.
+
 ## Ascending keys
 
 A bucket above the limit of records is split in the middle, so a cut at the tail must come earlier: at 80%, if a sample of the writes ascends within the last

@@ -10,18 +10,10 @@ import (
 	"github.com/vokara/cellindex/internal/storage"
 )
 
-// A table passes through three goroutines: one scans and hashes, one encodes, and the caller of copyTable sends.
-const (
-	// scanBufferCount is how many batches of keys a tableScan may be ahead of their encoding.
-	scanBufferCount = 8
-	// maxQueuedChunkCount is how many chunks a tableEncoding may be ahead of the stream.
-	maxQueuedChunkCount = 8
-)
+// scanBufferCount is how many batches of keys a tableScan may be ahead of their encoding.
+const scanBufferCount = 8
 
-var (
-	errScanIncomplete     = errors.New("the scan of a table did not complete")
-	errEncodingIncomplete = errors.New("the encoding of a table did not complete")
-)
+var errScanIncomplete = errors.New("the scan of a table did not complete")
 
 // tableScan reads and hashes the keys of one table on a goroutine of its own,
 // because that takes as long as encoding them.
@@ -33,22 +25,6 @@ type tableScan struct {
 	cursor   string
 	keyCount int64
 	err      error
-}
-
-// tableChunk is the output of the encoder after it has received copiedSize more bytes of keys and values.
-type tableChunk struct {
-	data       []byte
-	copiedSize int
-}
-
-// tableEncoding is the slowest stage of a copy, so it does not wait for the stream while chunks has room.
-type tableEncoding struct {
-	// chunks carries every chunk except lastChunk.
-	chunks chan tableChunk
-
-	// These are valid once chunks is closed.
-	lastChunk tableChunk
-	err       error
 }
 
 func (e *copier) copyTable(bounds kv.Range) error {
@@ -65,26 +41,17 @@ func (e *copier) copyTable(bounds kv.Range) error {
 	ctx, cancel := context.WithCancel(context.Background())
 	defer cancel()
 	e.reader.startTask(&tasks, func() { e.runScan(ctx, scan, bounds) })
-	encoding := &tableEncoding{chunks: make(chan tableChunk, maxQueuedChunkCount), err: errEncodingIncomplete}
-	e.reader.startTask(&tasks, func() { e.runEncoding(ctx, encoding, scan) })
 
-	for chunk := range encoding.chunks {
-		e.batch.TableChunk = chunk.data
-		e.batch.CopiedSize += chunk.copiedSize
-		if err := e.flushBatch(); err != nil {
-			return err
-		}
+	table := e.reader.store.NewTableEncoder(e.WorkClass)
+	if err := errors.Join(e.encodeScan(scan, table), table.Close()); err != nil {
+		return err
 	}
-	if encoding.err != nil {
-		return encoding.err
-	}
-	e.batch.CopiedSize += encoding.lastChunk.copiedSize
 	// The journal comes as late as possible, because the destination cannot apply it
 	// before it has begun the digests of the previous round.
 	if err := e.copyJournal(); err != nil {
 		return err
 	}
-	e.batch.TableChunk, e.batch.To.Cursor = encoding.lastChunk.data, scan.cursor
+	e.batch.TableChunk, e.batch.To.Cursor = table.TakeOutput(), scan.cursor
 	e.batch.To.CopiedKeyCount += scan.keyCount
 	return e.flushBatch()
 }
@@ -114,34 +81,21 @@ func (e *copier) runScan(ctx context.Context, scan *tableScan, bounds kv.Range) 
 	}
 }
 
-// runEncoding does not use the copier's batch.
-func (e *copier) runEncoding(ctx context.Context, encoding *tableEncoding, scan *tableScan) {
-	defer close(encoding.chunks)
-	table := e.reader.store.NewTableEncoder(e.WorkClass)
-	err := errors.Join(e.encodeScan(ctx, encoding, scan, table), table.Close())
-	encoding.lastChunk.data, encoding.err = table.TakeOutput(), err
-}
-
-// encodeScan queues every chunk of table except the last.
-func (e *copier) encodeScan(
-	ctx context.Context, encoding *tableEncoding, scan *tableScan, table *storage.TableEncoder,
-) error {
-	copiedSize := 0
+// encodeScan sends every chunk of table except the last.
+func (e *copier) encodeScan(scan *tableScan, table *storage.TableEncoder) error {
 	for buffer := range scan.filled {
 		if err := table.AddKeys(buffer); err != nil {
 			return err
 		}
 		scan.free <- buffer[:0]
-		if copiedSize += len(buffer); copiedSize < e.limits.BatchSize {
+		e.batch.CopiedSize += len(buffer)
+		if e.batch.CopiedSize < e.limits.BatchSize {
 			continue
 		}
-		select {
-		case encoding.chunks <- tableChunk{table.TakeOutput(), copiedSize}:
-			copiedSize = 0
-		case <-ctx.Done():
-			return ctx.Err()
+		e.batch.TableChunk = table.TakeOutput()
+		if err := e.flushBatch(); err != nil {
+			return err
 		}
 	}
-	encoding.lastChunk.copiedSize = copiedSize
 	return scan.err
 }

@@ -84,7 +84,8 @@ type Budget struct {
 	mutex       sync.Mutex
 	excessDelay time.Duration
 	updateTime  time.Time
-	overload    overloadDetector
+	// overloadStartTime is zero unless the calls are overloaded.
+	overloadStartTime time.Time
 	// paidTimes holds the time at which each class will have earned the work that it has been charged.
 	paidTimes [workClassCount]time.Time
 }
@@ -144,10 +145,8 @@ func (b *Budget) chargeWork(
 		b.updateShareLocked(now)*guaranteedShare/activeShare,
 		guaranteedShare*math.Pow(urgentShare/guaranteedShare, urgency),
 	)
-	if class == ReliefWork && b.excessDelay > toleratedReliefDelay {
-		share = b.getReliefShareLocked()
-	} else if class == ReliefWork {
-		share = max(share, maxReliefShare)
+	if class == ReliefWork {
+		share = max(share, b.getReliefShareLocked(now))
 	}
 	paidTime := &b.paidTimes[class]
 	if earliest := now.Add(-creditDuration); paidTime.Before(earliest) {
@@ -163,7 +162,7 @@ func (b *Budget) updateShareLocked(now time.Time) float64 {
 		decay := math.Exp2(-float64(elapsed) / float64(2*budgetUpdateInterval))
 		b.excessDelay = max(b.measureExcessDelay(), time.Duration(float64(b.excessDelay)*decay))
 		b.updateTime = now
-		b.overload.observeDelay(b.excessDelay, now)
+		b.updateOverloadLocked(now)
 	}
 	return float64(toleratedDelay) / float64(max(b.excessDelay, toleratedDelay/maxBudgetShare))
 }
