@@ -122,3 +122,10 @@ tests stayed as they were, and only their schedule changed:
 - The longest package on real processes starts first, and the gateway's tests run beside them.
 
 `TestFailoverSucceedsWithLongRoundTripsBetweenNodes` had failed 2 of 360 runs. At a925eb3c it passed 900 of 900, 300 of them as repetitions in three processes. No cause was found.
+
+Two full runs each had one rare failure on real processes:
+
+| Test | Failure | State |
+|---|---|---|
+| `TestExportOfAnArchiveOmitsTheWriteThatASuccessorDiscarded` | No node had the successor's term start, so the export was refused | The test waited for any file of term starts, which a slow first election also writes. That is the probable cause, and was not reproduced. It now waits for the successor's |
+| `TestFullDisksRefuseOnlyNewDataUntilSpaceReturns` | The refusal had an unknown outcome, so the client had repeated an attempt | Unchanged. It passed 90 of 90 repetitions. A first attempt through a follower would explain it |

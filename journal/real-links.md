@@ -65,3 +65,22 @@ GET p50 was 12 ms and its p99 201 ms, and every load is void for a send lag of 2
 | Calls through proxies; follower reads, in that load | 24%; 29% | 37%; 35% |
 
 The new rule was not confirmed: proxies still carry a quarter of the calls. On these hosts the delay may never have ended.
+
+## `wide` at 614c78cb
+
+396 nodes of 1 core, 3 control nodes and 40 generators of 4 cores; 200 million objects, 300,000 calls/s from 40 clients; 124 core-hours, of which a third passed while
+the machines started and 16 in the first fetch of results. One run. **The hosts were overloaded:** the floor's p99 was 331 ms for GETs and 1,370 ms for PUTs, and every load is void for a
+send lag of 34 to 83 ms. No answer was wrong, and no history had a violation.
+
+| Load | Failed calls | GET p50; p99, ms | Node CPU per call, µs |
+|---|---|---|---|
+| The first minute, from a cold start | **4,937 of 18 million** | 21; 389 | 273 |
+| The next 45 s | 0 | 16; 373 | 243 |
+| 90 s in which three cells are lost for 12 s each | 128,111 | 16; 535 | |
+
+- The hottest bucket was split in two, and its cell failed 52 calls. The other failures began at second 35. The one whose error was kept was in cell-103, from which the balancer
+  moved a bucket in 25 s. That the move caused them, as [a split can](split-relief.md), is a guess.
+- **The check of other cells' calls failed, with 66,744.** The benchmark counts a call for the cell of its bucket's first key. 66,737 counted for cell-094, which has the first
+  partition of the hottest bucket, while the paused cell-007 had the second. The errors that were kept name cell-007. So these are very probably the lost cell's own keys,
+  but the run cannot show it. The benchmark must attribute calls by key first. The other 7 failures are unexplained.
+- Proxies carried 22% of the calls of the second load, and followers answered 26%.

@@ -12,11 +12,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	cellindexv1 "github.com/vokara/cellindex/api/cellindex/v1"
+	"github.com/vokara/cellindex/internal/base/atomicfile"
+	"github.com/vokara/cellindex/internal/base/peerpb"
 	"github.com/vokara/cellindex/internal/testing/devcluster"
 	"github.com/vokara/cellindex/internal/testing/devcluster/devtest"
 )
@@ -25,6 +28,19 @@ func anyNodeHasPath(region *devtest.Region, elements ...string) bool {
 	return slices.ContainsFunc(region.Nodes, func(node *devcluster.Process) bool {
 		_, err := os.Stat(filepath.Join(node.DataDirectory, filepath.Join(elements...)))
 		return err == nil
+	})
+}
+
+// anyNodeHasLaterTermStart ignores the starts of the region's first elections, which a slow member also causes.
+func anyNodeHasLaterTermStart(region *devtest.Region, cellID uint32, term uint64) bool {
+	return slices.ContainsFunc(region.Nodes, func(node *devcluster.Process) bool {
+		file := atomicfile.ChecksummedFile{FS: vfs.Default, Path: filepath.Join(node.DataDirectory, "term-starts")}
+		content, err := file.ReadContent()
+		var table peerpb.TermStartTable
+		return err == nil && table.UnmarshalVT(content) == nil &&
+			slices.ContainsFunc(table.TermStarts, func(start *peerpb.TermStart) bool {
+				return start.CellId == cellID && start.Term > term
+			})
 	})
 }
 
@@ -71,7 +87,7 @@ func TestExportOfAnArchiveOmitsTheWriteThatASuccessorDiscarded(t *testing.T) {
 		require.NoError(t, follower.Start())
 	}
 	region.WaitForCell(1)
-	region.WaitUntil(func(*cellindexv1.RegionStatus) bool { return anyNodeHasPath(region, "term-starts") })
+	region.WaitUntil(func(*cellindexv1.RegionStatus) bool { return anyNodeHasLaterTermStart(region, 1, cell.Term) })
 	for _, follower := range followers {
 		follower.Kill()
 		require.NoError(t, os.RemoveAll(follower.DataDirectory))
