@@ -109,3 +109,12 @@ The runs of 6d4c551 did not start, because the benchmark looks for its workload 
 | LIST p99 | 1.37, 2.04, 1.35 | 1.37 | At most 1.5 |
 
 All four are worse than on the reserved cores of the busy machine. In the first run the independent clients left a fifth of the nodes' cores idle, at 58 µs per call.
+
+A repetition at e421597e alternated with 6d4c551, on a host that delayed no run by over 4 vCPU-seconds. It omitted the p99s.
+
+| Peak against PostgreSQL | 6d4c551 | e421597e | Ratio of the median rates |
+|---|---|---|---|
+| Batching clients | 0.80, 0.71, 0.64 | 0.98, 1.18, 1.09 | 109,824 / 78,112 = 1.41 |
+| 128 independent clients | 1.00, 1.65, 1.67 | 2.08, 2.34, 2.13 | 45,557 / 32,783 = 1.39 |
+
+So the independent clients have not regressed from the 2.6 of an earlier comparison: with this benchmark, 6d4c551 has 1.65.

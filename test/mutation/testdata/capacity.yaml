@@ -38,7 +38,7 @@ RepairHasNoGuarantee:
 ColdNodeGetsEveryLeader:
   package: internal/control
   original: if destinationDelay > max(sourceDelay, status.OrdinaryExcessDelay) {
-  replacement: if false {
+  replacement: if false && destinationDelay > max(sourceDelay, status.OrdinaryExcessDelay) {
   tests: TestReturningNodeGetsLeadersOnlyWhileItsCallsAreFast
 
 WitnessesIgnoreNewPeers:
